@@ -336,6 +336,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [A reader stayed with old relays that were cut off and still answered](bug-reader-stays-with-cut-off-relays.md)
+- [A relay that was cut off kept its work while its sibling restarted](bug-ready-relay-keeps-its-work.md)
 - [`redelete` said nothing of rows that a copy with no position lacked](bug-redelete-silent-without-a-position.md)
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)

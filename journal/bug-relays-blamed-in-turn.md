@@ -21,7 +21,7 @@ To let no total cut wait would bring the turns back, since late echoes look like
 
 `bulk-delete --seed 964056` itself, on two full cores, failed again with `hang`. Its relays were again found sick by turns, mostly on other evidence: their echoes were over 2 s late, while the idle sibling took padding well.
 
-A relay now always tells its senders whether it is ready. If both relays are short of CPU, and the witness has not been ready since before the symptoms began, a stall or a cut
+A relay now always tells its senders whether it is ready. If both relays are short of CPU, and [neither](bug-ready-relay-keeps-its-work.md) has been ready since before the symptoms began, a stall or a cut
 [must last](../internal/feeding/health/compare.go) as long as a trial: 10 minutes at the default target. The test is `TestARegionThatCatchesUpOnBusyCoresGetsLongerBeforeAVerdict`.
 
 These are single runs of that seed on two cores. Each of three origin nodes gives its own verdicts, and the refusals include about 30 s of the cut.
@@ -37,8 +37,8 @@ These are single runs of that seed on two cores. Each of three origin nodes give
 
 Doubling probably failed because each sender counts only its own verdicts, and a relay gets its work back between them.
 
-**Cost.** On busy cores, a relay that really fails while its sibling is already not ready keeps the work for 10 minutes, where it was 2 for a stall and less for a cut.
-A relay of an earlier release that has no complaint counts as not ready. A relay sends a report whenever its readiness changes.
+**Cost.** On busy cores, a relay that really fails while it and its sibling are already not ready keeps the work for 10 minutes, where it was 2 for a stall and less for a cut.
+A relay sends a report whenever its readiness changes.
 
 ## What is left
 

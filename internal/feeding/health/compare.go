@@ -63,10 +63,10 @@ func (j *Judge) heldUpByOverload(now time.Duration, a, b *record) bool {
 	return a.slowdown().SharedWith(b.slowdown()) && now-max(a.lastUnsteady, b.lastUnsteady) < 2*j.firstBackoff()
 }
 
-// catchingUpOnBusyCores reports whether two relays are short of CPU, and the witness has not been ready since before the other's symptoms began.
+// catchingUpOnBusyCores reports whether two relays are short of CPU, and neither has been ready since before the first one's symptoms began.
 // The relay that has the work then stalls for long, and a move would begin its comparisons again. A fault that makes a region stale is not excused so.
 func catchingUpOnBusyCores(r, witness *record) bool {
-	return witness.lastReady < r.lastWell && r.slowdown().SharedWith(witness.slowdown())
+	return max(r.lastReady, witness.lastReady) < r.lastWell && r.slowdown().SharedWith(witness.slowdown())
 }
 
 func (r *record) slowdown() Slowdown { return r.connection.Report.Process.Slowdown }

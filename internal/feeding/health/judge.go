@@ -81,7 +81,7 @@ type record struct {
 	// starved is failing at its worst: nearly all the time, under a quarter gets through or a quarter is lost.
 	// longStarved is the same, but must go on for as long as a trial.
 	starved, longStarved Symptom
-	// lastWell is when it last had no trace of failing or accused. lastReady is when it last said that it was ready.
+	// lastWell is when it last had no trace of failing or accused. lastReady is when it last may have been ready, by its own word.
 	lastWell, lastReady time.Duration
 	// lastAiling is when it last showed a symptom, lasting or not. lastSound is when failing last did not last.
 	lastAiling, lastSound time.Duration
@@ -199,7 +199,7 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	if r.failing.Level() == 0 && r.accused.Level() == 0 {
 		r.lastWell = now
 	}
-	if connection != nil && connection.Report.Ready {
+	if connection != nil && (connection.Report.Ready || connection.Report.MayHideReady) {
 		r.lastReady = now
 	}
 	if r.failing.Level() > noticeable || r.accused.Level() > noticeable {

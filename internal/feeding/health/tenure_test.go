@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/knownbug"
 )
 
@@ -130,6 +131,33 @@ func TestARegionThatCatchesUpOnBusyCoresGetsLongerBeforeAVerdict(t *testing.T) {
 			}
 			c.run(target)
 			c.expect(1, "a")
+		}
+	}
+}
+
+func TestARelayThatMayBeReadyGetsNoLongerBeforeAVerdict(t *testing.T) {
+	symptoms := map[string]func(relay, sibling *Peer){
+		"cut off": cutOff,
+		"stalled": func(relay, _ *Peer) { relay.Reading = stalled },
+	}
+	regions := map[string]func(c *court){
+		"its sibling is restoring": func(c *court) { c.b.Report.Ready = false },
+		"both run an earlier release": func(c *court) {
+			c.a.Report = ReportFrom(&wire.Health{Siblings: []string{"b"}})
+			c.b.Report = ReportFrom(&wire.Health{Siblings: []string{"a"}})
+		},
+	}
+	for symptom, show := range symptoms {
+		for region, arrange := range regions {
+			c := newCourt(t)
+			arrange(c)
+			c.a.Report.Process.Slowdown, c.b.Report.Process.Slowdown = 2, 2
+			c.run(target)
+			show(&c.a, &c.b)
+			c.run(target / 4)
+			if !slices.Equal(c.sick(), []string{"a"}) {
+				t.Errorf("a is %s and %s, and the verdicts are %v", symptom, region, c.judge.Verdicts())
+			}
 		}
 	}
 }

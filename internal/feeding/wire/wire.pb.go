@@ -659,18 +659,19 @@ func (x *Sublease) GetParts() map[string]float64 {
 
 // Health is a health.Report, which explains its fields.
 type Health struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Siblings      []string               `protobuf:"bytes,1,rep,name=siblings,proto3" json:"siblings,omitempty"`
-	Complaints    []*Complaint           `protobuf:"bytes,2,rep,name=complaints,proto3" json:"complaints,omitempty"`
-	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	Trouble       uint32                 `protobuf:"varint,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Verdicts      []string               `protobuf:"bytes,5,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	Hearsay       []string               `protobuf:"bytes,6,rep,name=hearsay,proto3" json:"hearsay,omitempty"`
-	SendsWell     bool                   `protobuf:"varint,7,opt,name=sends_well,json=sendsWell,proto3" json:"sends_well,omitempty"`
-	Slowdown      float32                `protobuf:"fixed32,8,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
-	Unsteady      bool                   `protobuf:"varint,9,opt,name=unsteady,proto3" json:"unsteady,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Siblings         []string               `protobuf:"bytes,1,rep,name=siblings,proto3" json:"siblings,omitempty"`
+	Complaints       []*Complaint           `protobuf:"bytes,2,rep,name=complaints,proto3" json:"complaints,omitempty"`
+	Ready            bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Trouble          uint32                 `protobuf:"varint,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Verdicts         []string               `protobuf:"bytes,5,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Hearsay          []string               `protobuf:"bytes,6,rep,name=hearsay,proto3" json:"hearsay,omitempty"`
+	SendsWell        bool                   `protobuf:"varint,7,opt,name=sends_well,json=sendsWell,proto3" json:"sends_well,omitempty"`
+	Slowdown         float32                `protobuf:"fixed32,8,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
+	Unsteady         bool                   `protobuf:"varint,9,opt,name=unsteady,proto3" json:"unsteady,omitempty"`
+	AlwaysTellsReady bool                   `protobuf:"varint,10,opt,name=always_tells_ready,json=alwaysTellsReady,proto3" json:"always_tells_ready,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -762,6 +763,13 @@ func (x *Health) GetSlowdown() float32 {
 func (x *Health) GetUnsteady() bool {
 	if x != nil {
 		return x.Unsteady
+	}
+	return false
+}
+
+func (x *Health) GetAlwaysTellsReady() bool {
+	if x != nil {
+		return x.AlwaysTellsReady
 	}
 	return false
 }
@@ -3712,7 +3720,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x9a\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc8\x02\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -3725,7 +3733,9 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"sends_well\x18\a \x01(\bR\tsendsWell\x12\x1a\n" +
 	"\bslowdown\x18\b \x01(\x02R\bslowdown\x12\x1a\n" +
-	"\bunsteady\x18\t \x01(\bR\bunsteady\"\xa5\x01\n" +
+	"\bunsteady\x18\t \x01(\bR\bunsteady\x12,\n" +
+	"\x12always_tells_ready\x18\n" +
+	" \x01(\bR\x10alwaysTellsReady\"\xa5\x01\n" +
 	"\tComplaint\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12 \n" +
