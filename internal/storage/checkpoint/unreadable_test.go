@@ -1,7 +1,9 @@
 package checkpoint
 
 import (
+	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,6 +70,44 @@ func TestADiskThatNeverReadsKeepsOnlyAFewFiles(t *testing.T) {
 	}
 	names, _ := folder.List()
 	if kept := strings.Count(strings.Join(names, " "), "unreadable-"); kept != maxSetAside {
+		t.Errorf("the folder holds %v", names)
+	}
+}
+
+// stumbling is a folder of which one file can be opened, and not read.
+type stumbling refusing
+
+func (f stumbling) Open(name string) (disk.File, error) {
+	file, err := f.FS.Open(name)
+	if err == nil && name == f.name {
+		return failingReads{file, name}, nil
+	}
+	return file, err
+}
+
+type failingReads struct {
+	disk.File
+	name string
+}
+
+func (f failingReads) Read([]byte) (int, error) {
+	return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
+}
+
+func TestALogWhoseHeaderCannotBeReadIsNotTakenForNone(t *testing.T) {
+	folder := disk.NewMemory()
+	r := startRelay(t, folder)
+	r.step()
+	r.checkpoint(target)
+	r.step()
+	r.finishLog(r.files[0])
+
+	failing := stumbling{folder.Clone(), logName(fileName(0))}
+	if err := ReplayPartition(failing, 0, func([]byte) error { return nil }); !errors.Is(err, syscall.EIO) {
+		t.Errorf("a salvage of the log ends with %v", err)
+	}
+	start(t, failing, owner)
+	if names, _ := failing.List(); !slices.Contains(names, "unreadable-1-"+failing.name) {
 		t.Errorf("the folder holds %v", names)
 	}
 }
