@@ -82,3 +82,40 @@ func TestAnOlderSalvageBringsBackNoRowOfATableThatANewerCopyHadDropped(t *testin
 		})
 	}
 }
+
+// The lost history added rows and deleted some of them, and some that the backup has. Both imports come before either redelete.
+func TestAnOlderSalvageAddsNoRowWhoseTombstoneANewerImportHad(t *testing.T) {
+	c := start(t, smallest())
+	trainer, old, added, relays := newTrainer(c.publisher("trainer")), hundredUsers(0), hundredUsers(1000), c.Relays["europe"]
+	c.publishUsers(trainer, 1, old, nil)
+	backups := c.backUpOrigin()
+	salvage := func() string {
+		c.awaitEqual(trainer)
+		c.stopAll(relays...)
+		snapshot := t.TempDir()
+		if output, err := c.salvage(snapshot, relays[0].Data, relays[1].Data); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		c.startAll(relays...)
+		return snapshot
+	}
+	c.publishUsers(trainer, 2, added, nil)
+	older := salvage()
+	c.publishUsers(trainer, 3, nil, append(added[:40:40], old[:30]...))
+	newer := salvage()
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.overrideOnceRegionsAreSafe()
+
+	c.mustCommand("import", newer)
+	output := c.mustCommand("import", older)
+	if err := c.originHas(c.origin(), trainer, "users", added); err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+	if rows := len(c.model()); rows < 160 {
+		t.Errorf("the imports have deleted rows, and left %d", rows)
+	}
+	c.mustCommand("redelete", newer)
+	c.mustCommand("redelete", older)
+	c.must(c.originHas(c.origin(), trainer, "users", append(old, added...)))
+}

@@ -17,5 +17,6 @@ It is in doubt instead if that copy left rows of the table in doubt, if its drop
 **Cost.** An import makes up to one more request, and one more log entry, for each table in each partition. The group's image keeps up to eight small records for each.
 `RescueRequest` has a new field. An earlier release ignores it, and skips the entry.
 
-**Left.** Nothing is recorded by an import that was interrupted and not run again, or whose tool or origin is of an earlier release. After such a one, salvage the folders together.
-An interrupted import has lost nothing, though. An older salvage then adds those rows as if it had come first, and the newer one's import and `redelete` take them out again: `TestANewerCopyDeletesTheRowsThatAnOlderOneAddedBeforeItWasOffered`. That was run on real processes too.
+**An unfinished import.** Nothing is recorded by an import that was interrupted, or whose tool or origin is of an earlier release. It loses nothing, though: the origin is as if that copy had not been offered yet.
+An older salvage then adds those rows as if it had come first, and the newer one's import and `redelete` take them out again: `TestANewerCopyDeletesTheRowsThatAnOlderOneAddedBeforeItWasOffered`. That was run on real processes too.
+So run an interrupted import again, as it says. To record before the rows are offered would keep out the newer copy's own.

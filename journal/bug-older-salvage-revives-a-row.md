@@ -11,6 +11,15 @@ The disk that had both came back, was merged, and its folder was removed. Import
 
 **Cost.** Those rows take a new version, or a tombstone, though the import counts them as `UNCHANGED`.
 
-**Left.** An import makes no deletes. So of two salvages that are imported one after the other, the older can still add a row that the newer knew to be deleted, unless `freshet redelete` of the newer came between and had its tombstone. Salvaging their folders together avoids that.
-
 **Found by** a reviewer of the fixes for rescues.
+
+## Two imports in a row
+
+**How it showed.** An import made no deletes, and so left no trace of its tombstones. If an older salvage was imported before the newer one's `redelete`, it added the rows that the newer knew to be deleted, and they stayed until that was run.
+
+**Fix.** An import publishes the tombstones of rows that the origin lacks too (`leaveTombstones` in [`snapshot/deletes.go`](../internal/tool/snapshot/deletes.go)), as `redelete` would. That takes no row away.
+It leaves to `redelete` those that may not have been published, and those of a log without its checkpoint.
+
+**Test.** `TestAnOlderSalvageAddsNoRowWhoseTombstoneANewerImportHad`.
+
+**Cost.** An import lists the origin's ids in each table and partition that has tombstones, and makes those publishes, which `redelete` made before.

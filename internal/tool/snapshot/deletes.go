@@ -8,6 +8,7 @@ package snapshot
 // never have had, so such a row is never deleted on the operator's word alone.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -167,7 +168,7 @@ func (m Import) checkDeletes(ctx context.Context, files *contents) error {
 	return nil
 }
 
-// rescueDeletes offers the origin a salvage's deletes. Unless that is what the run is for, they are only counted.
+// rescueDeletes offers the origin a salvage's deletes. Unless that is what the run is for, no row is taken away.
 func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 	if !files.salvage.HasDeletes {
 		return nil
@@ -188,6 +189,9 @@ func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 				return err
 			}
 			m.count(s.table, func(o *Outcome) { o.DoubtfulDeletes += int(counts.Doubtful) })
+		}
+		if err := m.leaveTombstones(ctx, files.salvage, s, deletes, intact); err != nil {
+			return err
 		}
 		if err := m.reportForgotten(ctx, files.salvage, s, deletes, intact); err != nil {
 			return err
@@ -251,6 +255,53 @@ func (m *importer) countForeignAbsences(ctx context.Context, salvage *Salvage, s
 // mayLackDeleted reports whether the copies of a slice may know of a delete only by lacking the row.
 func (s *Salvage) mayLackDeleted(of slice, deletes Deletes) bool {
 	return deletes.lastAbsent() != 0 || ledger.InheritsDeletesAfter(s.Partitions[of.partition].Position, 0)
+}
+
+// leaveTombstones has an import make those deletes that take nothing away, since the origin lacks their rows too.
+// Otherwise an older salvage would add those rows. One that is written meanwhile is judged like any other, and stays if in doubt.
+func (m *importer) leaveTombstones(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, intact func() bool) error {
+	of := m.newRescue(salvage, s)
+	if m.Redelete || of.DryRun || of.Guessed || of.Highest == 0 || len(deletes.Tombstones) == 0 {
+		return nil
+	}
+	table := idOf(s.table)
+	byKey := func(t Tombstone, key uint64) int { return cmp.Compare(uint64(table.Key(t.ID)), key) }
+	slices.SortFunc(deletes.Tombstones, func(a, b Tombstone) int { return byKey(a, uint64(table.Key(b.ID))) })
+	listing := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), WithoutValues: true, ForRescue: true}
+	for rest := deletes.Tombstones; len(rest) > 0; {
+		page, err := patiently(ctx, m.Origin.List, listing)
+		if err != nil {
+			return err
+		}
+		onPage := len(rest)
+		if page.Next != 0 {
+			onPage, _ = slices.BinarySearchFunc(rest, page.Next, byKey)
+		}
+		for some := range slices.Chunk(rest[:onPage], chunkRows) {
+			pick := func() []Tombstone {
+				live := slices.Sorted(slices.Values(page.Ids))
+				return slices.DeleteFunc(slices.Clone(some), func(t Tombstone) bool {
+					_, exists := slices.BinarySearch(live, t.ID)
+					return exists || of.UnsureFrom != 0 && t.Version >= of.UnsureFrom
+				})
+			}
+			lacked := pick()
+			if len(lacked) == 0 {
+				continue
+			}
+			request := m.newDeletes(salvage, s, lacked, false)
+			request.DryRun, request.TakeDoubtful = false, false
+			batch.SumRescue(request)
+			if total(request.Deletes)+total(request.Versions) != (Deletes{Tombstones: pick()}).total() || !intact() || answer.CheckList(listing, page) != nil {
+				return errFlipped
+			}
+			if _, err := patiently(ctx, m.Origin.Rescue, request); err != nil {
+				return err
+			}
+		}
+		rest, listing.From = rest[onPage:], page.Next
+	}
+	return nil
 }
 
 // reportForgotten tells the origin that a slice's rows have all been offered, so that an older salvage adds none that this one lacks.
