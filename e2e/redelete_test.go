@@ -17,6 +17,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // dropTombstones does to a stopped host's folder what two bounds would have done.
@@ -158,6 +159,46 @@ func TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten(t *testing.
 	c.must(c.originHas(c.origin(), trainer, "users", ids))
 }
 
+// forgetDeletesAndLoseTheOrigin deletes the last 40 of 100 users, and begins a new cluster.
+// It returns an export that has those rows, and a host's folder that has not even their tombstones.
+func (c cluster) forgetDeletesAndLoseTheOrigin(trainer *trainer, ids []uint64) (export, newer string) {
+	export, host := c.t.TempDir(), c.Hosts[0]
+	c.publishUsers(trainer, 1, ids, nil)
+	c.mustCommand("export", export)
+	c.publishUsers(trainer, 2, nil, ids[60:])
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.dropTombstones(host)
+	c.restartOn(nil, c.Origins...)
+	c.await(func() error {
+		_, err := c.command("init", "--abandon-regions")
+		return err
+	})
+	return export, host.Data
+}
+
+// importAndRedelete salvages some folders together, and takes all that is in doubt. It returns what redelete said.
+func (c cluster) importAndRedelete(folders ...string) string {
+	rescued := c.t.TempDir()
+	if output, err := c.salvage(rescued, folders...); err != nil {
+		c.t.Fatalf("%v: %s", err, output)
+	}
+	c.mustCommand("import", rescued, "--doubtful", "take")
+	return c.mustCommand("redelete", rescued, "--doubtful", "take")
+}
+
+// A new cluster is loaded from an export. Then a newer folder turns up, and the two are salvaged together.
+func TestANewClusterLosesTheRowsOfAnExportThatANewerCopyHadDeletedAndForgotten(t *testing.T) {
+	c := start(t, smallest())
+	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	export, newer := c.forgetDeletesAndLoseTheOrigin(trainer, ids)
+	c.mustCommand("import", export)
+	output := c.importAndRedelete(export, newer)
+	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+}
+
 // A host was stopped while it followed an override, so its copy has no position. It lacks rows whose tombstones it had dropped.
 func TestRedeleteCountsTheRowsThatACopyWithNoPositionLacks(t *testing.T) {
 	c := start(t, smallest())
@@ -179,5 +220,20 @@ func TestRedeleteCountsTheRowsThatACopyWithNoPositionLacks(t *testing.T) {
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 	if output := c.mustCommand("redelete", rescued, "--doubtful", "take"); !regexp.MustCompile(`users +0 +0 +50\n`).MatchString(output) {
 		t.Errorf("got %s", output)
+	}
+}
+
+// What loaded the new cluster is not salvaged again, so nothing shows that the old cluster ever had the rows.
+func TestANewClusterLosesForgottenRowsThoughItsFirstCopyIsGone(t *testing.T) {
+	if knownbug.StillFails(t, "40 rows are kept that the salvage lacks") {
+		return
+	}
+	c := start(t, smallest())
+	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	export, newer := c.forgetDeletesAndLoseTheOrigin(trainer, ids)
+	c.mustCommand("import", export)
+	output := c.importAndRedelete(newer)
+	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
+		t.Errorf("%v:\n%s", err, output)
 	}
 }

@@ -267,6 +267,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A new cluster forgot that a salvage's last delete was another cluster's](bug-foreign-delete-forgotten.md)
 - [An older copy brought back rows whose tombstones a newer one had dropped](bug-forgotten-delete-between-salvages.md)
 - [A new cluster kept rows that a newer region had deleted and forgotten](bug-forgotten-delete-in-a-new-cluster.md)
+- [A new cluster keeps deleted rows if the copy that loaded it is not salvaged again](bug-forgotten-delete-without-the-first-copy.md) (open)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
 - [A module that `fully_shard` had gathered passed for a whole one](bug-gathered-by-fsdp.md)
 - [A second override went back to a history that the first had given up, if that had a leader](bug-given-up-history-has-a-leader.md)

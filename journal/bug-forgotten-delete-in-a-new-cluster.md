@@ -14,4 +14,6 @@ Any other row that such a salvage lacks, in a partition with forgotten deletes, 
 
 **Cost.** A salvage may have one more file for each table and partition, of 8 bytes for each such row. An earlier release ignores it. `redelete` into another cluster lists the origin's ids.
 
-**Left.** Such a row is only counted, and stays, if the older copy is an export or is not in the salvage.
+**An export** as the older copy was missed at first. Its rows are now recorded alike: `TestANewClusterLosesTheRowsOfAnExportThatANewerCopyHadDeletedAndForgotten`.
+
+**Left.** Such a row is only counted, and stays, [if the older copy is not in the salvage](bug-forgotten-delete-without-the-first-copy.md).

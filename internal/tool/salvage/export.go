@@ -52,8 +52,8 @@ func isOneHistory(export, held history.Position) bool {
 	return term != history.Term{} && term == held.TermOf(shared) && export.Highest.Era() <= held.Highest.Era()
 }
 
-// mergeExport leaves in a set the newer state of each row of one table. It returns as of when the export had each key.
-func (f *Folders) mergeExport(into *rowset.Set, at listing, id row.Table) (spans []snapshot.Span, _ error) {
+// mergeExport leaves in a partition the newer state of each row of one table, and notes as of when the export had each key.
+func (f *Folders) mergeExport(into *mergedPartition, at listing, id row.Table) error {
 	tables := f.Tables()
 	table := tables[slices.IndexFunc(tables, func(t client.Table) bool { return t.Name == at.table })]
 	for _, piece := range f.export.Pieces(int(at.partition)) {
@@ -62,19 +62,19 @@ func (f *Folders) mergeExport(into *rowset.Set, at listing, id row.Table) (spans
 		}
 		parts, err := f.export.Read(table, piece)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, part := range parts {
-			mergePiece(into, id, part.Piece, part.Rows)
-			spans = append(spans, snapshot.Span{From: part.From, First: part.First, Last: part.Last})
+			into.outlived = append(into.outlived, mergePiece(into.Copy(at.partition).Partition.Rows, id, part.Piece, part.Rows)...)
+			into.exported = append(into.exported, snapshot.Span{From: part.From, First: part.First, Last: part.Last})
 		}
 	}
-	return spans, nil
+	return nil
 }
 
 // mergePiece is merge for one part of an export. A row that it lacks was deleted, if it is no newer than the part's first version.
 // The set's horizon stays, since the part says nothing of other keys.
-func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row.Row) {
+func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row.Row) (outlived []uint64) {
 	ours, first, exported := into.Table(id), row.Version(piece.First), map[row.Key]bool{}
 	into.RaiseCeiling(row.Version(piece.Last))
 	for _, r := range rows {
@@ -85,6 +85,8 @@ func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row
 			ours.Set(own, r.Version, r.Value)
 		case !present && r.Version > max(into.Horizon, ours.Dropped):
 			ours.Set(ours.Insert(r.Key), r.Version, r.Value)
+		case !present:
+			outlived = append(outlived, id.ID(r.Key))
 		}
 	}
 	for slot := range ours.Scan(row.Key(piece.From), row.Key(piece.Next-1)) {
@@ -92,6 +94,7 @@ func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row
 			ours.Set(slot, first, nil)
 		}
 	}
+	return outlived
 }
 
 // exportedPosition returns how far the export goes beyond the copies of a partition, which have got to held, or to nowhere if

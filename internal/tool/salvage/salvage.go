@@ -345,7 +345,7 @@ func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
 	}
 	node, err := f.loadMerged(at.partition, table)
 	if err == nil && f.export != nil {
-		if node.exported, err = f.mergeExport(node.Copy(at.partition).Partition.Rows, at, table); err != nil {
+		if err = f.mergeExport(node, at, table); err != nil {
 			node.Close()
 		}
 	}
