@@ -278,6 +278,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
 - [A sender's message could excuse the silence of another session](bug-held-message-of-another-session.md)
 - [A host's hint could move a Python reader to another cluster](bug-hint-chooses-the-cluster.md)
+- [A plain host that crashes before it has saved loses the last copy](bug-host-crashes-before-its-save.md) (open)
 - [A host that was moved to another region took its clients backward](bug-host-moved-to-another-region.md) (open)
 - [A host stayed for long with relays that had been replaced](bug-host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](bug-hosts-refuse-no-other-site.md)

@@ -13,7 +13,7 @@ So the host also comes back with those rows.
 
 **What failed.** Saving when the host raised its alarm. That takes 5 to 10 s, and the audit's `restore-relays` killed a host in between.
 
-**Left.** A crash before the save has ended still loses the rows, though the host does not go backward.
+**Left.** [A crash before the save has ended](bug-host-crashes-before-its-save.md) still loses the rows, though the host does not go backward.
 These signs came too late where the relays had restarted too, so [a host now saves on suspicion](bug-said-to-hold-before-it-saved.md).
 
 **Found by** the review that made the list of known bugs.

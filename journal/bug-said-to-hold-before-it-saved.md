@@ -16,6 +16,6 @@ but that the host must be stopped only with SIGTERM. The warning's code is `orig
 **Cost.** A host writes its rows once, with nothing lost, if both its relays restart together, or one does while the region gets no marks. The reports of hosts and relays have one more field.
 A partition that still changes after the sign, as while an empty relay is loaded, is written again. Of hosts or relays of an earlier release, status never says `holds` under `a host of`.
 
-**Left.** A crash before the save has ended loses the rows. Status can speak only of the hosts that have reached a relay.
+**Left.** [A crash before the save has ended](bug-host-crashes-before-its-save.md) loses the rows. Status can speak only of the hosts that have reached a relay.
 
 **Found by** a tester of the operator's tools.

@@ -26,5 +26,5 @@ A kill on that word lost the last copy of the silent partition. It takes an orig
 
 **Cost.** Status may say `holds` up to 3 s later.
 
-**Left.** The save itself still waits for those 3 s. A crash in them loses the rows, as does one before any sign or during the save: a plain host is promised to have them on disk only once status says so.
+**Left.** The save itself still waits for those 3 s. [A crash in them](bug-host-crashes-before-its-save.md) loses the rows, as does one before any sign or during the save: a plain host is promised to have them on disk only once status says so.
 To save at once would write the whole shard at every false alarm, since no partition has a later mark at that moment.
