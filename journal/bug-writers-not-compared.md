@@ -10,6 +10,7 @@ A member of an earlier release sits such a round out.
 
 **Cost.** One pass over the receipts in each round: at most 25 MB, by arithmetic.
 
-**What it does not do.** Between rounds a receipt has no checksum of its own. The highest forgotten epoch is not compared, since checkpoints of earlier releases lack it.
+**What it does not do.** The highest forgotten epoch is not compared, since checkpoints of earlier releases lack it.
+[A later fix](bug-flips-in-writers.md) holds that twice, and puts each receipt under a checksum between rounds too: `TestAFlipInTheRecordOfWritersHasALedgerReload` flips each.
 
 **Found by** the review that made the list of known bugs, as a lead without a test.
