@@ -23,4 +23,4 @@ That record shares its memory with the copies' terms. A copy mends itself by mov
 **What we decided against.** Mending the shared slice in place: others read it under other locks, and one could judge by the damage and then find its checksum good.
 And one checksum over all runs, which would read 1 MiB for each mark. So a flip in an old run is found only when a claim or a checkpoint needs it.
 
-**Still under no check** is a position or a subscription's mark on its way. A relay's term that flips as its folder is written [has one now](bug-flipped-term-saved.md).
+**Checks that came later** are for [a position or a subscription's mark on its way](bug-flipped-position.md), and for [a relay's term that flips as its folder is written](bug-flipped-term-saved.md).

@@ -63,6 +63,5 @@ Acknowledgements, and what an import holds in memory, [came later](bug-flips-in-
 
 - A version while the leader applies its entry, before it is summed for the acknowledgement. And an import's own counts, options and list of tensors.
 - A row before a publisher has summed it, and an answer after a client has checked it. No check can cover those: a flip before the first sum leaves the very state that a caller who gave the other value would, and one after the last check is in the caller's own result.
-- [A position, or a subscription's mark,](bug-flipped-term-in-a-leader.md) on its way.
 - A publish's importances. They only order rows whose deadlines are not near, so no value and no proof of freshness depends on them.
 - A version between the check of a file and the store, during a start. No row from a disk is served or fed until another node has compared it, so that can cost a refusal, and no wrong answer: see [bug 67](bug-67-flipped-version-and-election.md).

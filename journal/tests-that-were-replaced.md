@@ -358,3 +358,8 @@ The rows that are left out are not counted, and escape `published` and `fresh` a
 | The audit's number of partitions is a variable. | It is still 12 in every older scenario, and their draws are the same. |
 | The tests of `budget` and `group` have new switches, and `catchUp`, `restoreAndAccept`, `dropTombstones` and `rescueFromExport` were split up. | The switches are off in older tests, which take the same steps. |
 | Four tests lost the mark of an open bug, and `TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten` has one more check. | Stricter. |
+
+## A liar sums its subscription
+
+The simulation's `lie` puts a false mark into a subscription. It now makes [that message's checksum](bug-flipped-position.md) again, as a liar would. Otherwise the lie would be refused as damage, and never judged.
+No assertion has changed.

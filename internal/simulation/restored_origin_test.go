@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -460,6 +461,7 @@ func (w *world) lie(n *node, encoded []byte) []byte {
 	for _, message := range frame.Messages {
 		if request := message.GetSubscribe(); request != nil {
 			request.Known = falsehood
+			message.PositionChecksum = feed.SumOfPosition(message)
 		}
 	}
 	if frame.Ping != 0 {

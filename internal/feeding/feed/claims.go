@@ -50,6 +50,26 @@ func CheckClaims(claims *wire.Claims) error {
 	return nil
 }
 
+// SumOfPosition returns the checksum of all by which a message says how far its copy has got. A subscription's hints are left out: they only order rows.
+func SumOfPosition(message *wire.Message) uint32 {
+	var sum wordSum
+	if p := message.Position; p != nil {
+		sum = sum.add(uint64(len(p.Ids))).add(p.Ids...).add(p.Afters...).add(p.Highest, p.Restamped)
+		if p.Current {
+			sum = sum.add(1)
+		}
+	}
+	if request := message.GetSubscribe(); request != nil {
+		sum = sum.add(request.Frontier, request.Marked, request.Known.GetTerm(), request.Known.GetVersion())
+	}
+	return sum.finish()
+}
+
+// PositionIntact reports false if a message has that checksum, and fails it.
+func PositionIntact(message *wire.Message) bool {
+	return message.PositionChecksum == 0 || message.PositionChecksum == SumOfPosition(message)
+}
+
 func sumOfStart(start *wire.Start) uint32 {
 	sum := wordSum(0).add(start.Frontier, start.Horizon, start.Restamped)
 	if start.Unverified {

@@ -195,7 +195,9 @@ func (r *refill) beginFetch(now time.Duration) bool {
 	f.rows.AskForFill(request)
 	f.receiver = receiver
 	r.fetch, r.tried = f, append(r.tried, host.Remote.Name)
-	f.Post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}})
+	message := &wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}}
+	message.PositionChecksum = feed.SumOfPosition(message)
+	f.Post(message)
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -101,6 +102,7 @@ func (out *Outbound) announce(now time.Duration, message *wire.Message) {
 	position := out.copy.positionBy(out.copy.soundHistory())
 	message.Position = encodePosition(position.For(min(out.receiverHighest, position.Highest)))
 	message.Position.Current = out.copy.isCurrent(now)
+	message.PositionChecksum = feed.SumOfPosition(message)
 	if !overtakes(message) {
 		out.announced = position.Term()
 	}
@@ -111,8 +113,11 @@ func (out *Outbound) announce(now time.Duration, message *wire.Message) {
 func overtakes(message *wire.Message) bool { return message.GetChecked() != nil }
 
 // senderPosition returns where a session's sender stood, at least, when it made a message.
-// It reports false if what the sender announced has been damaged since.
+// It reports false if what the sender announced has been damaged, on its way or since.
 func (in *Inbound) senderPosition(message *wire.Message) (position history.Position, sound bool) {
+	if !feed.PositionIntact(message) {
+		return position, false
+	}
 	if message.Position != nil {
 		position = decodePosition(message.Position)
 		if !overtakes(message) {

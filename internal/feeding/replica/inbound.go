@@ -84,7 +84,9 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	c.Inbound = append(c.Inbound, in)
 	peer.subscribed.Store(true)
 	position := c.positionBy(c.soundHistory())
-	in.Post(&wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}, Position: encodePosition(position.Since(position.Highest))})
+	message := &wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}, Position: encodePosition(position.Since(position.Highest))}
+	message.PositionChecksum = feed.SumOfPosition(message)
+	in.Post(message)
 }
 
 // hurriesPerTarget limits what hosts can make a relay send over a budgeted link.
@@ -141,6 +143,10 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 	defer c.RepairIfDamaged(context.Now)
 	switch body := message.Body.(type) {
 	case *wire.Message_Subscribe:
+		if !feed.PositionIntact(message) {
+			c.refuseDamaged(c.SessionOf(peer, message))
+			return
+		}
 		c.accept(context.Now, c.SessionOf(peer, message), body.Subscribe, decodePosition(message.Position))
 	case *wire.Message_Question, *wire.Message_Answer:
 		c.Policy.HandleOther(peer, context, message)
@@ -176,7 +182,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	c := in.copy
 	sender, sound := in.senderPosition(message)
 	if !sound {
-		c.Log.Warn("beginning a feed again, since its sender's terms were damaged here: check this machine's memory", "from", in.Peer.Remote.Name)
+		c.Log.Warn("beginning a feed again, since its sender's terms were damaged: check the memory of both machines", "from", in.Peer.Remote.Name)
 		in.Unsubscribe()
 		return
 	}

@@ -95,6 +95,13 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	out.notify()
 }
 
+// refuseDamaged ends a subscription that fails its checksum, and believes nothing of it. The receiver asks again.
+// Any peer can send such messages without end, so they are not warned of.
+func (c *Copy) refuseDamaged(s Session) {
+	c.Log.Debug("refused a subscription that fails its checksum", "from", s.Peer.Remote.Name)
+	s.Post(endMessage())
+}
+
 // passingOverride reports whether the copy has begun to follow an override, and a receiver with this frontier should wait until it has done so.
 // Its rows have their new versions before its frontier passes the override, and only then does it offer checks (feed/vouch.go).
 // A comparison in between would find every row newer, and send them all. A receiver that has nothing need not wait.

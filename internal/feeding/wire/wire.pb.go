@@ -1018,6 +1018,9 @@ type Message struct {
 	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// On a Subscribe, and from a sender whenever it has entered another term.
 	Position *Position `protobuf:"bytes,41,opt,name=position,proto3" json:"position,omitempty"`
+	// Of the position, and of a Subscribe's frontier and marks; see feed.SumOfPosition. An older release leaves it out.
+	// It is outside both, so that it also shows one that has been lost.
+	PositionChecksum uint32 `protobuf:"fixed32,42,opt,name=position_checksum,json=positionChecksum,proto3" json:"position_checksum,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Subscribe
@@ -1095,6 +1098,13 @@ func (x *Message) GetPosition() *Position {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *Message) GetPositionChecksum() uint32 {
+	if x != nil {
+		return x.PositionChecksum
+	}
+	return 0
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -3754,11 +3764,12 @@ const file_wire_proto_rawDesc = "" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
 	"\x05hears\x18\x04 \x01(\fR\x05hears\x12\x1d\n" +
-	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\"\x9d\t\n" +
+	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\"\xca\t\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x122\n" +
-	"\bposition\x18) \x01(\v2\x16.freshet.wire.PositionR\bposition\x127\n" +
+	"\bposition\x18) \x01(\v2\x16.freshet.wire.PositionR\bposition\x12+\n" +
+	"\x11position_checksum\x18* \x01(\aR\x10positionChecksum\x127\n" +
 	"\tsubscribe\x18\x03 \x01(\v2\x17.freshet.wire.SubscribeH\x00R\tsubscribe\x12=\n" +
 	"\vdifferences\x18\x04 \x01(\v2\x19.freshet.wire.DifferencesH\x00R\vdifferences\x12+\n" +
 	"\x05reads\x18\x05 \x01(\v2\x13.freshet.wire.ReadsH\x00R\x05reads\x12=\n" +
