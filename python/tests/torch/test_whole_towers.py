@@ -545,6 +545,55 @@ def test_a_row_that_is_edited_by_hand_in_two_moves_is_not_published_between_them
         raise HalfAnEditError
 
 
+@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-wrapper-without-hooks.md")
+def test_a_wrapper_that_calls_no_hook_is_not_published_half_way_through_its_step(publisher):
+    users = nn.Embedding.from_pretrained(torch.zeros(1, 8), freeze=False)
+    inner = optim.SGD(users.parameters())
+
+    class Wrapper(optim.Optimizer):
+        def __init__(self):
+            self.param_groups = inner.param_groups
+
+        @torch.no_grad()
+        def step(self):
+            inner.step()
+            users.weight[0, :4] = 1
+            if not mirror._stepping:  # No round would end during a step.
+                let_a_round_pass(mirror)
+            users.weight[0, 4:] = 1
+
+    wrapper = Wrapper()
+    mirror, seen = attach(publisher, wrapper, {"users": users}, **QUICKLY)
+    with mirror:
+        wrapper.step()
+    if {0, 1} in seen:
+        raise HalfAnEditError
+
+
+@pytest.mark.parametrize("kind", ["subclass", "listed_wrapper", "unlisted_wrapper"])
+def test_a_compiled_step_lasts_beyond_the_step_inside_it(publisher, kind):
+    users = nn.Embedding.from_pretrained(torch.zeros(1, 8), freeze=False)
+    inner, stepping = optim.SGD(users.parameters()), []
+
+    @torch.compiler.disable
+    def look():
+        stepping.append(mirror._stepping)
+
+    class Outer(optim.SGD):
+        def step(self):
+            super().step() if kind == "subclass" else inner.step()
+            look()
+
+    outer = Outer(users.parameters())
+    step = torch.compile(outer.step, backend="eager")
+    mirror, _ = attach(publisher, inner if kind == "unlisted_wrapper" else outer, {"users": users}, **QUICKLY)
+    with mirror:
+        for _ in range(2):
+            step()
+            look()
+    assert stepping == [True, False, True, False]
+
+
 class LeftOutError(Exception):
     pass
 
