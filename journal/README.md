@@ -261,6 +261,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A ping that flipped on its way made a mark look newer](bug-flipped-ping.md)
 - [One flipped bit in a leader's terms stopped a region for good](bug-flipped-term-in-a-leader.md)
 - [A relay saved a term that had flipped since its last tick](bug-flipped-term-saved.md)
+- [A position that flipped on its way was believed](bug-flipped-position.md)
 - [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
 - [One flipped bit had a member skip acknowledged publishes](bug-flips-in-writers.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
@@ -274,6 +275,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
 - [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
+- [A wrapper that calls no hook can be published half way through its step](bug-wrapper-without-hooks.md) (open)
+- [A full mesh can pass the bound while a region changes its relays](bug-full-mesh-changes-relays.md) (open)
 - [A tower could still be published between its two optimizers](bug-half-an-update-still.md)
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
 - [A sender's message could excuse the silence of another session](bug-held-message-of-another-session.md)
