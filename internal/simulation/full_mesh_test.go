@@ -72,4 +72,3 @@ func refusalInAFullMesh(t *testing.T, rate float64, change bool) (refused time.D
 	})
 	return refused
 }
-
