@@ -358,6 +358,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A retired table stopped the import of a whole salvage](bug-retired-table-stops-a-salvage.md)
+- [A loss goes unseen if the origin's running machines are rolled back](bug-rolled-back-while-running.md) (open)
 - [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
 - [A lookup that waited until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)
 - [A relay's rows could be newer than its saved catalog](bug-rows-saved-before-their-catalog.md)
@@ -372,6 +373,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [In a new cluster, a second salvage brought back rows that the first knew to be deleted](bug-second-salvage-into-a-new-cluster.md)
 - [A second salvage could not be judged against the first](bug-second-salvage.md)
 - [Rows that a mirror sent landed after it was left in a long outage](bug-sent-row-lands-late.md)
+- [Hosts go backward if the origin loses what they served just before they crashed](bug-served-before-it-is-noted.md) (open)
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](bug-set-aside-folder-deleted-too-soon.md)
 - [A stolen relay could have a node set its rows aside without end](bug-set-aside-without-end.md)
 - [One Ctrl-C in a loop with two optimizers published half an update](bug-signal-in-the-mirrors-hook.md)
@@ -382,6 +384,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The PyTorch adapters passed over state that no row carries](bug-state-that-no-row-carries.md)
 - [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
+- [A replaced trainer's unanswered publish comes back with a returning disk](bug-tail-that-may-be-acknowledged.md) (open)
 - [Any caller could have a node hold 600 KiB a connection, uncounted](bug-tls-message-after-the-handshake.md)
 - [Each replica of a `DMPCollection` published the same tables](bug-torchrec-replicas.md)
 - [One open update kept all later updates by hand from being published](bug-tower-frozen-by-an-open-update.md)

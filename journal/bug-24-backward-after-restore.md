@@ -20,7 +20,7 @@ So did a plain host after a crash. If only hosts were ahead, `freshet override` 
 **Cost.** A plain host now writes and syncs one small file each second while rows are published. `Subscribe` and `Progress` have a new field each.
 A lying host can keep its shard's restarted nodes refusing if both relays restart at once, and a lying relay can stop its own region until an override.
 
-**Left.** [No design can see a loss that nobody knows of](bug-restore-that-nobody-knows-of.md). Two narrower windows remain. `known` trails what was served by a second or two.
-And a relay that is already restored does not listen to a host, so it goes backward if it became ready before that host could reach it.
+**Left.** [No design can see a loss that nobody knows of](bug-restore-that-nobody-knows-of.md). That includes a relay which becomes ready before the only host that knows can reach it.
+And `known` trails what was served by a second or two, which is [an open bug of its own](bug-served-before-it-is-noted.md).
 
 **Found by** the audit, for the list of known bugs.

@@ -12,7 +12,6 @@ the last 65,536, which is 18 hours of a busy group. A version begins with its se
 **Cost.** Up to 64 KB of terms for each copy, and 1 MB of runs for each group, in memory and in images. An honest region that misses 4,096 terms needs an override, or empty folders.
 A node of an earlier release ignores a history of over 256 terms.
 
-**Left.** If the rolled-back machines' clocks go through the lost seconds again while the region is away, and the group issues the very version of the relay's last mark, nothing shows.
-That needs a hash of the log in every mark, which was not built. Only the origin checks the runs, so in such a rollback a host that is ahead of emptied relays is not noticed once the versions have passed it.
+**Left.** If the rolled-back machines' clocks go through the lost seconds again, or only a host is ahead, the loss can still go unseen. That is [an open bug](bug-rolled-back-while-running.md).
 
 **Found by** the review that made the list of known bugs.

@@ -17,7 +17,7 @@ Those rows are in doubt if a writer was replaced after the fork, and before any 
 
 **Cost.** A file `PROVENANCE` in each folder that is set aside, and a field in checkpoints, manifests and `RescueRequest`. Folders and origins of an earlier release behave as before. A leader that wakes refuses publishes until its next confirmation.
 
-**What is merged still, and must be.** A tail that was logged before an override, with no fence but that override's, comes back to rows that nobody has written since. Take two runs in which a follower loses its disk
+**What is merged still, and must be,** is [an open bug](bug-tail-that-may-be-acknowledged.md). A tail that was logged before an override, with no fence but that override's, comes back to rows that nobody has written since. Take two runs in which a follower loses its disk
 just after the leader has logged a publish. In one it had stored the entry, and the publish was acknowledged. In the other it had not. The leader stops before it records a commit, so every disk that is left is the same in both.
 A returning disk must bring back the first, and so it brings back the second. That publish was sent before the fence and had no answer, so its trainer could not count on its absence. An [import](bug-merge-undoes-a-rollback.md) puts it in doubt.
 Members that an override has left out also go on taking publishes for as long as they have a leader that they confirm, since they know of no fence.

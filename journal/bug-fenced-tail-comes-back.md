@@ -14,4 +14,4 @@ Those are never set aside. If nothing else is lacking and there was no override,
 
 **Cost.** A new field in verdicts.
 
-**Left.** A tail that an override or a restore went on without is merged whole, unless [its writer was fenced in between](bug-fenced-tail-after-an-override.md). Nothing can tell which of it was acknowledged.
+**Left.** A tail that an override or a restore went on without is merged whole, unless [its writer was fenced in between](bug-fenced-tail-after-an-override.md). Nothing can tell which of it was acknowledged. That is [an open bug](bug-tail-that-may-be-acknowledged.md).

@@ -10,5 +10,6 @@ an empty folder may cost only time. Every disk, process and message that they ca
 Only a record outside the cluster could tell the two apart. One folder that knows is enough, if its node can reach the origin or the restarted relays in time.
 
 **Test.** `TestNoHostGoesBackwardAfterEveryCopyThatKnewIsGone` is marked as expected to fail. Its control keeps one relay's folder, and passes.
+So is `TestNoRelayGoesBackwardWhileTheOnlyHostThatKnowsIsOutOfReach`, in which one host knows, and is paused. A relay that has become ready meanwhile does not stop when that host returns, since a host may lie.
 
 **Found by** the author of the fix for bug 24.

@@ -1,0 +1,79 @@
+package group_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+// One follower is cut off. The leader logs a publish and stops, and the other follower loses its disk. The first is
+// overridden, the trainer is restarted, and the leader's folder returns. If the lost disk had stored the publish, it
+// was acknowledged, and must come back. If not, the trainer's restart should have fenced it. No disk that is left tells which.
+func TestAnUnacknowledgedPublishIsNotMergedAfterItsTrainerHasRestarted(t *testing.T) {
+	if knownbug.StillFails(t, `(?s)took effect after its writer was opened again.*--- PASS: \w+/acknowledged`) {
+		return
+	}
+	for name, stored := range map[string]bool{"acknowledged": true, "unacknowledged": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(1, 3, 1)
+			r := &rescues{world: w, pasts: map[string]uint64{}, shelves: map[*machine][]*disk.Memory{}}
+			w.rescues, w.calm = r, true
+			open := func(epoch uint64) {
+				leader := w.leader(0).process
+				entry, _ := ledger.OpenEntry(leader.wall(), ledger.Stamp{Writer: "trainer", Epoch: epoch})
+				r.proposeAndWait(leader, entry)
+			}
+			rows := batch.Batch{Table: table, IDs: []uint64{1}, Values: bytes.Repeat([]byte{1, 2, 3, 4}, table.Dimension())}
+			published := func() (found bool) {
+				w.leader(0).process.watchers[0].View().Read(table, []row.Key{table.Key(1)}, func(_ int, got row.Row) { found = !got.Deleted() })
+				return found
+			}
+			if err := w.play(func() {
+				for _, m := range w.machines {
+					m.start()
+				}
+				r.awaitWhole()
+				open(1)
+				w.run(time.Second)
+				leader, lost, survivor := w.machines[0], w.machines[1], w.machines[2]
+				w.isolate(survivor, time.Second)
+				if !stored {
+					w.isolate(lost, time.Second)
+				}
+				acknowledged := false
+				entry, _ := ledger.PublishEntry(leader.process.wall(), ledger.Stamp{Writer: "trainer", Epoch: 1, Sequence: 1}, rows, w.shape, 0)
+				_ = leader.process.node.Propose(leader.process.clock(), 0, entry, func(_ uint64, err error) { acknowledged = err == nil })
+				for end := w.now + 100*time.Millisecond; !acknowledged && w.now < end; {
+					w.run(time.Millisecond)
+				}
+				leader.keepDown()
+				r.changeDisks(map[*machine]*disk.Memory{lost: disk.NewMemory()})
+				w.run(8 * time.Second)
+				r.overrideAsOperator(0)
+				w.run(8 * time.Second)
+				open(2)
+				if acknowledged != stored || published() {
+					w.violate("the story did not unfold")
+				}
+
+				leader.bringUp()
+				r.awaitWhole()
+				r.merge()
+				if acknowledged && !published() {
+					w.violate("an acknowledged publish did not come back with its disk")
+				}
+				if !acknowledged && published() {
+					w.violate("a publish that nobody acknowledged took effect after its writer was opened again")
+				}
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
