@@ -345,6 +345,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`redelete` said nothing of rows that a copy with no position lacked](bug-redelete-silent-without-a-position.md)
 - [`redelete` deleted rows that the origin had added after the fork](bug-redelete-takes-added-rows.md)
 - [A refill could bring back a deleted row](bug-refill-revives-a-row.md)
+- [A call that ran out of time could lose the reason why it had been refused](bug-refusal-lost-at-a-deadline.md)
 - [A refused caller on a node's machine put a link over its budget](bug-refused-caller-on-a-nodes-machine.md)
 - [Overrides that were refused used up the folders for setting rows aside](bug-refused-overrides-use-up-folders.md)
 - [A Reader that was refused redialled for ever, over the budget](bug-refused-reader-redials.md)

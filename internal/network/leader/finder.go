@@ -107,6 +107,7 @@ func (f *Finder) DoPublish(ctx context.Context, group int, call func(context.Con
 
 func (f *Finder) do(ctx context.Context, to route, call func(context.Context, *grpc.ClientConn) error) error {
 	group := to.group
+	var refusal error // the last that a node gave, since ctx may end in the middle of an attempt, which then says nothing
 	for {
 		term := f.current(to)
 		var err error
@@ -125,6 +126,11 @@ func (f *Finder) do(ctx context.Context, to route, call func(context.Context, *g
 			cancel()
 			if !Transient(err) {
 				return err
+			}
+			if code := status.Code(err); code != codes.Canceled && code != codes.DeadlineExceeded {
+				refusal = err
+			} else if refusal != nil {
+				err = fmt.Errorf("%v; before that: %v", err, refusal)
 			}
 			pause = time.After(retryPause)
 		}

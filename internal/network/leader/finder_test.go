@@ -1,0 +1,32 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// An import goes by that reason to tell an origin that awaits an override from one that is slow.
+func TestACallThatEndsInMidAttemptSaysWhyItWasRefused(t *testing.T) {
+	f := NewFinder(nil, nil)
+	defer f.Close()
+	f.record("origin", &claims{connection: &grpc.ClientConn{}, terms: map[uint32]uint64{0: 1}}, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	attempts := 0
+	err := f.Do(ctx, 0, func(context.Context, *grpc.ClientConn) error {
+		if attempts++; attempts == 1 {
+			return status.Error(codes.Unavailable, "the origin is behind")
+		}
+		cancel()
+		return status.FromContextError(ctx.Err()).Err()
+	})
+	if !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "the origin is behind") {
+		t.Errorf("got %v", err)
+	}
+}
