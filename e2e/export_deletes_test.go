@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -54,6 +55,29 @@ func TestRedeleteTakesAnExportsDeleteInAPartitionThatNoFolderHas(t *testing.T) {
 	c.publishUsers(trainer, 2, nil, ids[50:])
 	c.mustCommand("export", exported)
 	c.rescueFromExport(backups, exported, host.Data)
+}
+
+// The host has the tombstones of 50 rows. Half of them are added again, backed up and deleted before the export.
+func TestAnOlderTombstoneHidesNoDeleteThatOnlyAnExportKnows(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host, ids, exported := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(0), t.TempDir()
+	c.publishUsers(trainer, 1, ids, nil)
+	c.awaitEqual(trainer)
+	early := c.backUpOrigin()
+	c.publishUsers(trainer, 2, nil, ids[50:])
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.publishUsers(trainer, 3, ids[75:], nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 4, nil, ids[75:])
+	c.mustCommand("export", exported)
+	rescued := c.rescueFromExport(backups, exported, host.Data)
+
+	// To an earlier backup, the tombstones and the export show the same deletes.
+	c.restartOn(early, c.Origins...)
+	if output := c.mustCommand("redelete", rescued, "--dry-run"); !regexp.MustCompile(`users +50 +0 +0\n`).MatchString(output) {
+		t.Errorf("each row should be counted once: %s", output)
+	}
 }
 
 // The export is interrupted after the first file of each partition. Before it goes on, rows are written, backed up and deleted.

@@ -236,6 +236,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A delete that a lost origin knew of only from an import was undone](bug-delete-known-only-from-an-import.md)
 - [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
+- [An older tombstone hid a delete that only an export knew of](bug-older-tombstone-hides-a-delete.md)
 - [Some deletes that only an export knew of were not made again](bug-deletes-that-an-export-still-misses.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)

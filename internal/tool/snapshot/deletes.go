@@ -359,6 +359,7 @@ func (m *importer) reportForeignDeletes(ctx context.Context, salvage *Salvage, s
 }
 
 // offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.
+// A tombstone from before an export does not count, since the row may have been added and deleted again in between.
 // If the salvage has no position, the origin finds them all in doubt, so they are only counted.
 func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice, deletes Deletes, deletesIntact func() bool) error {
 	if !salvage.mayLackDeleted(s, deletes) || m.isForeign(salvage) {
@@ -368,8 +369,12 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 	if err != nil {
 		return err
 	}
-	table, knownTotal := idOf(s.table), m.ids.total(s)
+	table, knownTotal, beforeExport := idOf(s.table), m.ids.total(s), map[uint64]Tombstone{}
 	for _, tombstone := range deletes.Tombstones {
+		if tombstone.Version < spanOf(deletes.Exported, table.Key(tombstone.ID)).Last {
+			beforeExport[tombstone.ID] = tombstone
+			continue
+		}
 		known = append(known, uint64(table.Key(tombstone.ID)))
 		knownTotal += uint64(table.Key(tombstone.ID))
 	}
@@ -390,7 +395,13 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 			return earliest, latest
 		}
 		earliest, latest := pick()
-		if err := m.offerAbsent(ctx, salvage, s, earliest, latest, func() bool {
+		var offered []Tombstone
+		for _, absent := range earliest {
+			if tombstone, ok := beforeExport[absent.ID]; ok {
+				offered = append(offered, tombstone)
+			}
+		}
+		if err := m.offerAbsent(ctx, salvage, s, earliest, latest, offered, func() bool {
 			again, _ := pick()
 			return slices.Equal(earliest, again) && total(known) == knownTotal && deletesIntact() && answer.CheckList(request, page) == nil
 		}); err != nil {
@@ -404,17 +415,18 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 
 // offerAbsent offers rows as of the earliest version at which each may have been found absent.
 // Those that would be deleted only as of the latest are undecided: the origin may have added them after they were looked for.
-func (m *importer) offerAbsent(ctx context.Context, salvage *Salvage, s slice, earliest, latest []Tombstone, intact func() bool) error {
+// offered has the tombstones by which some of the rows have been judged already, so that none is counted twice.
+func (m *importer) offerAbsent(ctx context.Context, salvage *Salvage, s slice, earliest, latest, offered []Tombstone, intact func() bool) error {
 	if len(earliest) == 0 {
 		return nil
 	}
+	counted, err := m.countDeletes(ctx, salvage, s, offered, false)
+	if err != nil {
+		return err
+	}
 	var atMost *freshetv1.RescueResponse
 	if !slices.Equal(earliest, latest) {
-		request := m.newDeletes(salvage, s, latest, true)
-		request.DryRun = true
-		batch.SumRescue(request)
-		var err error
-		if atMost, err = patiently(ctx, m.Origin.Rescue, request); err != nil {
+		if atMost, err = m.countDeletes(ctx, salvage, s, latest, true); err != nil {
 			return err
 		}
 	}
@@ -422,11 +434,25 @@ func (m *importer) offerAbsent(ctx context.Context, salvage *Salvage, s slice, e
 	if err != nil {
 		return err
 	}
-	undecided := max(0, int(atMost.GetDeleted())-int(counts.Deleted))
+	deleted := max(counts.Deleted, min(counted.GetDeleted(), atMost.GetDeleted()))
+	undecided := max(0, int(atMost.GetDeleted())-int(deleted))
+	doubtful := max(0, int(max(counts.Doubtful, atMost.GetDoubtful()))-int(counted.GetDoubtful()))
 	m.count(s.table, func(o *Outcome) {
-		o.Kept, o.Undecided = o.Kept+int(max(counts.Doubtful, atMost.GetDoubtful()))+undecided, o.Undecided+undecided
+		o.Deleted -= int(min(counts.Deleted, counted.GetDeleted()))
+		o.Kept, o.Undecided = o.Kept+doubtful+undecided, o.Undecided+undecided
 	})
 	return nil
+}
+
+// countDeletes has the origin judge deletes and make none. It returns nil if there are none.
+func (m *importer) countDeletes(ctx context.Context, salvage *Salvage, s slice, deletes []Tombstone, absent bool) (*freshetv1.RescueResponse, error) {
+	if len(deletes) == 0 {
+		return nil, nil
+	}
+	request := m.newDeletes(salvage, s, deletes, absent)
+	request.DryRun, request.TakeDoubtful = true, false
+	batch.SumRescue(request)
+	return patiently(ctx, m.Origin.Rescue, request)
 }
 
 // newDeletes returns a request that has no checksum yet.
