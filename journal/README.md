@@ -236,7 +236,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A delete that a lost origin knew of only from an import was undone](bug-delete-known-only-from-an-import.md)
 - [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
 - [A delete that only an export knew of was not made again](bug-delete-that-only-an-export-knows.md)
-- [An older tombstone hid a delete that only an export knew of](bug-older-tombstone-hides-a-delete.md)
 - [Some deletes that only an export knew of were not made again](bug-deletes-that-an-export-still-misses.md)
 - [A Go publisher that was denied spun, and told nobody](bug-denied-publisher-spins.md)
 - [An override dropped a host's table before the host had set it aside](bug-drop-before-setting-aside.md)
@@ -260,9 +259,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One flipped bit in a host's bound let it serve past the bound](bug-flipped-bound.md)
 - [One flipped bit in a relay's highest mark stopped its region for good](bug-flipped-claim.md)
 - [A ping that flipped on its way made a mark look newer](bug-flipped-ping.md)
+- [A position that flipped on its way was believed](bug-flipped-position.md)
 - [One flipped bit in a leader's terms stopped a region for good](bug-flipped-term-in-a-leader.md)
 - [A relay saved a term that had flipped since its last tick](bug-flipped-term-saved.md)
-- [A position that flipped on its way was believed](bug-flipped-position.md)
 - [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](bug-flips-in-a-client.md)
 - [One flipped bit had a member skip acknowledged publishes](bug-flips-in-writers.md)
 - [A bit that flipped in an answer reached the ranker](bug-flips-that-nothing-checks.md)
@@ -271,13 +270,12 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A new cluster kept rows that a newer region had deleted and forgotten](bug-forgotten-delete-in-a-new-cluster.md)
 - [A new cluster keeps deleted rows if the copy that loaded it is not salvaged again](bug-forgotten-delete-without-the-first-copy.md) (open)
 - [A host that is frozen with its clock serves rows that are past the bound](bug-frozen-clock.md) (open)
+- [A full mesh can pass the bound while a region changes its relays](bug-full-mesh-changes-relays.md) (open)
 - [A module that `fully_shard` had gathered passed for a whole one](bug-gathered-by-fsdp.md)
 - [A second override went back to a history that the first had given up, if that had a leader](bug-given-up-history-has-a-leader.md)
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](bug-guessed-folder-outlived-an-override.md)
 - [An edit of a tower by hand, outside any step, was published half done](bug-half-a-hand-edit.md)
 - [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
-- [A wrapper that calls no hook can be published half way through its step](bug-wrapper-without-hooks.md) (open)
-- [A full mesh can pass the bound while a region changes its relays](bug-full-mesh-changes-relays.md) (open)
 - [A tower could still be published between its two optimizers](bug-half-an-update-still.md)
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
 - [A sender's message could excuse the silence of another session](bug-held-message-of-another-session.md)
@@ -300,6 +298,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A ranker loaded the weights of a new layout under the digest of the old](bug-layout-apart-from-weights.md)
 - [`load_dense` took weights of another layout while a table changed size](bug-layout-during-a-resize.md)
 - [A new layout vouched for the weights that an earlier release had imported](bug-layout-over-unknown-weights.md)
+- [A folder in use was taken for a copy, after a step of the clock or a kill in an upgrade](bug-live-folder-taken-for-a-copy.md)
 - [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
 - [A long comparison was taken for a sick relay, and never ended](bug-long-comparison-taken-for-sickness.md)
 - [A mirror could crash its trainer on Python 3.11](bug-look-at-other-threads-crashes.md)
@@ -324,6 +323,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A moved relay's old process took hosts away from the new one](bug-old-process-takes-hosts-away.md)
 - [An earlier release's ranker checked no layout once a tower had changed size](bug-old-ranker-after-a-resize.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
+- [An older tombstone hid a delete that only an export knew of](bug-older-tombstone-hides-a-delete.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)
@@ -409,4 +409,5 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A session was ended as stuck while its layer waited its turn](bug-waiting-layer-taken-for-stuck.md)
 - [`load_dense` checked only the number of weights that no digest described](bug-weights-without-a-layout.md)
 - [A wide `networks` entry locked another site out of its own nodes](bug-wide-network-locks-a-site-out.md)
+- [A wrapper that calls no hook can be published half way through its step](bug-wrapper-without-hooks.md) (open)
 - [The members' comparison left out the writers](bug-writers-not-compared.md)

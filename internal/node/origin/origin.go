@@ -141,12 +141,11 @@ func Run(ctx context.Context, options Options) (err error) {
 			_ = folder.Remove(disk.OriginalFile) // a disk that cannot do that takes no write either
 		}
 	}
-	raised, err := disk.RaiseFormat(folder)
-	if err == nil && raised && !copied {
-		err = disk.MarkOriginal(folder) // or the change would look like a backup's
-	}
-	if err != nil {
+	if err := disk.RaiseFormat(folder); err != nil {
 		return fmt.Errorf("data folder %s: %w", folder, err)
+	}
+	if !copied {
+		_ = disk.MarkOriginal(folder) // an earlier release's mark shows less. On a full disk it stays, until markOriginal
 	}
 	o.asides = &asides{path: options.Data, folder: folder, owner: owner}
 	if err := o.asides.removeUnfinished(); err != nil {

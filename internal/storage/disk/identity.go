@@ -119,14 +119,14 @@ func Sign(folder FS, self Identity) error {
 
 const originRole = "origin"
 
-// RaiseFormat has earlier releases refuse an origin's folder. It must come before the first write to the log, and reports whether it changed anything.
-func RaiseFormat(folder FS) (raised bool, _ error) {
+// RaiseFormat has earlier releases refuse an origin's folder. It must come before the first write to the log.
+func RaiseFormat(folder FS) error {
 	found, err := readSignature(folder)
 	if err != nil || found.Format == logFormat {
-		return false, err
+		return err
 	}
 	found.Format = logFormat
-	return true, Replace(folder, IdentityFile, found.writeTo)
+	return Replace(folder, IdentityFile, found.writeTo)
 }
 
 func (s signature) admit(self Identity) error {

@@ -89,3 +89,56 @@ func TestABackupThatIsWrittenOverAMarkedFolderShows(t *testing.T) {
 		}
 	}
 }
+
+// No test can set the time of a file's last change, so the mark's date is moved instead.
+func TestAStepOfTheClockChangesNoVerdictOnAFolder(t *testing.T) {
+	for name, c := range map[string]struct {
+		markedAt    time.Duration
+		writtenOver bool
+	}{
+		"it is put back before the mark is renewed":  {-time.Hour, false},
+		"it is put back before a backup is restored": {time.Hour, true},
+	} {
+		folder, err := OS(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		date := func(file string, offset time.Duration) error {
+			return os.Chtimes(filepath.Join(folder.String(), file), time.Time{}, time.Now().Add(offset))
+		}
+		err = errors.Join(WriteNote(folder, IdentityFile, "o1"), WriteNote(folder, "log-0", "of an earlier restore"), date("log-0", -24*time.Hour),
+			MarkOriginal(folder), date(OriginalFile, c.markedAt))
+		if c.writtenOver {
+			time.Sleep(30 * time.Millisecond) // files are dated by a coarse clock
+			err = errors.Join(err, WriteNote(folder, IdentityFile, "o1"))
+		}
+		if got := IsCopy(folder, "log-"); err != nil || got != c.writtenOver {
+			t.Errorf("%s: IsCopy is %v, with error %v", name, got, err)
+		}
+	}
+}
+
+func TestAFolderIsNoCopyIfItsNodeDiesJustAfterRaisingItsFormat(t *testing.T) {
+	folder, err := OS(t.TempDir())
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(30 * time.Millisecond) // files are dated by a coarse clock
+	}
+	check(err)
+	check(MarkOriginal(folder)) // of an empty folder, so that it lists nothing, like an earlier release's
+	check(Sign(folder, Identity{Role: originRole}))
+	if !IsCopy(folder) {
+		t.Error("an identity that was written after an earlier release's mark does not show")
+	}
+	check(os.Chtimes(filepath.Join(folder.String(), OriginalFile), time.Time{}, time.Now()))
+	if IsCopy(folder) {
+		t.Error("an earlier release's mark is not believed")
+	}
+	check(RaiseFormat(folder))
+	if IsCopy(folder) {
+		t.Error("the node's own change is taken for a backup's")
+	}
+}
