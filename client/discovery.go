@@ -21,7 +21,8 @@ import (
 )
 
 // forgetAfter is how long a host that no relay lists remains a last resort.
-// Hosts go on serving while their relays restart.
+// Hosts go on serving while their relays restart. One that has answered remains until ready hosts have taken its place,
+// since it serves until the bound, though its relays may refuse its release or be cut off from it.
 const forgetAfter = time.Minute
 
 // refusalRest is how long a relay that has placed the reader in another site is left alone.
@@ -79,6 +80,13 @@ func (s *server) noteSilence() { s.refusal.Store(&refusal{at: time.Now(), silent
 
 // proven reports whether it is more than a listing, which any host can make up.
 func (s *server) proven() bool { return s.answered.Load() || s.isRelay.Load() }
+
+// isNeeded reports whether it has answered, and holds a partition that is not served.
+func (s *server) isNeeded(served []bool) bool {
+	return s.answered.Load() && slices.ContainsFunc(s.shards, func(shard span) bool {
+		return slices.Contains(served[min(int(shard.first), len(served)):min(int(shard.end), len(served))], false)
+	})
+}
 
 // discovery learns a region's hosts from its relays. Apart from clusterID, it is not safe for concurrent use.
 type discovery struct {
@@ -259,9 +267,17 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 		d.resumed = now // a relay that returns answers before its hosts have found it
 	}
 	d.refreshed = now
+	served := make([]bool, len(view.holders))
+	for address, server := range d.servers {
+		for _, shard := range server.shards {
+			for p := shard.first; ready[address] && p < shard.end && int(p) < len(served); p++ {
+				served[p] = true
+			}
+		}
+	}
 	for _, address := range slices.Sorted(maps.Keys(d.servers)) {
 		server := d.servers[address]
-		if min(now.Sub(server.listed), now.Sub(d.resumed)) > forgetAfter {
+		if min(now.Sub(server.listed), now.Sub(d.resumed)) > forgetAfter && !server.isNeeded(served) {
 			server.connection.Close()
 			delete(d.servers, address)
 			continue

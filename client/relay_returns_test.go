@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,5 +52,53 @@ func TestAReaderKeepsItsHostsWhenARelayReturns(t *testing.T) {
 	d.resumed = longAgo
 	if _, err := d.refresh(t.Context()); err != nil || len(d.servers) != 0 {
 		t.Errorf("the reader has %d hosts after a minute in which none was listed: %v", len(d.servers), err)
+	}
+}
+
+// listingRelay lists the host that it is given.
+type listingRelay struct {
+	freshetv1.UnimplementedDirectoryServiceServer
+	host atomic.Pointer[freshetv1.Host]
+}
+
+func (r *listingRelay) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	return &freshetv1.DescribeResponse{Role: freshetv1.Role_ROLE_RELAY, Partitions: 2, Groups: 1, Hosts: []*freshetv1.Host{r.host.Load()}}, nil
+}
+
+// An upgraded relay lists no host of an earlier feed protocol, though that serves until the bound.
+func TestAReaderKeepsAnUnlistedHostUntilReadyOnesHaveTakenItsPlace(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	relay, serving := &listingRelay{}, grpc.NewServer()
+	freshetv1.RegisterDirectoryServiceServer(serving, relay)
+	go serving.Serve(listener)
+	defer serving.Stop()
+	host, err := dial(trust.Host, "127.0.0.1:1", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	address, longAgo := listener.Addr().String(), time.Now().Add(-2*forgetAfter)
+	unlisted := &server{connection: host, listed: longAgo, shards: []span{{0, 2}}}
+	unlisted.answered.Store(true)
+	d := &discovery{given: []string{address}, relays: map[string]*grpc.ClientConn{}, servers: map[string]*server{"host": unlisted}}
+	defer d.close()
+	if err := d.addRelay(address); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		shards      uint32
+		ready, kept bool
+	}{{1, false, true}, {2, true, true}, {1, true, false}} {
+		relay.host.Store(&freshetv1.Host{Address: "127.0.0.1:2", ShardCount: step.shards, Ready: step.ready})
+		d.refreshed, d.resumed = time.Now(), longAgo
+		view, err := d.refreshFromRelays(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if kept := slices.Contains(view.holders[1], unlisted); kept != step.kept {
+			t.Errorf("beside a host of one shard in %d, whose readiness is %v, it is kept: %v", step.shards, step.ready, kept)
+		}
 	}
 }

@@ -19,6 +19,7 @@ from freshet.table import Table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 
 #: How long a host that no relay lists remains a last resort. Hosts go on serving while their relays restart.
+#: One that has answered remains until ready hosts have taken its place, since it serves until the bound.
 _FORGET_AFTER = 60.0
 #: How long to wait for one relay, when another has answered.
 _LINGER = 3.0
@@ -60,6 +61,9 @@ class Host:
     def is_silent(self) -> bool:
         refusal = self.refusal
         return refusal is not None and refusal.silent
+
+    def is_needed(self, served: set[int]) -> bool:
+        return self.answered and not all(map(served.issuperset, self.shards))
 
 
 @dataclass(frozen=True)
@@ -182,11 +186,12 @@ class Discovery:
         self._last = first
         self._forget_removed_relays(descriptions)
         ready = {host.address for description in descriptions for host in description.hosts if host.ready}
+        served = set[int]().union(*{shard for address in ready for shard in self._hosts[address].shards})
         for address, host in list(self._hosts.items()):
             host.ready = address in ready
             if address in self._relays:
                 host.is_relay = True
-            if now - max(host.listed, self._resumed) > _FORGET_AFTER:
+            if now - max(host.listed, self._resumed) > _FORGET_AFTER and not host.is_needed(served):
                 self._hosts.pop(address).node.close()
         return self._routes(tables, first.partitions)
 
