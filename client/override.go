@@ -162,13 +162,15 @@ type decision struct {
 // decideTogether keeps the groups on one history. One that took no publish after a return to other folders looks,
 // by itself, as if those were still given up.
 func decideTogether(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideResponse, groups []uint32, mute []string) (decisions []decision) {
-	var goneOn, givenUp []uint32
+	var goneOn, givenUp, unknown []uint32
 	for _, group := range groups {
 		d := decide(nodes, answers, group, mute)
 		if decisions = append(decisions, d); d.goneOn {
 			goneOn = append(goneOn, group)
 		} else if d.givesUp {
 			givenUp = append(givenUp, group)
+		} else if d.waiting != "" || slices.ContainsFunc(answers, func(a *freshetv1.PlanOverrideResponse) bool { return a.GetPlans()[group].GetWaiting() != "" }) {
+			unknown = append(unknown, group) // its leader may not have heard the member that is waiting
 		}
 	}
 	for i, d := range decisions {
@@ -179,6 +181,9 @@ func decideTogether(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideRe
 			if d.waiting != "" {
 				decisions[i].waiting += "; " + d.waiting
 			}
+		} else if unknown != nil && d.givesUp && d.waiting == "" {
+			decisions[i].waiting = fmt.Sprintf("it would go back to a member that has followed an override, but groups %v cannot tell yet whether they would too: "+
+				"let every origin node that is running load and reach the others, or stop it", unknown)
 		}
 	}
 	return decisions

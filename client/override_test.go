@@ -59,3 +59,23 @@ func TestAnOverrideDoesNotTakeOneGroupBackToAHistoryThatAnotherHasLeft(t *testin
 		}
 	}
 }
+
+func TestAnOverrideTakesNoGroupBackWhileAnotherCannotTell(t *testing.T) {
+	type plans = map[uint32]*freshetv1.OverridePlan
+	givesWay := &freshetv1.OverridePlan{Action: "stops leading", Leading: true, GivesUp: true}
+	nodes := []*freshetv1.Node{{Name: "a"}, {Name: "b"}}
+	for name, c := range map[string]struct {
+		a, b  *freshetv1.OverridePlan // for the other group
+		waits bool
+	}{
+		"its leader has not heard the node": {&freshetv1.OverridePlan{Leading: true}, &freshetv1.OverridePlan{Waiting: "a does not answer"}, true},
+		"the node is still loading it":      {&freshetv1.OverridePlan{Leading: true, Waiting: "b is loading"}, nil, true},
+		"it has gone back already":          {nil, &freshetv1.OverridePlan{Leading: true}, false},
+		"it goes back too":                  {givesWay, &freshetv1.OverridePlan{Waiting: "a has a leader"}, false},
+	} {
+		answers := []*freshetv1.PlanOverrideResponse{{Plans: plans{0: givesWay, 1: c.a}}, {Plans: plans{1: c.b}}}
+		if d := decideTogether(nodes, answers, []uint32{0, 1}, nil)[0]; (d.waiting != "") != c.waits {
+			t.Errorf("%s: %+v", name, d)
+		}
+	}
+}
