@@ -31,7 +31,9 @@ A paused node whose connection loses most of its packets, and yet stays alive, c
 `TestConnectionsThatLoseEverythingSilenceNoOther`, `TestALeaseThatKeepsLapsingStillCarriesRows` and `TestALeaderCountsThoseWhoLatelyLedBeforeIt`. Taking out either gap, the bound or the count fails at least one.
 The audit's seeds 1175164 to 1175170 all held, two at a time on four cores, with fullest windows of 96.8 to 98.1%. Without the fix, the first two reached 101.2 and 102.2% on those cores.
 Run four at a time beside other tests, all seven kept the budget too, but the nodes were starved of CPU, and two runs failed `converge` or `hang`.
-No real run has tried a relay's loan or sublease, or an `egress` budget, with this fault.
+Without the fix, two of four runs that shared four cores failed the same `hang`. Both failures are of clients' calls to the origin, which no budget holds back.
+A tester's runs held with 30 to 60% loss once the link had returned (two runs, at most 98.3%), and with the fault at a relay (one run). None has tried an `egress` budget with this fault.
+The bound [turned a miscount into a throttle](bug-own-drops-stay-in-flight.md), which is fixed.
 
 **Cost.** After a failover, a handover, a relay's start, a loan or a sublease, the share is spent half a second later, and one second of it is lost in all. With two former leaders those are one second and two.
 A connection cannot fill a share over a round trip of more than 400 ms. In `TestWire`, use at 300 ms was 0.959 (0.957 before), at 80 ms 0.980 (0.982), and at 80 ms with 10% loss 0.940 (0.958). Those are single runs on a busy machine.
