@@ -277,3 +277,23 @@ def test_a_request_to_stop_in_a_group_publishes_no_half_edit_and_says_so(publish
         raise grouped(asyncio.CancelledError(), stop())
     assert isinstance(raised.value, freshet.FreshetError)
     assert seen["tower"] == [{0}]
+
+
+def test_an_error_that_is_raised_out_of_its_group_stops_the_mirror(publisher):
+    users, error = nn.Embedding.from_pretrained(torch.zeros(4, 8)), RuntimeError("as from PyTorch")
+    mirror, seen = attach(publisher, [], {"fp32": users}, every=3600)
+    mirror.flush()
+
+    def fail():
+        users.weight.data += 1
+        try:
+            raise ExceptionGroup("tasks", [error])
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from None
+
+    with pytest.raises(RuntimeError) as raised, mirror:
+        fail()
+    assert raised.value is error
+    with pytest.raises(freshet.FreshetError, match="closed"):
+        mirror.flush()
+    assert seen["fp32"] == [{0}]
