@@ -381,11 +381,11 @@ class Mirror:
     def _run(self) -> None:
         try:
             self._go_round()
-        except Exception as error:
+        except BaseException as error:
             with self._changed:
                 if not self._closed.is_set():
-                    _log.error("publishing has stopped: %s", error)
-                    self._failure = error
+                    self._failure = _as_failure(error)
+                    _log.error("publishing has stopped: %s", self._failure)
                 self._changed.notify_all()
 
     def _go_round(self) -> None:
@@ -538,6 +538,15 @@ class Mirror:
                 "whole: put each update inside `with mirror.step():`, or call mirror.mark after it",
                 changes.table.name,
             )
+
+
+def _as_failure(error: BaseException) -> Exception:
+    """Raised as it is, a callback's sys.exit would end the trainer with status 0, and its last changes unpublished."""
+    if isinstance(error, Exception):
+        return error
+    failure = FreshetError(f"{error!r} ended the mirror's thread: have on_published set a flag for the trainer instead")
+    failure.__cause__ = error
+    return failure
 
 
 def _snapshot(changes: Changes) -> Snapshot:

@@ -297,3 +297,18 @@ def test_an_error_that_is_raised_out_of_its_group_stops_the_mirror(publisher):
     with pytest.raises(freshet.FreshetError, match="closed"):
         mirror.flush()
     assert seen["fp32"] == [{0}]
+
+
+@pytest.mark.parametrize("stop", [SystemExit, KeyboardInterrupt, asyncio.CancelledError])
+def test_a_request_to_stop_from_on_published_fails_the_mirror(publisher, stop):
+    def on_published(*_):
+        raise stop
+
+    mirror = freshet.torch.attach(publisher, [], {"fp32": nn.Embedding(4, 8)}, on_published=on_published)
+    with pytest.raises(freshet.FreshetError, match="on_published") as raised:
+        mirror.flush()
+    assert isinstance(raised.value.__cause__, stop)
+    with pytest.raises(freshet.FreshetError, match="on_published"), mirror.step():
+        pass
+    with pytest.raises(freshet.FreshetError, match="on_published"), mirror:
+        pass
