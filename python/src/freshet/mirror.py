@@ -435,8 +435,7 @@ class Mirror:
     def _confirm(self) -> bool:
         """Reports whether the origin has answered. What it acknowledged counts only if no fence has come since."""
         try:
-            if self._tables:
-                self._publisher._confirm(self._tables[0].table, self._closed)
+            self._publisher._confirm([changes.table for changes in self._tables], self._closed)
         except TimeoutError as error:
             _log.warning("the origin will be asked again whether it still has what was published: %s", error)
             return False

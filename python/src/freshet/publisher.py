@@ -15,7 +15,7 @@ from freshet.answers import acknowledgement_intact, read_intact
 from freshet.arrays import Array, Positions
 from freshet.batch import Batch, new_stamp
 from freshet.credentials import Credentials, Folder
-from freshet.errors import FreshetError, explain, transient
+from freshet.errors import FencedError, FreshetError, explain, transient
 from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.interrupts import close_or_abandon
@@ -196,11 +196,21 @@ class Publisher:
             raise FreshetError(f"the origin refused: {explain(error)}") from None
         raise FreshetError("the publisher or its mirror is closed")
 
-    def _confirm(self, table: Table, withdrawn: threading.Event) -> None:
+    def _confirm(self, tables: Sequence[Table], withdrawn: threading.Event) -> None:
         """Raises FencedError if any group has fenced this publisher, as one does whose override may have lost its rows.
 
         It publishes no rows, but takes a sequence. A request without one would open the writer where it is not known.
+        It must name a table, and one that has been retired is refused. So it tries each, and raises the last refusal.
         """
+        for tried, table in enumerate(tables, 1):
+            try:
+                self._publish_no_rows(table, withdrawn)
+                return
+            except FreshetError as error:
+                if isinstance(error, FencedError) or tried == len(tables):
+                    raise
+
+    def _publish_no_rows(self, table: Table, withdrawn: threading.Event) -> None:
         deadline, answers = self._deadline(), []
         for group, lane in enumerate(self._lanes):
             request = PublishToGroupRequest(group=group, stamp=self._stamp, rows=Rows(table=table.name))
