@@ -316,6 +316,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An error that was raised out of its group left a mirror running](bug-error-out-of-its-group.md)
 - [`sys.exit` in `on_published` ended a mirror in silence](bug-exit-in-on-published.md)
 - [Retiring a table that no longer changed ended its mirror](bug-flush-names-a-retired-table.md)
+- [A mirror could fail if its tower gained a module without weights](bug-module-added-during-a-look.md)
 - [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)
 - [A new host answered callers of any site until a relay had spoken](bug-new-host-places-no-caller.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)

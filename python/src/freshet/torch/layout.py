@@ -308,7 +308,11 @@ def check_not_gathered(module: nn.Module, what: str) -> None:
 
     It hooks the state dict of just those modules that have a parameter which it shards.
     """
-    for part in list(module.modules()):
+    parts, seen = [module], {id(module)}
+    for part in parts:  # Not modules(), which fails if the trainer adds one meanwhile.
+        new = {id(child): child for child in list(part._modules.values()) if id(child) not in seen}
+        parts += [child for child in new.values() if child is not None]
+        seen.update(new)
         for hook in list(part._state_dict_pre_hooks.values()):
             if str(getattr(hook, "__module__", "")).startswith("torch.distributed.fsdp._fully_shard"):
                 raise ValueError(f"{what} is sharded by FSDP: list it in ignored_params, or give a module built apart")
