@@ -7,7 +7,7 @@
 
 **Cause.** After a forward pass, the outermost FSDP module keeps plain copies of its weights. The checks went by a tensor's type, and for an embedding only at `attach`.
 
-**Fix.** A module is refused if `fully_shard` has hooked its state dict, which it does for just those with a parameter that it shards. An embedding's type is checked whenever it is read.
+**Fix.** A module is refused if `fully_shard` has hooked its state dict, which it does for those with a parameter that it shards, [unless it is tied](bug-tied-to-a-gathered-module.md). An embedding's type is checked whenever it is read.
 
 **Tests.** `test_a_sharded_module_is_refused`, `test_a_module_that_is_sharded_after_attach_fails_the_next_flush`, `test_an_embedding_that_fsdp_ignores_is_mirrored`.
 

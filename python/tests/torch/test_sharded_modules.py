@@ -73,3 +73,30 @@ def test_an_embedding_that_fsdp_ignores_is_mirrored(publisher, how):
     with freshet.torch.attach(publisher, [], {"users": model[0]}) as mirror:
         pass
     assert mirror.published == 10
+
+
+@pytest.mark.parametrize("table", ["users", "tower"])
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_module_that_is_tied_to_a_gathered_one_is_refused(publisher, table, when):
+    model = make_model()
+    model[1].tied = tied = nn.Embedding(10, 8)
+    tied.weight = model[0].weight
+    if when == "before":
+        shard_and_evaluate(model)
+        with pytest.raises(ValueError, match=f"table '{table}' is sharded"):
+            freshet.torch.attach(publisher, [], {table: tied}).close()
+    else:
+        mirror = freshet.torch.attach(publisher, [], {table: tied}, every=3600)
+        mirror.flush()
+        shard_and_evaluate(model)
+        with pytest.raises(ValueError, match=f"table '{table}' is sharded"):
+            mirror.close()
+
+
+def test_an_ignored_embedding_that_fsdp_marks_for_its_buffer_is_mirrored(publisher):
+    model = make_model()
+    model[0].register_buffer("scale", torch.ones(1), persistent=False)
+    fully_shard(model, ignored_params={model[0].weight})
+    with freshet.torch.attach(publisher, [], {"users": model[0]}) as mirror:
+        pass
+    assert mirror.published == 10

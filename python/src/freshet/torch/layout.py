@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import itertools
 import secrets
+import sys
 import threading
 from collections.abc import Collection, Mapping
 
@@ -304,15 +305,32 @@ def check_plain(tensor: torch.Tensor, what: str) -> None:
 
 
 def check_not_gathered(module: nn.Module, what: str) -> None:
-    """After a forward pass, fully_shard may leave plain copies in a module. They may be rounded, and are later freed.
-
-    It hooks the state dict of just those modules that have a parameter which it shards.
-    """
+    """After a forward pass, fully_shard may leave plain copies in a module, which may be rounded and are freed."""
     parts, seen = [module], {id(module)}
     for part in parts:  # Not modules(), which fails if the trainer adds one meanwhile.
         new = {id(child): child for child in list(part._modules.values()) if id(child) not in seen}
         parts += [child for child in new.values() if child is not None]
         seen.update(new)
-        for hook in list(part._state_dict_pre_hooks.values()):
-            if str(getattr(hook, "__module__", "")).startswith("torch.distributed.fsdp._fully_shard"):
-                raise ValueError(f"{what} is sharded by FSDP: list it in ignored_params, or give a module built apart")
+        if _is_hooked_by_fsdp(part) or _is_tied_to_a_shard(part):
+            raise ValueError(f"{what} is sharded by FSDP: list it in ignored_params, or give a module built apart")
+
+
+def _is_hooked_by_fsdp(module: nn.Module) -> bool:
+    """fully_shard hooks the state dict of the first module that has each parameter which it shards."""
+    homes = (str(getattr(hook, "__module__", "")) for hook in list(module._state_dict_pre_hooks.values()))
+    return any(home.startswith("torch.distributed.fsdp._fully_shard") for home in homes)
+
+
+def _is_tied_to_a_shard(module: nn.Module) -> bool:
+    """Only FSDP's own records name the others. Its mark on them is also on some that it ignores, and on copies."""
+    registry = sys.modules.get("torch.distributed._composable_state")
+    if not (registry and vars(module).get("_is_fsdp_managed_module") and module._parameters):
+        return False
+    roots = [root() for root in registry._module_state_mapping.keyrefs()]
+    states = [registry._get_module_state(root) for root in roots if root is not None]
+    groups = [
+        group
+        for state in states
+        for group in getattr(state, "_fsdp_param_groups", None) or [getattr(state, "_fsdp_param_group", None)]
+    ]
+    return any(module in each._module_info.shared_modules for group in groups if group for each in group.fsdp_params)
