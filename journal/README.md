@@ -318,6 +318,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Retiring a table that no longer changed ended its mirror](bug-flush-names-a-retired-table.md)
 - [A mirror could fail if its tower gained a module without weights](bug-module-added-during-a-look.md)
 - [A module that was tied to a gathered one passed for a whole one](bug-tied-to-a-gathered-module.md)
+- [A mirror published uninitialised memory for an embedding that FSDP had summoned](bug-embedding-summoned-by-fsdp.md)
 - [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)
 - [A new host answered callers of any site until a relay had spoken](bug-new-host-places-no-caller.md)
 - [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](bug-new-signature-ignored.md)

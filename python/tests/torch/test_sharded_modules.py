@@ -100,3 +100,20 @@ def test_an_ignored_embedding_that_fsdp_marks_for_its_buffer_is_mirrored(publish
     with freshet.torch.attach(publisher, [], {"users": model[0]}) as mirror:
         pass
     assert mirror.published == 10
+
+
+@pytest.mark.parametrize("use_orig_params", [False, True])
+def test_an_embedding_is_refused_inside_summon_full_params(publisher, use_orig_params):
+    model = make_model()
+    wrapper = FullyShardedDataParallel(model, device_id=CPU, use_orig_params=use_orig_params)
+    with FullyShardedDataParallel.summon_full_params(wrapper), pytest.raises(ValueError, match="'users' is sharded"):
+        freshet.torch.attach(publisher, [], {"users": model[0]}).close()
+
+
+def test_an_embedding_that_is_wrapped_after_attach_fails_a_flush_inside_summon_full_params(publisher):
+    model = make_model()
+    mirror = freshet.torch.attach(publisher, [], {"users": model[0]}, every=3600)
+    mirror.flush()
+    wrapper = FullyShardedDataParallel(model, device_id=CPU)
+    with FullyShardedDataParallel.summon_full_params(wrapper), pytest.raises(ValueError, match="'users' is sharded"):
+        mirror.close()

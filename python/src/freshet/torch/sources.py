@@ -72,13 +72,17 @@ class EmbeddingRows(Matrix):
             raise ValueError(
                 f"the weight of {self._what} is not a floating-point matrix: mirror a module that has its whole rows"
             )
+        _check_not_summoned(module, self._what)
         self._refusal: ValueError | None = None
+        self._state: list[tuple[torch.Tensor, int]] = [(tensor, _edits(tensor)) for tensor in Layout(module).state()]
         self.pin()
         super().__init__(lambda: self._pinned)
 
     def pin(self) -> None:
         try:
             _check_embedding(self._module, self._what)
+            if not _are_the_same(Layout(self._module).state(), [tensor for tensor, _ in self._state]):
+                _check_not_summoned(self._module, self._what)
         except ValueError as error:
             self._refusal = error
         else:
@@ -224,6 +228,22 @@ def _check_embedding(module: nn.Module, what: str) -> None:
             f"{what} has another weight each time that it is read, as with dropout or spectral_norm: "
             "apply those to its output"
         )
+
+
+def _check_not_summoned(module: nn.Module, what: str) -> None:
+    """Inside summon_full_params a weight looks whole. Its memory is then freed, and is later there before its values.
+
+    Without use_orig_params, FSDP marks a module alike whether it shards or ignores the weight. Only its records of
+    parameters tell, and nothing leads from a module to those. Finding them takes passes over the heap.
+    """
+    marked = [part for part in module.modules() if not getattr(part, "_fsdp_use_orig_params", True)]
+    holders = gc.get_referrers(*marked) if marked else []
+    if (
+        any(getattr(tensor, "_fsdp_flattened", False) for tensor in Layout(module).state())
+        or any(type(holder).__name__ in ("ParamInfo", "SharedParamInfo") for holder in holders)
+        or (marked and not any(each is marked[0] for each in gc.get_objects()))  # gc.freeze may hide the records too
+    ):
+        raise ValueError(f"{what} is sharded by FSDP: list it in ignored_modules, or give a module built apart")
 
 
 def _edits(tensor: torch.Tensor) -> int:
