@@ -312,7 +312,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A model with `max_norm` was served rows that were not renormalised](bug-max-norm.md)
 - [A member that returned after an override undid a rollback](bug-merge-undoes-a-rollback.md)
 - [A salvage that had lost a file left deleted rows in a new cluster](bug-missing-list-of-outlived-rows.md)
-- [A relay that was down through a change says that it keeps lost rows, though none is lost](bug-needless-set-aside.md)
+- [A relay that was down through a change says that it keeps lost rows, though none is lost](bug-needless-set-aside.md) (open)
 - [An error that was raised out of its group left a mirror running](bug-error-out-of-its-group.md)
 - [`sys.exit` in `on_published` ended a mirror in silence](bug-exit-in-on-published.md)
 - [Retiring a table that no longer changed ended its mirror](bug-flush-names-a-retired-table.md)
@@ -337,7 +337,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The rows of a damaged member's log could be removed beside two restored members](bug-orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [An override stopped a quiet group before a busy one had heard the node that returned](bug-override-before-a-group-has-heard.md)
-- [A wrong clock has an override give up the history that is in use](bug-override-by-a-wrong-clock.md)
+- [A wrong clock has an override give up the history that is in use](bug-override-by-a-wrong-clock.md) (open)
 - [An override took a working group back to a backup on which nothing had been written](bug-override-goes-back-to-an-unused-backup.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [An override took one group back to a backup that another had left](bug-override-splits-the-groups.md)
