@@ -75,7 +75,7 @@ func (r *record) slowdown() Slowdown { return r.connection.Report.Process.Slowdo
 func (j *Judge) mustLast(now time.Duration, r *record, evidence Evidence) time.Duration {
 	witness := j.relays[evidence.Witness]
 	switch {
-	case evidence.Cause == CutFromRegion && catchingUpOnBusyCores(r, witness):
+	case evidence.Cause == CutFromRegion && catchingUpOnBusyCores(r, witness) && !r.longCut.Lasts():
 		return j.trialLength()
 	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:
 		// The witness may only have less to send. A budget can be more than any machine could fill.

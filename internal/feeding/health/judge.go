@@ -81,6 +81,8 @@ type record struct {
 	// starved is failing at its worst: nearly all the time, under a quarter gets through or a quarter is lost.
 	// longStarved is the same, but must go on for as long as a trial.
 	starved, longStarved Symptom
+	// longCut adds up the accusations of a cut since its last verdict. Unlike accused, it is not emptied by a gap of seconds.
+	longCut Symptom
 	// lastWell is when it last had no trace of failing or accused. lastReady is when it last may have been ready, by its own word.
 	lastWell, lastReady time.Duration
 	// lastAiling is when it last showed a symptom, lasting or not. lastSound is when failing last did not last.
@@ -152,6 +154,7 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 		accused:  NewSymptom(window),
 
 		longStarved: NewSymptom(j.trialLength()),
+		longCut:     NewSymptom(j.trialLength()),
 
 		betweenTrials:            Backoff{First: first, Longest: 16 * first},
 		betweenProbes:            Backoff{First: first, Longest: 2 * first},
@@ -237,6 +240,10 @@ func (j *Judge) siblings(r *record) (siblings []*record) {
 
 func (j *Judge) step(now time.Duration, r *record) {
 	evidence, found := j.accusation(now, r)
+	if r.state.verdictInForce() {
+		r.longCut = NewSymptom(j.trialLength())
+	}
+	r.longCut.Observe(now, severityOf(found && evidence.Cause == CutFromRegion))
 	if found {
 		r.accused.Observe(now, float64(window)/float64(j.mustLast(now, r, evidence)))
 	} else {

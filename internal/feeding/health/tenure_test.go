@@ -161,3 +161,24 @@ func TestARelayThatMayBeReadyGetsNoLongerBeforeAVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestACutThatLetsUpNowAndThenDoesNotBeginTheLongerWaitAgain(t *testing.T) {
+	c := newCourt(t)
+	c.a.Report.Process.Slowdown, c.b.Report.Process.Slowdown = 2, 2
+	c.a.Report.Ready, c.b.Report.Ready = false, false
+	c.run(target)
+	flap := func(times int) {
+		for range times {
+			c.b.Report.Complaints = nil
+			c.run(4 * time.Second)
+			cutOff(&c.a, &c.b)
+			c.run(target / 4)
+		}
+	}
+	flap(3)
+	c.expect(0)
+	flap(2)
+	if !slices.Equal(c.sick(), []string{"a"}) {
+		t.Errorf("a has been cut off for all but 20 s of %v, and the verdicts are %v", 5*target/4, c.judge.Verdicts())
+	}
+}
