@@ -13,7 +13,7 @@ Stopping the node would be simpler, but then one bad sector would need a person.
 
 **Tests.** `TestFilesThatCannotBeReadOutlastTheNextSave`, and `TestADiskThatNeverReadsKeepsOnlyAFewFiles` for the limit.
 
-**Cost.** Up to eight old files of a partition stay until an operator deletes them. The node's log names them, and status does not. A ninth is replaced by the next save.
+**Cost.** Up to eight old files of a partition stay until an operator deletes them. The node's log names them, and [now status does](bug-unreadable-files-not-named.md). A ninth is replaced by the next save.
 
 **A case that the fix missed.** A tester failed the first read of a relay's log with `EIO`, after a restore of the origin. That was taken for no log at all, so the relay set its rows aside without it, and later replaced it: a salvage had 200,000 rows of 201,000.
 `freshet salvage` passed over such a log without a word. An error of the system in a log's header now counts like any other, and the same run keeps all the rows: `TestALogWhoseHeaderCannotBeReadIsNotTakenForNone`.

@@ -60,7 +60,17 @@ func (n *Node) saveLostRows() {
 			"`freshet salvage`, `freshet import` and `freshet redelete` bring them back; then delete what you renamed",
 			strings.Join(folders, ", "))
 	}
-	n.lostRowsTrouble.Store(new(errors.Join(failure, notice)))
+	n.lostRowsTrouble.Store(new(errors.Join(failure, n.noticeOfUnreadable(), notice)))
+}
+
+// noticeOfUnreadable is needed because those files' rows are in no folder set-aside-N, and a salvage does not miss them.
+// Status abridges a node's trouble, so this is short enough to leave room for the names of those folders.
+func (n *Node) noticeOfUnreadable() error {
+	files := n.Cache.UnreadableFiles()
+	if len(files) == 0 {
+		return nil
+	}
+	return fmt.Errorf("has %d files unreadable-* in its data folder: delete them, but if the origin lost publishes, first salvage them as docs/recovery.md says", len(files))
 }
 
 func (n *Node) troubleWithLostRows() error {

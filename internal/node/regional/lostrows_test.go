@@ -3,6 +3,7 @@ package regional
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
@@ -38,5 +39,29 @@ func TestANodeThatMeetsNobodyLeavesItsFolderAlone(t *testing.T) {
 	must(n.saveKnown())
 	if _, err := os.Stat(filepath.Join(path, "known")); err == nil {
 		t.Error("it wrote a file, though it has learned nothing")
+	}
+}
+
+func TestFilesThatCouldNotBeReadAreNamedUntilTheyAreDeleted(t *testing.T) {
+	path := t.TempDir()
+	folder, err := disk.OS(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept := filepath.Join(path, "unreadable-1-partition-0000")
+	if err := os.WriteFile(kept, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	n := openOn(t, folder)
+	n.saveLostRows()
+	if trouble := n.troubleWithLostRows(); trouble == nil || !strings.Contains(trouble.Error(), "unreadable-*") {
+		t.Errorf("its trouble is %v", trouble)
+	}
+	if err := os.Remove(kept); err != nil {
+		t.Fatal(err)
+	}
+	n.saveLostRows()
+	if trouble := n.troubleWithLostRows(); trouble != nil {
+		t.Errorf("the file is gone, and its trouble is %v", trouble)
 	}
 }

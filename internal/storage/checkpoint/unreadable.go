@@ -11,6 +11,8 @@ import (
 // A file that the system will not read, for a wrong owner or a disk that stumbles, may be whole, and may be the last copy of its rows.
 // So it is renamed where a damaged one is deleted. The node is filled by its peers, and its next save does not replace the file.
 
+const unreadablePrefix = "unreadable-"
+
 // unreadable reports whether an error is the system's, and says nothing of what a file holds.
 func unreadable(err error) bool {
 	_, ofSystem := errors.AsType[*fs.PathError](err)
@@ -22,7 +24,7 @@ func unreadable(err error) bool {
 func (c *Cache) keepUnreadable(f *file, cause error) {
 	names, err := c.folder.List()
 	for number := 1; err == nil && number <= maxSetAside; number++ {
-		prefix := fmt.Sprintf("unreadable-%d-", number)
+		prefix := fmt.Sprintf("%s%d-", unreadablePrefix, number)
 		if slices.Contains(names, prefix+f.name) {
 			continue
 		}
@@ -39,4 +41,10 @@ func (c *Cache) keepUnreadable(f *file, cause error) {
 		}
 	}
 	c.log.Warn("cannot read a file or set it aside; it will be made anew", "file", f.name, "error", errors.Join(cause, err))
+}
+
+// UnreadableFiles names the files that keepUnreadable has renamed, at this start or an earlier one.
+func (c *Cache) UnreadableFiles() []string {
+	names, _ := c.folder.List() // Trouble reports a disk that fails
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, unreadablePrefix) })
 }
