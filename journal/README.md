@@ -232,6 +232,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A Ctrl-C that was caught could freeze a process's Python clients](bug-ctrl-c-freezes-clients.md)
 - [One Ctrl-C could hang a Python client's `close`](bug-ctrl-c-hangs-close.md)
 - [Ctrl-C inside an exception group left the last changes unpublished](bug-ctrl-c-in-a-group.md)
+- [On busy cores, a cut that let up now and then never brought a verdict](bug-cut-with-gaps-never-judged.md)
 - [One listed name that did not resolve let callers of every site in](bug-dead-name-switches-off-refusals.md)
 - [A delete that a lost origin knew of only from an import was undone](bug-delete-known-only-from-an-import.md)
 - [A salvage could add a row that another lost history had deleted later](bug-delete-of-another-lost-history.md)
@@ -378,6 +379,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A salvage that an earlier release had written was imported as the whole model](bug-salvage-of-an-earlier-release.md)
 - [A salvage with several dense layers could not be imported](bug-salvage-of-dense-layers.md)
 - [A region's older rows overwrote an export's in a new cluster](bug-salvage-over-a-newer-export.md)
+- [A salvage vouched for rows of a log that it had failed to read](bug-salvage-vouches-for-an-unread-log.md)
 - [Status waited for good for a node that had no seat](bug-seatless-node-waited-for.md)
 - [A second override went back to the history that the first had given up](bug-second-override-reverses-the-first.md)
 - [A second restore of one backup put every differing row in doubt](bug-second-restore-all-in-doubt.md)
@@ -410,6 +412,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Two relays under one name can take a host backward](bug-two-relays-under-one-name.md) (open)
 - [A monitor that read no metrics held a megabyte for each connection](bug-unread-metrics.md)
 - [A relay deleted a checkpoint that it merely could not read](bug-unreadable-checkpoint.md)
+- [A recovery passed over the files that a relay had set aside as unreadable](bug-unreadable-files-not-named.md)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)
 - [An upgrade stalled at a member that had been filled from the first to be upgraded](bug-upgrade-stalls-after-a-round.md)
 - [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)

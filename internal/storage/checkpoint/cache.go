@@ -183,7 +183,7 @@ func (c *Cache) Load(now time.Duration, p partition.ID, copy Copy) {
 	switch {
 	case err == nil:
 		c.replay(now, f)
-	case unreadable(err):
+	case Unreadable(err):
 		c.keepUnreadable(f, err)
 	case !errors.Is(err, fs.ErrNotExist):
 		c.discard(f.name, err)

@@ -143,7 +143,7 @@ func replayLog(folder disk.FS, checkpoint string, apply func(batch []byte) error
 	}
 	header := make([]byte, logHeaderBytes)
 	_, err = io.ReadFull(file, header)
-	if unreadable(err) {
+	if Unreadable(err) {
 		return logEnd{}, err
 	}
 	if err != nil || string(header[:len(logMagic)]) != logMagic || binary.LittleEndian.Uint64(header[fingerprintOffset:]) != sum {

@@ -73,7 +73,7 @@ func (c *Cache) replay(now time.Duration, f *file) {
 		f.resume = func() (*logWriter, error) { return reopenLog(c.folder, f.name, end) }
 	case errors.Is(err, fs.ErrNotExist):
 		f.resume = func() (*logWriter, error) { return c.emptyLog(now, f) }
-	case unreadable(err):
+	case Unreadable(err):
 		c.keepUnreadable(f, err)
 	default:
 		c.log.Warn("cannot replay all of a log; the rest will be fetched", "error", err)

@@ -13,8 +13,8 @@ import (
 
 const unreadablePrefix = "unreadable-"
 
-// unreadable reports whether an error is the system's, and says nothing of what a file holds.
-func unreadable(err error) bool {
+// Unreadable reports whether an error is the system's, and says nothing of what a file holds.
+func Unreadable(err error) bool {
 	_, ofSystem := errors.AsType[*fs.PathError](err)
 	return ofSystem && !errors.Is(err, fs.ErrNotExist)
 }

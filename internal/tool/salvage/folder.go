@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"time"
@@ -32,8 +33,25 @@ func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
 		return nil, err
 	}
 	// A relay that was killed has its latest rows in its log. If a part of that is bad, what came before is still good.
-	if err := checkpoint.ReplayPartition(folder, p, held.Replay); err != nil {
+	// But one that the system will not read may be whole.
+	if err := checkpoint.ReplayPartition(folder, p, held.Replay); checkpoint.Unreadable(err) {
+		node.Close()
+		return nil, fmt.Errorf("%w: mend that and salvage again, or give a copy of the folder without that log, which will lack its rows", err)
+	} else if err != nil {
 		f.log.Warn("passing over the rest of a log", "folder", folder, "error", err)
+	}
+	return node, nil
+}
+
+// reload is load for a copy that has been described. The snapshot vouches for that description, so the copy may have no less now.
+func (f *Folders) reload(described held, p partition.ID) (*exporter.Node, error) {
+	node, err := f.load(described.folder, p)
+	if err != nil {
+		return nil, err
+	}
+	if rows := node.Copy(p).Partition.Rows; rows.Frontier < described.frontier || rows.Ceiling() < described.position.Highest {
+		node.Close()
+		return nil, fmt.Errorf("partition %d of %s has fewer changes than when it was first read: copy the folder to a sound disk, and salvage the copy", p, described.folder)
 	}
 	return node, nil
 }

@@ -359,13 +359,13 @@ func (f *Folders) loadMerged(p partition.ID, table row.Table) (*mergedPartition,
 		empty.Hold(0, p)
 		return &mergedPartition{Node: empty}, nil
 	}
-	first, err := f.load(f.copies[p][0].folder, p)
+	first, err := f.reload(f.copies[p][0], p)
 	if err != nil {
 		return nil, err
 	}
 	merged := &mergedPartition{Node: first}
 	for _, other := range f.copies[p][1:] {
-		node, err := f.load(other.folder, p)
+		node, err := f.reload(other, p)
 		if err == nil {
 			merged.outlived = append(merged.outlived, merge(merged.Copy(p).Partition.Rows, node.Copy(p).Partition.Rows, table)...)
 			if node.Copy(p).Damaged() {
