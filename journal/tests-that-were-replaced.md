@@ -363,3 +363,17 @@ The rows that are left out are not counted, and escape `published` and `fresh` a
 
 The simulation's `lie` puts a false mark into a subscription. It now makes [that message's checksum](bug-flipped-position.md) again, as a liar would. Otherwise the lie would be refused as damage, and never judged.
 No assertion has changed.
+
+**Checked** by a tester who did not write it, with a build that panics when it refuses a subscription as damaged. The liars' tests pass on that build, and panic without the new line. So the lies are judged, as they were.
+The other tests that edit frames on their way were read: none edits a subscription's summed fields, and impostors send no sum.
+
+## A disk's tail against a later leader's row
+
+One case of `TestALargeRescueFromADiskIsJudgedAsASmallOneIs` asked that such a row be taken. It now asks for [doubt](bug-backup-taken-for-an-election.md).
+
+**Checked** by a tester who did not write it. The old case was wrong: a history that began from a backup has the same terms and versions, and taking its row undoes an acknowledged publish.
+With the old rule put back, the changed case and `TestAHistoryFromABackupDoesNotOutdateADisksLastPublish` both fail. The case still asks for one exact verdict, in all three states, and the other five are the same.
+
+## Other changes since 4bb8f5f5
+
+**Checked** up to bec7faac, by reading, by a tester who did not write them. Beside those two, test files have only gained tests, helpers and imports. No mutant, scenario or checker has changed, and every mutant still applies.
