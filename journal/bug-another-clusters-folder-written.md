@@ -12,3 +12,5 @@ and the node saved that as news, though it had been refused by every peer.
 **Test.** `TestANodeThatMeetsNobodyLeavesItsFolderAlone`. The cluster test is unchanged.
 
 **Cost.** None is known.
+
+**Tried against the fix,** by a tester who did not write it: a killed relay's folder was started with no peer in reach, also with `EIO` on `known`, `seals` or `catalog`. No file changed in the second after it had loaded.

@@ -13,3 +13,5 @@ If it fails, the session ends, and the receiver asks again. It lies outside the 
 **Tests.** `TestAPositionThatFlipsOnItsWayPutsNoCopyOnAnotherLog` and `TestASubscriptionThatFlipsOnItsWayClaimsNothing`. No such flip was aimed at a running process.
 
 **Cost.** 6 bytes for each subscription and each announced position. An earlier release ignores the field, and its own messages are taken unchecked, as before.
+
+**Tried against the fix,** by a tester who did not write it: the audit's `upgrade` from a173961 and from b3ea31e7, once each. All held, and no node logged damaged terms. No message is changed between its sum and its sending, as far as a reading showed.

@@ -11,3 +11,5 @@
 **Test.** `TestATermThatFlipsBetweenTwoTicksReachesNoFile`. No flip was aimed at a running relay.
 
 **Cost.** Two passes over a copy's terms for each batch of its log. No format has changed.
+
+**Tried against the fix,** by a tester who did not write it: one run of the audit's `flipped-versions`, with 345 flips that were not aimed at terms, and upgrades from two earlier releases' folders. All held.

@@ -12,3 +12,5 @@ That could put off a new session for as long as the message waited. It could los
 **Test.** `TestAMessageOfTheRemotesSessionIsNotHeldForOursOfTheSameNumber`.
 
 **Cost.** None.
+
+**Tried against the fix,** by a tester who did not write it: a reading, and one run of the audit's `thin`, which held. It was not aimed at two sessions of one number.

@@ -32,7 +32,7 @@ A paused node whose connection loses most of its packets, and yet stays alive, c
 The audit's seeds 1175164 to 1175170 all held, two at a time on four cores, with fullest windows of 96.8 to 98.1%. Without the fix, the first two reached 101.2 and 102.2% on those cores.
 Run four at a time beside other tests, all seven kept the budget too, but the nodes were starved of CPU, and two runs failed `converge` or `hang`.
 Without the fix, two of four runs that shared four cores failed the same `hang`. Both failures are of clients' calls to the origin, which no budget holds back.
-A tester's runs held with 30 to 60% loss once the link had returned (two runs, at most 98.3%), and with the fault at a relay (one run). None has tried an `egress` budget with this fault.
+A tester's runs held with 30 to 60% loss once the link had returned (two runs, at most 98.3%), and with the fault at a relay (one run). Two more held where the `egress` budget was the limit: at 97.3% with one region, and 98.3% with two.
 The bound [turned a miscount into a throttle](bug-own-drops-stay-in-flight.md), which is fixed.
 
 **Cost.** After a failover, a handover, a relay's start, a loan or a sublease, the share is spent half a second later, and one second of it is lost in all. With two former leaders those are one second and two.

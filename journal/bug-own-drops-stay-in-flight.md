@@ -20,3 +20,6 @@ The same run then came back to 97% or more each time, with a fullest window of 9
 **Cost.** One more system call for each reading of a connection between sites. That was not measured. A segment that the machine drops is still charged to the budget, which errs on the safe side.
 
 **Rejected,** by argument: capping the count by the segments in flight. It needs no call, but overstates the small segments of a thin link.
+
+**Tried against the fix,** by a tester who did not write it: under an `egress` budget of 16 Mbit/s, each origin machine's firewall dropped 20 or 30% of what it sent, twice just before a leader was paused.
+In that one run the link filled again afterwards, and the fullest window was 99.3%.

@@ -16,3 +16,6 @@ The same runs then had their verdicts after 11, 11 and 20 s, and no refusal.
 `bulk-delete --seed 964056` on two cores had no verdict in one run, and its `Reader`s failed for 105 and 111 s. It still ends in `hang` there, as before.
 
 **Cost.** Two bytes in a report, which an earlier release ignores. On busy cores, a relay that has caught up before its sibling can be found sick as soon as it could before that wait.
+
+**Tried against the fix,** by a tester who did not write it: on busy cores, a ready relay whose sibling ran b3ea31e7 was cut from its region for 20 s in every 23. It was found sick after 4 s, and no lookup failed.
+With neither relay ready, such a cut [brought no verdict](bug-cut-with-gaps-never-judged.md), which is fixed.

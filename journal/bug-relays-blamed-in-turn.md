@@ -16,6 +16,7 @@ Each move began the comparisons again, across the link and inside the region, wh
 **Cost.** After two such moves, a relay that is then really cut from its region keeps the work until its time is over, if its sibling is not ready and it is short of CPU.
 At first that held whatever its CPU, and a tester showed a total cut that was found after 164 s, where it had taken 1 s: `TestARelayThatIsCutOffAndHasCPUToSpareLosesItsTenure`.
 To let no total cut wait would bring the turns back, since late echoes look like one: `TestRelaysThatLookCutOffInTurnForLackOfCPUGetLongerEachTime`.
+Another tester read that change, and found nothing. No run of theirs reached a second move.
 
 ## A second fix, for relays that stall
 
@@ -38,7 +39,7 @@ These are single runs of that seed on two cores. Each of three origin nodes give
 Doubling probably failed because each sender counts only its own verdicts, and a relay gets its work back between them.
 
 **Cost.** On busy cores, a relay that really fails while it and its sibling are already not ready keeps the work for 10 minutes, where it was 2 for a stall and less for a cut.
-A relay sends a report whenever its readiness changes.
+A relay sends a report whenever its readiness changes. At first [each gap in a cut began that wait again](bug-cut-with-gaps-never-judged.md).
 
 ## What is left
 

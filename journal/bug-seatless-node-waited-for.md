@@ -12,3 +12,5 @@ but status warned `member_waiting` until someone deleted the folder. An operator
 **Test.** `TestANodeThatKeepsOnlyAFolderOfAGroupIsNotWaitedFor`. The audit's seed was run again.
 
 **Cost.** One more field in a report between origin nodes. Until both nodes are upgraded, status warns as before.
+
+**Tried against the fix,** by a tester who did not write it: a reading, and `wandering-seats` with seed 504, which held through 11 replacements. Whether a spare kept a folder in it was not looked at.

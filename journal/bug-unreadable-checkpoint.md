@@ -17,3 +17,6 @@ Stopping the node would be simpler, but then one bad sector would need a person.
 
 **A case that the fix missed.** A tester failed the first read of a relay's log with `EIO`, after a restore of the origin. That was taken for no log at all, so the relay set its rows aside without it, and later replaced it: a salvage had 200,000 rows of 201,000.
 `freshet salvage` passed over such a log without a word. An error of the system in a log's header now counts like any other, and the same run keeps all the rows: `TestALogWhoseHeaderCannotBeReadIsNotTakenForNone`.
+
+**Tried against the fix,** by a tester who did not write it: `EIO` at four reads of a checkpoint and five of a log, one at each start of a real relay. It kept both files every time.
+But [a salvage went on without the log](bug-salvage-vouches-for-an-unread-log.md), and [a recovery passed over the renamed files](bug-unreadable-files-not-named.md). Both are fixed.

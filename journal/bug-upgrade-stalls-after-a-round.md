@@ -12,3 +12,5 @@ It had ended a round, so [it asked for none](bug-upgrade-stalls-in-a-round.md).
 **Test.** `TestAMemberThatEndedARoundWhichItsLeaderSatOutAsksForAnother`. The tester's two cases were run again.
 
 **Cost.** A member that has just loaded its rows may cause one more round. No format has changed.
+
+**Tried against the fix,** by a tester who did not write it: one upgrade from a173961 after the second member's disk was emptied, with an origin node paused for 3 s after each step. Each was ready within 5 s.
