@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/wal"
@@ -106,6 +107,7 @@ func (n *Node) continueRound(next int, keep uint64) {
 	for _, g := range n.groups {
 		if m := g.member; m != nil {
 			needed = min(needed, m.storage.compact(m.saved, keep))
+			m.sums.trim(m.storage.base.Index)
 			m.queueTerms()
 		}
 	}
@@ -128,6 +130,9 @@ type imageHeader struct {
 	CopiedFrom string
 	// Runs are the terms up to At. An earlier release kept none.
 	Runs []termRun `json:",omitempty"`
+	// Sums and Told are the member's sums.termEnds and sums.told. An earlier release kept none.
+	Sums []summed            `json:",omitempty"`
+	Told map[string][]summed `json:",omitempty"`
 }
 
 func (h imageHeader) outline() outline {
@@ -163,6 +168,7 @@ func checkpointName(group int) string { return fmt.Sprint(checkpointPrefix, grou
 func (m *member) freeze(then func(Image, func(io.Writer) error)) {
 	header := imageHeader{Member: m.id, At: m.handed, Roster: m.roster, Term: m.hard.Term, CopiedFrom: m.copiedFrom}
 	header.Runs = m.outline.upTo(m.handed.Index).Runs
+	header.Sums, header.Told = m.sums.termEnds(m.handed.Index), maps.Clone(m.sums.told)
 	var image Image
 	m.onMachine(func(time.Duration) { image = m.machine.Freeze() }, func(time.Duration) {
 		then(image, func(w io.Writer) error {
@@ -236,9 +242,11 @@ func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
 				m.extendOutline(position{e.Term, e.Index}, e.Type, int(e.Length), func() []byte { return m.storage.entry(i).Data })
 			}
 		}
+		m.sums = sums{sumsOf(m.storage.base, m.storage.entries, saved.Sums), saved.Told}
 		return nil
 	}
 	// The log stops short of a committed entry or contradicts it, so none of it is of use.
 	m.storage, m.last, m.pending = &storage{node: m.node, base: saved.At}, saved.At, nil
+	m.sums = sums{sumsOf(saved.At, nil, saved.Sums), saved.Told}
 	return &wal.Write{Bootstrap: toJSON(bootstrap{ID: m.id, Base: saved.At, Roster: saved.Roster, Runs: m.outline.excerpt(m.saved).Runs})}
 }

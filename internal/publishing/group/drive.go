@@ -26,6 +26,12 @@ func (m *member) receive(now time.Duration, from string, envelope Message) {
 // screen reports whether Raft may see a message.
 func (m *member) screen(now time.Duration, from string, message *raftpb.Message) bool {
 	current := message.GetTerm() >= m.hard.Term
+	// Raft answers a message of an earlier term without taking it, and an acknowledgement of a later one deposes a leader.
+	deposes := message.GetType() == raftpb.MsgAppResp && message.GetTerm() > m.hard.Term
+	if current && !deposes && m.sums.contradictMessage(message) {
+		m.askSoon(now)
+		return false
+	}
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		return m.electable(message)
@@ -72,6 +78,7 @@ func (m *member) drive(now time.Duration) {
 		}
 		if ready.MustSync {
 			write = &wal.Write{Entries: ready.Entries}
+			m.sums.add(ready.Entries) // before the messages that rest on them
 		}
 		m.observe(now)
 		var afterSync []*raftpb.Message
@@ -139,6 +146,7 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 			m.nameCommitted(message)
 		}
 		m.markRestart(message)
+		m.sums.sign(message)
 		if to, ok := m.nodeOf(message.GetTo()); ok {
 			m.node.send(to, Message{Group: m.number, era: m.roster.Era, raft: message})
 		}

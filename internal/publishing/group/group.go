@@ -170,6 +170,7 @@ func (g *group) seat(c bootstrap) *member {
 		group: g, id: c.ID, roster: c.Roster, firstRoster: c.Roster, storage: &storage{node: g.node, base: c.Base},
 		hard: wal.State{Term: c.Base.Term, Commit: c.Base.Index},
 		last: c.Base, outline: outlineAt(c.Base), handed: c.Base, saved: c.Base.Index,
+		sums: sums{log: sumsOf(c.Base, nil, nil)},
 	}
 	g.known, g.claim, g.lost = c.Roster, 0, true
 	g.member.restart(&wal.Write{Bootstrap: toJSON(c)})

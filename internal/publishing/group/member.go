@@ -34,6 +34,7 @@ type member struct {
 	unsynced int
 	// outline is of the log up to last.
 	outline outline
+	sums    sums
 	// generation counts restarts, of which only the last takes effect.
 	generation int
 	// reloading says that the machine is being taken back to the checkpoint. Raft must not
@@ -95,6 +96,7 @@ func (m *member) restart(w *wal.Write) {
 	if w == nil {
 		w = &wal.Write{}
 	}
+	m.sums.add(w.Entries)
 	m.generation++
 	generation := m.generation
 	m.persist(w, func(now time.Duration) {

@@ -12,6 +12,7 @@
 //     until others have told it what it may have forgotten.
 //   - seats.go: a member that has lost entries gives its seat to a new id.
 //   - proof.go, terms.go: a member follows only a leader that has proved to hold its committed entries.
+//   - sums.go: nor does it take or count an entry of another future of the same term.
 //   - override.go, record.go: an operator's word to go on without some members is recorded in the log.
 //   - aside.go: a member that was left out keeps its rows.
 //   - restart.go: so does one whose last entries a restore may have lost.

@@ -39,6 +39,8 @@ type verdict struct {
 	// Void and MayHaveLost are what outline.judgeTail found.
 	Void        uint64 `json:",omitempty"`
 	MayHaveLost bool   `json:",omitempty"`
+	// Sums are for the asker to check, since the terms alone cannot show all that differs. See sums.go.
+	Sums []summed `json:",omitempty"`
 }
 
 // proof is which leader a member may follow.
@@ -76,8 +78,8 @@ func (m *member) claimedCommit() uint64 {
 
 func (m *member) excerpt() *excerpt { return m.outline.excerpt(m.claimedCommit()) }
 
-func (m *member) verdictOn(q *question) *verdict {
-	v := &verdict{Of: q.Subject}
+func (m *member) verdictOn(from string, q *question) *verdict {
+	v := &verdict{Of: q.Subject, Sums: m.sumsFor(from, q.Log)}
 	v.Holds, v.Clash = m.outline.judge(q.Log)
 	v.HoldsAll, _ = m.outline.judge(&excerpt{q.Log.outline, q.Log.Last})
 	v.Void, v.MayHaveLost = m.outline.judgeTail(q.Log)

@@ -89,7 +89,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 		a := g.standing(now)
 		a.Start, a.AskedAt, a.Confirmed = q.Start, q.At, confirmed
 		if m := g.member; m != nil && q.Log != nil {
-			a.Verdict = m.verdictOn(q)
+			a.Verdict = m.verdictOn(from, q)
 		}
 		g.node.send(from, Message{Group: g.number, answer: a})
 	}
@@ -136,6 +136,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	}
 	h := heard{answer: a, at: now}
 	if g.member != nil {
+		h.answer = g.member.checkSums(a)
 		g.member.weigh(&h, g.answers[from])
 	}
 	g.answers[from] = h

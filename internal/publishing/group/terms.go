@@ -69,6 +69,11 @@ func (o *outline) add(at position, kind raftpb.EntryType, length int, data func(
 	o.Last = at.Index
 }
 
+// find returns the place of a term's run, or where it would be.
+func (o outline) find(term uint64) (run int, found bool) {
+	return slices.BinarySearchFunc(o.Runs, term, func(run termRun, number uint64) int { return cmp.Compare(run.Number, number) })
+}
+
 // end returns the index of a run's last entry.
 func (o outline) end(run int) uint64 {
 	if run+1 < len(o.Runs) {
@@ -98,7 +103,7 @@ func (o outline) judge(other *excerpt) (holds, clash bool) {
 	holds = other.Committed <= o.Last
 	for i, theirs := range other.Runs {
 		committed := theirs.First <= other.Committed
-		at, found := slices.BinarySearchFunc(o.Runs, theirs.Number, func(run termRun, number uint64) int { return cmp.Compare(run.Number, number) })
+		at, found := o.find(theirs.Number)
 		if !found {
 			beforeTheRecord := at == 0 && len(o.Runs) > 0 && o.Runs[0].First == 0
 			holds = holds && (!committed || beforeTheRecord)

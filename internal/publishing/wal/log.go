@@ -95,9 +95,7 @@ func (l *Log) Append(writes []Write) ([][]Entry, error) {
 		}
 		for _, e := range w.Entries {
 			data = append(data, e.Data)
-			stored[i] = append(stored[i], Entry{
-				Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Length: uint32(len(e.Data)), checksum: checksum(e.Data),
-			})
+			stored[i] = append(stored[i], Describe(e))
 		}
 		if w.Check != nil {
 			if err := w.Check(); err != nil {
@@ -194,6 +192,14 @@ func (l *Log) seal(segment uint64, end int64) error {
 	}
 	return file.Sync()
 }
+
+// Describe returns what the log notes of an entry, less its place.
+func Describe(e *raftpb.Entry) Entry {
+	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Length: uint32(len(e.Data)), checksum: checksum(e.Data)}
+}
+
+// Checksum is that of the entry's data, and so is the same in every log that has the entry.
+func (e Entry) Checksum() uint32 { return e.checksum }
 
 // Matches reports whether data passes the entry's checksum.
 func (e Entry) Matches(data []byte) bool { return checksum(data) == e.checksum }
