@@ -119,8 +119,9 @@ func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int, led map[ui
 	}
 }
 
+// termEntry mixes the time in, since a machine that is rolled back with its memory draws the same numbers again.
 func termEntry(afterRestart bool) []byte {
-	return ledger.TermEntry(ledger.TermID(rand.Uint64(), afterRestart))
+	return ledger.TermEntry(ledger.TermID(rand.Uint64()^uint64(time.Now().UnixNano()), afterRestart))
 }
 
 func (o *origin) overrideEntry(group int) []byte {

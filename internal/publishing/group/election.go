@@ -44,6 +44,7 @@ type leadership struct {
 	proposals []proposal
 	// named says that Options.TermEntry has been proposed.
 	named bool
+	clock jumpWatch
 	// leaseEnd is zero until the first confirmation. leased says that the machine was told to lead.
 	leaseEnd time.Duration
 	leased   bool
@@ -131,6 +132,7 @@ func (m *member) observe(now time.Duration) {
 	}
 	if leading && m.leadership == nil {
 		m.leadership, m.leaderlessTerms = &leadership{term: m.hard.Term, named: m.namedTerm == m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
+		m.leadership.clock.look(m.node.options.Wall())
 		m.log.Info("leading", "term", m.hard.Term)
 		m.tellWithheld()
 	}
@@ -153,6 +155,7 @@ func (m *member) established() bool { return m.leadership != nil && m.handed.Ter
 
 func (m *member) lead(now time.Duration) {
 	r := m.leadership
+	r.clock.look(m.node.options.Wall())
 	m.nameTerm(now) // even if it has nothing to propose, so that the machine knows that the last term has ended
 	if m.leadership != r {
 		return

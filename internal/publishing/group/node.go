@@ -140,6 +140,7 @@ func (n *Node) Propose(now time.Duration, group int, entry []byte, done func(uin
 	if r := m.leadership; now-max(r.began, r.leaseEnd-leaseTime) >= absence {
 		return fmt.Errorf("%w: no other member has confirmed its leader lately", ErrBusy)
 	}
+	m.leadership.renameAfterJump(n.options.Wall())
 	return m.propose(now, entry, done)
 }
 

@@ -13,6 +13,7 @@
 //   - seats.go: a member that has lost entries gives its seat to a new id.
 //   - proof.go, terms.go: a member follows only a leader that has proved to hold its committed entries.
 //   - sums.go: nor does it take or count an entry of another future of the same term.
+//   - jump.go: a leader that may have been rolled back gives its term a new id.
 //   - override.go, record.go: an operator's word to go on without some members is recorded in the log.
 //   - aside.go: a member that was left out keeps its rows.
 //   - restart.go: so does one whose last entries a restore may have lost.
@@ -80,7 +81,7 @@ type Options struct {
 	AuditEvery time.Duration
 	// OverrideEntry returns an entry that tells a machine of an override. Each must differ from the last.
 	OverrideEntry func(group int) []byte
-	// TermEntry returns an entry that a leader puts ahead of all else that it proposes in its term.
+	// TermEntry returns an entry that a leader puts ahead of all else that it proposes in its term, and again after its clock has jumped.
 	// No two may be alike, in any history of the group.
 	TermEntry func(afterRestart bool) []byte
 	// IsAfterRestart reports whether an entry is an OverrideEntry, or a TermEntry that was made with afterRestart.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	versions "github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/knownbug"
 )
@@ -225,4 +227,46 @@ func TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim(t *testin
 		kept.trimLogs()
 		kept.requireOutWithItsRows(kept.machines[2], last)
 	})
+}
+
+// position is how far the leader's first partition has got, as its regions would be told.
+func (r *rescues) position() (at versions.Position) {
+	r.leader(0).process.watchers[0].View().Use(0, func(held *exporter.Copy) {
+		held.RLock()
+		defer held.RUnlock()
+		at = held.Position()
+	})
+	return at
+}
+
+// A host is judged by relays, which know the group's terms and not its versions.
+func TestALeaderWhoseClockShowsARollbackBeginsAnotherHistory(t *testing.T) {
+	for name, setRight := range map[string]func(kept *rescues){
+		"at once":                   func(*rescues) {},
+		"while it is idle":          func(kept *rescues) { kept.run(time.Minute) },
+		"after some more publishes": func(kept *rescues) { kept.publishFor(time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playTwoFutures(t, func(lost, kept *rescues) {
+				lost.publishFor(3 * time.Second)
+				host, term := lost.position(), kept.machines[0].process.status(0).Term
+				kept.random.Uint64()
+				setRight(kept)
+				for _, m := range kept.machines {
+					m.wallSkew = 5 * time.Second
+				}
+				kept.publishFor(3 * time.Second)
+				relay := kept.position()
+				if relay.Highest < host.Highest || kept.machines[0].process.status(0).Term != term {
+					kept.violate("the story did not unfold")
+				}
+				if relay.MayFeed(host) || relay.Covers(host.ClaimOf(host.Highest)) {
+					kept.violate("a relay at %+v would feed a host at %+v, whose last rows are lost", relay, host)
+				}
+				if len(relay.Terms) != len(host.Terms)+1 || slices.ContainsFunc(kept.writes, func(w *write) bool { return !w.acknowledged }) {
+					kept.violate("one jump should cost one term and no publish, and the terms are %+v", relay.Terms)
+				}
+			})
+		})
+	}
 }

@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/knownbug"
@@ -51,6 +55,64 @@ func TestALossIsSeenThoughRolledBackMachinesIssueItsVersionAgain(t *testing.T) {
 			s.run(time.Minute)
 			if got, answered := s.lookUp(1); answered && got.Version < lost {
 				t.Errorf("after an audit, the relay went back from version %d to %d", lost, got.Version)
+			}
+		})
+	}
+}
+
+// runWithHost is run, with a host on a new connection to the relay.
+func (s *leaderAndRelay) runWithHost(host *serving.Node, length time.Duration) {
+	down, up := s.relay.Connect(s.now, host.Options().Self, func() {}), host.Connect(s.now, s.relay.Options().Self, func() {})
+	defer down.Close()
+	defer up.Close()
+	for end := s.now + length; s.now < end; {
+		s.run(time.Second / 4)
+		host.Tick(s.now)
+		for _, ends := range [][2]*replica.Peer{{down, up}, {up, down}} {
+			if err := ends[1].Receive(s.now, ends[0].Next(s.now, nil, math.Inf(1))); err != nil {
+				s.t.Fatal(err)
+			}
+		}
+	}
+}
+
+// The origin's running machines are rolled back, and the relay loses its folder, so only a host has the lost row. The group
+// never issues that version again, but the relay cannot know. In the control the leader has seen its clock jump, and named its term anew.
+func TestALossIsSeenThoughOnlyAHostIsAheadOfRolledBackMachines(t *testing.T) {
+	if knownbug.StillFails(t, `(?s)the host serves a row that the origin has lost.*--- PASS: \w+/the_clocks_jump`) {
+		return
+	}
+	for name, clocksJump := range map[string]bool{"the clocks jump": true, "the clocks stay back": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newLeaderAndRelay(t)
+			host := serving.NewHost(serving.HostOptions{
+				Options: siteOptions("host", "east", replica.Host, 1), Relays: func(partition.ID) []string { return []string{"relay"} },
+			})
+			defer host.Close()
+			host.Hold(0, 0)
+			serves := func(version row.Version) (found bool) {
+				err := host.NewReader().Lookup(func() time.Duration { return s.now }, table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { found = r.Version == version })
+				return found && err == nil
+			}
+			s.connect()
+			s.elect()
+			s.publish(1, 1)
+			s.runWithHost(host, 5*time.Second)
+			snapshot := slices.Clone(s.log)
+			lost := row.Version(s.publish(1, 2))
+			if s.runWithHost(host, 5*time.Second); !serves(lost) {
+				t.Fatalf("the host was not fed: %v", host.Ready(s.now))
+			}
+
+			s.startOn(snapshot)
+			s.relay = newLeaderAndRelay(t).relay
+			if clocksJump {
+				s.elect()
+			}
+			s.publish(2, 3)
+			s.connect()
+			if s.runWithHost(host, 4*siteBound); serves(lost) {
+				t.Error("four bounds later the host serves a row that the origin has lost")
 			}
 		})
 	}
