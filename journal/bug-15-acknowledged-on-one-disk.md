@@ -14,6 +14,6 @@ The second expected the member that differs to become ready with no override. It
 While one member differs, restarting a second stops the group, as if the first were down.
 
 **Limits.** Terms from before the upgrade are compared by number, and a leader of an earlier release is believed. Machines that are rolled back with their memory have two futures of one term, which have one id:
-that is seen only while the leader's log is the shorter, or by the comparison of the members. It is [an open bug](bug-rolled-back-while-running.md).
+those are told apart by [sums of their entries](bug-two-futures-of-one-term.md).
 
 **Found by** the review that made the list of known bugs.

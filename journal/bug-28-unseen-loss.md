@@ -12,6 +12,6 @@ the last 65,536, which is 18 hours of a busy group. A version begins with its se
 **Cost.** Up to 64 KB of terms for each copy, and 1 MB of runs for each group, in memory and in images. An honest region that misses 4,096 terms needs an override, or empty folders.
 A node of an earlier release ignores a history of over 256 terms.
 
-**Left.** If the rolled-back machines' clocks go through the lost seconds again, or only a host is ahead, the loss can still go unseen. That is [an open bug](bug-rolled-back-while-running.md).
+**Left.** If the rolled-back machines' clocks go through the lost seconds again, the loss can still go unseen. That is [an open bug](bug-rolled-back-while-running.md).
 
 **Found by** the review that made the list of known bugs.
