@@ -339,6 +339,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An overdue layer took every turn of its connection, and a region refused for good](bug-overdue-layer-takes-every-turn.md)
 - [An override stopped a quiet group before a busy one had heard the node that returned](bug-override-before-a-group-has-heard.md)
 - [A wrong clock has an override give up the history that is in use](bug-override-by-a-wrong-clock.md) (open)
+- [A host says that the origin has lost publishes, just after the override that settled it](bug-override-unannounced.md)
 - [An override took a working group back to a backup on which nothing had been written](bug-override-goes-back-to-an-unused-backup.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [An override took one group back to a backup that another had left](bug-override-splits-the-groups.md)

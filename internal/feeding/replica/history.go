@@ -91,12 +91,26 @@ func (c *Copy) isCurrent(now time.Duration) bool {
 type announcing struct {
 	// receiverHighest is from the subscription. The receiver needs no term that had ended by then.
 	receiverHighest row.Version
-	announced       history.Term
+	announced       stage
 }
 
-// announce puts the copy's position on a message, if it has entered another term since the last announcement.
+// stage is what a receiver must know of a position. The term alone would not do: an override's term begins after the last
+// version that survived, so a copy that is given a lost row on its way to the override is in that term before it reaches the override.
+type stage struct {
+	term      history.Term
+	restamped row.Version
+}
+
+func stageOf(position history.Position) stage {
+	if term := position.Term(); term != (history.Term{}) {
+		return stage{term, position.Restamped}
+	}
+	return stage{}
+}
+
+// announce puts the copy's position on a message, if it has entered another stage since the last announcement.
 func (out *Outbound) announce(now time.Duration, message *wire.Message) {
-	if out.copy.Position().Term() == out.announced {
+	if stageOf(out.copy.Position()) == out.announced {
 		return
 	}
 	position := out.copy.positionBy(out.copy.soundHistory())
@@ -104,7 +118,7 @@ func (out *Outbound) announce(now time.Duration, message *wire.Message) {
 	message.Position.Current = out.copy.isCurrent(now)
 	message.PositionChecksum = feed.SumOfPosition(message)
 	if !overtakes(message) {
-		out.announced = position.Term()
+		out.announced = stageOf(position)
 	}
 }
 
@@ -130,10 +144,11 @@ func (in *Inbound) senderPosition(message *wire.Message) (position history.Posit
 	return position, true
 }
 
-// followHistory takes on a sender's history, if its message has raised the copy's highest version into another term.
+// followHistory takes on a sender's history, if its message has raised the copy's highest version into another term, or to that term's override.
 func (c *Copy) followHistory(sender history.Position, before row.Version) {
 	rows, highest := c.Partition.Rows, c.Position().Highest
-	if highest > before && rows.History.TermOf(highest) != sender.TermOf(highest) {
+	theirs := stageOf(sender.At(highest))
+	if highest > before && (rows.History.TermOf(highest) != theirs.term || rows.History.Restamped < theirs.restamped) {
 		c.TakeHistory(c.soundHistory().Join(sender.History))
 		c.divergence.onLostLog = debounce.Value[bool]{}
 	}
