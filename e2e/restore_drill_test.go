@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,9 +15,6 @@ import (
 
 // A backup has the live cluster's id, and the addresses of its relays. No file or flag of the drill names any of those.
 func TestARestoreDrillKeepsAwayFromTheLiveCluster(t *testing.T) {
-	if knownbug.StillFails(t, "has joined the live relay") {
-		return
-	}
 	plan := smallest()
 	plan.TLS = false
 	live := start(t, plan)
@@ -50,6 +49,123 @@ func TestARestoreDrillKeepsAwayFromTheLiveCluster(t *testing.T) {
 	for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(200 * time.Millisecond) {
 		if i := slices.IndexFunc(live.Relays["europe"], joined); i >= 0 {
 			t.Fatalf("the drill's %s has joined the live relay %s", host.Name, live.Relays["europe"][i].Name)
+		}
+	}
+}
+
+// drillOn starts backups of the origin at other addresses, beside relays and hosts on empty folders.
+func (c cluster) drillOn(plan local.Plan, backups map[*local.Process]string, renameRelays bool) cluster {
+	plan.Binary, plan.Folder, plan.NoInit = binary, c.t.TempDir(), true
+	running, err := local.Start(plan)
+	c.must(err)
+	drill := cluster{running, c.t, c.ctx}
+	c.t.Cleanup(drill.stop)
+	var unused []*local.Process
+	for _, region := range plan.Regions {
+		if renameRelays {
+			unused = append(unused, drill.Relays[region]...)
+			for range 2 {
+				_, err := drill.AddRelay(region, partition.Shard{Count: 1})
+				c.must(err)
+			}
+		}
+	}
+	for _, node := range drill.Processes() {
+		node.Kill()
+	}
+	c.must(drill.RemoveRelays(unused...))
+	folders := map[*local.Process]string{}
+	for i, node := range drill.Origins {
+		folders[node] = backups[c.Origins[i]]
+	}
+	drill.restartOn(folders, drill.Origins...)
+	for _, region := range plan.Regions {
+		drill.startAll(drill.Relays[region]...)
+	}
+	return drill
+}
+
+// The bound is short, so that the drill's relays come to import. To them it is a restore after the loss of every machine.
+func TestARestoreDrillServesItsOwnRowsAndMeetsNoLiveNode(t *testing.T) {
+	for _, regions := range [][]string{{"europe"}, {"asia", "europe"}} {
+		renameRelays := len(regions) > 1
+		t.Run(fmt.Sprintf("renamed=%t", renameRelays), func(t *testing.T) {
+			plan := smallest()
+			plan.TLS, plan.Regions, plan.Copies = false, regions, 0
+			plan.Settings += "\nstaleness: {target: 10s, bound: 20s}"
+			live := start(t, plan)
+			trainer := newTrainer(live.publisher("trainer"))
+			live.publishUsers(trainer, 1, hundredUsers(0), nil)
+			drill := live.drillOn(plan, live.backUpOrigin(), renameRelays)
+			host, err := drill.AddHost("europe", partition.Shard{Count: 1})
+			drill.must(err)
+			apart := func() {
+				for _, relay := range slices.Concat(live.Relays["asia"], live.Relays["europe"]) {
+					for _, stranger := range []string{"-host-", "-relay-3", "-relay-4"} {
+						if log := relay.Log(10000); strings.Contains(log, stranger) {
+							t.Fatalf("the live %s has met a node of the drill:\n%s", relay.Name, log)
+						}
+					}
+				}
+			}
+			drill.await(func() error {
+				apart()
+				_, err := drill.fetch(host, "/readyz")
+				return err
+			})
+			rehearser := newTrainer(drill.publisher("trainer"))
+			drill.publishUsers(rehearser, 2, hundredUsers(0), nil)
+			drill.awaitEqualOn(rehearser, []*local.Process{host})
+			live.awaitEqual(trainer)
+			apart()
+		})
+	}
+}
+
+// The files have had new relays since the backup, and the old ones still call. The bound is too long to wait out.
+func TestARestoredOriginAdmitsNewRelaysOnceAnOldOneHasCalled(t *testing.T) {
+	plan := smallest()
+	plan.Copies = 0
+	c := start(t, plan)
+	trainer, old := newTrainer(c.publisher("trainer")), slices.Clone(c.Relays["europe"])
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	backups, own := c.moveAway(c.Origins...), filepath.Join(t.TempDir(), "own.yaml")
+	c.writeEdited(own)
+	c.stopAll(old...)
+	var added []*local.Process
+	for range old {
+		relay, err := c.AddRelay("europe", partition.Shard{Count: 1})
+		c.must(err)
+		added = append(added, relay)
+	}
+	c.must(c.RemoveRelays(old...))
+	c.restartOn(backups, c.Origins...)
+	c.awaitTrouble(c.Origins, "turns away relays on empty folders")
+
+	old[0].SetFlag("--config", own)
+	c.restartOn(nil, old[0])
+	c.awaitEqualOn(trainer, added)
+}
+
+// The folder of a host has the live relays' addresses too.
+func TestADrillsHostOnACopyOfALiveFolderKeepsAwayFromTheLiveCluster(t *testing.T) {
+	if knownbug.StillFails(t, "has joined the live relay") {
+		return
+	}
+	plan := smallest()
+	plan.TLS = false
+	live := start(t, plan)
+	original := live.Hosts[0]
+	folder := live.moveAway(original)[original]
+	live.restartOn(map[*local.Process]string{original: folder}, original)
+	drill := live.drillOn(plan, live.backUpOrigin(), false)
+	host, err := drill.AddHost("europe", partition.Shard{Count: 1})
+	drill.must(err)
+	drill.restartOn(map[*local.Process]string{host: folder}, host)
+	for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(200 * time.Millisecond) {
+		if relay := live.Relays["europe"][0]; strings.Contains(relay.Log(10000), "msg=connected peer="+host.Name) {
+			t.Fatalf("the drill's %s has joined the live relay %s", host.Name, relay.Name)
 		}
 	}
 }

@@ -367,7 +367,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A row that a restored origin had rescued overwrote a newer one, with nothing in doubt](bug-rescued-row-passes-for-a-later-write.md)
 - [After TorchRec's `reshard`, steps succeeded while no table was published](bug-reshard-stops-publishing.md)
 - [After a second return to old disks, `--doubtful take` put a backup's values over newer ones](bug-restamped-rows-in-doubt.md)
-- [A backup that is started beside the live cluster joins it](bug-restore-drill-joins-the-live-cluster.md) (open)
+- [A backup that was started beside the live cluster joined it](bug-restore-drill-joins-the-live-cluster.md)
+- [A drill's relay or host on a copy of a live folder joins the live cluster](bug-drill-on-a-regions-folders.md) (open)
 - [Hosts go backward if the origin is restored and every copy that knew better is gone](bug-restore-that-nobody-knows-of.md) (open)
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A retired table stopped the import of a whole salvage](bug-retired-table-stops-a-salvage.md)

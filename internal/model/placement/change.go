@@ -50,6 +50,8 @@ type Evidence struct {
 	Reports map[string]Report
 	// BoundPassed says that the present stage has lasted for longer than any host's staleness bound.
 	BoundPassed bool
+	// TurnedAway says that new relays have called, and cannot report until the change is over.
+	TurnedAway bool
 }
 
 // Logged says that a Raft group had logged a revision of the catalog before it issued any version above Version.
@@ -155,7 +157,8 @@ func (e Evidence) unready(p partition.ID, before, after List) List {
 		return nil
 	}
 	// With the old relays gone there is nobody to copy from, and the new ones must import to catch up.
-	if !e.any(before, func(r Report) bool { return r.Current }) && e.any(after, func(r Report) bool { return r.Steady }) {
+	areRunning := e.any(after, func(r Report) bool { return r.Steady }) || e.TurnedAway && e.BoundPassed
+	if !e.any(before, func(r Report) bool { return r.Current }) && areRunning {
 		return nil
 	}
 	if !e.any(after, func(r Report) bool { return r.ready(p) }) {

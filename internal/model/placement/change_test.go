@@ -92,6 +92,21 @@ func TestRelaysThatAreAllGoneAreReplacedAfterTheBound(t *testing.T) {
 	o.expect("after the bound", Leaving, "c", "d")
 }
 
+func TestRelaysThatAreTurnedAwayTakeOverAfterTheBoundWithoutAReport(t *testing.T) {
+	o := newOrigin(t, whole("c", "d"))
+	o.expect("at first", Announced, "a", "b")
+	o.log(0, 1)
+	o.BoundPassed = true
+	o.expect("while no new relay has called", Joining, "a", "b")
+	o.BoundPassed, o.TurnedAway = false, true
+	o.expect("within the bound", Joining, "a", "b")
+	o.BoundPassed = true
+	o.report("a", 0, 1)
+	o.expect("while an old relay reports", Joining, "a", "b")
+	clear(o.Reports)
+	o.expect("after the bound", Leaving, "c", "d")
+}
+
 func TestAChangeCanBeCalledOffAndServingNeedsNone(t *testing.T) {
 	o := newOrigin(t, whole("a", "typo"))
 	o.expect("at first", Announced, "a", "b")

@@ -59,6 +59,19 @@ func (m Membership) Goal() List {
 	return m.Relays
 }
 
+// Outset returns the list that was there before the change began.
+func (m Membership) Outset() List {
+	if m.Stage == Leaving {
+		return m.Other
+	}
+	return m.Relays
+}
+
+// Within reports whether a list has every relay of both lists, at the same address.
+func (m Membership) Within(list List) bool {
+	return !slices.ContainsFunc(slices.Concat(m.Relays, m.Other), func(relay Relay) bool { return !list.HasAt(relay.Name, relay.Address) })
+}
+
 // Everyone returns the relays of both lists, each once, and first those that may import.
 func (m Membership) Everyone() List { return m.Relays.With(m.Other) }
 

@@ -67,6 +67,10 @@ type Exchange struct {
 	// Without it the exchange passes for a release that has no ids.
 	Cluster *idcheck.Checker
 
+	// LacksCatalog, if set before Run, says whether this relay has no catalog. WithholdsCatalog says whether to turn away one that has none.
+	LacksCatalog     func() bool
+	WithholdsCatalog func(relay replica.Identity) bool
+
 	// Dial opens a TCP connection. It may be replaced before Run.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 

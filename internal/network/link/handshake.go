@@ -41,6 +41,7 @@ const (
 
 var (
 	errCrowdedOut   = errors.New("too many other callers have yet to say who they are")
+	errWithheld     = errors.New("the origin node gives its catalog to no new relay yet; if that lasts, see `freshet status`")
 	errSlowGreeting = fmt.Errorf("it has not said who it is within %v", greetingTime)
 	errLongGreeting = fmt.Errorf("it has not said who it is within %d bytes: if it is a node, shorten its chain of certificates", greetingBytes)
 )
@@ -127,6 +128,9 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	if err := own.meet(s, answer); err != nil {
 		return err
 	}
+	if answer.Withheld {
+		return errWithheld
+	}
 	x.serve(s, answer.Node)
 	return nil
 }
@@ -139,6 +143,7 @@ type greeting struct {
 
 func (x *Exchange) newGreeting() greeting {
 	g := greeting{hello: x.hello}
+	g.hello.NoCatalog = x.LacksCatalog != nil && x.LacksCatalog()
 	if x.Cluster != nil {
 		g.check = x.Cluster.Greet()
 		g.hello.Cluster = &g.check.Claim
@@ -248,10 +253,14 @@ func (x *Exchange) admitRole(holder trust.Identity) error {
 // reply sends this node's hello even to a caller that may not stay, which can then say why.
 func (x *Exchange) reply(s *socket, caller hello) error {
 	own := x.newGreeting()
+	own.hello.Withheld = caller.NoCatalog && x.WithholdsCatalog != nil && x.WithholdsCatalog(caller.Node)
 	if err := cmp.Or(s.sayHello(own.hello), x.hello.admit(caller)); err != nil {
 		return err
 	}
-	return own.meet(s, caller)
+	if err := own.meet(s, caller); err != nil || !own.hello.Withheld {
+		return err
+	}
+	return errWithheld
 }
 
 func (x *Exchange) meterIfRemote(s *socket, site string) error {

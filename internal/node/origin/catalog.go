@@ -80,6 +80,7 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 	var due time.Duration
 	var losses lossTimer
 	for now := range clock.Ticks(ctx, pollSoon) {
+		o.observeNewcomers()
 		known := o.replica.Catalog()
 		if now < due && known != nil && o.watcher.Current().Disagreement(known) == nil && len(o.replica.LostCatalogs()) == 0 {
 			continue
@@ -102,6 +103,7 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 			continue
 		}
 		changes.addTo(ctx, &poll, known)
+		poll.Evidence.TurnedAway = o.newcomers.waiting()
 		if amended := known.Amend(poll); amended != known {
 			o.proposeCatalog(ctx, 0, amended)
 		}

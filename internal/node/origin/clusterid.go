@@ -59,6 +59,8 @@ type enrolment struct {
 	// gather returns the reports of the origin nodes that are up, this one included.
 	gather  func(context.Context) []*report.ReportResponse
 	started time.Duration
+	// founded is called when the node takes the id of a cluster that is new.
+	founded func()
 
 	// deciding is held from a survey to the decision that rests on it.
 	deciding sync.Mutex
@@ -70,6 +72,7 @@ func (o *origin) enrol(folder disk.FS, id clusterid.ID) {
 	o.exchange.Cluster = o.cluster
 	o.enrolment = &enrolment{
 		name: o.self.Name, folder: folder, checker: o.cluster, groups: &o.groups, config: o.watcher.Current, started: clock.Now(),
+		founded: func() { o.newcomers.welcome.Store(true) },
 	}
 	if err := o.cluster.Trouble(); err != nil {
 		o.log.Warn("waiting for a cluster", "reason", err)
@@ -221,6 +224,9 @@ func randomID() (random [16]byte) {
 func (e *enrolment) take(id clusterid.ID, founding bool) error {
 	if err := e.setFounding(founding); err != nil {
 		return err
+	}
+	if founding {
+		e.founded()
 	}
 	return e.checker.Adopt(id)
 }

@@ -30,7 +30,9 @@ func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origi
 }
 
 // trouble returns what an operator should put right, or nil.
-func (o *origin) trouble() error { return errors.Join(o.watcher.Refusal(), o.catalogTrouble()) }
+func (o *origin) trouble() error {
+	return errors.Join(o.watcher.Refusal(), o.catalogTrouble(), o.newcomers.trouble())
+}
 
 // reportGroups tells the monitor about the groups in which this node has a seat.
 func (o *origin) reportGroups() (groups []*report.Group) {

@@ -95,6 +95,7 @@ type origin struct {
 	// hearingUntil is when a node that has started on a folder with data may take publishes; see hearRelays.
 	hearingUntil atomic.Int64
 	checking     checking
+	newcomers    newcomers
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
 	// claimsChanged wakes the streams of WatchLeaders.
@@ -185,7 +186,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Listed: o.listsRelay, Seal: o.sealFor, Lenders: cluster.Lenders(),
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
-	o.exchange.Credentials = credentials
+	o.exchange.Credentials, o.exchange.WithholdsCatalog = credentials, o.withholdsCatalog
 	o.sites = sites.NewMap(cluster.Origin.Site)
 	if credentials != nil {
 		o.replica.SetNotary(o.notary())
@@ -205,6 +206,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 	if err != nil {
 		return err
 	}
+	o.newcomers.welcome.Store(founding)
 	machines := make([]group.Machine, o.shape.Groups)
 	o.rescuing = make([]sync.RWMutex, o.shape.Groups)
 	for number := range machines {
