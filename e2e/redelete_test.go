@@ -237,3 +237,35 @@ func TestANewClusterLosesForgottenRowsThoughItsFirstCopyIsGone(t *testing.T) {
 		t.Errorf("%v:\n%s", err, output)
 	}
 }
+
+// To the new cluster this is the test above: the same rows were loaded, and the salvage lacks the same 40. But here they were added after the folder was saved.
+func TestANewClusterKeepsTheRowsThatWereAddedAfterASalvagedFolder(t *testing.T) {
+	c := start(t, smallest())
+	trainer, ids, host := newTrainer(c.publisher("trainer")), hundredUsers(0), c.Hosts[0]
+	export, rescued := t.TempDir(), t.TempDir()
+	c.publishUsers(trainer, 1, slices.Concat(ids[:60], hundredUsers(1000)), nil)
+	c.publishUsers(trainer, 2, nil, hundredUsers(1000))
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.dropTombstones(host)
+	c.publishUsers(trainer, 1, ids[60:], nil)
+	c.mustCommand("export", export)
+	c.restartOn(nil, c.Origins...)
+	c.await(func() error {
+		_, err := c.command("init", "--abandon-regions")
+		return err
+	})
+	c.mustCommand("import", export)
+	output := c.importAndRedelete(host.Data)
+	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+
+	if output, err := c.salvage(rescued, host.Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if output, err := c.command("redelete", rescued); err == nil || !strings.Contains(output, "40 rows were kept that the lost cluster may have deleted") {
+		t.Errorf("redelete passes over rows that it cannot judge (%v): %s", err, output)
+	}
+	c.mustCommand("redelete", rescued, "--doubtful", "keep")
+}

@@ -43,22 +43,30 @@ func (c *redeleteCommand) Run(ctx context.Context) error {
 }
 
 func (c *redeleteCommand) report(outcomes []snapshot.Outcome) error {
-	columns, doubtful, unknown, undecided := newColumns(), 0, 0, 0
+	columns, doubtful, unknown, undecided, foreign := newColumns(), 0, 0, 0, 0
 	fmt.Fprintln(columns, "TABLE\tDELETED\tIN DOUBT\tUNKNOWN TO THE SALVAGE")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\n", o.Table, o.Deleted, o.DoubtfulDeletes, o.Kept)
 		doubtful, unknown, undecided = doubtful+o.DoubtfulDeletes, unknown+o.Kept, undecided+o.Undecided
+		foreign += o.Foreign
 	}
 	if unknown > 0 {
 		fmt.Fprintf(columns, "%d rows are kept that the salvage lacks: they may have been deleted, or the origin may have added them since.\n", unknown)
 	}
+	if foreign > 0 {
+		fmt.Fprintln(columns, "The salvage is of another cluster, so no choice deletes them: salvage its folders together with whatever loaded this cluster, or have the trainer delete those that should go.")
+	}
 	if c.DryRun {
 		fmt.Fprintln(columns, "This was a dry run: nothing was deleted.")
 	}
-	if err := columns.Flush(); err != nil || doubtful+undecided == 0 || c.Doubtful == "keep" {
+	switch err := columns.Flush(); {
+	case err != nil || c.Doubtful == "keep":
 		return err
-	}
-	if doubtful == 0 {
+	case doubtful == 0 && foreign > 0 && c.Doubtful == "ask":
+		return fmt.Errorf("%d rows were kept that the lost cluster may have deleted: see above, or run this again with --doubtful keep to leave them", foreign)
+	case doubtful+undecided == 0:
+		return nil
+	case doubtful == 0:
 		return fmt.Errorf("%d rows were kept that the salvaged export lacks. It is from an earlier release, and does not say whether it looked for them before or after "+
 			"the origin's backup was made: have the trainer delete those that should go, and run this again with --doubtful keep", undecided)
 	}

@@ -245,7 +245,7 @@ func (m *importer) countForeignAbsences(ctx context.Context, salvage *Salvage, s
 				absent++
 			}
 		}
-		m.count(s.table, func(o *Outcome) { o.Kept += absent })
+		m.count(s.table, func(o *Outcome) { o.Kept, o.Foreign = o.Kept+absent, o.Foreign+absent })
 		if request.From = page.Next; page.Next == 0 {
 			return nil
 		}

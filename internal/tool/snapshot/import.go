@@ -61,6 +61,8 @@ type Outcome struct {
 	DoubtfulDeletes int
 	// Undecided counts those of Kept that were deleted unless the origin added them while one file of a salvaged export was being read.
 	Undecided int
+	// Foreign counts those of Kept that a salvage of another cluster lacks. Its own cluster may have deleted any of them.
+	Foreign int
 	// Retired says that a salvage's rows were only counted, since the table takes no publishes.
 	Retired bool
 	// Unsealed says that the table has held a module, and that load_dense will refuse the weights that the files gave it.
