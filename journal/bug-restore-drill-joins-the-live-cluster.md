@@ -3,7 +3,7 @@
 **How it showed.** The origin's backup was started at other addresses, with new relays and a host, while the cluster ran. The drill's nodes connected to the live relays, and the live status counted the drill's host.
 With relays of other names, the two origins took each other's catalogs for lost ones, and recorded up to a thousand new ones in 80 s.
 Under a bound of 20 s, **a live reader got a value that only the drill had published,** from the drill's host, and the live origin came to list the drill's relays in place of its own.
-With the live relays' names at other addresses, the drill's host joined too.
+With the live relays' names at other addresses, the drill's host joined in two runs of four.
 
 **Found by** a tester of restores, on real processes. The wrong answer was shown later, by a drill that outlasted its bound.
 
