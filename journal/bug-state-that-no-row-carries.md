@@ -20,6 +20,6 @@ ranker. `load_dense` compares the module with what it wrote, and undoes its writ
 **Cost.** `load_dense` holds one more copy of the module while it runs. A module with a counter of its own must register it with
 `persistent=False`, and one with a single integer has another digest than before: upgrade its trainer and rankers together.
 
-**Not covered.** A wrapper whose own step calls no hook ends with the inner step as before: that is [an open bug](bug-wrapper-without-hooks.md).
+**Not covered.** A wrapper whose own step calls no hook is [another bug](bug-wrapper-without-hooks.md).
 This entry used to say so of a compiled outer step too. `test_a_compiled_step_lasts_beyond_the_step_inside_it` shows otherwise, for the PyTorch that the tests use.
 Of parametrizations that differ at each reading, only PyTorch's own are recognised.

@@ -232,7 +232,7 @@ class Mirror:
                     if left <= 0:
                         raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
             finally:
-                goes_on = self._open_steps > 0 or (interrupted and was_stepping)
+                goes_on = self._step_goes_on() or (interrupted and was_stepping)
                 self._stepping = goes_on and not self._closed.is_set()
             self._check()
             if interrupted and left_out:
@@ -241,6 +241,10 @@ class Mirror:
                     "have the handler set a flag, and flush or close between two updates"
                 )
             return not behind
+
+    def _step_goes_on(self) -> bool:
+        """Whether the caller is in a step whose end the mirror is sure to hear."""
+        return self._open_steps > 0
 
     def _was_cut_short(self, leaving: BaseException) -> bool:
         """A signal or an error may come anywhere, and so also in an edit by hand."""

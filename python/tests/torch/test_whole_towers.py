@@ -545,7 +545,6 @@ def test_a_row_that_is_edited_by_hand_in_two_moves_is_not_published_between_them
         raise HalfAnEditError
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-wrapper-without-hooks.md")
 def test_a_wrapper_that_calls_no_hook_is_not_published_half_way_through_its_step(publisher):
     users = nn.Embedding.from_pretrained(torch.zeros(1, 8), freeze=False)
     inner = optim.SGD(users.parameters())

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import inspect
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from types import FrameType
 from typing import Any, TypeVar, cast
@@ -12,14 +13,15 @@ from torch import nn
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from freshet.changes import Changes
+from freshet.changes import Changes, DenseSource, Snapshot
 from freshet.mirror import Mirror, OnPublished
 from freshet.publisher import Publisher
 from freshet.torch.sources import some_thread_is_loading, track_embedding, track_layers
 from freshet.torch.updates import SplitUpdate
+from freshet.torch.wrappers import WrapperStep, intercept
 
 _Embedding = nn.Embedding | nn.EmbeddingBag
-_Hook = TypeVar("_Hook", bound=Callable[..., None])
+_Hook = TypeVar("_Hook", bound=Callable[..., Any])
 #: Set on a gradient that a step has used. A reference to it would keep its memory from being freed.
 _USED = "_freshet_used"
 
@@ -81,6 +83,9 @@ def _untraced(hook: _Hook) -> _Hook:
 class OptimizerMirror(Mirror):
     """A mirror whose steps are those of the optimizers that train its modules."""
 
+    #: The outermost step of a listed wrapper that calls no hook.
+    _wrapper: WrapperStep | None = None
+
     @contextlib.contextmanager
     def step(self) -> Iterator[None]:
         """Put an update inside one, if it is more than the steps of optimizers, so that it is published whole."""
@@ -108,9 +113,14 @@ class OptimizerMirror(Mirror):
 
     def _note_gradient(self, update: SplitUpdate, weight: torch.Tensor) -> None:
         """A backward pass inside an optimizer's step, as from a closure, belongs to that step."""
-        if weight in update.stepped and (not self._stepping or self._is_only_in_a_block()):
+        if weight in update.stepped and (not self._is_in_a_step() or self._is_only_in_a_block()):
             update.end()
             self._steppers.clear()
+
+    def _is_in_a_step(self) -> bool:
+        """That of a wrapper which calls no hook does not count."""
+        wrapper = self._running_wrapper()
+        return self._stepping and not (wrapper and wrapper.alone)
 
     def _is_only_in_a_block(self) -> bool:
         """Whether the trainer is inside `with mirror.step():`, but in no optimizer's step."""
@@ -122,7 +132,7 @@ class OptimizerMirror(Mirror):
         The one that leads always is. Another is if it has stepped in this update already. The first to step since
         attach leads, until a backward pass comes between its step and another's, as when GradScaler skipped that one.
         """
-        if self._stepping:
+        if self._is_in_a_step():
             return False
         if stepper is not None and stepper not in self._steppers:
             self._steppers[:] = [stepper if _takes_the_place_of(stepper, each) else each for each in self._steppers]
@@ -164,6 +174,7 @@ class OptimizerMirror(Mirror):
                     self._hooks.enter_context(optimizer.register_step_post_hook(self._after))
                 elif not isinstance(optimizer, Optimizer):
                     raise TypeError(f"got a {type(optimizer).__name__} among the optimizers: give only optimizers")
+                intercept(optimizer, _around_a_wrappers_step)
             for changes, module in dense.items():
                 mirrored = [embedding for embedding, _ in embeddings]
                 self._updates[changes] = SplitUpdate(
@@ -183,9 +194,60 @@ class OptimizerMirror(Mirror):
         self._hooks.close()
         super()._stop(linger)
 
+    def _running_wrapper(self) -> WrapperStep | None:
+        wrapper = self._wrapper
+        return wrapper if wrapper and wrapper.is_running() else None
+
+    def _step_goes_on(self) -> bool:
+        return super()._step_goes_on() or self._running_wrapper() is not None
+
+    def _set_whole(self, changes: Changes, snapshot: Snapshot) -> None:
+        if wrapper := self._wrapper:
+            wrapper.before.pop(changes, None)  # It is older.
+        super()._set_whole(changes, snapshot)
+
+    def _begin_step(self, *, begins_update: bool = True) -> None:
+        if (wrapper := self._running_wrapper()) and wrapper.alone:
+            before, wrapper.before, wrapper.alone = wrapper.before, {}, False
+            self._owner.check("mirror")
+            with self._changed:
+                for changes in self._between_updates():
+                    if begins_update and changes in before:  # The wrapper may have edited it since.
+                        self._set_whole(changes, before[changes])
+        super()._begin_step(begins_update=begins_update)
+
+    def _end_step(self, *, ends_update: bool) -> None:
+        if wrapper := self._running_wrapper():
+            for _, changes in self._embeddings:
+                changes.accept_edits()
+            wrapper.alone = wrapper.has_stepped = True
+        else:
+            super()._end_step(ends_update=ends_update)
+
+    @_untraced
+    def _before_wrapper(self, optimizer: object, call: FrameType) -> WrapperStep | None:
+        if not any(optimizer is each for each in self._listed) or self._running_wrapper():
+            return None
+        wrapper = WrapperStep(call, alone=not self._stepping)
+        if wrapper.alone:
+            self._begin_step(begins_update=False)
+            wrapper.before = {changes: cast(DenseSource, changes.source).snapshot() for changes in self._layouts}
+        self._wrapper = wrapper
+        return wrapper
+
+    @_untraced
+    def _after_wrapper(self, wrapper: WrapperStep, *, finished: bool) -> None:
+        """As with any optimizer, a step that raises lasts until the next step or flush."""
+        if self._wrapper is wrapper:
+            self._wrapper = None
+        if finished and wrapper.alone:
+            for _, changes in self._embeddings:
+                changes.notice_edits()
+            super()._end_step(ends_update=wrapper.has_stepped)
+
     @_untraced
     def _before_any(self, optimizer: Optimizer, *arguments: Any) -> None:
-        inside_listed = self._stepping and self._stepper in self._listed
+        inside_listed = self._is_in_a_step() and self._stepper in self._listed
         if optimizer in self._listed or inside_listed:
             return
         ours = {weight for module in self._modules for weight in module.parameters()}
@@ -199,7 +261,7 @@ class OptimizerMirror(Mirror):
 
     @_untraced
     def _before(self, optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
-        if not self._stepping:
+        if not self._is_in_a_step():
             for update in self._updates.values():
                 update.before(optimizer)
         elif self._is_only_in_a_block():
@@ -281,6 +343,28 @@ def _hook_all_optimizers() -> None:
 
     register_optimizer_step_pre_hook(before)
     register_optimizer_step_post_hook(after)
+
+
+def _around_a_wrappers_step(optimizer: object, step: Callable[[], Any]) -> Any:
+    """While no mirror is open, the step can be compiled as one graph."""
+    return _tell_mirrors_of(optimizer, step) if _open_mirrors else step()
+
+
+@functools.partial(torch.compiler.disable, recursive=False)  # It needs one frame for all of the step.
+def _tell_mirrors_of(optimizer: object, step: Callable[[], Any]) -> Any:
+    told, finished = [], False
+    try:
+        for mirror in tuple(_open_mirrors):
+            if wrapper := mirror._before_wrapper(optimizer, sys._getframe()):
+                told.append((mirror, wrapper))
+        result = step()
+        finished = True
+        return result
+    finally:
+        while told:  # Each holds this frame, so none may stay in its variables.
+            mirror, wrapper = told.pop()
+            mirror._after_wrapper(wrapper, finished=finished)
+        wrapper = None
 
 
 def _takes_the_place_of(new: Optimizer, old: Optimizer | None) -> bool:
