@@ -349,6 +349,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A paused node delivered the rows of a mirror that had been left](bug-paused-node-delivers-withdrawn-rows.md)
 - [`load_dense` took an earlier release's import for another layout](bug-plain-weights-under-a-layout.md)
 - [A reader forgot a region's only hosts in the middle of an upgrade](bug-reader-forgets-hosts-in-an-upgrade.md)
+- [A new reader finds no host in the middle of an upgrade](bug-new-reader-in-an-upgrade.md) (open)
 - [A running reader never learned of new relays if all the old ones were gone](bug-reader-never-finds-new-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](bug-reader-slow-after-a-cut.md)
 - [A reader stayed with old relays that were cut off and still answered](bug-reader-stays-with-cut-off-relays.md)
