@@ -21,6 +21,6 @@ So did a plain host after a crash. If only hosts were ahead, `freshet override` 
 A lying host can keep its shard's restarted nodes refusing if both relays restart at once, and a lying relay can stop its own region until an override.
 
 **Left.** [No design can see a loss that nobody knows of](bug-restore-that-nobody-knows-of.md). That includes a relay which becomes ready before the only host that knows can reach it.
-And `known` trails what was served by a second or two, which is [an open bug of its own](bug-served-before-it-is-noted.md).
+And `known` trails what was served by a second or two, which is [a bug of its own](bug-served-before-it-is-noted.md), fixed only in part.
 
 **Found by** the audit, for the list of known bugs.

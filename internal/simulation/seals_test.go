@@ -16,6 +16,14 @@ func (w *world) withSeals() *world {
 	return w
 }
 
+// saveSealsAhead does what packages link and regional do for a relay whose disk takes no time.
+func (w *world) saveSealsAhead(to *end, frame []byte) {
+	if n := to.node; w.restores && n.Role == replica.Relay && to.peer.KeepSealsAhead(w.clock(n), frame) {
+		seals, _ := n.replica.Seals()
+		_ = n.cache.SaveSeals(seals) // the disk may be full
+	}
+}
+
 func TestFaultsWhileAnOriginThatSealsIsRestoredFromBackups(t *testing.T) {
 	for seed := uint64(1); seed < firstSeeds(7); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

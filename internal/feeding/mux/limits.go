@@ -85,6 +85,26 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 	return nil
 }
 
+// ClaimsIn decodes only the claims of a frame. It returns nil if there are none, or if Receive would refuse them.
+func (c *Conn) ClaimsIn(encoded []byte) *wire.Claims {
+	var fields []byte
+	for rest := encoded; len(rest) > 0; {
+		field, _, length := protowire.ConsumeField(rest)
+		if length < 0 || field == claimsField && len(fields)+length > c.options.MaxReport {
+			return nil
+		}
+		if field == claimsField {
+			fields = append(fields, rest[:length]...)
+		}
+		rest = rest[length:]
+	}
+	var frame wire.Frame
+	if len(fields) == 0 || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(fields, &frame) != nil {
+		return nil
+	}
+	return frame.Claims
+}
+
 // outboxOverflows reports whether more messages wait than several times what the sessions of a sound peer can need.
 func (c *Conn) outboxOverflows() bool {
 	c.mu.Lock()

@@ -14,7 +14,7 @@ import (
 // is back from a backup says so falsely, and a copy that has lost its rows cannot see that from its history.
 // So a copy is not restored while it has heard of a claim (see package history) that it does not cover:
 //
-//   - its own, from before its start, which its folder remembers;
+//   - its own, from before its start, which its folder remembers: its newest mark, and on a relay its seals;
 //   - that of a host or a sibling which subscribed while the copy was not restored;
 //   - those that its senders pass on with each Progress: their own, their subscribers', and the origin's
 //     record of the relays that are ahead of it, which so reaches a region that another region feeds.
@@ -54,6 +54,8 @@ type doubt struct {
 	heard time.Duration
 	// reportOnly is a subscriber's claim that holds nothing up. The origin hears of it if it is proved.
 	reportOnly bool
+	// passedOn is a seal from another relay, which the origin has yet to judge.
+	passedOn bool
 	// proved says that a mark from after heard has come, and did not settle it: the origin has lost that version.
 	proved bool
 }
@@ -115,6 +117,29 @@ func (n *Node) Recall(now time.Duration, known map[partition.ID]history.Claim) {
 		c.doubting.known = history.Keep(claim)
 		c.addDoubt(doubt{Doubt: Doubt{c.Options.Self.Site, claim}, source: fromFolder, heard: now})
 		c.Unlock()
+	}
+}
+
+// DoubtSeals follows RecallSeals. A folder has a version's seal before the version is served, and its mark only afterwards.
+// Showing the seals to the origin is not enough: it may feed a relay, or that relay's sibling, before it has judged them.
+func (n *Node) DoubtSeals(now time.Duration) {
+	kept, _ := n.Seals()
+	for c := range n.Copies {
+		seals := kept[c.ID.Group(n.options.Shape().Groups)]
+		c.Lock()
+		c.addDoubt(doubt{Doubt: Doubt{c.Options.Self.Site, seals.Direct.Claim}, source: fromFolder, heard: now})
+		if seals.PassedOn.Version > seals.Direct.Version {
+			c.addDoubt(doubt{Doubt: Doubt{c.Options.Self.Site, seals.PassedOn.Claim}, source: fromFolder, heard: now, passedOn: true})
+		}
+		c.Unlock()
+	}
+}
+
+// replacePassedOn puts the origin's own seal in the place of one that may be false, and so never be covered.
+// The origin sends none until it has judged the relay's seals, and found no true one that its log lacks.
+func (c *Copy) replacePassedOn(now time.Duration, d *doubt) {
+	if claim := c.Node.sealing.lastHeard(c.ID.Group(c.Options.Shape().Groups)); claim.Version != 0 {
+		*d = doubt{Doubt: Doubt{d.Region, claim}, source: fromFolder, heard: now}
 	}
 }
 
@@ -223,6 +248,9 @@ func (c *Copy) tickDoubts(now time.Duration) {
 	c.dropDoubts(now, func(d doubt) bool { return c.covers(d.Claim) || d.reportOnly && d.peer.Closed() })
 	for i := range c.doubting.doubts {
 		d := &c.doubting.doubts[i]
+		if d.passedOn {
+			c.replacePassedOn(now, d)
+		}
 		// The copy may have the marks of an override, and be on its way there.
 		if len(c.Partition.Timeline.After(d.heard)) == 0 || c.Position().Covers(d.Claim) {
 			continue

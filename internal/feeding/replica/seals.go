@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
@@ -18,6 +19,9 @@ import (
 //
 // Invariant: a relay that says it keeps seals has one for every row and mark. So no frame has those without their
 // seal, and a relay that has met an origin node which makes none does not say so, until it has had a later seal.
+//
+// So a relay whose folder has a frame's seals before the frame is received serves and passes on no version that
+// a crash could make it forget; see [Peer.KeepSealsAhead].
 
 const (
 	// Of news that no row or mark brings, a sender tells at once. It then rests for sealRest, or for long
@@ -53,6 +57,14 @@ func (s *sealing) reaches(now time.Duration, group int, claim history.Claim) boo
 	heard := s.heard[group]
 	sealed := heard.claim.Get()
 	return claim.Term != 0 && sealed.Term == claim.Term && sealed.Version >= claim.Version && now-heard.at <= currentFor
+}
+
+// lastHeard returns what the last seal from an origin node said, or the zero Claim if none has come in this life.
+func (s *sealing) lastHeard(group int) history.Claim {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	heard := s.heard[group]
+	return heard.claim.Get()
 }
 
 func (s *sealing) of(group int) history.Seals {
@@ -134,6 +146,17 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 		}
 		s.keep(group, kept)
 	}
+}
+
+// KeepSealsAhead takes only the seals of a frame, and reports whether it has any. If so, a relay's driver
+// saves [Node.Seals] before it calls Receive with this frame or a later one. It must not run beside Receive.
+func (p *Peer) KeepSealsAhead(now time.Duration, frame []byte) bool {
+	claims := p.ClaimsIn(frame)
+	if len(claims.GetSeals()) == 0 || feed.CheckClaims(claims) != nil {
+		return false
+	}
+	p.node.KeepSeals(now, p, claims)
+	return true
 }
 
 // SealsToPassOn returns this relay's newest seals, or nil unless the peer is a relay that it feeds.

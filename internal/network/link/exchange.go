@@ -71,6 +71,10 @@ type Exchange struct {
 	LacksCatalog     func() bool
 	WithholdsCatalog func(relay replica.Identity) bool
 
+	// SaveSeals, if set before Run, asks for the node's seals to be saved. It returns a channel that will soon be
+	// closed, or nil. A frame that brings seals waits for that, and so do those behind it; see sealed.go.
+	SaveSeals func() <-chan struct{}
+
 	// Dial opens a TCP connection. It may be replaced before Run.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 

@@ -56,6 +56,8 @@ type session struct {
 	ended  chan struct{} // closed once the peer is
 	frame  []byte        // the sender's scratch
 	prober prober
+	// hold, if it is not nil, returns what a frame must wait for before it is received, or nil.
+	hold func(frame []byte) <-chan struct{}
 }
 
 // serve runs a connection whose hellos have been exchanged, until it fails.
@@ -73,6 +75,7 @@ func (x *Exchange) serve(socket *socket, remote replica.Identity) {
 
 	s.peer = x.connect(remote, func() { signal(s.wake) })
 	defer s.peer.Close()
+	s.hold = x.holdForSeals(s.peer, remote)
 	x.log.Info("connected", "peer", remote.Name, "site", remote.Site)
 
 	socket.cipher.endGreeting()
@@ -127,7 +130,7 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	defer workers.close()
 	dispatcher := &dispatcher{workers: workers, ctx: s.socket.ctx, allowances: allowances}
 	s.peer.SetDispatcher(dispatcher)
-	return readFrames(s.socket.stream(), func(frame []byte) error {
+	deliver := func(frame []byte) error {
 		// A relay imports over several connections, which together could take every core from its lookups.
 		if s.socket.permit != nil {
 			dispatcher.core = pacer.TakeCore()
@@ -145,7 +148,11 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 			pacer.DoneWithoutRest(began)
 		}
 		return err
-	})
+	}
+	if s.hold != nil {
+		return readHeldFrames(s.socket.stream(), s.socket.fail, s.hold, deliver)
+	}
+	return readFrames(s.socket.stream(), deliver)
 }
 
 // readFrames delivers frames until the stream or deliver fails. A frame is valid only in the call.

@@ -34,8 +34,7 @@ func (n *Node) saveKnown() (err error) {
 	if known := n.Replica.Known(); len(n.Replica.Peers()) > 0 || !maps.Equal(known, n.recalled) {
 		err = n.Cache.SaveKnown(known)
 	}
-	seals, _ := n.Replica.Seals()
-	return errors.Join(err, n.Cache.SaveSeals(seals))
+	return errors.Join(err, n.seals.save())
 }
 
 // saveLostRows writes the rows that the origin may have lost; see replica/lostrows.go. It must not run beside another save.

@@ -54,6 +54,7 @@ type Node struct {
 	Cluster  *idcheck.Checker
 
 	catalog *catalogCache
+	seals   *sealSaver
 	options Options
 	log     *slog.Logger
 	loaded  atomic.Bool
@@ -80,6 +81,13 @@ func Open(options Options) (*Node, error) {
 	shape := partition.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica.Node, options.Replica.Options().Self, shape, log)
 	n.Exchange.Pacer, n.Exchange.Credentials = options.Pacer, options.Port.Credentials()
+	n.seals = newSealSaver(func() error {
+		seals, _ := n.Replica.Seals()
+		return cache.SaveSeals(seals)
+	}, log)
+	if options.Saving == SaveAlways {
+		n.Exchange.SaveSeals = n.seals.ask
+	}
 	n.Cluster = idcheck.New(options.Replica.Options().Self.Role, cache.ClusterID(), func(id clusterid.ID) error {
 		cache.SetClusterID(id)
 		return nil // the cache writes no rows until it has written the id

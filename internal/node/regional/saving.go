@@ -54,6 +54,7 @@ func (n *Node) load(ctx context.Context) {
 		n.Replica.Recall(clock.Now(), n.Cache.LoadKnown())
 		n.recalled = n.Replica.Known()
 		n.Replica.RecallSeals(n.Cache.LoadSeals())
+		n.Replica.DoubtSeals(clock.Now())
 		n.Replica.KeepLostRows()
 		n.loaded.Store(true)
 		n.log.Info("loaded the disk", "partitions", len(n.held()), "took", clock.Now()-start)
@@ -71,6 +72,7 @@ func (n *Node) keepSaved(ctx context.Context) {
 		}
 		return
 	}
+	writers.Go(func() { n.seals.run(ctx) })
 	writers.Go(func() {
 		for now := range clock.Ticks(ctx, writeLogsEvery) {
 			n.Cache.WriteLogs(now)

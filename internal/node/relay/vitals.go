@@ -55,7 +55,7 @@ const (
 )
 
 // diskWatch finds out whether a relay's disk is slow, by timing a small write now and then.
-// No row waits for a relay's disk, so a slow one costs the relay no job. It is reported, since it lengthens the next restart.
+// Rows stop waiting for a relay's disk once it is slow, so that costs the relay no job. It is reported, since it lengthens the next restart.
 type diskWatch struct {
 	folder disk.FS
 	every  time.Duration

@@ -1,0 +1,101 @@
+package link
+
+import (
+	"bytes"
+	"io"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// A relay saves a frame's seals before it takes in the frame's rows; see replica/seals.go. One sync for each
+// frame would be far too slow. So while a frame waits, the connection is read on, and one save serves all that come meanwhile.
+
+const (
+	// mostHeld is about how many bytes of frames may wait on one connection. Each counts as heldOverhead more than it has.
+	mostHeld     = 4 << 20
+	heldOverhead = 128
+)
+
+// sealedPeer is a peer whose frames can bring seals. See [replica.Peer].
+type sealedPeer interface {
+	KeepSealsAhead(now time.Duration, frame []byte) bool
+}
+
+var _ sealedPeer = (*replica.Peer)(nil)
+
+// holdForSeals returns a session's hold, or nil if its frames wait for nothing.
+func (x *Exchange) holdForSeals(from peer, remote replica.Identity) func(frame []byte) <-chan struct{} {
+	sealed, ok := from.(sealedPeer)
+	if !ok || x.SaveSeals == nil || remote.Role == replica.Host {
+		return nil
+	}
+	return func(frame []byte) <-chan struct{} {
+		if !sealed.KeepSealsAhead(clock.Now(), frame) {
+			return nil
+		}
+		return x.SaveSeals()
+	}
+}
+
+type heldFrame struct {
+	bytes []byte
+	// until is nil if the frame waits only for those ahead of it.
+	until <-chan struct{}
+}
+
+func (f heldFrame) due() bool {
+	select {
+	case <-f.until:
+		return true
+	default:
+		return f.until == nil
+	}
+}
+
+// readHeldFrames is readFrames, but delivers each frame only once the channel that hold gave for it, if any, is closed.
+// Frames keep their order, and hold never runs beside deliver. It reads on only while it has nothing to deliver, so
+// a slow receiver still slows its sender. interrupt must make reads of the stream fail.
+func readHeldFrames(stream io.Reader, interrupt func(error), hold func(frame []byte) <-chan struct{}, deliver func(frame []byte) error) error {
+	frames := make(chan []byte)
+	var ended error // set before frames is closed
+	go func() {
+		defer close(frames)
+		ended = readFrames(stream, func(frame []byte) error {
+			frames <- bytes.Clone(frame)
+			return nil
+		})
+	}()
+	var queue []heldFrame
+	for held, open := 0, true; open || len(queue) > 0; {
+		if len(queue) > 0 && queue[0].due() {
+			frame := queue[0].bytes
+			queue[0] = heldFrame{}
+			queue, held = queue[1:], held-len(frame)-heldOverhead
+			if err := deliver(frame); err != nil {
+				interrupt(err)
+				for range frames { // the socket may not be closed under a read
+				}
+				return err
+			}
+			continue
+		}
+		var until <-chan struct{}
+		if len(queue) > 0 {
+			until = queue[0].until
+		}
+		incoming := frames
+		if !open || held >= mostHeld {
+			incoming = nil
+		}
+		select {
+		case <-until:
+		case frame, more := <-incoming:
+			if open = more; more {
+				queue, held = append(queue, heldFrame{frame, hold(frame)}), held+len(frame)+heldOverhead
+			}
+		}
+	}
+	return ended
+}
