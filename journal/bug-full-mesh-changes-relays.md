@@ -5,6 +5,8 @@
 **How it shows.** A region that feeds another replaces its relays, or changes its shards, while the links have no room to spare. The other region falls past the bound, and refuses until it has caught up.
 No answer is wrong. In the lab, a mesh at 0.6 refused one shard twice, for some minutes each, and one at 0.8 did not.
 In the test, a host that refuses nothing without the change refuses for a quarter of a bound.
+The simulation has a fixed seed and no clock, so that is the same in every run. It shows at 2,900, 3,000 and 3,100 bytes a second, for 1.1 to 1.8 s, and any one of those is enough.
+At 2,800 the host refuses without the change too, and from 3,200 not at all.
 
 **Found by** the author of [changes of relays](changing-relays.md#what-was-tried), in that run.
 
