@@ -331,6 +331,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An earlier release's ranker checked no layout once a tower had changed size](bug-old-ranker-after-a-resize.md)
 - [An older salvage brought back a row that a returning disk had deleted](bug-older-salvage-revives-a-row.md)
 - [An older tombstone hid a delete that only an export knew of](bug-older-tombstone-hides-a-delete.md)
+- [An older tombstone hid a delete that a lost origin knew of only from an import](bug-older-tombstone-hides-an-imported-delete.md)
 - [The loss of one whole group stranded the other groups' newest rows](bug-one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](bug-one-member-vouches-for-two.md)
 - [A restored origin acknowledges publishes while the only region that knows better is out of reach](bug-only-witness-out-of-reach.md) (open)

@@ -48,6 +48,11 @@ func (d Deletes) absentAt(key row.Key) (first, last uint64) {
 	return max(d.Forgotten, span.First), max(d.Forgotten, span.Last)
 }
 
+// isBeforeExport reports whether an export may know of a later delete of a tombstone's row.
+func (d Deletes) isBeforeExport(table row.Table, t Tombstone) bool {
+	return t.Version < spanOf(d.Exported, table.Key(t.ID)).Last
+}
+
 // lastAbsent returns the highest version that absentAt can.
 func (d Deletes) lastAbsent() uint64 {
 	last := d.Forgotten
@@ -194,6 +199,9 @@ func (m *importer) rescueDeletes(ctx context.Context, files *contents) error {
 			return err
 		}
 		if err := m.reportForgotten(ctx, files.salvage, s, deletes, intact); err != nil {
+			return err
+		}
+		if err := m.countInherited(ctx, files.salvage, s, deletes); err != nil {
 			return err
 		}
 		return m.offerAbsences(ctx, files.salvage, s, deletes, intact)
@@ -358,6 +366,30 @@ func (m *importer) reportForeignDeletes(ctx context.Context, salvage *Salvage, s
 	return nil
 }
 
+// countInherited counts the rows that are newer than their tombstones, but that the salvaged history may since have learned
+// to be deleted again, from an import. Those are the rows that the origin judges otherwise if it is told that they are only absent.
+func (m *importer) countInherited(ctx context.Context, salvage *Salvage, s slice, deletes Deletes) error {
+	position, table := salvage.Partitions[s.partition].Position, idOf(s.table)
+	if !m.Redelete || m.isForeign(salvage) || !ledger.InheritsDeletesAfter(position, 0) {
+		return nil
+	}
+	for some := range slices.Chunk(deletes.Tombstones, chunkRows) {
+		older := slices.DeleteFunc(slices.Clone(some), func(t Tombstone) bool {
+			return deletes.isBeforeExport(table, t) || !ledger.InheritsDeletesAfter(position, row.Version(t.Version)) // offerAbsences counts the former
+		})
+		asAbsent, err := m.countDeletes(ctx, salvage, s, older, true)
+		if err != nil {
+			return err
+		}
+		asDeleted, err := m.countDeletes(ctx, salvage, s, older, false)
+		if err != nil {
+			return err
+		}
+		m.count(s.table, func(o *Outcome) { o.Kept += max(0, int(asDeleted.GetSuperseded())-int(asAbsent.GetSuperseded())) })
+	}
+	return nil
+}
+
 // offerAbsences offers as deleted each row of the origin's of which the salvage has neither a value nor a tombstone.
 // A tombstone from before an export does not count, since the row may have been added and deleted again in between.
 // If the salvage has no position, the origin finds them all in doubt, so they are only counted.
@@ -371,7 +403,7 @@ func (m *importer) offerAbsences(ctx context.Context, salvage *Salvage, s slice,
 	}
 	table, knownTotal, beforeExport := idOf(s.table), m.ids.total(s), map[uint64]Tombstone{}
 	for _, tombstone := range deletes.Tombstones {
-		if tombstone.Version < spanOf(deletes.Exported, table.Key(tombstone.ID)).Last {
+		if deletes.isBeforeExport(table, tombstone) {
 			beforeExport[tombstone.ID] = tombstone
 			continue
 		}
