@@ -169,8 +169,9 @@ func decideTogether(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideRe
 			goneOn = append(goneOn, group)
 		} else if d.givesUp {
 			givenUp = append(givenUp, group)
-		} else if d.waiting != "" || slices.ContainsFunc(answers, func(a *freshetv1.PlanOverrideResponse) bool { return a.GetPlans()[group].GetWaiting() != "" }) {
-			unknown = append(unknown, group) // its leader may not have heard the member that is waiting
+		} else if d.waiting != "" || len(mute) > 0 ||
+			slices.ContainsFunc(answers, func(a *freshetv1.PlanOverrideResponse) bool { return a.GetPlans()[group].GetWaiting() != "" }) {
+			unknown = append(unknown, group) // its leader may not have heard the member that is waiting, or silent
 		}
 	}
 	for i, d := range decisions {
@@ -181,8 +182,9 @@ func decideTogether(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideRe
 			if d.waiting != "" {
 				decisions[i].waiting += "; " + d.waiting
 			}
-		} else if unknown != nil && d.givesUp && d.waiting == "" {
-			decisions[i].waiting = fmt.Sprintf("it would go back to a member that has followed an override, but groups %v cannot tell yet whether they would too: "+
+		} else if unknown != nil && (d.goneOn || d.givesUp) && d.waiting == "" {
+			// A group that has acted, either way, no longer says which way it went.
+			decisions[i].waiting = fmt.Sprintf("some node has followed an override that the others lack, and groups %v cannot tell yet whose log they would go on from: "+
 				"let every origin node that is running load and reach the others, or stop it", unknown)
 		}
 	}

@@ -79,3 +79,25 @@ func TestAnOverrideTakesNoGroupBackWhileAnotherCannotTell(t *testing.T) {
 		}
 	}
 }
+
+// Once it had gone on, nothing would keep the other group from going back.
+func TestAnOverrideLetsNoGroupGoOnWhileAnotherCannotTell(t *testing.T) {
+	type plans = map[uint32]*freshetv1.OverridePlan
+	stands, leads := &freshetv1.OverridePlan{Action: "goes on", Leading: true, GoneOn: true}, &freshetv1.OverridePlan{Leading: true}
+	nodes := []*freshetv1.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	for name, c := range map[string]struct {
+		a, b  *freshetv1.OverridePlan // for the other group
+		mute  []string
+		waits bool
+	}{
+		"its leader has not heard the node": {leads, &freshetv1.OverridePlan{Waiting: "a does not answer"}, nil, true},
+		"the node has stalled":              {leads, nil, []string{"c"}, true},
+		"it has gone on already":            {leads, nil, nil, false},
+		"it goes on too":                    {stands, &freshetv1.OverridePlan{Waiting: "a has a leader"}, []string{"c"}, false},
+	} {
+		answers := []*freshetv1.PlanOverrideResponse{{Plans: plans{0: stands, 1: c.a}}, {Plans: plans{1: c.b}}, nil}
+		if d := decideTogether(nodes, answers, []uint32{0, 1}, c.mute)[0]; (d.waiting != "") != c.waits {
+			t.Errorf("%s: %+v", name, d)
+		}
+	}
+}

@@ -12,3 +12,18 @@
 **Test.** `TestAnOverrideTakesNoGroupBackWhileAnotherCannotTell`. The case was run again, and so was one in which every group should go back.
 
 **Cost.** Such an override waits for the slowest group to load, and fails during such a cut. `--group` asks only the groups that it names, as before.
+
+## The other way round
+
+**How it showed.** The busy group's leader had heard the node, and a quiet group's had not, since the node stalled or was cut off from it. The busy group went on from its own log.
+Once the node was heard, nothing objected any more, and the quiet groups went back to the backup. The command succeeded, and did not ask the operator to choose. Every row came back.
+
+**Found by** a tester of the fix above, on real processes.
+
+**Fix.** A group does not go on from its own log either while another cannot tell. A node that takes connections but does not answer counts as one that is waiting.
+That alone was not enough if the command was cut off from the node too, and took it for gone. So a leader that hears such a node acts only once the command has reached it ([`group/override.go`](../internal/publishing/group/override.go)).
+
+**Tests.** `TestAnOverrideLetsNoGroupGoOnWhileAnotherCannotTell`, `TestALeaderDoesNotGoOnWithoutAnOverriddenNodeThatTheCommandHasNotReached`.
+The stall and the cut were both run again, and the command asked the operator to choose. With no busy group, all went back.
+
+**Cost.** Such an override also fails during such a cut, or until a silent node is stopped.

@@ -371,3 +371,19 @@ func TestAnEarlierReleaseGetsNoSeatInAGroupThatWasOverridden(t *testing.T) {
 		r.awaitWhole()
 	})
 }
+
+// The node may have other groups that would go back to the backup, and the command cannot learn that.
+func TestALeaderDoesNotGoOnWithoutAnOverriddenNodeThatTheCommandHasNotReached(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		late := w.machines[0]
+		r.goOnAfterUnusedBackup(late)
+		r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
+		r.run(10 * time.Second)
+		p := r.leader(0).process
+		if plan := p.node.PlanOverride(p.clock(), 0, w.names[1:]...); plan.Action != "" || !strings.Contains(plan.Waiting, "does not answer the command") {
+			r.violate("the command has not reached %s, and the plan is %+v", late.name, plan)
+		}
+		r.overrideRepeatedly()
+		r.awaitWhole()
+	})
+}

@@ -40,7 +40,12 @@ func (n *Node) PlanOverride(now time.Duration, group int, reached ...string) Pla
 	if m := n.groups[group].member; m != nil && plan != (Plan{}) && m.replayed {
 		if plan.Leading {
 			plan.GivesUp = m.givesWayTo(now) != ""
-			plan.GoneOn = !plan.GivesUp && m.laterOverridden(now) != ""
+			later := m.laterOverridden(now)
+			plan.GoneOn = !plan.GivesUp && later != ""
+			// Only from that node can the operator learn of groups whose leaders have not heard it.
+			if plan.Action != "" && later != "" && len(reached) > 0 && !slices.Contains(reached, later) {
+				plan.Action, plan.Waiting = "", fmt.Sprintf("%s has followed an override that this log lacks, but does not answer the command: let the command reach it, or stop it", later)
+			}
 		} else {
 			plan.GoneOn = m.rivalWithoutLeader(now) != ""
 			plan.GivesUp = !plan.GoneOn && len(m.outranked(now)) > 0
