@@ -18,3 +18,5 @@ The tests are `TestAGroupThatLacksAWritersLastOpeningLetsNoReplacedTrainerIn`, i
 An opening now waits for three commits in a row where it waited for two, and adds two entries to group 0's log for each group, where it added one.
 
 **Found by** the review that made the list of known bugs.
+
+**Tried against it.** A tester opened one writer 195 times on real processes, through kills, pauses and three overrides of a group other than 0. None of 780 publishes of a replaced trainer was taken. No opening was held up on purpose.

@@ -15,3 +15,5 @@ So it held all of that history's later rows to be newer. But a restore from a ba
 **Cost.** If a rescued row is from a tail that really was never committed, a later leader's change of it needs `--doubtful take`.
 
 **Considered.** A term's id says whether it came after a restart. But a term enters a history only with its first version, so one more election hides that.
+
+**Tried against it.** A tester restored an origin twice, and imported the disks and relays of both lost histories in random orders, on real processes. Each live row that ended wrong was in doubt. The disks' last publishes had all been acknowledged, and no rescue was large enough to be forgotten.

@@ -12,3 +12,5 @@ That took a checkpoint that an earlier release had written in between, or eight 
 **Test.** `TestTheLastDeleteOfAnotherClusterOutlastsJoinsAndEarlierReleases`. It was not run with an earlier release's processes.
 
 **Cost.** After more than eight salvages of one partition, more rows of another cluster's may be in doubt. No format has changed.
+
+**Tried against it.** A tester imported older salvages of another cluster after newer ones, with kills of origin nodes between, on real processes. No deleted row was added unasked. Joins and earlier releases were only read.

@@ -17,3 +17,5 @@ Any other row that such a salvage lacks, in a partition with forgotten deletes, 
 **An export** as the older copy was missed at first. Its rows are now recorded alike: `TestANewClusterLosesTheRowsOfAnExportThatANewerCopyHadDeletedAndForgotten`.
 
 **Left.** Such a row is only counted, and stays, [if the older copy is not in the salvage](bug-forgotten-delete-without-the-first-copy.md).
+
+**Tried against it.** A tester loaded over 25 new clusters from random salvages of hosts, origin disks and exports, on real processes. Each wrong row was in doubt, or was that remainder.

@@ -15,3 +15,6 @@ An earlier release's mark lists none, and goes by its date, except for an `IDENT
 **Cost.** `ORIGINAL` has more lines, and a start writes it once more.
 
 **Left.** The first start after an upgrade still goes by the clock.
+
+**Tried against it.** A tester killed each origin node 25 times as it started, on real processes, with the only region down. A folder from b3ea31e7 and one that had been renamed passed for originals.
+One that was written over by `cp -r` or `tar` did not, nor one of hard links. No clock was stepped.

@@ -11,3 +11,6 @@
 **Test.** `TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten` now has that case too, on real processes.
 
 **Cost.** One more small file for each table and partition, and a field in the manifest. A salvage of an earlier release is read as before, since nothing in it says which files it had.
+
+**Tried against it.** A tester removed, emptied and shortened such a file, and put another table's or partition's in its place. Each was refused. A salvage of this release and one of b3ea31e7 were each read by the other's tool.
+A list that is copied in from another salvage of the same position passes, and the rows that it lacks are counted as unknown.

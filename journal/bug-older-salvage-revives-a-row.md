@@ -23,3 +23,6 @@ It leaves to `redelete` those that may not have been published, and those of a l
 **Test.** `TestAnOlderSalvageAddsNoRowWhoseTombstoneANewerImportHad`.
 
 **Cost.** An import lists the origin's ids in each table and partition that has tombstones, and makes those publishes, which `redelete` made before.
+
+**Tried against it.** A tester imported and redeleted two or three salvages of hosts, origin disks and exports in about 60 random orders on real processes, some at once, beside a trainer, kills, second overrides and returning disks. Three had 150,000 ids, over several pages of each partition.
+With one lost history, every row ended right. Once, an older salvage added 155 rows whose tombstones only a killed origin's log had. They stayed until that one's `redelete`, [as documented](../docs/recovery.md#the-origin-is-behind), and that took them all out.

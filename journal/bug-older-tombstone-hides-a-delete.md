@@ -13,3 +13,5 @@ The tombstone keeps its own version. With the export's, `--doubtful take` could 
 **Test.** `TestAnOlderTombstoneHidesNoDeleteThatOnlyAnExportKnows`, on real processes.
 
 **Cost.** One more request for each page of the origin's that has such a row. If the origin may have added the row itself, it is now counted as `UNKNOWN TO THE SALVAGE`. No format has changed.
+
+**Tried against it.** A tester salvaged exports with older and newer hosts' folders, of rows that were written and deleted at random in five rounds, on real processes. No row was missed. An older tombstone did still hide [a delete that was only imported](bug-older-tombstone-hides-an-imported-delete.md).

@@ -12,3 +12,5 @@ The import took the weights, left the seals as newer at the origin, and exited 0
 **Test.** `TestAPartialSalvageWithoutATowersLayoutSealsItsWeights`.
 
 **Cost.** A few reads more in such an import.
+
+**Tried against it.** A tester imported two partial salvages in both orders, one without the layout and one without the weights, onto a backup from before the layout, on real processes. The weights were sealed.

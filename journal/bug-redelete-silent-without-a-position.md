@@ -11,3 +11,5 @@
 **Test.** `TestRedeleteCountsTheRowsThatACopyWithNoPositionLacks`.
 
 **Cost.** `import` and `redelete` list the origin's ids for such a salvage too.
+
+**Tried against it.** A tester read the change, and found no way for such a salvage to delete a row that it only lacks. Nothing more was run.
