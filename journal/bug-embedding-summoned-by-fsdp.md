@@ -12,4 +12,4 @@ Only [towers](bug-tower-inside-fsdp.md) were checked for that wrapper.
 **Tests.** `test_an_embedding_is_refused_inside_summon_full_params`, `test_an_embedding_that_is_wrapped_after_attach_fails_a_flush_inside_summon_full_params`.
 
 **Cost.** A mirror that is attached and closed inside one `summon_full_params` is refused too: `publish` the rows there instead.
-An ignored embedding costs two passes over the heap at `attach`, and when its weight is replaced. They prove nothing if `gc.freeze` has frozen the module, so one in `ignored_states` is then refused.
+An ignored embedding costs a pass over the heap at `attach`, and when its weight is replaced. That proves nothing if `gc.freeze` has frozen the module, so one in `ignored_states` is then refused.

@@ -1,6 +1,9 @@
 """Modules that PyTorch shards after attach, or has gathered for the moment."""
 
+import concurrent.futures
+import gc
 import sys
+import threading
 
 import pytest
 import torch
@@ -117,3 +120,39 @@ def test_an_embedding_that_is_wrapped_after_attach_fails_a_flush_inside_summon_f
     wrapper = FullyShardedDataParallel(model, device_id=CPU)
     with FullyShardedDataParallel.summon_full_params(wrapper), pytest.raises(ValueError, match="'users' is sharded"):
         mirror.close()
+
+
+def test_the_search_for_fsdps_records_breaks_no_tuple_that_another_thread_is_making(publisher):
+    model, begun, go_on = make_model(), threading.Event(), threading.Event()
+    FullyShardedDataParallel(model, device_id=CPU, ignored_states=[model[0].weight])
+
+    def slowly():
+        begun.set()
+        yield go_on.wait()
+
+    def finish_the_tuple(_, event, function):
+        if event == "c_return" and function is gc.get_objects:
+            go_on.set()
+            concurrent.futures.wait([made])
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        made = pool.submit(tuple, slowly())
+        begun.wait()
+        sys.setprofile(finish_the_tuple)
+        try:
+            freshet.torch.attach(publisher, [], {"users": model[0]}).close()
+        finally:
+            sys.setprofile(None)
+            go_on.set()
+    assert made.result() == (True,)
+
+
+def test_a_summoned_embedding_is_refused_though_the_collector_is_frozen(publisher):
+    model = make_model()
+    wrapper = FullyShardedDataParallel(model, device_id=CPU)
+    gc.freeze()
+    try:
+        with FullyShardedDataParallel.summon_full_params(wrapper), pytest.raises(ValueError, match="is sharded"):
+            freshet.torch.attach(publisher, [], {"users": model[0]}).close()
+    finally:
+        gc.unfreeze()

@@ -234,14 +234,15 @@ def _check_not_summoned(module: nn.Module, what: str) -> None:
     """Inside summon_full_params a weight looks whole. Its memory is then freed, and is later there before its values.
 
     Without use_orig_params, FSDP marks a module alike whether it shards or ignores the weight. Only its records of
-    parameters tell, and nothing leads from a module to those. Finding them takes passes over the heap.
+    parameters tell, and nothing leads from a module to those. Finding them takes a pass over the heap.
+    Not by gc.get_objects: a tuple that another thread is making fails if anything else refers to it.
     """
     marked = [part for part in module.modules() if not getattr(part, "_fsdp_use_orig_params", True)]
-    holders = gc.get_referrers(*marked) if marked else []
+    holders = gc.get_referrers(*marked, vars(marked[0]), marked[0]._parameters) if marked else []
     if (
         any(getattr(tensor, "_fsdp_flattened", False) for tensor in Layout(module).state())
         or any(type(holder).__name__ in ("ParamInfo", "SharedParamInfo") for holder in holders)
-        or (marked and not any(each is marked[0] for each in gc.get_objects()))  # gc.freeze may hide the records too
+        or (marked and not any(each is marked[0] for each in holders))  # gc.freeze may hide the records too
     ):
         raise ValueError(f"{what} is sharded by FSDP: list it in ignored_modules, or give a module built apart")
 
