@@ -319,6 +319,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [`sys.exit` in `on_published` ended a mirror in silence](bug-exit-in-on-published.md)
 - [Retiring a table that no longer changed ended its mirror](bug-flush-names-a-retired-table.md)
 - [A mirror could fail if its tower gained a module without weights](bug-module-added-during-a-look.md)
+- [A mirror could crash a trainer that moved its model to shared memory](bug-moved-to-shared-memory.md)
 - [A module that was tied to a gathered one passed for a whole one](bug-tied-to-a-gathered-module.md)
 - [A mirror published uninitialised memory for an embedding that FSDP had summoned](bug-embedding-summoned-by-fsdp.md)
 - [A new host stopped answering its liveness probe](bug-new-host-blocks-its-prober.md)

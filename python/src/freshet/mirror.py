@@ -37,6 +37,7 @@ from freshet.owner import Owner
 from freshet.publisher import Publisher
 from freshet.table import Table, find_table
 
+THREAD_NAME = "freshet-mirror"
 #: About the most weights copied between two steps, which bounds both the memory used and the next step's wait.
 _LOAD = 4 << 20
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
@@ -141,7 +142,7 @@ class Mirror:
             else:
                 changes.assume_published(_most_rows(changes))
         self._take_as_whole()
-        self._thread = threading.Thread(target=self._run, name="freshet-mirror", daemon=True)
+        self._thread = threading.Thread(target=self._run, name=THREAD_NAME, daemon=True)
 
     def __enter__(self) -> Self:
         return self

@@ -23,6 +23,7 @@ from freshet.arrays import Positions, as_numpy
 from freshet.changes import Changes, Revision
 from freshet.table import MAX_LAYER_BYTES, Table
 from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
+from freshet.torch.sharing import unmoved
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
 _UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
@@ -47,7 +48,9 @@ class Matrix:
 
     def read(self, rows: Positions) -> NDArray[np.float32]:
         weight = self._weight().detach()
-        return as_numpy(weight.index_select(0, torch.from_numpy(rows).to(weight.device)))
+        with unmoved(weight):
+            copy = weight.index_select(0, torch.from_numpy(rows).to(weight.device))
+        return as_numpy(copy)
 
     def revision(self) -> Revision:
         # The last one is held until now, or a weight that is replaced or computed could get its address.
@@ -180,7 +183,8 @@ def _are_the_same(some: list[torch.Tensor], others: list[torch.Tensor]) -> bool:
 
 def _is_equal(tensor: torch.Tensor, copy: torch.Tensor) -> bool:
     """NaN equals itself here, so that a model which has diverged is read, and refused."""
-    return tensor.shape == copy.shape and torch.allclose(tensor, copy.to(tensor), rtol=0, atol=0, equal_nan=True)
+    with unmoved(tensor):
+        return tensor.shape == copy.shape and torch.allclose(tensor, copy.to(tensor), rtol=0, atol=0, equal_nan=True)
 
 
 def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> tuple[Changes, LayoutRow]:
