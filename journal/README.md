@@ -425,6 +425,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)
 - [An upgrade stopped a region whose files gave its relays different addresses](bug-upgrade-with-unlike-addresses.md)
 - [A relay that restarts with no verified sibling starves the hosts that are serving](bug-verification-starves-hosts.md) (open)
+- [A mirror published FSDP's rounded views of a module's weights](bug-views-left-by-fsdp.md)
 - [A session was ended as stuck while its layer waited its turn](bug-waiting-layer-taken-for-stuck.md)
 - [`load_dense` checked only the number of weights that no digest described](bug-weights-without-a-layout.md)
 - [A wide `networks` entry locked another site out of its own nodes](bug-wide-network-locks-a-site-out.md)

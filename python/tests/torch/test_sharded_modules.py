@@ -1,6 +1,7 @@
 """Modules that PyTorch shards after attach, or has gathered for the moment."""
 
 import concurrent.futures
+import functools
 import gc
 import sys
 import threading
@@ -10,7 +11,7 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import FullyShardedDataParallel, MixedPrecisionPolicy, fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, MixedPrecision, MixedPrecisionPolicy, fully_shard
 from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
 
 import freshet.torch
@@ -156,3 +157,18 @@ def test_a_summoned_embedding_is_refused_though_the_collector_is_frozen(publishe
             freshet.torch.attach(publisher, [], {"users": model[0]}).close()
     finally:
         gc.unfreeze()
+
+
+@pytest.mark.parametrize(("table", "part"), [("users", 0), ("tower", 1)])
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_the_rounded_views_of_a_forward_pass_are_refused(publisher, table, part, when):
+    """On several ranks they can stay until the backward pass. On one, only a hook meets them."""
+    model = make_model()
+    attach = functools.partial(freshet.torch.attach, publisher, [], {table: model[part]}, every=3600)
+    if mirror := when == "before" and attach():
+        mirror.flush()
+    rounding = MixedPrecision(param_dtype=torch.bfloat16)
+    wrapper = FullyShardedDataParallel(model, device_id=CPU, use_orig_params=True, mixed_precision=rounding)
+    model.register_forward_hook(lambda *_: (mirror or attach()).close())
+    with pytest.raises(ValueError, match=f"table '{table}' is sharded"):
+        wrapper(torch.arange(10))

@@ -302,6 +302,13 @@ def check_plain(tensor: torch.Tensor, what: str) -> None:
         raise ValueError(f"{what} has no values yet: initialise the module first")
     if type(tensor.detach()) is not torch.Tensor or tensor.layout != torch.strided or tensor.is_quantized:
         raise ValueError(f"{what} is sharded, sparse or quantized: give a module with plain tensors")
+    check_not_a_flat_view(tensor, what)
+
+
+def check_not_a_flat_view(tensor: torch.Tensor, what: str) -> None:
+    """An FSDP wrapper may leave such views in a module after a forward pass. They may be rounded, and are freed."""
+    if getattr(tensor._base, "_is_flat_param", False):
+        raise ValueError(f"{what} is sharded by FSDP: list it in ignored_modules, or give a module built apart")
 
 
 def check_not_gathered(module: nn.Module, what: str) -> None:

@@ -22,7 +22,7 @@ from torch.nn.utils import parametrizations, parametrize
 from freshet.arrays import Positions, as_numpy
 from freshet.changes import Changes, Revision
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
+from freshet.torch.layout import Layout, LayoutRow, check_not_a_flat_view, check_not_gathered, check_plain
 from freshet.torch.sharing import unmoved
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
@@ -151,7 +151,8 @@ class LayersSnapshot:
     def read(self) -> NDArray[np.float32]:
         layers = self._layers
         check_not_gathered(layers._module, f"the module for table {layers._table!r}")
-        for copy in self._copies:
+        for tensor, copy in zip(self._layout.tensors, self._copies, strict=True):
+            check_not_a_flat_view(tensor, f"the module for table {layers._table!r}")
             check_plain(copy, f"a tensor of the module for table {layers._table!r}")
         if [copy.shape for copy in self._copies] != layers._shapes or self._layout.digest != layers._digest:
             raise ValueError(
