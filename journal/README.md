@@ -405,6 +405,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One stolen relay could halt the origin, by making its sibling a second witness](bug-stolen-relay-makes-a-witness.md)
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](bug-swapped-tensors.md)
 - [A replaced trainer's unanswered publish comes back with a returning disk](bug-tail-that-may-be-acknowledged.md) (open)
+- [A `TimeoutError` in `on_published` could keep a block from ever ending](bug-timeout-in-on-published.md)
 - [Any caller could have a node hold 600 KiB a connection, uncounted](bug-tls-message-after-the-handshake.md)
 - [Each replica of a `DMPCollection` published the same tables](bug-torchrec-replicas.md)
 - [One open update kept all later updates by hand from being published](bug-tower-frozen-by-an-open-update.md)

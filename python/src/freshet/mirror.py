@@ -504,7 +504,10 @@ class Mirror:
             versions = receipt.wait()
             self.published += len(versions)
             if self._on_published:
-                self._on_published(batch, versions)
+                try:
+                    self._on_published(batch, versions)
+                except TimeoutError as error:  # It would pass for the origin's, and have the rows sent again.
+                    raise FreshetError(f"on_published raised {error!r}: catch that in it") from error
 
     def _copy(self, load: _Load) -> tuple[_Copies, bool]:
         """Copies rows out, and reports whether that was all. While a checkpoint is loading, embeddings stay marked."""

@@ -312,3 +312,15 @@ def test_a_request_to_stop_from_on_published_fails_the_mirror(publisher, stop):
         pass
     with pytest.raises(freshet.FreshetError, match="on_published"), mirror:
         pass
+
+
+def test_a_timeout_in_on_published_is_not_taken_for_the_origins(publisher):
+    errors = [TimeoutError("as from a socket")]
+
+    def on_published(*_):
+        if errors:
+            raise errors.pop()
+
+    mirror = freshet.torch.attach(publisher, [], {"fp32": nn.Embedding(4, 8)}, on_published=on_published)
+    with pytest.raises(freshet.FreshetError, match=r"on_published.*socket"):
+        mirror.close()
