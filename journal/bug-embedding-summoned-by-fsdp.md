@@ -13,3 +13,5 @@ Only [towers](bug-tower-inside-fsdp.md) were checked for that wrapper.
 
 **Cost.** A mirror that is attached and closed inside one `summon_full_params` is refused too: `publish` the rows there instead.
 An ignored embedding costs a pass over the heap at `attach`, and when its weight is replaced. That proves nothing if `gc.freeze` has frozen the module, so one in `ignored_states` is then refused.
+
+**Tried against the fix.** Two ranks, with and without `use_orig_params`, tied or ignored, attached before and after wrapping. It [broke other threads](bug-heap-search-breaks-tuples.md), and [missed the views of a forward pass](bug-views-left-by-fsdp.md). It also refuses a whole embedding under `NO_SHARD` with `use_orig_params`.

@@ -12,3 +12,5 @@ The mirror's block ended with `RecursionError`, and its thread ran on. Hosts the
 **Test.** `test_an_error_that_is_raised_out_of_its_group_stops_the_mirror`.
 
 **Cost.** None.
+
+**Tried against the fix.** Errors, Ctrl-C and `sys.exit` out of nested groups, and `except*` on a `TaskGroup`: each ended its mirror rightly. A chain of 2,000 `RuntimeError`s, made by hand, still ends in `RecursionError`.

@@ -11,3 +11,5 @@
 **Test.** `test_a_request_to_stop_from_on_published_fails_the_mirror`.
 
 **Cost.** None.
+
+**Tried against the fix.** `GeneratorExit`, `StopIteration` and a group with `SystemExit` each failed the mirror. [`TimeoutError` did not](bug-timeout-in-on-published.md).

@@ -11,3 +11,5 @@
 **Test.** `test_a_retired_table_that_does_not_change_fails_no_flush_and_hides_no_fence`.
 
 **Cost.** Each flush is refused once by each group for each retired table that comes first. If all of a mirror's tables are retired, its flush still fails.
+
+**Tried against the fix.** A review, with no run, of groups that disagree on a table or on a fence. It found nothing.

@@ -11,3 +11,5 @@
 **Test.** `test_a_thread_that_ends_during_a_collection_crashes_no_look_at_its_stack`, which died the same way without the fix.
 
 **Cost.** A few more calls for each frame, once for each load of rows. If another thread calls `gc.disable` at the very moment of a step, that may be undone.
+
+**Tried against the fix.** Trainers that turn the collector off and on, freeze it, fork workers or run the profiler, with a round every 2 ms. None crashed, and the collector stayed as they had set it.

@@ -11,3 +11,5 @@
 **Test.** `test_a_tower_may_gain_a_module_without_weights_while_it_is_read`.
 
 **Cost.** None.
+
+**Tried against the fix.** Twenty ordinary trainers with a round every 2 ms, which cast, copied, saved and loaded their towers, but added no module. Hosts ended with their weights.

@@ -13,3 +13,7 @@
 **Cost.** While a shard has no ready host, lookups go on trying its dead ones, and fail with their errors. The reader also goes on [asking hosts for relays](bug-reader-stays-with-cut-off-relays.md).
 
 **Left.** A reader that is made in that part of such an upgrade never learns of the old hosts, and one of an earlier release forgets them. That is [an open bug](bug-new-reader-in-an-upgrade.md).
+
+**Left.** A reader that is made in that part of such an upgrade never learns of the old hosts, and one of an earlier release forgets them. [The guide](../docs/guide.md#7-upgrade) says so.
+
+**Tried against the fix.** With the Python reader, both hosts were killed for 85 s, and then replaced by two shards at other addresses. Lookups were right a second later, and the dead hosts were then forgotten. The Go reader was only reviewed.

@@ -12,3 +12,5 @@ The run's log does not have that error, so this cause was found by reading, and 
 **Test.** `TestACallThatEndsInMidAttemptSaysWhyItWasRefused`.
 
 **Cost.** A longer message.
+
+**Tried against the fix.** A review, with no run. The refusal is still left out if the group has no leader at the deadline.

@@ -12,3 +12,5 @@
 **Tests.** `test_a_module_that_is_tied_to_a_gathered_one_is_refused`, `test_an_ignored_embedding_that_fsdp_marks_for_its_buffer_is_mirrored`.
 
 **Cost.** It reads more of PyTorch's private state. For a module that is marked and yet whole, each check goes through all sharded parameters.
+
+**Tried against the fix.** Two ranks, with tied weights in a list of modules, without resharding and beside `checkpoint`: all were refused. Ignored weights, `replicate` and `DistributedDataParallel` were mirrored exactly.

@@ -12,3 +12,5 @@ A sharded table was refused, with advice that nobody could follow: to do without
 **Test.** `test_a_model_with_replicas_of_its_shards_is_refused`. TorchRec wants a GPU for such a model, so it runs with assertions off.
 
 **Cost.** Its towers cannot be given to `freshet.torchrec.attach` either. Give them to `freshet.torch.attach`, on one rank.
+
+**Tried against the fix.** A review, with no run. Replicas that a trainer makes by hand, each with a process group of its own, look like one model and are not refused.
