@@ -14,6 +14,4 @@
 
 **Left.** A reader that is made in that part of such an upgrade never learns of the old hosts, and one of an earlier release forgets them. That is [an open bug](bug-new-reader-in-an-upgrade.md).
 
-**Left.** A reader that is made in that part of such an upgrade never learns of the old hosts, and one of an earlier release forgets them. [The guide](../docs/guide.md#7-upgrade) says so.
-
 **Tried against the fix.** With the Python reader, both hosts were killed for 85 s, and then replaced by two shards at other addresses. Lookups were right a second later, and the dead hosts were then forgotten. The Go reader was only reviewed.
