@@ -377,6 +377,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A retired table stopped the import of a whole salvage](bug-retired-table-stops-a-salvage.md)
 - [A member mixed two futures of one term](bug-two-futures-of-one-term.md)
+- [After a stall, a deposed leader's last publishes kept acknowledged rows from being merged](bug-renamed-tail.md)
 - [A loss goes unseen if the origin's running machines are rolled back](bug-rolled-back-while-running.md) (open)
 - [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
 - [A lookup that waited until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)

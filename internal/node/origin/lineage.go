@@ -119,9 +119,11 @@ func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int, led map[ui
 	}
 }
 
-// termEntry mixes the time in, since a machine that is rolled back with its memory draws the same numbers again.
+// drawTermID mixes the time in, since a machine that is rolled back with its memory draws the same numbers again.
+func drawTermID() uint64 { return rand.Uint64() ^ uint64(time.Now().UnixNano()) }
+
 func termEntry(afterRestart bool) []byte {
-	return ledger.TermEntry(ledger.TermID(rand.Uint64()^uint64(time.Now().UnixNano()), afterRestart))
+	return ledger.TermEntry(ledger.TermID(drawTermID(), afterRestart))
 }
 
 func (o *origin) overrideEntry(group int) []byte {

@@ -227,6 +227,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
 		OverrideEntry:   o.overrideEntry,
 		TermEntry:       termEntry,
+		RenamingEntry:   func() []byte { return ledger.RenamingTermEntry(drawTermID()) },
 		IsAfterRestart:  ledger.IsAfterRestart,
 		SetAside:        o.setAside,
 		Wall:            time.Now,

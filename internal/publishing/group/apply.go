@@ -44,7 +44,11 @@ func (m *member) nameTerm(now time.Duration) bool {
 		r.named = true
 		m.drive(now)
 	}
-	return r != nil && r.named && m.leadership == r
+	if r != nil && r.renaming && m.leadership == r && m.raft.Propose(Seal(m.node.options.RenamingEntry())) == nil {
+		r.renaming = false
+		m.drive(now)
+	}
+	return r != nil && r.named && !r.renaming && m.leadership == r
 }
 
 // restingBytes is the most that a follower lets gather.

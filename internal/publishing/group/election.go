@@ -42,9 +42,9 @@ type leadership struct {
 	term      uint64
 	began     time.Duration
 	proposals []proposal
-	// named says that Options.TermEntry has been proposed.
-	named bool
-	clock jumpWatch
+	// named says that Options.TermEntry has been proposed, and renaming that a RenamingEntry is due.
+	named, renaming bool
+	clock           jumpWatch
 	// leaseEnd is zero until the first confirmation. leased says that the machine was told to lead.
 	leaseEnd time.Duration
 	leased   bool

@@ -28,6 +28,6 @@ func (w *jumpWatch) look(wall time.Time) {
 // new name would show nothing, and a leader that was paused may be about to find itself deposed.
 func (r *leadership) renameAfterJump(wall time.Time) {
 	if r.clock.look(wall); r.clock.jumped {
-		r.clock.jumped, r.named = false, false
+		r.clock.jumped, r.renaming = false, r.named
 	}
 }

@@ -81,9 +81,11 @@ type Options struct {
 	AuditEvery time.Duration
 	// OverrideEntry returns an entry that tells a machine of an override. Each must differ from the last.
 	OverrideEntry func(group int) []byte
-	// TermEntry returns an entry that a leader puts ahead of all else that it proposes in its term, and again after its clock has jumped.
+	// TermEntry returns an entry that a leader puts ahead of all else that it proposes in its term.
 	// No two may be alike, in any history of the group.
 	TermEntry func(afterRestart bool) []byte
+	// RenamingEntry is TermEntry for a leader that goes on in its term after its clock has jumped; see jump.go.
+	RenamingEntry func() []byte
 	// IsAfterRestart reports whether an entry is an OverrideEntry, or a TermEntry that was made with afterRestart.
 	IsAfterRestart func(entry []byte) bool
 	// SetAside has the machine apply the entries, and durably saves its rows. It is called on the machine's lane, and Drop follows.

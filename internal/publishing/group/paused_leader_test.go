@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -40,4 +42,34 @@ func TestALeaderThatSleptThroughAnOverrideLogsNoPublishOfAFencedWriter(t *testin
 	}); err != nil {
 		t.Error(err)
 	}
+}
+
+// A leader stalls, is cut off, and logs a publish that nobody acknowledges. The others acknowledge a later one of that row, and are then away for an override.
+func TestAStalledLeadersTailKeepsNoLaterPublishFromBeingMerged(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		stalled, emptied, returning := w.machines[0], w.machines[1], w.machines[2]
+		publish := func(to *machine, value byte) (acknowledged bool) {
+			rows := batch.Batch{Table: table, IDs: []uint64{1 << 20}, Values: bytes.Repeat([]byte{value}, 4*table.Dimension())}
+			entry, _ := ledger.PublishEntry(to.process.wall(), ledger.Stamp{}, rows, w.shape, 0)
+			if err := to.process.node.Propose(to.process.clock(), 0, entry, func(_ uint64, err error) { acknowledged = err == nil }); err != nil {
+				w.violate("the story did not unfold: %v", err)
+			}
+			w.run(4 * time.Second)
+			return acknowledged
+		}
+		w.calm = true
+		publish(stalled, 1)
+		w.isolate(stalled, 15*time.Second)
+		stalled.process.pausedUntil = w.now + 1300*time.Millisecond
+		w.run(1300 * time.Millisecond)
+		if publish(stalled, 2) || !publish(w.leader(0), 3) {
+			w.violate("the story did not unfold")
+		}
+		r.changeDisks(map[*machine]*disk.Memory{emptied: disk.NewMemory()})
+		r.choose(stalled)
+		r.awaitWhole()
+		if kept := r.merge(); kept > 0 || r.counts["rows brought back"] != 1 {
+			w.violate("the acknowledged row on the disk of %s has not been merged", returning.name)
+		}
+	})
 }

@@ -329,13 +329,13 @@ func isLater(version, other row.Version) bool {
 	return version > other && version.Time().After(other.Time())
 }
 
-// deposedUpTo returns the last version that the fork's term issued, if the last override came straight after it, or else the fork.
+// deposedUpTo returns the last version that the fork's leader issued, if the last override came straight after it, or else the fork.
 //
 // The survivor of an override is often a leader that was cut off. Its log ends in publishes that nobody acknowledged, and
 // the override applies them. If the other history elected a leader at the fork, all that it wrote since is newer than those.
 // But one that lacks a committed write began from a backup, and what it wrote may be older rows that it had rescued.
 func (c changes) deposedUpTo(h history.History, fork row.Version) row.Version {
-	if last := h.TermOf(h.Restamped).After; fork != 0 && last > fork && c.CommittedBeforeOverride <= fork && h.TermOf(last) == h.TermOf(fork) {
+	if last := h.TermOf(h.Restamped).After; fork != 0 && last > fork && c.CommittedBeforeOverride <= fork && inOneLeadership(h, fork, last) {
 		return last
 	}
 	return fork

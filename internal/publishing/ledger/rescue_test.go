@@ -165,6 +165,33 @@ func TestWhatADeposedLeaderNeverAcknowledgedPutsNoRowInDoubt(t *testing.T) {
 	}
 }
 
+// A leader that stalls gives its term a new name, and may then be cut off. One that was elected again may have acknowledged its writes.
+func TestWhatADeposedLeaderLoggedAfterAStallPutsNoRowInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		terms [][]byte
+		want  Verdict
+	}{
+		"one stall":               {[][]byte{RenamingTermEntry(10)}, Lost},
+		"two stalls":              {[][]byte{RenamingTermEntry(10), RenamingTermEntry(20)}, Lost},
+		"an election":             {[][]byte{TermEntry(11)}, Doubtful},
+		"an election and a stall": {[][]byte{TermEntry(11), RenamingTermEntry(20)}, Doubtful},
+	} {
+		f := newFixture(t)
+		f.mustApply(TermEntry(3), nil)
+		fork := f.mustApply(changeOfRow(noon, 1, 1))
+		salvaged := row.Row{Key: table.Key(1), Version: fork.Next(noon), Value: []byte{9, 0, 0, 0}}
+		lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged.Version)
+		for i, entry := range c.terms {
+			f.mustApply(entry, nil)
+			f.mustApply(changeOfRow(noon.Add(time.Second), 1, byte(2+i)))
+		}
+		f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
+		if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != c.want {
+			t.Errorf("%s: got %v, %v, want %v", name, got, ok, c.want)
+		}
+	}
+}
+
 // Both histories acknowledged a write of the row. An override has raised the versions of one, which says nothing of which came last.
 func TestAnOverridesHigherVersionsSupersedeNoLaterWrite(t *testing.T) {
 	f := newFixture(t)
