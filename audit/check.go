@@ -182,7 +182,8 @@ func (v *verdict) checkRepeats() {
 func (v *verdict) checkProbes() {
 	for _, p := range v.Probes {
 		if p.Ready && p.Refused {
-			v.breach("readyz", "%s passed /readyz at %s, between two refusals of one partition", v.Hosts[p.Host].Name, seconds(p.Sent))
+			what := map[bool]string{false: "/readyz", true: "gRPC health"}[p.ByGRPC]
+			v.breach("readyz", "%s passed %s at %s, between two refusals of one partition", v.Hosts[p.Host].Name, what, seconds(p.Sent))
 		}
 	}
 }

@@ -277,6 +277,20 @@ type view struct {
 	swept   map[[2]int]moment
 }
 
+// inherit holds a relay that has moved to all that its old process had answered by then, as if it had restarted.
+func (v *verdict) inherit(h *view, host Host) {
+	for _, a := range v.Answers {
+		if a.Host != host.MovedFrom || a.Got >= host.MovedAt {
+			continue
+		}
+		for _, s := range a.Rows {
+			if s.Version > h.highest[s.Row].Version {
+				h.highest[s.Row], h.when[s.Row] = s, a.Got
+			}
+		}
+	}
+}
+
 // checkHosts plays back the answers in the order in which they were asked for.
 func (v *verdict) checkHosts() {
 	cells := map[[2]int][]int32{}
@@ -291,6 +305,9 @@ func (v *verdict) checkHosts() {
 		for row := range n {
 			views[i].current[row].Row = int32(row)
 			views[i].lacks[row] = v.superseded(Seen{Row: int32(row)})
+		}
+		if v.Hosts[i].MovedFrom != 0 {
+			v.inherit(&views[i], v.Hosts[i])
 		}
 	}
 	for _, a := range v.Answers {

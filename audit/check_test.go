@@ -108,3 +108,25 @@ func TestAReaderThatLeavesOutRowsIsCaughtThoughTheSweepsAreSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatHasMovedIsHeldToWhatItsOldProcessHadAnswered(t *testing.T) {
+	const old, young = 1, 2
+	for _, c := range []struct {
+		name          string
+		first, second int // The hosts that give the higher version, and then the lower.
+		at            moment
+		allowed       bool
+	}{
+		{"the old process gave it before the move", old, young, 10 * second, false},
+		{"it gave it after the move", old, young, 30 * second, true},
+		{"the old process is behind the new", young, old, 30 * second, true},
+		{"the new process goes back", young, young, 30 * second, false},
+	} {
+		r := &Record{Tables: []Table{{}}, Rows: []Row{{}}, Hosts: []Host{{}, {}, {MovedFrom: old, MovedAt: 20 * second}}}
+		answer(r, c.first, c.at, Seen{Version: 20})
+		answer(r, c.second, 40*second, Seen{Version: 10})
+		if v := check(r); (v.counts["forward"] == 0) != c.allowed {
+			t.Errorf("%s: allowed should be %v: %q", c.name, c.allowed, v.breaches["forward"])
+		}
+	}
+}

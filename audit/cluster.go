@@ -58,6 +58,8 @@ type layout struct {
 	boundOff        bool   // The files say `bound: off`.
 	extraTable      int    // The dimension of a table that is in the files, but not in the model.
 	unlisted        int    // A region that the files leave out, or zero.
+	unprivileged    bool   // Nodes are held to the modes of their files.
+	interrupted     bool   // The commands of a rescue are killed, and so are nodes while those run.
 	earlier         bool   // Nodes run the program of --earlier until they are upgraded.
 }
 
@@ -74,7 +76,8 @@ func (l *layout) change(list string) {
 		value := get(strconv.Atoi(text))
 		numbers := map[string]*int{"regions": &l.regions, "shards": &l.shards, "hosts": &l.hosts, "hostShards": &l.hostShards, "relays": &l.relays,
 			"origins": &l.origins, "groups": &l.groups, "partitions": &l.partitions, "budget": &l.budget, "egress": &l.egress, "load": &l.load, "layer": &l.layer}
-		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks, "python": &l.python, "careless": &l.careless, "boundOff": &l.boundOff}
+		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks, "python": &l.python, "careless": &l.careless, "boundOff": &l.boundOff,
+			"interrupted": &l.interrupted}
 		times := map[string]*time.Duration{"target": &l.target, "bound": &l.bound}
 		switch {
 		case numbers[name] != nil:
@@ -328,6 +331,9 @@ func (r *run) start(nodes ...*node) {
 			program = cmp.Or(earlier, program)
 		}
 		args := []string{"--net=/run/netns/" + n.name, program, n.role, "--name", n.listedAs(), "--data", r.folder(n)}
+		if r.layout.unprivileged {
+			args = slices.Insert(args, 1, "setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all")
+		}
 		if n.role == "host" {
 			args = append(args, "--region", sites[n.site], "--shard", n.shard.String(), "--listen", n.ip+port,
 				"--relay", strings.Join(addresses(r.find(n.site, "relay")), ","), "--tls", r.path("certs", "host", sites[n.site]))

@@ -104,7 +104,7 @@ var plants = []plant{
 	}},
 	{"scan", "a scan with a row twice", func(r *Record, t *verdict) { a := lastScan(r); a.Rows = append(a.Rows, a.Rows[0]) }},
 	{"scan", "a scan that lacks rows", func(r *Record, t *verdict) { a := lastScan(r); a.Rows = a.Rows[20:] }},
-	{"readyz", "/readyz passing between refusals", func(r *Record, t *verdict) { r.Probes = append(r.Probes, Probe{aHost, 0, true, true}) }},
+	{"readyz", "/readyz passing between refusals", func(r *Record, t *verdict) { r.Probes = append(r.Probes, Probe{aHost, 0, true, true, false}) }},
 	{"budget", "budgets 3% lower", func(r *Record, t *verdict) {
 		for i := range r.Budgets {
 			r.Budgets[i].Bits -= r.Budgets[i].Bits * 3 / 100

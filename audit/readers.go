@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 )
 
@@ -73,6 +74,14 @@ func readyz(n *node) string {
 	}
 	why, _ := io.ReadAll(response.Body)
 	return fmt.Sprintf("%d %s", response.StatusCode, strings.TrimSpace(string(why)))
+}
+
+// healthy says whether a node passes the health check of gRPC.
+func (l *line) healthy() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	response, _ := grpc_health_v1.NewHealthClient(l).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING
 }
 
 func notReady(err error) *freshetv1.NotReady {
@@ -179,6 +188,10 @@ func (r *run) sweepHost(n *node) {
 				lastProbe = time.Now()
 				probe := Probe{Host: n.host, Sent: r.now(), Ready: readyz(n) == "", Refused: notReady(ask(exactTable, p)) != nil}
 				r.update(func(record *Record) { record.Probes = append(record.Probes, probe) })
+				if probe.Refused {
+					probe = Probe{Host: n.host, Sent: r.now(), ByGRPC: true, Ready: l.healthy(), Refused: notReady(ask(exactTable, p)) != nil}
+					r.update(func(record *Record) { record.Probes = append(record.Probes, probe) })
+				}
 			}
 			if time.Since(lastLog) > 5*time.Second {
 				lastLog = time.Now()
@@ -335,7 +348,7 @@ func (r *run) overhear(ctx context.Context, method string, request, reply any, c
 }
 
 // whichOf returns the audit's name for the host that gave a name, from one of some addresses.
-// A relay that has moved is two hosts under one name. If both are among the addresses, it returns "".
+// A relay that has moved is two hosts under one name. If both are among the addresses, it returns eitherOf that name.
 func (r *run) whichOf(name string, targets ...string) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -347,10 +360,13 @@ func (r *run) whichOf(name string, targets ...string) string {
 		return !slices.ContainsFunc(targets, func(target string) bool { return strings.HasSuffix(target, n.ip+port) })
 	})
 	if len(namesakes) != 1 {
-		return ""
+		return eitherOf(name)
 	}
 	return namesakes[0].name
 }
+
+// eitherOf names the host in the record that stands for both processes of a relay that has moved.
+func eitherOf(name string) string { return name + " at either address" }
 
 // goReader opens a Go Reader, and returns a function that makes and records one lookup.
 func (r *run) goReader(site int, patience time.Duration) (lookUp func(table int, rows []int32)) {
@@ -385,7 +401,6 @@ func (r *run) goReader(site int, patience time.Duration) (lookUp func(table int,
 		for name, seen := range byHost {
 			byProcess[r.whichOf(name, answerers...)] = seen
 		}
-		delete(byProcess, "")
 		r.update(func(record *Record) {
 			record.Lookups++
 			for name, seen := range byProcess {

@@ -68,6 +68,9 @@ type Host struct {
 	Partitions   []int
 	Amnesiac     bool // It and all above it lost their folders, so nothing could keep it from going backward.
 	Retired      bool // Stopped for good, so it need not converge.
+	// MovedFrom is the host whose name this one took, at another address, or zero. It first started after MovedAt.
+	MovedFrom int
+	MovedAt   moment
 }
 
 type Span struct{ From, To moment }
@@ -137,6 +140,7 @@ type Probe struct {
 	Host           int
 	Sent           moment
 	Ready, Refused bool
+	ByGRPC         bool // It was the health check of gRPC instead.
 }
 
 // A Failure is a lookup that the Go Reader could not complete.

@@ -86,7 +86,33 @@ func (r *run) mustHaveKept(rescues ...Rescue) {
 
 // succeed runs a command until it succeeds.
 func (r *run) succeed(promise string, args ...string) bool {
+	if r.layout.interrupted && slices.Contains([]string{"override", "import", "redelete"}, args[0]) && r.interrupt(args) {
+		return true
+	}
 	return r.await("freshet "+args[0]+" succeeds", promise, 20*second, func() string { return r.command(limit, args...) })
+}
+
+// interrupt tries a command a few times, and reports whether its work is done.
+// Each time some origin nodes and relays are killed as it runs, and it may be killed too.
+func (r *run) interrupt(args []string) (done bool) {
+	for range 3 {
+		running := slices.DeleteFunc(r.find(anySite, "origin", "relay"), func(n *node) bool { return n.alive() == nil })
+		victims := shuffled(r.random, running)[:1+r.random.IntN(len(running))]
+		most := pick(r.random, []float64{0.1, 0.2, 0.4})
+		if args[0] == "override" {
+			most *= 10
+		}
+		after, patience := between(r.random, 0.03, most), pick(r.random, []time.Duration{between(r.random, 0.03, most), 15 * second})
+		wait := r.inBackground(func() { time.Sleep(after); r.kill(victims...)() })
+		problem := r.command(patience, args...)
+		wait()
+		if time.Sleep(5 * second); problem == "" {
+			return true
+		}
+	}
+	// A try that failed may have done all of the work, and an override says so as an error.
+	problem := r.command(limit, args...)
+	return problem == "" || strings.Contains(problem, "nothing was overridden: no group is behind")
 }
 
 // overridden notes that rows may have new versions from now on. The trainers must have stopped.

@@ -104,6 +104,7 @@ var scenarios = []scenario{
 	{name: "restore-salvage", about: "the origin is restored; a region's rows are salvaged, and imported after the override", layout: with(either, small, longBound), play: keepRegionsRows(salvageOverrideImport)},
 	{name: "restore-import", about: "the origin is restored; a region's rows are salvaged, and imported before the override", layout: with(either, small, longBound), play: keepRegionsRows(salvageImportOverride)},
 	{name: "restore-aside", about: "the origin is restored and overridden; the rows that a region set aside are imported", layout: with(either, small, longBound), play: keepRegionsRows(overrideSalvageImport)},
+	{name: "restore-interrupted", about: "as restore-aside, but the override, the import and the redelete are killed, and so are nodes while they run", layout: with(either, small, longBound, interrupted), play: keepRegionsRows(overrideSalvageImport)},
 	{name: "restore-catalog", about: "a restore loses a bound of off and a table's shape; after the override the regions must go by the origin's", layout: with(either, small, quick), play: restoreCatalog},
 	{name: "begin-again", about: "the origin's volumes are not mounted, and later gone; a new cluster is loaded from a region's salvaged rows", layout: with(either, small, longBound), play: beginAgain},
 	{name: "newer-folders", about: "the origin is started on a backup, and goes back to its newer folders node by node", layout: with(either, small, threeOrigins, shortBound), play: newerFolders},
@@ -148,6 +149,8 @@ var scenarios = []scenario{
 	{name: "late-resends", about: "a leader is paused while a long route loses its packets, and its kernel resends them once its share has moved", layout: with(direct, small, threeOrigins, longBound, oneFullLink), play: lateResends},
 	{name: "mixed-folders", about: "nodes come back on files of two moments, or lose their folders as they run", layout: with(either, small, threeOrigins), play: mixedFolders},
 	{name: "no-descriptors", about: "running nodes can open no file or connection for a while, among restarts and resets", layout: with(either, small, shortBound, threeOrigins), play: noDescriptors},
+	{name: "forbidden-files", about: "nodes may not read or write some of their files for a while, up to all of a site at once; nothing may be lost", layout: with(either, small, threeOrigins, longBound, unprivileged), play: forbiddenFiles},
+	{name: "unlisted-hosts", about: "hosts are cut off from relays that do not serve, for over a minute but within the bound, and no lookup may fail", layout: with(direct, longBound, dedicatedRelays, withPython), play: unlistedHosts},
 	{name: "moving-relays", about: "relays move to other addresses under their names; the old processes run on, and hosts restart", layout: with(either, small, longBound, twoServingRelays), play: moveRelays},
 	{name: "reshard-in-chaos", about: "a region goes to another number of shards, while its nodes come back on bad folders", layout: with(direct, small, longBound), play: reshardInChaos},
 	{name: "lower-bound", about: "a bound that was off is made short; folders from before come back in parts that are cut off for longer", layout: with(either, small, shortBound, noBound), play: lowerBound},
@@ -226,6 +229,9 @@ func threeOrigins(l *layout)     { l.origins = 3 }
 func fiveOrigins(l *layout)      { l.origins = 5 }
 func sixHosts(l *layout)         { l.regions, l.hosts, l.hostShards, l.egress = 1, 6, 0, 0 }
 func careless(l *layout)         { l.careless = true }
+func unprivileged(l *layout)     { l.unprivileged = true }
+func dedicatedRelays(l *layout)  { l.relays, l.dedicated, l.hosts = 2, true, 2 }
+func interrupted(l *layout)      { l.interrupted = true }
 func oddWeights(l *layout)       { l.odd = true }
 func heavy(l *layout)            { l.load = 170 }
 func spare(l *layout)            { l.budget *= 4 }

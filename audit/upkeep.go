@@ -121,6 +121,68 @@ func noDescriptors(r *run) {
 		[]mischief{badFolder("origin"), restart("origin"), breakConnections("origin", "relay"), tangle, badFolder("relay", "host")})
 }
 
+// forbid takes away the leave to read or to write some of a node's files, or to write its folder, as a wrong owner does. Nothing is lost.
+// The node may then exit. At the end it is restarted, with all its files as they should be.
+func (r *run) forbid(n *node, random *rand.Rand) (end func()) {
+	n.mayExit.Store(true)
+	share, mode := pick(random, []int{10, 40, 100}), pick(random, []fs.FileMode{0, 0, 0, 0o444})
+	var taken []string
+	entries, _ := os.ReadDir(r.folder(n))
+	for _, entry := range entries {
+		if entry.Type().IsRegular() && entry.Name() != "IDENTITY" && random.IntN(100) < share && os.Chmod(filepath.Join(r.folder(n), entry.Name()), mode) == nil {
+			taken = append(taken, entry.Name())
+		}
+	}
+	if random.IntN(4) == 0 && os.Chmod(r.folder(n), 0o555) == nil {
+		taken = append(taken, ".")
+	}
+	r.fault("forbidden-files", n, mode, taken)
+	return r.ending("forbidden files", n, func() {
+		r.end(unix.SIGKILL, n)
+		n.mayExit.Store(false)
+		shell("chmod -R u+rw %s", r.disk(n))
+		r.start(n)
+	})
+}
+
+// forbiddenFiles loses no disk of the origin's, so it does not keep to one node at a time there.
+func forbiddenFiles(r *run) {
+	forbid := func(choose func(*rand.Rand) []*node) mischief {
+		return func(r *run, random *rand.Rand) {
+			nodes := choose(random)
+			using(nodes, func() {
+				start := func() {}
+				if random.IntN(4) > 0 {
+					start = r.down(random, nodes...)
+				}
+				var ends []func()
+				for _, n := range nodes {
+					ends = append(ends, r.forbid(n, random))
+				}
+				start()
+				hold(between(random, 2, 10), ends...)
+			})
+		}
+	}
+	origins := func(random *rand.Rand) []*node { return shuffled(random, r.origins())[:1+random.IntN(3)] }
+	regional := func(random *rand.Rand) []*node {
+		nodes := shuffled(random, r.find(r.anyRegion(random)))
+		return nodes[:1+random.IntN(len(nodes))]
+	}
+	r.chaos(length, 4, []mischief{forbid(origins), forbid(origins), isolate("origin")}, []mischief{forbid(regional)}, []mischief{tangle, cutLink})
+}
+
+// unlistedHosts leaves the Readers only hosts that no relay has listed for a long time. Meanwhile the relays restart.
+func unlistedHosts(r *run) {
+	defer r.served("P23")()
+	relays := r.find(anySite, "relay")
+	mend := r.cut(relays, r.find(anySite, "host"))
+	time.Sleep(between(r.random, 5, 20))
+	r.down(r.random, shuffled(r.random, relays)[:1+r.random.IntN(len(relays))]...)()
+	hold(70*second, mend)
+	time.Sleep(10 * second)
+}
+
 // moveRelays follows docs/relays.md, "Replace a relay", for a relay that keeps its name and changes its address.
 // The old process runs on behind a cut, where the hosts still reach it, and they come back on bad folders.
 func moveRelays(r *run) {
@@ -128,14 +190,19 @@ func moveRelays(r *run) {
 		hosts := r.hostsOf(old)
 		r.backUp(hosts...)
 		young := r.newRelay(old.site, old.shard)
-		r.mu.Lock()
-		young.alias = old.listedAs()
-		r.mu.Unlock()
+		r.update(func(record *Record) {
+			young.alias = old.listedAs()
+			record.Hosts = append(record.Hosts, Host{Name: eitherOf(young.alias), Amnesiac: true, Retired: true})
+		})
 		old.listed.Store(false)
 		mend := r.cut(one(old), pick(r.random, [][]*node{without(r.find(anySite), append(hosts, old)...), r.origins(), one(young)}))
 		time.Sleep(moments(r.random, 8))
 		r.fault("move-relay", old, "to", young)
 		r.configure(without(r.find(anySite), old)...)
+		moved := r.now()
+		r.update(func(record *Record) {
+			record.Hosts[young.host].MovedFrom, record.Hosts[young.host].MovedAt = old.host, moved
+		})
 		r.start(young)
 		local := func(r *run, random *rand.Rand) {
 			n := pick(random, hosts)

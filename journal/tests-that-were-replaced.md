@@ -346,6 +346,9 @@ The new scenario `moving-relays` first failed `forward` and `scan`. It has two p
 Here both processes are still swept at their own addresses, and held to every checker. Two things go unchecked.
 The rows that are left out are not counted, and escape `published` and `fresh` as well as `forward`. And nothing holds the two processes to one order, since [P73](../audit/promises.md) takes them for two hosts.
 
+Both gaps have since been narrowed. Those rows are now recorded under a host that stands for either process, and escape only `forward`. And the new process is held to all that the old one had answered before the move.
+[docs/audit.md](../docs/audit.md#a-relay-that-has-moved) says why the two are not held to one order after that.
+
 ## Other changes since b3ea31e7
 
 **Checked** up to 4bb8f5f5 by a tester who did not write them. Only the mutant was run.
