@@ -422,6 +422,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A monitor that read no metrics held a megabyte for each connection](bug-unread-metrics.md)
 - [A relay deleted a checkpoint that it merely could not read](bug-unreadable-checkpoint.md)
 - [A recovery passed over the files that a relay had set aside as unreadable](bug-unreadable-files-not-named.md)
+- [A host went backward after one failed read of its marks](bug-unreadable-marks.md)
 - [After an unusual first step, a tower was copied between its two optimizers for the whole run](bug-unusual-first-step.md)
 - [An upgrade stalled at a member that had been filled from the first to be upgraded](bug-upgrade-stalls-after-a-round.md)
 - [An upgrade stalled at the second origin node](bug-upgrade-stalls-in-a-round.md)

@@ -61,6 +61,8 @@ type Node struct {
 	holds   atomic.Pointer[[]partition.ID]
 	// recalled is what the copies knew once they were loaded.
 	recalled map[partition.ID]history.Claim
+	// unreadMarks is why the load has not begun, while it waits for a file that the system will not read.
+	unreadMarks atomic.Pointer[error]
 	// lostRowsTrouble is from the last saveLostRows.
 	lostRowsTrouble atomic.Pointer[error]
 }
@@ -125,6 +127,9 @@ func (n *Node) Monitor(trouble func() error) status.Node {
 
 // Ready returns why the node cannot vouch for all of its rows, or nil.
 func (n *Node) Ready() error {
+	if err := n.unreadMarks.Load(); err != nil {
+		return *err
+	}
 	if !n.loaded.Load() {
 		return errLoading
 	}

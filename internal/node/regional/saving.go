@@ -2,6 +2,7 @@ package regional
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 )
 
 // Saving says when a node writes its rows to disk.
@@ -31,7 +33,34 @@ const (
 	slowestSave = 200e6 // bytes a second
 )
 
+// warnOfMarksEvery limits the log of a node that waits for its marks.
+const warnOfMarksEvery = time.Minute
+
+// awaitMarks reads how far the node had got, and tries again until the system lets it. It reports false if ctx ends first.
+func (n *Node) awaitMarks(ctx context.Context) (marks checkpoint.Marks, read bool) {
+	defer n.unreadMarks.Store(nil)
+	for nextWarning := clock.Now(); ; {
+		marks, err := n.Cache.LoadMarks()
+		if err == nil {
+			return marks, true
+		}
+		err = fmt.Errorf("%w: mend that, or delete the file if the origin has lost no publishes", err)
+		n.unreadMarks.Store(new(fmt.Errorf("cannot read how far it had got: %w", err)))
+		if now := clock.Now(); now >= nextWarning {
+			nextWarning = now + warnOfMarksEvery
+			n.log.Error("refusing until it can read how far it had got", "error", err)
+		}
+		if !clock.Sleep(ctx, pollEvery) {
+			return marks, false
+		}
+	}
+}
+
 func (n *Node) load(ctx context.Context) {
+	marks, read := n.awaitMarks(ctx)
+	if !read {
+		return
+	}
 	start := clock.Now()
 	n.adjustCopies(func(partition.ID) {})
 	if n.options.Saving == SaveAlways {
@@ -51,9 +80,9 @@ func (n *Node) load(ctx context.Context) {
 		if n.options.Saving == SaveAlways {
 			n.Cache.ResumeLogs()
 		}
-		n.Replica.Recall(clock.Now(), n.Cache.LoadKnown())
+		n.Replica.Recall(clock.Now(), marks.Known)
 		n.recalled = n.Replica.Known()
-		n.Replica.RecallSeals(n.Cache.LoadSeals())
+		n.Replica.RecallSeals(marks.Seals)
 		n.Replica.DoubtSeals(clock.Now())
 		n.Replica.KeepLostRows()
 		n.loaded.Store(true)

@@ -33,7 +33,7 @@ type Copy interface {
 
 // Cache is the data folder of a relay or host, with a file for each partition.
 // No promise rests on it. So damage costs a refill from peers, and a disk that
-// cannot be written costs a warning, but neither stops the node.
+// cannot be written costs a warning, but neither stops the node. The exception is LoadMarks.
 //
 // While it runs, a relay calls SaveNext and WriteLogs, and a plain host calls Expire. Both call SaveAll as they stop.
 //

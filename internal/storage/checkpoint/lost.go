@@ -33,35 +33,45 @@ const (
 
 func (c *Cache) labelOf(file string) string { return label(c.self, c.ClusterID(), 0) + ": " + file }
 
-// LoadKnown returns what SaveKnown last wrote, or nil.
-func (c *Cache) LoadKnown() map[partition.ID]history.Claim { return loadMap(c, knownFile, &c.known) }
+// Marks is what SaveKnown and SaveSeals last wrote. Each is nil if its file is absent or damaged.
+type Marks struct {
+	Known map[partition.ID]history.Claim
+	Seals map[int]history.Seals
+}
+
+// LoadMarks fails if the system will not read one of those files. That may be whole, and the only proof that the origin
+// has lost publishes. So until a call has succeeded, the node must neither serve, nor report to peers, nor save.
+func (c *Cache) LoadMarks() (Marks, error) {
+	err := errors.Join(loadMap(c, knownFile, &c.known), loadMap(c, sealsFile, &c.seals))
+	return Marks{c.known, c.seals}, err
+}
 
 // SaveKnown durably writes the partitions' newest marks, if they have changed. It may run beside a save, but not beside itself.
 func (c *Cache) SaveKnown(known map[partition.ID]history.Claim) error {
 	return saveMap(c, knownFile, &c.known, known)
 }
 
-// LoadSeals returns what SaveSeals last wrote, or nil.
-func (c *Cache) LoadSeals() map[int]history.Seals { return loadMap(c, sealsFile, &c.seals) }
-
 // SaveSeals is SaveKnown for each group's seals.
 func (c *Cache) SaveSeals(seals map[int]history.Seals) error {
 	return saveMap(c, sealsFile, &c.seals, seals)
 }
 
-func loadMap[K, V comparable](c *Cache, file string, saved *map[K]V) (loaded map[K]V) {
+func loadMap[K, V comparable](c *Cache, file string, saved *map[K]V) error {
+	var loaded map[K]V
 	err := Read(c.folder, file, c.labelOf(file), func(r io.Reader) error {
 		text, err := io.ReadAll(r)
 		return errors.Join(err, json.Unmarshal(text, &loaded))
 	})
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			c.log.Warn("cannot read a file; it will be made anew", "file", file, "error", err)
-		}
-		return nil
+	*saved = nil
+	switch {
+	case err == nil:
+		*saved = loaded
+	case Unreadable(err):
+		return err
+	case !errors.Is(err, fs.ErrNotExist):
+		c.log.Warn("cannot read a file; it will be made anew", "file", file, "error", err)
 	}
-	*saved = loaded
-	return loaded
+	return nil
 }
 
 func saveMap[K, V comparable](c *Cache, file string, saved *map[K]V, newest map[K]V) error {
