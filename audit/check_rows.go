@@ -144,7 +144,7 @@ func (v *verdict) explain(a Answer, s Seen) {
 		w.version = s.Version
 	}
 	i, _ := v.find(s.Row, s.Version)
-	unsure := v.mayBeLost(w.Sent, a.Got)
+	unsure := v.mayBeLost(w.Sent, a.Got) || v.sentDuringLoss(a, s)
 	if overridden { // Only a later loss can take it.
 		unsure = slices.ContainsFunc(v.Losses, func(loss Span) bool { return loss.To > a.Got })
 	}
@@ -164,6 +164,14 @@ func (v *verdict) explain(a Answer, s Seen) {
 		sent = max(sent, v.lastSafe(s))
 	}
 	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, sent, a.Got, unsure})
+}
+
+// sentDuringLoss says whether a value that was seen before any override may be from a write with no answer that may be lost.
+// A rounded row may be sent the same bytes twice, and then either write may be the one that was seen.
+func (v *verdict) sentDuringLoss(a Answer, s Seen) bool {
+	return v.rounded(s.Row) && s.Version < era && slices.ContainsFunc(v.writes[s.Row], func(w write) bool {
+		return w.hash == s.Hash && !w.acked && w.Sent <= min(a.Got, w.fencedAt) && v.mayBeLost(w.Sent, w.Sent)
+	})
 }
 
 // sinceReplaced returns how early a value that an override has raised can have been sent, if other bytes were safe before that override.

@@ -130,3 +130,47 @@ func TestARelayThatHasMovedIsHeldToWhatItsOldProcessHadAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatWasOnlySeenMayBeLostIfAnyWriteThatCanHaveMadeItMayBe(t *testing.T) {
+	const value, other = 3, 5
+	write := func(at moment, hash, version uint64) *Batch {
+		return &Batch{Writer: at.String(), Rows: []int32{0}, Hashes: []uint64{hash}, Versions: []uint64{version}, Sent: at, Done: at + second/2}
+	}
+	// What was sent from 20 s to 30 s may be lost. The override is at 40 s. None of these four was answered.
+	before, during, after, overridden := write(10*second, other, 0), write(29*second, other, 0), write(31*second, other, 0), write(45*second, other, 0)
+	fenced := write(29*second, other, 0)
+	fenced.Writer = "replaced"
+	for _, c := range []struct {
+		name    string
+		batches []*Batch
+		seen    uint64 // The version under which a host serves the other bytes, which the origin lacks later.
+		rounded bool
+		allowed bool
+	}{
+		{"they were sent during the loss", []*Batch{during}, 20, true, true},
+		{"they were sent during it, and again after it", []*Batch{during, after}, 20, true, true},
+		{"they were sent only after it", []*Batch{after}, 20, true, false},
+		{"they were sent before it and after it", []*Batch{before, after}, 20, true, false},
+		{"what was sent during it was other bytes", []*Batch{write(29*second, 7, 0), after}, 20, true, false},
+		{"what was sent during it had another version", []*Batch{write(29*second, other, 15), after}, 20, true, false},
+		{"what was sent during it could not land", []*Batch{fenced, after}, 20, true, false},
+		{"the write after it was acknowledged", []*Batch{during, write(31*second, other, 20)}, 20, true, false},
+		{"they were seen with a version from after the override", []*Batch{during, overridden}, era + 20, true, false},
+		{"the table is exact", []*Batch{during, after}, 20, false, false},
+	} {
+		r := &Record{Tables: []Table{{"t", c.rounded}}, Rows: []Row{{}}, Hosts: []Host{{}, {}}, Batches: append([]*Batch{write(second, value, 10)}, c.batches...),
+			Opens: []Open{{Writer: "replaced", Epoch: 1, Done: 5 * second}}, Losses: []Span{{20 * second, 30 * second}}, Overrides: []moment{40 * second}}
+		at, lacking := 32*second, Seen{0, 10, value}
+		if c.seen >= era {
+			at, lacking.Version = 46*second, era+10
+		}
+		answer(r, 1, at, Seen{0, c.seen, other})
+		answer(r, origin, 50*second, lacking)
+		if c.seen < era {
+			answer(r, origin, 60*second, Seen{0, era + 100, value})
+		}
+		if v := check(r); (v.counts["durable"] == 0) != c.allowed {
+			t.Errorf("%s: allowed should be %v: %q", c.name, c.allowed, v.breaches["durable"])
+		}
+	}
+}
