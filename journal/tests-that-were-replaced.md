@@ -380,3 +380,15 @@ With the old rule put back, the changed case and `TestAHistoryFromABackupDoesNot
 ## Other changes since 4bb8f5f5
 
 **Checked** up to bec7faac, by reading, by a tester who did not write them. Beside those two, test files have only gained tests, helpers and imports. No mutant, scenario or checker has changed, and every mutant still applies.
+
+## Two unanswered writes of the same bytes
+
+The audit's `override-intact` 3417134 failed `durable` for one rounded row, which two trainers had sent the same bytes with no answer. One sent them at 28.74 s, while publishes were among those that the override would lose.
+The other sent them at 29.43 s, after two origin nodes had been killed. The checker put the value that hosts served down to the later write, and so took it for safe.
+
+**Checked** by a second tester, from the record: the checker was wrong. The value's version ends in 005. In the same partition, the versions that end in 004 and 006 were acknowledged at 28.72 s and 28.77 s.
+So it was the first write, and no origin node published anything without a quorum.
+
+The first tester's change excused a value if any unanswered write of its bytes had been sent during a loss. **That was not as strict.** It also excused a value with a version from after the override,
+and counted a write from a writer that had been replaced. The second tester shut out both, and so the checker now excuses only what it would have, had the later write not been sent.
+`TestAValueThatWasOnlySeenMayBeLostIfAnyWriteThatCanHaveMadeItMayBe` has ten histories. The old checker fails one, the first change fails two, and the mended checker fails one or more without its test of the table, the bytes, the answer or the loss.
