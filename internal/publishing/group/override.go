@@ -118,6 +118,8 @@ func (m *member) planAsLeader(now time.Duration) Plan {
 	case later != "" && m.mayHaveGoneOn(m.answers[later]):
 		plan.Waiting = m.operatorMustChoose(later)
 	case len(outsiders) == 0 && !m.hearsOfLostRoster(now):
+	case len(outsiders) == 0 && m.aloneInAnEarlierEra(now):
+		plan.Action = "goes on alone from its own log, whose roster replaces a later one of another history"
 	case m.roster.voters() < 2: // the era of a lone voter is an override's already
 	case m.leadership.leaseEnd <= now || len(m.pending) > 0 || m.without(outsiders).voters() < 2:
 		plan.Waiting = "its leader is new, or its roster is changing"
@@ -141,6 +143,8 @@ func (n *Node) Override(now time.Duration, group int, reached ...string) (outcom
 		m.goAlone(now)
 	case later != "":
 		m.giveWay(now, m.answers[later].Roster)
+	case m.roster.voters() < 2:
+		m.goAlone(now)
 	case m.propose(now, n.options.OverrideEntry(group), nil) != nil || !m.beginEra(now, m.outsiders(now)):
 		return ""
 	}
@@ -348,6 +352,13 @@ func (m *member) hearsOfLostRoster(now time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// aloneInAnEarlierEra reports whether a lone voter has heard of a later era that no working member is in.
+// The other nodes go by that era's roster, so none can join until this member has begun a later one still.
+func (m *member) aloneInAnEarlierEra(now time.Duration) bool {
+	return m.roster.voters() < 2 && m.known.Era > m.roster.Era &&
+		!slices.ContainsFunc(m.node.options.Nodes, func(node string) bool { return m.up(now, node) && m.answers[node].Working })
 }
 
 // overrule answers a lone voter's era with a later one, if this member's group is working.
