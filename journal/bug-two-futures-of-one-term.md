@@ -21,6 +21,9 @@ A bit that flips in a member's newest sum would make it differ, and need a resta
 
 **Upgrade.** The sum travels in a field that Raft reads only in rejections, and an earlier release ignores it. A missing sum contradicts nothing. So the check is complete from the first term that begins after the last node's upgrade.
 
+**Tried against it.** A tester who did not write it took the checks out, and six tests failed. They ran the group's four simulations on 500 to 1,100 more seeds each,
+and the audit's `clocks`, and its `upgrade` from the release before. No member was wrongly kept out. But the term's new name [kept rows from being merged](bug-renamed-tail.md), which is fixed.
+
 **Left.** [Three cases are open](bug-rolled-back-while-running.md).
 
 **Found by** the authors of the fix for [bug 15](bug-15-acknowledged-on-one-disk.md).
