@@ -14,5 +14,7 @@ The same run then had its verdict after 38 s. These are single runs, and the reg
 
 **Test.** `TestACutThatLetsUpNowAndThenDoesNotBeginTheLongerWaitAgain`.
 
-**Cost.** A relay that looks cut off for over a third of the time, only for lack of CPU, is now found sick in the end. `bulk-delete` was not run again.
+**Cost.** A relay that looks cut off for over a third of the time, only for lack of CPU, is now found sick in the end.
 A cut that is absent for two thirds of the time still brings no verdict while neither relay is ready.
+
+**Attacked** by another tester. The test fails without the fix. One run of `bulk-delete --seed 964056` on two cores held, with no verdict, and the `Reader`s failed for 72 and 67 s. The cut with gaps was not played again.

@@ -14,3 +14,5 @@ Meanwhile a neighbour's claim from before the override looked to it like proof o
 **Tests.** `TestAReceiverHearsOfAnOverrideThoughItsTermWasAnnouncedEarlier`, and `TestAHostThatIsGivenALostRowDuringAnOverrideRaisesNoAlarm`, which plays that seed.
 
 **Cost.** One more position on such a session. No format changes. A receiver of an earlier release ignores it, and keeps the bug.
+
+**Attacked** by another tester. Both tests fail without the fix. `TestFaultsWithRedoLogs` has the same steps and seeds as before its body moved. One run of the audit's `override` held, and one of `upgrade-in-chaos` from b3ea31e7.

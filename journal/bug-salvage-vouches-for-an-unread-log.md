@@ -14,3 +14,5 @@ Each run in which the error was injected then exited 1.
 **Tests.** `TestASalvageFailsOnALogThatTheSystemWillNotRead` and `TestASalvageFailsIfACopyHasLessWhenItIsReadAgain`.
 
 **Cost.** A folder whose log has a bad sector must be copied first, with as much of the log as can be read, or without it. The error says so.
+
+**Attacked** by another tester. Both tests fail without the fix, and each passed 8 times with the race detector on busy cores. The same fault in another file showed [a bug of its own](bug-unreadable-marks.md).

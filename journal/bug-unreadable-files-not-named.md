@@ -13,3 +13,5 @@ That comes before the notice of the folders, behind which status cut it off. A s
 **Test.** `TestFilesThatCouldNotBeReadAreNamedUntilTheyAreDeleted`.
 
 **Cost.** After a failed read at a start, the warning stays until an operator deletes the files.
+
+**Attacked** by another tester. The test fails without the fix, and passed 10 times with the race detector on busy cores. The recovery was not played again.
