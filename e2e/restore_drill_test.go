@@ -169,3 +169,26 @@ func TestADrillsHostOnACopyOfALiveFolderKeepsAwayFromTheLiveCluster(t *testing.T
 		}
 	}
 }
+
+// The drill's file has a region that the backup lacks. Its relays are in the catalog as soon as it is recorded, and yet are no old ones.
+func TestADrillWithARegionThatTheBackupLacksKeepsAwayFromTheLiveCluster(t *testing.T) {
+	plan := smallest()
+	plan.TLS, plan.Copies = false, 0
+	plan.Settings += "\nstaleness: {target: 10s, bound: 20s}"
+	live := start(t, plan)
+	plan.Regions = []string{"asia", "europe"}
+	drill := live.drillOn(plan, live.backUpOrigin(), true)
+	host, err := drill.AddHost("europe", partition.Shard{Count: 1})
+	drill.must(err)
+	for _, node := range []*local.Process{host, drill.Relays["asia"][0]} {
+		drill.await(func() error {
+			_, err := drill.fetch(node, "/readyz")
+			for _, relay := range live.Relays["europe"] {
+				if log := relay.Log(10000); strings.Contains(log, host.Name) {
+					t.Fatalf("the drill's %s has joined the live relay %s:\n%s", host.Name, relay.Name, log)
+				}
+			}
+			return err
+		})
+	}
+}

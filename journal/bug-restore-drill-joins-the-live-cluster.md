@@ -25,10 +25,15 @@ The drill that gave the wrong answer was run again, and no live node met one of 
 If the origin restarts, and every relay of every region is on an empty folder at an address that its catalog lacks, they are turned away for the bound. They could not import before then, but now:
 
 - a restored origin, which waits for every relay, takes no publish for that long either. An override ends that only if there is one region;
+- nor does an origin of several regions that has restarted on its own folders, since it waits for some relay;
 - they cannot list the plain hosts that are left, or pass on what those know of a loss;
 - if the backup is older than a change to those very relays, the hosts cannot hand back the catalog that has it, so the region waits where it did not.
 
 A relay that [stands in](../docs/relays.md#replace-a-relay) for one in the backup skips all that.
+
+**A hole in that fix,** found by a tester of it, on real processes. If the drill's file had a region that the backup lacked, that region was recorded at once. Its relays then passed for old ones, all were admitted, and the drill's host joined a live relay.
+By the code, so would the relays of a region whose change ended before another's. Now, until an old relay has called, no new region is recorded and no region whose relays are turned away settles, while any region still has a relay that the files lack.
+So a region that is added at such a time waits with the others. Tests: `TestADrillWithARegionThatTheBackupLacksKeepsAwayFromTheLiveCluster`, `TestNoRegionSettlesBeforeTheOthersWhileTheCatalogIsWithheld`.
 
 **Not chosen.** A command that gives restored folders a new id helps only an operator who knows to run it. Telling nodes apart by their origin's addresses would part a region from its hosts after a real restore to new machines.
 
