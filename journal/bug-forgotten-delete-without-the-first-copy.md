@@ -19,6 +19,7 @@ Only the old cluster's versions of the 40 rows tell the two apart, and the impor
 A loaded row could then go if the salvage has followed that history past that version. That takes a new call, log entry and field in the image, all to delete rows, and was not built.
 
 **What has changed.** `redelete` now says what to do about such rows, and fails unless it is given `--doubtful`. They stay whichever is chosen. It cannot tell them from a trainer's new rows, so it fails for those too.
+A tester saw its test fail without that change, and ran the other tests of a new cluster and the audit's `begin-again`, which passed.
 
 **Meanwhile,** keep what loaded the cluster, and salvage it together with the newer folder. If it is gone, have the trainer delete the rows.
 

@@ -35,6 +35,8 @@ A relay that [stands in](../docs/relays.md#replace-a-relay) for one in the backu
 By the code, so would the relays of a region whose change ended before another's. Now, until an old relay has called, no new region is recorded and no region whose relays are turned away settles, while any region still has a relay that the files lack.
 So a region that is added at such a time waits with the others. Tests: `TestADrillWithARegionThatTheBackupLacksKeepsAwayFromTheLiveCluster`, `TestNoRegionSettlesBeforeTheOthersWhileTheCatalogIsWithheld`.
 
+**Also tried against it,** with no find: all relays replaced while the origin was down, with the bound off; all lost in two regions, with an origin node killed during the wait; a restore with the bound off, ended by an emptied relay at an old address; and a backup from before a change of relays, where only a plain host knew of the later publish.
+
 **Not chosen.** A command that gives restored folders a new id helps only an operator who knows to run it. Telling nodes apart by their origin's addresses would part a region from its hosts after a real restore to new machines.
 
 **Left.** A relay or host [on a copy of a live folder](bug-drill-on-a-regions-folders.md) has the addresses already.
