@@ -56,6 +56,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 			return nil, fmt.Errorf("rescue rows of %s: %w", request.Table, err)
 		}
 		total.Unchanged += counts.Unchanged
+		total.ChangedBack += counts.ChangedBack
 		total.Changed += counts.Changed
 		total.Added += counts.Added
 		total.Deleted += counts.Deleted

@@ -289,6 +289,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A mirror's flush succeeded after an override had lost its rows](bug-idle-mirror-misses-a-fence.md)
 - [Idle watchers kept an origin node busy, and status could leave them out](bug-idle-watchers.md)
 - [An import before the override put all of a late region's newer rows in doubt](bug-import-before-the-override.md)
+- [An import kept to `--rate` only with the rows that it counted as changed](bug-import-outruns-its-rate.md)
 - [An import left a buffer named `ids` or `versions` out of a module's layout](bug-import-skips-a-buffer.md)
 - [The steps for a shard that had lost both relays could wait for ever](bug-kept-address-that-nobody-can-dial.md)
 - [A lone relay whose lease lapsed stayed at a sixth of the link](bug-lapsed-lease-never-returns.md)

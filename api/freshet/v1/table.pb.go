@@ -585,7 +585,9 @@ type RescueResponse struct {
 	// Left out, because the group has written or deleted the row since.
 	Superseded uint64 `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// Left out, because the group cannot tell which state is newer.
-	Doubtful      uint64 `protobuf:"varint,5,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful uint64 `protobuf:"varint,5,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// Those of unchanged that were published all the same, since the lost history had changed them back.
+	ChangedBack   uint64 `protobuf:"varint,7,opt,name=changed_back,json=changedBack,proto3" json:"changed_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,13 @@ func (x *RescueResponse) GetSuperseded() uint64 {
 func (x *RescueResponse) GetDoubtful() uint64 {
 	if x != nil {
 		return x.Doubtful
+	}
+	return 0
+}
+
+func (x *RescueResponse) GetChangedBack() uint64 {
+	if x != nil {
+		return x.ChangedBack
 	}
 	return 0
 }
@@ -1111,7 +1120,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x13\n" +
 	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xb4\x01\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xd7\x01\n" +
 	"\x0eRescueResponse\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\x04R\tunchanged\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x14\n" +
@@ -1120,7 +1129,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x04 \x01(\x04R\n" +
 	"superseded\x12\x1a\n" +
-	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\"6\n" +
+	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\x12!\n" +
+	"\fchanged_back\x18\a \x01(\x04R\vchangedBack\"6\n" +
 	"\x0eExplainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\x91\x01\n" +

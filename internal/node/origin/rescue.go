@@ -203,7 +203,9 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 		switch {
 		case judged.Verdict == ledger.Same:
 			response.Unchanged++
-			take = judged.ChangedBack
+			if take = judged.ChangedBack; take {
+				response.ChangedBack++
+			}
 		case judged.Verdict == ledger.Superseded:
 			response.Superseded++
 			take = false

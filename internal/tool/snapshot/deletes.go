@@ -303,7 +303,11 @@ func (m *importer) leaveTombstones(ctx context.Context, salvage *Salvage, s slic
 			if total(request.Deletes)+total(request.Versions) != (Deletes{Tombstones: pick()}).total() || !intact() || answer.CheckList(listing, page) != nil {
 				return errFlipped
 			}
-			if _, err := patiently(ctx, m.Origin.Rescue, request); err != nil {
+			counts, err := patiently(ctx, m.Origin.Rescue, request)
+			if err == nil {
+				err = m.payForRescue(ctx, request, counts)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -123,7 +123,12 @@ func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileR
 		o.Superseded += int(counts.Superseded)
 		o.Doubtful += int(counts.Doubtful)
 	})
-	published := int(counts.Changed+counts.Added) * (8 + len(rows.Values)/len(rows.IDs))
+	return m.payForRescue(ctx, request, counts)
+}
+
+// payForRescue holds back the next request for as long as the rate demands. Only the answer says how much was published.
+func (m *importer) payForRescue(ctx context.Context, request *freshetv1.RescueRequest, counts *freshetv1.RescueResponse) error {
+	published := int(counts.Changed+counts.Added+counts.Deleted+counts.ChangedBack) * (8 + len(request.Values)/max(1, len(request.Ids)))
 	if !request.DryRun && !clock.Sleep(ctx, m.pause(published)) {
 		return ctx.Err()
 	}
