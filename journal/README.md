@@ -252,6 +252,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A distributed checkpoint that failed to load had half a tower published](bug-failed-distributed-checkpoint.md)
 - [After a TorchRec step had failed, half an update of the tower was published](bug-failed-torchrec-step.md)
 - [False listings crowded a region's hosts out of its readers' tries](bug-false-listings.md)
+- [A fenced trainer's last delete kept an older salvage's rows out, unasked](bug-fenced-delete-outranks-a-salvage.md)
 - [A fenced trainer's last publish came back after a loss of power](bug-fenced-tail-after-a-loss-of-power.md)
 - [A fenced trainer's publish came back by an override, or by a salvage](bug-fenced-tail-after-an-override.md)
 - [A fenced trainer's last publish came back with an old leader's folder](bug-fenced-tail-comes-back.md)

@@ -65,7 +65,7 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 		if err != nil {
 			return nil, err
 		}
-		response, _, err := chooseLost(view, request, salvaged)
+		response, _, _, err := chooseLost(view, request, salvaged)
 		return response, err
 	}
 
@@ -85,12 +85,12 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	if err != nil {
 		return nil, err
 	}
-	response, lost, err := chooseLost(view, request, salvaged)
+	response, lost, sources, err := chooseLost(view, request, salvaged)
 	if err != nil || lost.Len() == 0 {
 		return response, err
 	}
 	if request.Highest != 0 {
-		if _, err := o.proposeAndWait(ctx, number, sourcesEntry(row.Version(judgedAt), request, salvaged, lost)); err != nil {
+		if _, err := o.proposeAndWait(ctx, number, sourcesEntry(row.Version(judgedAt), request, lost.Table, sources)); err != nil {
 			return nil, err
 		}
 	}
@@ -150,17 +150,11 @@ func (o *origin) markInheriting(ctx context.Context, number int, f ledger.Forgot
 }
 
 // sourcesEntry returns the entry that records the salvaged version of each lost row.
-func sourcesEntry(judgedAt row.Version, request *freshetv1.RescueRequest, salvaged, lost batch.Batch) []byte {
-	var rows []row.Row
-	for i := range salvaged.Len() { // both are in one order
-		if len(rows) < lost.Len() && lost.ID(len(rows)) == salvaged.ID(i) {
-			rows = append(rows, row.Row{Key: lost.Table.Key(salvaged.ID(i)), Version: row.Version(request.Versions[i])})
-		}
-	}
+func sourcesEntry(judgedAt row.Version, request *freshetv1.RescueRequest, table row.Table, rows []row.Row) []byte {
 	if request.Guessed { // a log alone has only some of the changes
-		return ledger.SourcesEntry(judgedAt, lost.Table, rows, positionOf(request))
+		return ledger.SourcesEntry(judgedAt, table, rows, positionOf(request))
 	}
-	return ledger.DiskSourcesEntry(judgedAt, lost.Table, rows, positionOf(request), row.Version(request.UnsureFrom))
+	return ledger.DiskSourcesEntry(judgedAt, table, rows, positionOf(request), row.Version(request.UnsureFrom))
 }
 
 // positionOf returns how far the salvaged copies had got, and by which history.
@@ -180,8 +174,8 @@ func sealRescue(entry []byte, judgedAt row.Version, request *freshetv1.RescueReq
 	})
 }
 
-// chooseLost judges the salvaged rows, and returns their counts and those to publish.
-func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged batch.Batch) (*freshetv1.RescueResponse, batch.Batch, error) {
+// chooseLost judges the salvaged rows, and returns their counts, those to publish, and the source of each of those.
+func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged batch.Batch) (*freshetv1.RescueResponse, batch.Batch, []row.Row, error) {
 	rows := make([]row.Row, salvaged.Len())
 	for i := range rows {
 		rows[i] = row.Row{Key: salvaged.Table.Key(salvaged.ID(i)), Version: row.Version(request.Versions[i]), Value: salvaged.Value(i)}
@@ -189,22 +183,30 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 	judgements, ok := view.Judge(salvaged.Table, rows, positionOf(request))
 	response, lost := &freshetv1.RescueResponse{}, batch.Batch{Table: salvaged.Table}
 	if !ok {
-		return nil, lost, group.ErrNotLeader
+		return nil, lost, nil, group.ErrNotLeader
 	}
+	weigh := func(judged ledger.Judgement, version row.Version) ledger.Verdict {
+		if request.FromLog && judged.MayBeFenced && judged.Verdict != ledger.Same {
+			return ledger.Doubtful
+		}
+		return judged.Weigh(version, row.Version(request.UnsureFrom), request.Guessed)
+	}
+	var sources []row.Row
 	for i, judged := range judgements {
 		if request.Absent {
 			judged = judged.OfAbsence()
 		}
-		judged.Verdict = judged.Weigh(rows[i].Version, row.Version(request.UnsureFrom), request.Guessed)
-		if request.FromLog && judged.MayBeFenced {
-			judged.Verdict = ledger.Doubtful
-		}
-		take := true
+		judged.Verdict = weigh(judged, rows[i].Version)
+		take, source := true, rows[i].Version
 		switch {
 		case judged.Verdict == ledger.Same:
 			response.Unchanged++
 			if take = judged.ChangedBack; take {
 				response.ChangedBack++
+			}
+			// A change that could not come back unasked must not keep an older copy's row out unasked either.
+			if judged.Verdict = ledger.Lost; weigh(judged, source) == ledger.Doubtful && !request.TakeDoubtful {
+				source = ledger.UnknownSource
 			}
 		case judged.Verdict == ledger.Superseded:
 			response.Superseded++
@@ -219,13 +221,16 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 		default:
 			response.Added++
 		}
+		if take {
+			sources = append(sources, row.Row{Key: rows[i].Key, Version: source})
+		}
 		if take && rows[i].Deleted() {
 			lost.Deletes = append(lost.Deletes, salvaged.ID(i))
 		} else if take {
 			lost.IDs, lost.Values = append(lost.IDs, salvaged.IDs[i]), append(lost.Values, salvaged.Value(i)...)
 		}
 	}
-	return response, lost, nil
+	return response, lost, sources, nil
 }
 
 // proposeAndWait returns the version that an entry was given.

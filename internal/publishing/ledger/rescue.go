@@ -45,7 +45,7 @@ type Judgement struct {
 	// ChangedBack says that the row is the Same only because the lost history changed it back, or added and deleted it.
 	// It must be published all the same, or an older copy of that history would find it untouched, and overwrite it.
 	ChangedBack bool
-	// MayBeFenced says that a writer has been replaced since the fork, with no override. A Lost row that is
+	// MayBeFenced says that a writer has been replaced since the fork, with no override. A Lost or ChangedBack row that is
 	// not known to have been published may be that writer's, and must not come back unasked.
 	MayBeFenced bool
 	// FencedBeforeOverride says that a writer was replaced between the fork and an override, which does not undo that.
@@ -227,7 +227,8 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 		}
 		judgements[n] = l.judge(rows, table, alone, earlier, r, from, forks[i])
 		judgements[n].Verdict = gone[i].weigh(r, judgements[n])
-		if c := l.currentChanges(); from.Highest != 0 && judgements[n].Verdict == Lost {
+		lost := judgements[n].Verdict == Lost
+		if c := l.currentChanges(); from.Highest != 0 && lost {
 			// An import leaves no trace in the rows that it found right, or rightly absent.
 			if c.Imported > forks[i] {
 				judgements[n].Verdict = Doubtful
@@ -236,6 +237,8 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from history.Position) 
 			if r.Version > from.Highest && judgements[n].ChangedSinceFork {
 				judgements[n].Verdict = Doubtful
 			}
+		}
+		if c := l.currentChanges(); from.Highest != 0 && (lost || judgements[n].ChangedBack) {
 			judgements[n].MayBeFenced = c.Fenced > forks[i] && rows.Restamped <= forks[i]
 			judgements[n].FencedBeforeOverride = c.FencedBeforeOverride > forks[i]
 		}

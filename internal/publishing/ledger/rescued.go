@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"math"
 	"slices"
 	"sync"
 
@@ -30,6 +31,10 @@ const (
 	// sourceBytes holds a key and a version.
 	sourceBytes = 16
 )
+
+// UnknownSource is the source of a row whose state may never have been published, and so outranks no other copy's.
+// It is beyond every position, so like an export's row it is compared with none, and another state of the row is in doubt.
+const UnknownSource = row.Version(math.MaxUint64)
 
 // rescueSources says where the rows of one rescue came from.
 type rescueSources struct {
