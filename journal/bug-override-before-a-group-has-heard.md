@@ -27,3 +27,6 @@ That alone was not enough if the command was cut off from the node too, and took
 The stall and the cut were both run again, and the command asked the operator to choose. With no busy group, all went back.
 
 **Cost.** Such an override also fails during such a cut, or until a silent node is stopped.
+
+**Tried against it.** On real processes, a tester killed or paused the node that had followed the override, paused a node after a plain restore, left one leader on the previous release, and used that release's command.
+None hung. While that node was away there was nothing to override, and the command said so. Once it was back, all groups went the same way, and every row was there.
