@@ -12,3 +12,5 @@ After a second restore, an older salvage added the 50 rows. `redelete` of the se
 **Test.** `TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport`, on real processes.
 
 **Cost.** `redelete` of such a salvage has its tombstones judged twice more. No format has changed.
+
+**Tried against it.** Another tester read the change, which only adds to a count, and ran three more random orders of restores, imports and `redelete` on real processes. No row ended wrong without having been counted.
