@@ -304,6 +304,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A new layout vouched for the weights that an earlier release had imported](bug-layout-over-unknown-weights.md)
 - [A folder in use was taken for a copy, after a step of the clock or a kill in an upgrade](bug-live-folder-taken-for-a-copy.md)
 - [An override lost the rows that only a damaged member's log had](bug-log-of-a-damaged-member.md)
+- [A long chain of errors left a mirror running](bug-long-chain-of-errors.md)
 - [A long comparison was taken for a sick relay, and never ended](bug-long-comparison-taken-for-sickness.md)
 - [A mirror could crash its trainer on Python 3.11](bug-look-at-other-threads-crashes.md)
 - [A Python lookup failed though the reader had since heard of a host that could answer](bug-lookup-keeps-old-routes.md)

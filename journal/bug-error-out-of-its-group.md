@@ -13,4 +13,4 @@ The mirror's block ended with `RecursionError`, and its thread ran on. Hosts the
 
 **Cost.** None.
 
-**Tried against the fix.** Errors, Ctrl-C and `sys.exit` out of nested groups, and `except*` on a `TaskGroup`: each ended its mirror rightly. A chain of 2,000 `RuntimeError`s, made by hand, still ends in `RecursionError`.
+**Tried against the fix.** Errors, Ctrl-C and `sys.exit` out of nested groups, and `except*` on a `TaskGroup`: each ended its mirror rightly. A chain of 2,000 `RuntimeError`s, made by hand, [still ended in `RecursionError`](bug-long-chain-of-errors.md).

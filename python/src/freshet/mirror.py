@@ -583,20 +583,25 @@ def _left_out(request_to_stop: BaseException | None) -> FreshetError:
     return _LeftOutError(message)
 
 
-def _is_request_to_stop(failure: BaseException, through: tuple[int, ...] = ()) -> bool:
+def _is_request_to_stop(failure: BaseException) -> bool:
     """sys.exit, Ctrl-C or a cancellation, or the RuntimeError that PyTorch adds if a signal has also ended its workers.
 
     Not all that is no Exception: torch.distributed.checkpoint raises a BaseException for any failure.
-    through has the ids of those that led to it. One that is raised out of its group has that group as its context.
+    through has the ids of those that led to one. One that is raised out of its group has that as its context.
     """
-    if id(failure) in through:
-        return False
-    through += (id(failure),)
-    if isinstance(failure, BaseExceptionGroup):  # as Trio and AnyIO raise what their tasks did
-        return all(_is_request_to_stop(each, through) for each in failure.exceptions)
-    if isinstance(failure, RuntimeError | _LeftOutError) and failure.__context__:  # as from another mirror's block
-        return _is_request_to_stop(failure.__context__, through)
-    return isinstance(failure, SystemExit | KeyboardInterrupt | GeneratorExit | asyncio.CancelledError)
+    pending: list[tuple[BaseException, tuple[int, ...]]] = [(failure, ())]
+    while pending:  # A chain may be too long for recursion.
+        error, through = pending.pop()
+        if id(error) in through:
+            return False
+        through += (id(error),)
+        if isinstance(error, BaseExceptionGroup):  # as Trio and AnyIO raise what their tasks did
+            pending += [(each, through) for each in error.exceptions]
+        elif isinstance(error, RuntimeError | _LeftOutError) and error.__context__:  # as from another mirror's block
+            pending.append((error.__context__, through))
+        elif not isinstance(error, SystemExit | KeyboardInterrupt | GeneratorExit | asyncio.CancelledError):
+            return False
+    return True
 
 
 def _why_the_program_ends() -> BaseException | None:

@@ -299,6 +299,22 @@ def test_an_error_that_is_raised_out_of_its_group_stops_the_mirror(publisher):
     assert seen["fp32"] == [{0}]
 
 
+@pytest.mark.parametrize(("first", "published"), [(OSError, [{0}]), (KeyboardInterrupt, [{0}, {1}])])
+def test_a_long_chain_of_errors_ends_the_mirror_as_its_first_does(publisher, first, published):
+    users, error = nn.Embedding.from_pretrained(torch.zeros(4, 8)), first()
+    for _ in range(2000):
+        earlier, error = error, RuntimeError("as from one more try")
+        error.__context__ = earlier
+    mirror, seen = attach(publisher, [], {"fp32": users}, every=3600)
+    mirror.flush()
+    users.weight.data += 1
+    with pytest.raises(RuntimeError) as raised, mirror:
+        raise error
+    assert raised.value is error
+    assert not mirror._thread.is_alive()
+    assert seen["fp32"] == published
+
+
 @pytest.mark.parametrize("stop", [SystemExit, KeyboardInterrupt, asyncio.CancelledError])
 def test_a_request_to_stop_from_on_published_fails_the_mirror(publisher, stop):
     def on_published(*_):
