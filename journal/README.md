@@ -280,6 +280,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [An embedding's row that is edited by hand can be published half done](bug-half-a-row-by-hand.md) (open)
 - [A tower could still be published between its two optimizers](bug-half-an-update-still.md)
 - [`flush` and `close` said that a signal had come when none had](bug-handler-called-in-the-ordinary-way.md)
+- [A signal's handler that flushed inside a move to shared memory hung for good](bug-handler-inside-a-move.md)
 - [`attach` could raise `SystemError` in another thread of the trainer](bug-heap-search-breaks-tuples.md)
 - [A sender's message could excuse the silence of another session](bug-held-message-of-another-session.md)
 - [A host's hint could move a Python reader to another cluster](bug-hint-chooses-the-cluster.md)

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import threading
 
 import pytest
@@ -64,3 +65,61 @@ def test_a_worker_that_is_forked_during_a_read_can_share_its_batches(publisher, 
                 os._exit(1)
         forked.set()
     assert os.waitpid(worker, 0)[1] == 0
+
+
+@pytest.mark.parametrize("place", ["acquire", "_share_fd_cpu_"])
+def test_a_handler_can_flush_in_the_middle_of_a_move(publisher, place):
+    """The trainer then holds PyTorch's lock, or has listed the weight, until the flush is over."""
+    module, flushed = nn.Embedding(4, 8), threading.Event()
+    storage = module.weight.untyped_storage()
+    mirror = freshet.torch.attach(publisher, [], {"users": module}, every=3600)
+    mirror.flush()
+
+    def interrupt(_, event, function):
+        if event == "c_call" and function.__name__ == place:
+            sys.setprofile(None)
+            mirror.flush()
+            flushed.set()
+
+    def share():
+        sys.setprofile(interrupt)
+        storage._share_fd_cpu_()
+
+    with pytest.MonkeyPatch.context() as patch:  # If it hangs, later tests must not.
+        patch.setattr(torch.storage, "_share_memory_lock", threading.Lock())
+        trainer = threading.Thread(target=share, daemon=True)
+        trainer.start()
+        trainer.join(30)
+    assert flushed.is_set()
+    mirror.close()
+
+
+def test_a_move_that_ctrl_c_has_left_listed_is_not_waited_for(publisher, monkeypatch):
+    module, published = nn.Embedding(4, 8), threading.Event()
+    monkeypatch.setitem(torch.storage._share_memory_map, module.weight.untyped_storage()._cdata, threading.RLock())
+    mirror = freshet.torch.attach(publisher, [], {"users": module}, on_published=lambda *_: published.set())
+    assert published.wait(30)
+    mirror.close()
+
+
+def test_a_move_that_is_under_way_is_waited_for(publisher):
+    module, moving, published, early = nn.Embedding(4, 8), threading.Event(), threading.Event(), []
+
+    def pause(_, event, function):
+        if event == "c_call" and function.__name__ == "_share_fd_cpu_":
+            moving.set()
+            early.append(published.wait(2))
+
+    sharing = threading.Thread(target=lambda: (sys.setprofile(pause), module.weight.untyped_storage()._share_fd_cpu_()))
+    sharing.start()
+    assert moving.wait(60)
+    with freshet.torch.attach(publisher, [], {"users": module}, on_published=lambda *_: published.set()):
+        sharing.join()
+    assert early == [False]
+
+
+def test_a_pytorch_without_that_lock_is_mirrored_too(publisher, monkeypatch):
+    monkeypatch.delattr(torch.storage, "_share_memory_lock")
+    with freshet.torch.attach(publisher, [], {"users": nn.Embedding(4, 8)}) as mirror:
+        pass
+    assert mirror.published == 4

@@ -5,13 +5,10 @@ only tensors that the trainer has found in the module, in one of its own calls t
 """
 
 import contextlib
-import functools
 import gc
 import operator
-import sys
 from collections.abc import Callable, Collection
-from types import FrameType
-from typing import Any, TypeVar, cast
+from typing import cast
 
 import numpy as np
 import torch
@@ -24,10 +21,10 @@ from freshet.changes import Changes, Revision
 from freshet.table import MAX_LAYER_BYTES, Table
 from freshet.torch.layout import Layout, LayoutRow, check_not_a_flat_view, check_not_gathered, check_plain
 from freshet.torch.sharing import unmoved
+from freshet.torch.stacks import stacks
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
 _UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
-_T = TypeVar("_T")
 
 
 class Matrix:
@@ -262,21 +259,4 @@ def some_thread_is_loading() -> bool:
 
     Hooks could tell too, but would be copied and pickled with the model, and miss the end of a load that raises.
     """
-    for innermost in _without_collecting(sys._current_frames).values():
-        frame: FrameType | None = innermost
-        while frame:
-            if frame.f_code.co_name == "load_state_dict":
-                return True
-            frame = _without_collecting(functools.partial(getattr, frame, "f_back"))
-    return False
-
-
-def _without_collecting(builtin: Callable[[], _T]) -> _T:
-    """Python 3.11 may collect garbage as it makes another thread's frame object, and crash if that thread runs on.
-
-    No Python code runs between the three calls, so no other thread or forked child finds the collector off.
-    """
-    if not gc.isenabled():
-        return builtin()
-    calls: tuple[Callable[[], Any], ...] = gc.disable, builtin, gc.enable
-    return cast(_T, list(map(operator.call, calls))[1])
+    return any(code.co_name == "load_state_dict" for stack in stacks() for code in stack)
