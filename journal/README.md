@@ -375,6 +375,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A rescued row came back over a later publish that had left the row unchanged](bug-rescue-over-unchanged-row.md)
 - [A row that a restored origin had rescued overwrote a newer one, with nothing in doubt](bug-rescued-row-passes-for-a-later-write.md)
 - [After TorchRec's `reshard`, steps succeeded while no table was published](bug-reshard-stops-publishing.md)
+- [A mirror can crash a trainer that calls `resize_` on a weight outside a step](bug-resized-during-a-read.md) (open)
 - [After a second return to old disks, `--doubtful take` put a backup's values over newer ones](bug-restamped-rows-in-doubt.md)
 - [A backup that was started beside the live cluster joined it](bug-restore-drill-joins-the-live-cluster.md)
 - [A drill's relay or host on a copy of a live folder joins the live cluster](bug-drill-on-a-regions-folders.md) (open)

@@ -13,4 +13,6 @@ Sending a model to another process makes the same move. Freed memory that stays 
 
 **Cost.** It uses more of PyTorch's private state. On the CPU, sharing any tensor waits for one read, of at most about four million weights or one tensor of a tower. Two mirrors of one process take turns to read.
 
-**Left.** `resize_` on a mirrored weight or its storage frees memory too, and has no such lock: do that inside `with mirror.step():`.
+**Left.** `resize_` on a mirrored weight or its storage frees memory too, and has no such lock. That is [an open bug](bug-resized-during-a-read.md).
+
+**Tried against the fix.** Forked `DataLoader` workers and a shared model, also under PyTorch 2.1.2, which has the lock: hosts ended with the weights. A flush in a signal's handler [could hang](bug-handler-inside-a-move.md).

@@ -14,6 +14,10 @@ import freshet.torch
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 
 
+class FreedDuringAReadError(AssertionError):
+    pass
+
+
 def in_the_mirrors_first(monkeypatch, owner, name, meanwhile):
     """Calls meanwhile as the mirror's thread is about to read weights with a function. Returns an event for its end."""
     function, done = getattr(owner, name), threading.Event()
@@ -123,3 +127,22 @@ def test_a_pytorch_without_that_lock_is_mirrored_too(publisher, monkeypatch):
     with freshet.torch.attach(publisher, [], {"users": nn.Embedding(4, 8)}) as mirror:
         pass
     assert mirror.published == 4
+
+
+@pytest.mark.xfail(strict=True, raises=FreedDuringAReadError, reason="journal/bug-resized-during-a-read.md")
+def test_a_weight_that_is_resized_outside_a_step_is_not_freed_while_it_is_read(publisher, monkeypatch):
+    module, moved = nn.Embedding.from_pretrained(torch.zeros(4, 8)), []
+    resizing = threading.Thread(target=lambda: module.weight.resize_(5, 8).zero_())
+
+    def resize():
+        address = module.weight.data_ptr()
+        resizing.start()
+        resizing.join(30)
+        moved.append(module.weight.data_ptr() != address)
+
+    done = in_the_mirrors_first(monkeypatch, torch.Tensor, "index_select", resize)
+    with freshet.torch.attach(publisher, [], {"users": module}, every=3600):
+        assert done.wait(60)
+        resizing.join()
+    if moved != [False]:
+        raise FreedDuringAReadError
