@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Left.** A tuple that is being made at that moment and holds this very module can still fail.
+
+**Tried against the fix.** An embedding in `ignored_states`, attached after a collection, and one in `ignored_modules` were still mirrored exactly.

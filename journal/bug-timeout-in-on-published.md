@@ -11,3 +11,5 @@
 **Test.** `test_a_timeout_in_on_published_is_not_taken_for_the_origins`.
 
 **Cost.** A callback that times out now and then must catch that itself.
+
+**Tried against the fix.** A review of the other places where the thread catches `TimeoutError`. None of them calls the trainer's callback.

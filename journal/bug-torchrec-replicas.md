@@ -14,3 +14,5 @@ A sharded table was refused, with advice that nobody could follow: to do without
 **Cost.** Its towers cannot be given to `freshet.torchrec.attach` either. Give them to `freshet.torch.attach`, on one rank.
 
 **Tried against the fix.** A review, with no run. Replicas that a trainer makes by hand, each with a process group of its own, look like one model and are not refused.
+A later run on two ranks confirmed that: both published all 200 rows. Attached on one replica alone, the mirror worked.
+A rank cannot tell whether another group trains the same model or another, so refusing would stop trainers that are right. As with any two writers of a row, the trainer must choose one.

@@ -12,3 +12,5 @@ The origin had an embedding's or a tower's weights rounded to bf16. Under `no_gr
 **Test.** `test_the_rounded_views_of_a_forward_pass_are_refused`.
 
 **Cost.** It reads one more of PyTorch's private marks.
+
+**Tried against the fix.** On one rank, modules that FSDP ignores beside mixed precision, and weights that are views of `ZeroRedundancyOptimizer`'s buckets, were still mirrored exactly.

@@ -30,3 +30,5 @@ As with other optimizers, a `mark` inside the step waits for its end, and a step
 | Find the wrapper on the stack, from the inner step's hooks | It would reach what is left, but only edits after the inner step. Nothing is heard before that. |
 
 **Until then.** Give `attach` the outermost wrapper, and take its `step` afterwards. Or call the step inside `with mirror.step():`.
+
+**Tried against the fix.** `ZeroRedundancyOptimizer`, `PostLocalSGDOptimizer` and TorchRec's keyed, warm-up, clipping and combined wrappers, on one rank, with closures and inside `with mirror.step():`. Hosts got their weights with no flush.
