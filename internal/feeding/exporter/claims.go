@@ -36,7 +36,8 @@ type testimonies struct {
 
 type testifier struct {
 	byGroup [][]history.Thrice[Testimony]
-	heard   time.Duration
+	// firstHeard is when the connection's first claims came.
+	firstHeard time.Duration
 	// lacked is the claims whose rows the relay is about to be told to set aside.
 	lacked []*wire.Claim
 }
@@ -67,7 +68,7 @@ func (n *Node) claimHooks() replica.PeerHooks {
 	}
 }
 
-// sealsFor gives a relay none until it has made its claims.
+// sealsFor gives a relay none until its first claims have been judged. Later claims hold up no seal: they hold up no row either.
 func (n *Node) sealsFor(peer *replica.Peer) replica.NewestSeals {
 	n.testimonies.mu.Lock()
 	relay := n.testimonies.byPeer[peer]
@@ -75,7 +76,7 @@ func (n *Node) sealsFor(peer *replica.Peer) replica.NewestSeals {
 	if relay == nil || n.options.Seal == nil || peer.Removed() {
 		return nil
 	}
-	return func(group int) history.Seal { return n.options.Seal(group, peer.Remote, relay.heard) }
+	return func(group int) history.Seal { return n.options.Seal(group, peer.Remote, relay.firstHeard) }
 }
 
 func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
@@ -87,7 +88,7 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	}
 	// A relay names a few terms for each group. Judging more would only cost the groups time.
 	const mostPerGroup = 64
-	relay := &testifier{byGroup: make([][]history.Thrice[Testimony], n.options.Shape().Groups), heard: now}
+	relay := &testifier{byGroup: make([][]history.Thrice[Testimony], n.options.Shape().Groups), firstHeard: now}
 	for _, claim := range slices.Concat(frame.Claims.Seals, frame.Claims.Claims) {
 		if group := int(claim.Group); group < n.options.Shape().Groups && len(relay.byGroup[group]) < mostPerGroup {
 			relay.byGroup[group] = append(relay.byGroup[group], history.Keep(Testimony{
@@ -98,6 +99,9 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	}
 	n.testimonies.mu.Lock()
 	defer n.testimonies.mu.Unlock()
+	if earlier := n.testimonies.byPeer[peer]; earlier != nil {
+		relay.firstHeard = earlier.firstHeard
+	}
 	if !peer.Closed() {
 		n.testimonies.byPeer[peer] = relay
 	}

@@ -27,7 +27,7 @@ type Options struct {
 	Admit func(now time.Duration, s Subscription) bool
 	// Listed, if set, says which relays belong to a region. One that has been removed is no witness; see claims.go.
 	Listed func(relay, region string) bool
-	// Seal, if set, returns a group's newest seal, if that may go to a relay whose claims came at some time; see replica/seals.go.
+	// Seal, if set, returns a group's newest seal, if that may go to a relay whose first claims came at some time; see replica/seals.go.
 	Seal func(group int, relay replica.Identity, heard time.Duration) history.Seal
 	// Lenders names, for each relay, the relay whose share of the budgets it may borrow. The catalog replaces it, once that is known.
 	Lenders map[string]string

@@ -86,6 +86,11 @@ func (s *sealedRegion) lead(log [][]byte, seals bool) {
 func (s *sealedRegion) step() {
 	s.now += 50 * time.Millisecond
 	s.ledger.Confirm(s.now)
+	s.exchange()
+}
+
+// exchange is a step in which the leader judges no claims.
+func (s *sealedRegion) exchange() {
 	s.origin.Tick(s.now)
 	for _, relay := range s.relays {
 		relay.Tick(s.now)
@@ -163,6 +168,30 @@ func TestARelayKeepsSealsAgainOnceALeaderMakesThem(t *testing.T) {
 		}
 		if err := s.ledger.Refusals().Halted(s.now); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// A relay that has had no mark for a while repeats its claims. Rows are fed before the leader has judged those.
+func TestRowsComeWithTheirSealJustAfterARelayHasRepeatedItsClaims(t *testing.T) {
+	s := newSealedRegion(t, math.Inf(1))
+	s.pass(2 * time.Second)
+	repeated := func(claim exporter.Testimony) bool { return claim.Relay == "relay" && claim.Heard == s.now }
+	for end := s.now + time.Minute; !slices.ContainsFunc(s.origin.Testimonies(0), repeated); s.exchange() {
+		if s.now += 50 * time.Millisecond; s.now > end {
+			t.Fatal("the relay did not repeat its claims")
+		}
+	}
+	version := row.Version(s.publish(1, 2))
+	for range 10 {
+		s.now += 50 * time.Millisecond
+		s.exchange()
+	}
+	for _, relay := range s.relays {
+		kept, _ := relay.Seals()
+		held, sealed := relay.Copy(0).Partition.Rows.Ceiling(), max(kept[0].Direct.Version, kept[0].PassedOn.Version)
+		if held != version || sealed != version {
+			t.Errorf("%s has version %d and a seal of %d, want both of %d", relay.Options().Self.Name, held, sealed, version)
 		}
 	}
 }
