@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -9,44 +10,64 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
+func anyUnchanged(old, versions []uint64) bool {
+	for i, version := range versions {
+		if version == old[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// timesRowsDidNotWait counts the warnings, in all their runs, of relays that gave up waiting for their disks.
+func timesRowsDidNotWait(relays []*local.Process) (count int) {
+	for _, relay := range relays {
+		count += strings.Count(relay.Log(math.MaxInt32), "taking in rows before the data folder has noted them")
+	}
+	return count
+}
+
 // A region is killed as soon as it has served a publish, and the origin is restored from a backup that lacks only that.
 func TestARegionThatIsKilledAsItServesALostPublishDoesNotGoBackward(t *testing.T) {
-	c := start(t, smallest())
+	plan := smallest()
+	plan.Binary = plainBinary // a relay that is short of CPU takes its disk for slow
+	c := start(t, plan)
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
 	witness := forwardWitness{c, ids, map[*local.Process][]uint64{}}
 	region := slices.Concat(c.Relays["europe"], c.Hosts)
 	c.publishUsers(trainer, 1, ids, nil)
-	backups := c.backUpOrigin()
-	c.awaitEqual(trainer)
-	old := witness.look(c.Hosts[0]).Versions
-	anyOld := func(versions []uint64) bool {
-		for i, version := range versions {
-			if version == old[i] {
-				return true
+
+	// Nothing is promised once a relay has given up on its disk, so then the loss is prepared anew.
+	// If they give up every time, the test runs out of patience.
+	var backups map[*local.Process]string
+	var old []uint64
+	for warned := 0; ; c.startAll(region...) {
+		backups = c.backUpOrigin()
+		c.awaitEqual(trainer)
+		old = witness.look(c.Hosts[0]).Versions
+		c.publishUsers(trainer, float32(2+warned), ids, nil)
+		for _, node := range region {
+			for anyUnchanged(old, witness.look(node).Versions) { // no pause, in which a mark could be noted
+				c.must(c.ctx.Err())
 			}
 		}
-		return false
+		for _, node := range region {
+			node.Kill()
+		}
+		before := warned
+		if warned = timesRowsDidNotWait(c.Relays["europe"]); warned == before {
+			break
+		}
+		t.Log("a relay did not wait for its disk")
 	}
 
-	c.publishUsers(trainer, 2, ids, nil)
-	for _, node := range region {
-		for anyOld(witness.look(node).Versions) { // no pause, in which a mark could be noted
-			c.must(c.ctx.Err())
-		}
-	}
-	for _, node := range region {
-		node.Kill()
-	}
-	for _, relay := range c.Relays["europe"] {
-		if strings.Contains(relay.Log(1000), "taking in rows before the data folder has noted them") {
-			t.Skip("this machine's disk was too slow for rows to wait for it")
-		}
-	}
+	c = c.withNewPatience()
+	witness.cluster = c
 	c.rollBackDisks(backups, c.Origins...)
 	c.startAll(region...)
 	c.await(func() error {
 		for _, node := range region {
-			if rows, err := c.lookUpOnce(node, "users", ids); err == nil && anyOld(rows.Versions) {
+			if rows, err := c.lookUpOnce(node, "users", ids); err == nil && anyUnchanged(old, rows.Versions) {
 				t.Fatalf("%s has gone back to the versions of the backup", node.Name)
 			}
 		}
