@@ -39,3 +39,6 @@ No message or file has changed. An origin from before there were seals gives no 
 - By reading, rows can also come without a seal on a new connection, until the origin's next look at the relay's first claims. That matters only to a relay that has reconnected, since one that has restarted serves nothing yet.
 
 **Not built.** A folder could note once that it is open, and may know more than it says. But that note is the same in both of those worlds, so the region would need an override after every loss of power that took the origin too.
+
+**Tried against it.** A tester ran the audit once each, on overloaded cores. `power`, `full-disks`, `thin`, `restore`, `restore-salvage`, `newer-folders`, `elections`, `override` and `override-ahead` held.
+In `failing-disks` only a relay whose disk failed as it started exited. `upgrade` and `change-relays` reported hangs and no convergence, and `change-relays` failed lookups. Builds took their cores for a part of both runs. Neither was repeated, so the cause is not shown.
