@@ -385,6 +385,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A member mixed two futures of one term](bug-two-futures-of-one-term.md)
 - [After a stall, a deposed leader's last publishes kept acknowledged rows from being merged](bug-renamed-tail.md)
 - [No override helped a lone voter that had heard of a lost era](bug-lone-voter-in-an-earlier-era.md)
+- [The old process of a relay that has moved can take a full link over its budget](bug-moved-relays-floor.md) (open)
 - [A loss goes unseen if the origin's running machines are rolled back](bug-rolled-back-while-running.md) (open)
 - [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
 - [A lookup that waited until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)
