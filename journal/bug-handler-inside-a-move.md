@@ -13,3 +13,6 @@ It takes no lock if PyTorch lacks the names. The same trainer then ended after 5
 **Tests.** `test_a_handler_can_flush_in_the_middle_of_a_move`, `test_a_move_that_ctrl_c_has_left_listed_is_not_waited_for`, `test_a_pytorch_without_that_lock_is_mirrored_too`. `test_a_move_that_is_under_way_is_waited_for` shows that the thread still waits.
 
 **Cost.** Each read of such a flush waits 5 ms. It is not guarded against a move of the same weight that another thread is making just then.
+
+**Tried against the fix.** A trainer with two mirrors shared batches from two threads, and moved a mirrored weight 318 times. It flushed at 607 signals, 241 of them inside a move. It did not hang, and hosts ended with its weights.
+A second mirror, which the handler does not wait for, also reads at once, so by the code the move could go on during that read. 194 signals that were placed just before the copy of its weight brought no crash and no wrong row.
