@@ -383,6 +383,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A restored origin acknowledged publishes before its relays had connected](bug-restored-origin-waited-by-the-clock.md)
 - [A retired table stopped the import of a whole salvage](bug-retired-table-stops-a-salvage.md)
 - [A member mixed two futures of one term](bug-two-futures-of-one-term.md)
+- [A flipped bit in a sum kept a member out until an override](bug-flipped-sum.md)
 - [After a stall, a deposed leader's last publishes kept acknowledged rows from being merged](bug-renamed-tail.md)
 - [No override helped a lone voter that had heard of a lost era](bug-lone-voter-in-an-earlier-era.md)
 - [The old process of a relay that has moved can take a full link over its budget](bug-moved-relays-floor.md) (open)

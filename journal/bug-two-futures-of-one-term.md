@@ -17,7 +17,7 @@ A rollback then shows in the history once the clock is right, so a host is judge
 `TestAMessageOfAnotherFutureContradictsALog`, `TestSumsAreTheSameAfterARestartWhereverTheLogWasTrimmed`. No real machine has been rolled back.
 
 **Cost.** A second CRC of each entry on each member, which was not measured, 24 bytes of memory for each entry in the log, and up to 11 bytes in a message. A leader's stall of over a second adds a term to the history, which keeps 4,096.
-A bit that flips in a member's newest sum would make it differ, and need a restart or an override.
+A flipped bit in a sum [kept a member out](bug-flipped-sum.md), which is fixed.
 
 **Upgrade.** The sum travels in a field that Raft reads only in rejections, and an earlier release ignores it. A missing sum contradicts nothing. So the check is complete from the first term that begins after the last node's upgrade.
 

@@ -97,3 +97,12 @@ func (m Message) AsOfEarlierRelease() Message {
 	}
 	return m
 }
+
+// FlipNewestSum damages the sum of each member's last entry.
+func (n *Node) FlipNewestSum() {
+	for _, g := range n.groups {
+		if m := g.member; m != nil {
+			m.sums.log[len(m.sums.log)-1].Sum ^= 1 << 17
+		}
+	}
+}

@@ -10,10 +10,13 @@ package group
 //
 // A sum of zero is unknown, and contradicts nothing: an earlier release sends none, and its checkpoints have none.
 // Nor are the sums of trimmed entries known, but for those that another node last asked about.
+//
+// Every sum has even parity. One with a flipped bit is odd, as are all that are made from it, and those are unknown too.
 
 import (
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -28,13 +31,17 @@ type summed struct {
 	Sum uint64
 }
 
-// weight is what an entry adds to its term's sum.
+// isKnown reports whether a sum is there, and undamaged.
+func isKnown(sum uint64) bool { return sum != 0 && bits.OnesCount64(sum)%2 == 0 }
+
+// weight is what an entry adds to its term's sum, by exclusive or. Its parity is even.
 func weight(e wal.Entry) uint64 {
 	var words [5 * 8]byte
 	for i, word := range [...]uint64{e.Term, e.Index, uint64(e.Type), uint64(e.Length), uint64(e.Checksum())} {
 		binary.LittleEndian.PutUint64(words[8*i:], word)
 	}
-	return xxh3.Hash(words[:])
+	hash := xxh3.Hash(words[:])
+	return hash ^ uint64(bits.OnesCount64(hash)%2)
 }
 
 // asLogged returns what the log will note of an entry.
@@ -49,7 +56,7 @@ func (s summed) next(e wal.Entry) summed {
 	if e.Term != s.Term {
 		next.Sum = weight(e)
 	} else if s.Sum != 0 {
-		next.Sum = s.Sum + weight(e)
+		next.Sum = s.Sum ^ weight(e)
 	}
 	return next
 }
@@ -70,7 +77,7 @@ func sumsOf(base position, entries []wal.Entry, known []summed) []summed {
 		if k.Term == base.Term && k.Sum != 0 && base.Index <= k.Index && k.Index <= base.Index+uint64(len(entries)) {
 			first.Sum = k.Sum
 			for _, e := range entries[:k.Index-base.Index] {
-				first.Sum -= weight(e)
+				first.Sum ^= weight(e)
 			}
 			break
 		}
@@ -131,7 +138,7 @@ func (s *sums) termEnds(last uint64) (ends []summed) {
 // contradict reports whether another log has other entries in some term, up to an index that this one has too.
 func (s *sums) contradict(theirs summed) bool {
 	own := s.of(theirs.position)
-	return own != 0 && theirs.Sum != 0 && own != theirs.Sum
+	return isKnown(own) && isKnown(theirs.Sum) && own != theirs.Sum
 }
 
 // restsOn returns the index of the entry whose sum a message carries, if it is of such a kind.
