@@ -385,6 +385,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A member mixed two futures of one term](bug-two-futures-of-one-term.md)
 - [A flipped bit in a sum kept a member out until an override](bug-flipped-sum.md)
 - [After a stall, a deposed leader's last publishes kept acknowledged rows from being merged](bug-renamed-tail.md)
+- [A new leader's unacknowledged publishes keep acknowledged rows from being merged](bug-new-leaders-tail.md) (open)
 - [No override helped a lone voter that had heard of a lost era](bug-lone-voter-in-an-earlier-era.md)
 - [The old process of a relay that has moved can take a full link over its budget](bug-moved-relays-floor.md) (open)
 - [A loss goes unseen if the origin's running machines are rolled back](bug-rolled-back-while-running.md) (open)
