@@ -12,4 +12,6 @@ A leader with two voters replaces such a roster at an override. A lone voter too
 
 **Cost.** None. It takes a second override.
 
+**Tried against it.** A tester who did not write it took it out, and the test failed. They read the change, and did not try it on real processes.
+
 **Found by** a tester of the fix for two futures of one term, which did not cause it.

@@ -13,4 +13,6 @@ A merge knows [a deposed leader's last publishes](bug-21-returning-disk.md) by t
 
 **Cost.** Such an id has 39 random bits. One other term in 16 million has the mark by chance.
 
+**Tried against it.** A tester who did not write it took it out, and both tests failed. With an election in place of the stall, [the rows still stay aside](bug-new-leaders-tail.md).
+
 **Found by** a tester of the fix for two futures of one term.

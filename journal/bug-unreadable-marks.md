@@ -17,4 +17,7 @@ Renaming the file, as is done with a checkpoint, would not do: peers can give ba
 
 **Cost.** A bad sector or a wrong owner in one of those two files now keeps a node down until an operator mends or deletes the file, as one in `IDENTITY` does.
 
+**Tried against it.** A tester who did not write it took it out, and both tests failed. They killed a real host and a real relay, and started each on a folder that was missing, read-only, or empty and read-only, and with an empty or garbled `known`. Each served.
+With no right to read `known` each refused, and served once that was mended. A host that could not open its folder exited, and said why.
+
 **Left.** A file that can be read and fails its checksum has lost what it knew. It counts as absent, like [an empty folder](bug-restore-that-nobody-knows-of.md).
