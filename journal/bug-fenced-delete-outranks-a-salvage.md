@@ -15,3 +15,6 @@ The tombstones of a log without its checkpoint were tried too, and already put t
 **Test.** `TestAFencedTrainersLastDeleteDoesNotKeepAnOlderSalvagesRowsOutUnasked`. With no fence, the delete stands, as before.
 
 **Cost.** The operator is asked about those rows even if the delete had been acknowledged. No format has changed.
+
+**Tried against it** by another tester, on real processes, with no find: a last publish that deleted 50 rows and changed 50 back to the backup's values, with an override after the fence and without.
+The older import asked about all 100, and `--doubtful take` brought them back. So it did when the leader's folder was merged automatically after an override, where without the fix all 100 stayed out unasked.

@@ -12,3 +12,5 @@ The links keep to their budgets whatever the origin takes, but a large salvage c
 **Test.** `TestAnImportKeepsToItsRateWithRowsThatItCountsAsUnchanged`.
 
 **Cost.** One more field in an answer. A leader of an earlier release does not send it, so such rows are not paced until the origin is upgraded.
+
+**Tried against it** by another tester, who read the pacing and ran the test without the fix. Both cases then fail, in a tenth of a second. On overloaded cores they passed, since the import was slow anyway, so load can hide this bug but cannot trip the test's limit.

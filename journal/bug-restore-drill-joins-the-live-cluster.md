@@ -36,6 +36,7 @@ By the code, so would the relays of a region whose change ended before another's
 So a region that is added at such a time waits with the others. Tests: `TestADrillWithARegionThatTheBackupLacksKeepsAwayFromTheLiveCluster`, `TestNoRegionSettlesBeforeTheOthersWhileTheCatalogIsWithheld`.
 
 **Also tried against it,** with no find: all relays replaced while the origin was down, with the bound off; all lost in two regions, with an origin node killed during the wait; a restore with the bound off, ended by an emptied relay at an old address; and a backup from before a change of relays, where only a plain host knew of the later publish.
+After the hole was closed, another tester tried a drill whose only region the backup lacks, which met no live relay; and one relay replaced in each of two regions while the origin was down, where the new ones were ready in 4 s.
 
 **Not chosen.** A command that gives restored folders a new id helps only an operator who knows to run it. Telling nodes apart by their origin's addresses would part a region from its hosts after a real restore to new machines.
 
