@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -94,4 +95,43 @@ func TestAShardThatHasLostBothRelaysAndTheirAddressesNeedNotWaitOutTheBound(t *t
 	c.awaitReadyz(kept)
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 	c.awaitEqualOn(trainer, []*local.Process{kept, added})
+}
+
+// The old process is turned away by every peer, and pays for its calls from a floor, which is 0.5% of this budget.
+// The two relays must leave it that, besides the 0.5% that is never handed out.
+func TestRelaysLeaveRoomInTheBudgetForTheOldProcessOfOneThatHasMoved(t *testing.T) {
+	c := start(t, smallest())
+	sibling, moved := c.Relays["europe"][0], c.Relays["europe"][1]
+	awaitShares := func(what string, least, most float64) {
+		t.Helper()
+		c.await(func() error {
+			series := fmt.Sprintf(`freshet_link_share_bytes_per_second{to=%q}`, local.OriginSite)
+			if part := (c.metric(sibling, series) + c.metric(moved, series)) * 8 / 1e9; part < least || part > most {
+				return fmt.Errorf("%s: they may use %.4f of it, want %v to %v", what, part, least, most)
+			}
+			return nil
+		})
+	}
+	c.awaitReadyz(moved)
+	moved.Kill()
+	old := *moved
+	address, err := local.FreeAddress()
+	c.must(err)
+	moved.Address = address
+	moved.SetFlag("--listen", address)
+	moved.SetFlag("--data", t.TempDir())
+	c.must(c.RemoveRelays()) // which only writes the file
+	c.startAll(moved)
+	c.awaitReadyz(moved)
+	c.awaitNoWarnings()
+	awaitShares("two relays share a budget", 0.994, 0.996)
+
+	own := filepath.Join(t.TempDir(), "own.yaml")
+	c.writeEdited(own, moved.Address, old.Address)
+	old.SetFlag("--config", own)
+	old.SetFlag("--listen", old.Address)
+	old.SetFlag("--data", old.Data)
+	c.must(old.Start())
+	defer old.Kill()
+	awaitShares("two relays share a budget with an old process", 0.9, 0.99)
 }

@@ -387,7 +387,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [After a stall, a deposed leader's last publishes kept acknowledged rows from being merged](bug-renamed-tail.md)
 - [A new leader's unacknowledged publishes keep acknowledged rows from being merged](bug-new-leaders-tail.md) (open)
 - [No override helped a lone voter that had heard of a lost era](bug-lone-voter-in-an-earlier-era.md)
-- [The old process of a relay that has moved can take a full link over its budget](bug-moved-relays-floor.md) (open)
+- [The old process of a relay that had moved took a full link over its budget](bug-moved-relays-floor.md)
 - [A loss goes unseen if the origin's running machines are rolled back](bug-rolled-back-while-running.md) (open)
 - [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
 - [A lookup that waited until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)

@@ -1,12 +1,19 @@
-# The old process of a relay that has moved can take a full link over its budget
-
-**Open.** No fix has been tried. Only the audit shows it, and it has no test yet.
+# The old process of a relay that had moved took a full link over its budget
 
 **How it showed.** A tester ran the audit's `moving-relays --seed 3418020` at 7dcaa36a, a mesh with links of 400 kbit/s. From 70.9 s to 80.9 s one link carried 507,146 bytes, which is 101.4% of its budget. A replay of the seed gave 101.2%.
 The relay's new process and its sibling sent 477,963 of them. The old process, which still ran and was no longer cut off, sent 29,183.
 It dialled the other region's relays again and again. Each time it finished the handshake, and was refused because its name was connected from the recorded address.
 
-**The likely cause,** from reading only. Each of a site's senders has a [floor](../internal/feeding/budget/share.go) of about 4 KB a second, whatever its share, so that it can shake hands.
-The old process keeps its floor, but the others leave room for only one sender of that name. The excess is then at most one floor for each such process, which matters on a thin link.
+**Cause.** Each of a site's senders has a [floor](../internal/feeding/budget/share.go) of at least 4 KB a second or so, whatever its share, so that it can shake hands.
+The old process kept its floor, but senders were [counted](counting-the-senders.md) by name, so the others left room for only one of the two.
 
-**Until it is fixed,** stop the old process, or keep it from reaching other sites.
+**Fix.** A node at which a relay gives way to another process of its name [counts one more sender](../internal/feeding/share/senders.go) in that site, until 30 s after the last such call.
+It tells its peers the count as it always has. So the old process is treated like a removed relay that still runs.
+
+**Tests.** `TestRelaysLeaveRoomInTheBudgetForTheOldProcessOfOneThatHasMoved`, `TestARelayLeavesRoomForANamesakeThatItsPeerTurnsAway`. With the fix the same run of the audit held, with 97.9% in its fullest window.
+
+**Cost.** While the old process calls, and for 30 s more, a region of two relays has about 4% less of each link out of it, and about 12% less at 400 kbit/s, by calculation. No format has changed.
+
+**Limits.** As for any unlisted sender, some one node must hear from both processes. The calls that the old one makes before the others have been told, within a second, come out of the slack.
+
+**Not chosen.** To tell the old process to call less often would only make the excess rarer, and one of an earlier release would not listen.

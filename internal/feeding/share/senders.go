@@ -5,6 +5,7 @@
 package share
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,13 @@ const Notice = time.Second
 // some of every budget aside, so one relay that claimed millions would stop all the origin's links.
 const mostGrowth = 3
 
+// namesakeMemory is how long room is left for a second process of one name, after it was last heard of.
+// It calls again within seconds for as long as it runs.
+const namesakeMemory = 30 * time.Second
+
+// namesake is a process that has no connection, because another of its name has.
+type namesake struct{ site, name, address string }
+
 // Senders counts the origin nodes or relays of each site. It is safe for concurrent use.
 type Senders struct {
 	site string
@@ -35,6 +43,8 @@ type Senders struct {
 	counts map[string]uint32   // by site
 	// peers are the connected nodes that are not hosts.
 	peers map[*replica.Peer]*exchanged
+	// namesakes says until when each is counted.
+	namesakes map[namesake]time.Duration
 }
 
 // exchanged is the last counts that went over one connection.
@@ -45,7 +55,7 @@ type exchanged struct {
 
 // NewSenders returns the count of a node in some site.
 func NewSenders(site string) *Senders {
-	return &Senders{site: site, peers: map[*replica.Peer]*exchanged{}}
+	return &Senders{site: site, peers: map[*replica.Peer]*exchanged{}, namesakes: map[namesake]time.Duration{}}
 }
 
 // Hooks joins the count to a node's connections.
@@ -78,6 +88,32 @@ func (s *Senders) Count() int {
 	return int(most)
 }
 
+// NoteNamesake counts a relay that has lost its connection to another process of its name, as the old process
+// of one that has moved does. It pays for its calls from a floor of its own, for which the list of names leaves no room.
+// A relay says its own address, so a site is believed to have no more namesakes than names.
+func (s *Senders) NoteNamesake(now time.Duration, relay replica.Identity) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key, others := namesake{relay.Site, relay.Name, relay.Address}, 0
+	for other := range s.namesakes {
+		if other.site == key.site && other != key {
+			others++
+		}
+	}
+	if others < len(s.listed[key.site]) {
+		s.namesakes[key] = now + namesakeMemory
+		s.recount()
+	}
+}
+
+func (s *Senders) forgetNamesakes(now time.Duration) {
+	before := len(s.namesakes)
+	maps.DeleteFunc(s.namesakes, func(_ namesake, until time.Duration) bool { return until <= now })
+	if len(s.namesakes) < before {
+		s.recount()
+	}
+}
+
 func (s *Senders) connected(now time.Duration, peer *replica.Peer) {
 	if peer.Remote.Role == replica.Host {
 		return
@@ -98,7 +134,7 @@ func (s *Senders) disconnected(peer *replica.Peer) {
 	s.recount()
 }
 
-// recount follows each change to the lists or to the peers.
+// recount follows each change to the lists, the peers or the namesakes.
 func (s *Senders) recount() {
 	s.counts = map[string]uint32{}
 	for site, names := range s.listed {
@@ -108,6 +144,9 @@ func (s *Senders) recount() {
 		if s.isUnlisted(peer.Remote) {
 			s.counts[peer.Remote.Site]++
 		}
+	}
+	for namesake := range s.namesakes {
+		s.counts[namesake.site]++
 	}
 }
 
@@ -133,13 +172,11 @@ func (s *Senders) writeHeader(peer *replica.Peer, _ mux.Turn, frame *wire.Frame)
 	}
 }
 
-func (s *Senders) readHeader(_ time.Duration, peer *replica.Peer, frame *wire.Frame) {
-	if frame.Senders == 0 {
-		return
-	}
+func (s *Senders) readHeader(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if counts := s.peers[peer]; counts != nil {
+	s.forgetNamesakes(now)
+	if counts := s.peers[peer]; counts != nil && frame.Senders != 0 {
 		counts.heard = frame.Senders
 	}
 }

@@ -1,6 +1,7 @@
 package share_test
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -66,4 +67,34 @@ func TestAnUnlistedRelayWaitsWhileTheOthersAreTold(t *testing.T) {
 	if len(unlisted.Next(share.Notice-1, nil, math.Inf(1))) > 0 || len(unlisted.Next(share.Notice, nil, math.Inf(1))) == 0 {
 		t.Errorf("the unlisted relay should first be spoken to after %v", share.Notice)
 	}
+}
+
+// The old process of a relay that has moved pays for its calls from a floor, beside the two of the listed names.
+func TestARelayLeavesRoomForANamesakeThatItsPeerTurnsAway(t *testing.T) {
+	origin, a := newOrigin(), importer.New(importer.Options{
+		Options: replica.Options{Self: replica.Identity{Name: "a", Site: "east", Role: replica.Relay}, Partitions: 1, Target: time.Minute},
+	})
+	lists := map[string][]string{"training": {"origin"}, "east": {"a", "b"}}
+	origin.Senders.Set(lists)
+	a.Senders.Set(lists)
+	down, up := origin.Connect(0, a.Options().Self, func() {}), a.Connect(0, origin.Options().Self, func() {})
+	calls := func(now time.Duration, addresses ...string) {
+		for _, address := range addresses {
+			origin.Senders.NoteNamesake(now, replica.Identity{Name: "a", Site: "east", Address: address, Role: replica.Relay})
+		}
+	}
+	expect := func(now time.Duration, story string, want int) {
+		t.Helper()
+		err := errors.Join(down.Receive(now, up.Next(now, nil, math.Inf(1))), up.Receive(now, down.Next(now, nil, math.Inf(1))))
+		if err != nil || a.Senders.Count() != want {
+			t.Errorf("%s: a counts %d senders, want %d (%v)", story, a.Senders.Count(), want, err)
+		}
+	}
+	calls(0, "old", "old")
+	expect(0, "one old process has called twice", 3)
+	calls(20*time.Second, "old")
+	expect(40*time.Second, "it goes on calling", 3)
+	expect(time.Minute, "it has stopped", 2)
+	calls(time.Minute, "1", "2", "3", "4")
+	expect(61*time.Second, "a liar gives many addresses", 4)
 }

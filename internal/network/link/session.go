@@ -102,11 +102,13 @@ func (x *Exchange) register(at peerKey, s *session) (unregister func(), err erro
 	}
 	if earlier != nil && s.remote.Address != "" && x.atRecordedAddress(earlier.remote) && !x.atRecordedAddress(s.remote) {
 		x.mu.Unlock()
+		x.noteNamesake(s.remote, earlier.remote)
 		return nil, fmt.Errorf("a relay of that name is connected from its recorded address, %s; stop the one at %q", earlier.remote.Address, s.remote.Address)
 	}
 	x.sessions[at] = s
 	x.mu.Unlock()
 	if earlier != nil {
+		x.noteNamesake(earlier.remote, s.remote)
 		earlier.socket.fail(errors.New("it has connected again"))
 		<-earlier.ended
 	}
@@ -118,6 +120,13 @@ func (x *Exchange) register(at peerKey, s *session) (unregister func(), err erro
 		}
 		close(s.ended)
 	}, nil
+}
+
+// noteNamesake has room left in the budgets for a relay that gives way to another process, since it will go on calling.
+func (x *Exchange) noteNamesake(loser, winner replica.Identity) {
+	if x.NoteNamesake != nil && loser.Role == replica.Relay && loser.Address != winner.Address && loser.Address != "" && winner.Address != "" {
+		x.NoteNamesake(clock.Now(), loser)
+	}
 }
 
 // receive takes in frames until the connection fails.
