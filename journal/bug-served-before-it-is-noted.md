@@ -1,6 +1,6 @@
 # Hosts go backward if the origin loses what they served just before they crashed
 
-**Open.** It is fixed where the relays' disks are well, and the relays come back on them. Two cases are left, and a moment after a relay reconnects. This is one of the windows that [bug 24](bug-24-backward-after-restore.md) left.
+**Open.** It is fixed where the relays' disks are well, their connections to the origin are not new, and the relays come back on those disks. Three cases are left. This is one of the windows that [bug 24](bug-24-backward-after-restore.md) left.
 
 **How it showed.** A region serves a publish, and all its nodes crash within a second or two. The origin is restored from a backup that lacks that publish, and nothing else that the region's folders have noted.
 No other region has it. The nodes start on their own folders, are fed the backup, and serve older versions than before.
@@ -36,9 +36,13 @@ No message or file has changed. An origin from before there were seals gives no 
 - *The relays that had the publish lose their folders, or stay away* until a sibling that never had it has restored the host. The host's own folder does not know yet, so this is then [a restore that nobody knows of](bug-restore-that-nobody-knows-of.md).
   Plain hosts could note ahead as relays do. That was not built: they get no seals, cannot ask the origin whether one is true, and thousands of them would each sync 50 times a second.
   `TestNoHostGoesBackwardAfterItLostPowerAndItsRelaysTheirFolders` is expected to fail.
-- By reading, rows can also come without a seal on a new connection, until the origin's next look at the relay's first claims. That matters only to a relay that has reconnected, since one that has restarted serves nothing yet.
+- *A relay has only just reconnected.* Rows come without a seal on a new connection, until the origin's next look at the relay's first claims. A relay that has restarted serves nothing yet, but one that has reconnected does.
+  No fix has been tried. The leader could hold a connection's rows back until that look. `TestRowsComeWithTheirSealJustAfterARelayHasReconnected` is expected to fail.
+  It shows the missing seal, on the protocol alone. Nobody has made a real host go backward this way.
 
 **Not built.** A folder could note once that it is open, and may know more than it says. But that note is the same in both of those worlds, so the region would need an override after every loss of power that took the origin too.
 
 **Tried against it.** A tester ran the audit once each, on overloaded cores. `power`, `full-disks`, `thin`, `restore`, `restore-salvage`, `newer-folders`, `elections`, `override` and `override-ahead` held.
 In `failing-disks` only a relay whose disk failed as it started exited. `upgrade` and `change-relays` reported hangs and no convergence, and `change-relays` failed lookups. Builds took their cores for a part of both runs. Neither was repeated, so the cause is not shown.
+
+A second tester found nothing against the sealing of rows while repeated claims wait, by reading it and by 15 runs of the test of a killed region. Its own test fails without it.

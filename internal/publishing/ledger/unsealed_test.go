@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // sealedRegion is a leader whose log has a key, and two relays. One of them imports, and feeds the other.
@@ -192,6 +193,42 @@ func TestRowsComeWithTheirSealJustAfterARelayHasRepeatedItsClaims(t *testing.T) 
 		held, sealed := relay.Copy(0).Partition.Rows.Ceiling(), max(kept[0].Direct.Version, kept[0].PassedOn.Version)
 		if held != version || sealed != version {
 			t.Errorf("%s has version %d and a seal of %d, want both of %d", relay.Options().Self.Name, held, sealed, version)
+		}
+	}
+}
+
+// A leader feeds a new connection at once, and seals only once it has judged the relay's first claims.
+// A relay that has only reconnected serves those rows, and its folder has no seal to keep; see journal/bug-served-before-it-is-noted.md.
+func TestRowsComeWithTheirSealJustAfterARelayHasReconnected(t *testing.T) {
+	if knownbug.StillFails(t, "has a row that its seals do not cover") {
+		return
+	}
+	s := newSealedRegion(t, math.Inf(1))
+	s.pass(2 * time.Second)
+	for _, ends := range s.links[1:] {
+		ends[0].Close()
+		ends[1].Close()
+	}
+	s.links = s.links[:1]
+	for _, relay := range s.relays {
+		s.join(s.origin.Node, relay.Node.Node)
+	}
+	version := row.Version(s.publish(1, 2))
+	for range 10 {
+		s.now += 50 * time.Millisecond
+		s.exchange()
+	}
+	for _, relay := range s.relays {
+		kept, _ := relay.Seals()
+		held, sealed := relay.Copy(0).Partition.Rows.Ceiling(), max(kept[0].Direct.Version, kept[0].PassedOn.Version)
+		if held > sealed {
+			t.Errorf("%s has a row that its seals do not cover: version %d, and a seal of %d", relay.Options().Self.Name, held, sealed)
+		}
+	}
+	s.pass(5 * time.Second) // holding the row back is right only until the claims are judged
+	for _, relay := range s.relays {
+		if relay.Copy(0).Partition.Rows.Ceiling() != version {
+			t.Errorf("%s was not fed", relay.Options().Self.Name)
 		}
 	}
 }
