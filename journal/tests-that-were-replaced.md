@@ -392,3 +392,14 @@ So it was the first write, and no origin node published anything without a quoru
 The first tester's change excused a value if any unanswered write of its bytes had been sent during a loss. **That was not as strict.** It also excused a value with a version from after the override,
 and counted a write from a writer that had been replaced. The second tester shut out both, and so the checker now excuses only what it would have, had the later write not been sent.
 `TestAValueThatWasOnlySeenMayBeLostIfAnyWriteThatCanHaveMadeItMayBe` has ten histories. The old checker fails one, the first change fails two, and the mended checker fails one or more without its test of the table, the bytes, the answer or the loss.
+
+## A lost publish that is prepared anew
+
+`TestARegionThatIsKilledAsItServesALostPublishDoesNotGoBackward` skipped if a relay had given up waiting for its disk, and so could check nothing on a slow machine. It now prepares the loss again.
+
+**Checked** by a tester who did not write the change: it is as strict. The faults and assertions are the same, and a failed assertion is never tried again. A relay warns at most once a minute, but each try restarts it, so no warning is missed.
+With relays that always give up, it failed after 77 tries, where it would have skipped. It passed 15 times of 15 on loaded cores.
+Two things are looser, and no assertion rests on them: its nodes run without the race detector, and the checks after the kill have a patience of their own.
+
+Neither form is sure to fail without the fix, since the save of each second can come before the kill. With relays that do not wait for their seals, the new form failed in 2 runs, passed in 3, and was stopped in 5 that had no verdict after 35 s or more.
+The old form failed in 1, passed in 2, and was stopped in 3.
