@@ -15,3 +15,6 @@ A damaged one is odd, and so is every sum that is made from it. An odd sum is un
 **Left.** Two flipped bits in one sum, or one in the term that is noted beside the newest, would still keep a member out. That is from reading the code.
 
 **Found by** a tester of the fix for two futures of one term, from the code. Another showed it.
+
+**Tried against it.** Another tester ran the audit's `flipped-versions` once (seed 726871, 361 flips, none aimed at a sum), and the group's four seeded simulations on 90 new seeds each. All held.
+The test fails without the fix, and passed five times with `-race` on loaded cores.
