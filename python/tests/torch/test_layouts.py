@@ -233,7 +233,12 @@ def test_weights_are_sealed_in_each_format(publisher, reader, eventually, import
     ranker = matrix(5, 7)
 
     def is_loaded(trained):
-        freshet.torch.load_dense(reader, format, ranker)
+        try:
+            freshet.torch.load_dense(reader, format, ranker)
+        except ValueError as error:
+            if "has 12 weights" in str(error):  # The host still has what an earlier test left in this table.
+                return False
+            raise
         return torch.allclose(ranker.weight, trained.weight, atol=0.01)
 
     mirrored, imported = matrix(5, 7), matrix(5, 7)
