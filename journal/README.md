@@ -123,6 +123,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Flipping bits at random](random-flips.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
+- [The region's simulations on many seeds](many-seeds.md)
 - 1: [Part of a mass delete never reached a region](bug-01-lost-deletes.md)
 - 2: [A mirror that was left wrote old weights over later rows](bug-02-left-mirror-overwrites.md)
 - 3: [Trained rows were never published, while `flush` succeeded](bug-03-unpublished-rows.md)
