@@ -2,11 +2,15 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // As docs/relays.md says. Its sibling confirms the move, so the relay need not wait out the bound.
@@ -134,4 +138,47 @@ func TestRelaysLeaveRoomInTheBudgetForTheOldProcessOfOneThatHasMoved(t *testing.
 	c.must(old.Start())
 	defer old.Kill()
 	awaitShares("two relays share a budget with an old process", 0.9, 0.99)
+}
+
+// As above, but the old process has another number of partitions, so it is refused before any peer sees two of one name.
+func TestRelaysLeaveRoomForAnOldProcessThatIsRefusedInItsGreeting(t *testing.T) {
+	if knownbug.StillFails(t, "no room is left for the old process") {
+		return
+	}
+	c := start(t, smallest())
+	sibling, moved := c.Relays["europe"][0], c.Relays["europe"][1]
+	c.awaitReadyz(moved)
+	moved.Kill()
+	old := *moved
+	address, err := local.FreeAddress()
+	c.must(err)
+	moved.Address = address
+	moved.SetFlag("--listen", address)
+	moved.SetFlag("--data", t.TempDir())
+	c.must(c.RemoveRelays()) // which only writes the file
+	c.startAll(moved)
+	c.awaitReadyz(moved)
+	c.awaitNoWarnings()
+
+	own := filepath.Join(t.TempDir(), "own.yaml")
+	c.writeEdited(own, moved.Address, old.Address)
+	text, err := os.ReadFile(own)
+	c.must(err)
+	c.must(os.WriteFile(own, regexp.MustCompile(`partitions: \d+`).ReplaceAll(text, []byte("partitions: 48")), 0o600))
+	old.SetFlag("--config", own)
+	old.SetFlag("--listen", old.Address)
+	old.SetFlag("--data", t.TempDir())
+	c.must(old.Start())
+	defer old.Kill()
+
+	series := fmt.Sprintf(`freshet_link_share_bytes_per_second{to=%q}`, local.OriginSite)
+	most := 0.0
+	time.Sleep(5 * time.Second)
+	for range 5 { // The most of several, since a share dips while it changes hands.
+		time.Sleep(time.Second)
+		most = max(most, (c.metric(sibling, series)+c.metric(moved, series))*8/1e9)
+	}
+	if most > 0.99 {
+		t.Fatalf("no room is left for the old process: the other two may use %.4f of the budget", most)
+	}
 }

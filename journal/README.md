@@ -389,6 +389,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A new leader's unacknowledged publishes keep acknowledged rows from being merged](bug-new-leaders-tail.md) (open)
 - [No override helped a lone voter that had heard of a lost era](bug-lone-voter-in-an-earlier-era.md)
 - [The old process of a relay that had moved took a full link over its budget](bug-moved-relays-floor.md)
+- [No room is left for a moved relay's old process that is refused in its greeting](bug-old-process-refused-in-its-greeting.md) (open)
 - [A loss goes unseen if the origin's running machines are rolled back](bug-rolled-back-while-running.md) (open)
 - [A rolling restart of the origin left no member that could feed a region](bug-rolling-restart-withholds-every-member.md)
 - [A lookup that waited until its deadline lost a healthy host's rows](bug-rows-expire-at-the-deadline.md)

@@ -15,5 +15,10 @@ It tells its peers the count as it always has. So the old process is treated lik
 **Cost.** While the old process calls, and for 30 s more, a region of two relays has about 4% less of each link out of it, and about 12% less at 400 kbit/s, by calculation. No format has changed.
 
 **Limits.** As for any unlisted sender, some one node must hear from both processes. The calls that the old one makes before the others have been told, within a second, come out of the slack.
+An old process that is refused earlier in its greeting is not counted. [That is open](bug-old-process-refused-in-its-greeting.md).
+
+**Tried against it.** A tester ran `moving-relays` with two regions and one shard: seeds 5100001 and 5100003 in a mesh, at 400 and 100 kbit/s, and 5100002 and 5100004 on direct links, at 400 and 150 kbit/s, the thinner two under less load.
+All held, as did 5100005 in a mesh at 250 kbit/s, with at most 96.7% in a window. Four kills and restarts of a relay at its own address left the region's share whole.
+By reading, a stolen relay can now double the count of its own site, and so have its sibling believe in six times the listed senders, where it was three. It cannot raise another site's count in this way.
 
 **Not chosen.** To tell the old process to call less often would only make the excess rarer, and one of an earlier release would not listen.
