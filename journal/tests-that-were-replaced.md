@@ -409,3 +409,21 @@ The old form failed in 1, passed in 2, and was stopped in 3.
 `test_weights_are_sealed_in_each_format` failed in one run of the suite, once rows [waited for their seals](bug-served-before-it-is-noted.md). It shares its tables with an earlier test, which leaves 12 weights in each.
 It loaded as soon as the origin had acknowledged its own 35, and so assumed that the host had them too, which nothing promises. `load_dense` rightly refused the 12.
 It now waits through that one refusal, and fails on any other as before. With relays that take 80 ms more for each save, the old form failed in all four formats, and the new one passed twice.
+
+**Checked**, by reading only, by a tester who did not write it. The old test was wrong. All four failures were in its first wait, and the 12 weights are those of the last module that `test_an_import_lists_the_layout_that_a_mirror_would` imports.
+A mirror's `close` promises two origin disks and no host. The limit of 60 s, the weights and their tolerance are the same, and a host that keeps the 12 still fails it.
+**It is looser in one place:** the second wait also lets the 12 pass, though the only host has served the 35 by then. That would be a host going backward, which the old form would have failed.
+
+## Other changes since 4cd5e455
+
+**Checked** up to 347add44, by reading, by a tester who did not write them. No mutant has changed, and `TestEveryMutantAppliesAndNamesATest` passes.
+
+| what changed | verdict |
+|---|---|
+| `TestNoHostGoesBackwardAfterItsRegionLostPowerAsItServedALostPublish` lost the mark of an open bug, and its origin now seals. | Its faults and checks are the same, but its world is narrower, and the fix rests on that. It is fair, since every real origin node offers a key. With an origin from before there were seals [the bug remains](bug-served-before-it-is-noted.md), and this test no longer shows that. |
+| Simulated relays save seals ahead of a frame, and doubt them after a start. A failure to read marks is fatal. | It follows the product, and no check has changed. The simulation does that saving itself and in no time, so only the tests of `link`, `regional` and `e2e` show that a real relay waits. |
+| `TestARestoreDrillKeepsAwayFromTheLiveCluster`, `TestAMemberFromAnotherFutureOfItsTermTakesNoEntry` and `test_a_wrapper_that_calls_no_hook_is_not_published_half_way_through_its_step` lost the mark of an open bug. | Stricter. Their bodies are the same. |
+| `TestFaultsWithRedoLogs` and `sealedRegion.step` were split up. | The same steps, seeds and checks. |
+| The group's simulated nodes have a `RenamingEntry`. | It follows the product. It draws a term's id only when it is used, and no check has changed. |
+| The audit holds a moved relay to its old answers, records rows from either process, and asks gRPC health. | Stricter. Its new switches are off in older scenarios, and the plant for `readyz` is the same. |
+| The audit's `durable` allows for [two unanswered writes](#two-unanswered-writes-of-the-same-bytes). | Looser only for a rounded value from before any override, whose very bytes an unfenced writer had sent during a loss with no answer. A record cannot tell that from a value that may be lost. |
