@@ -412,7 +412,7 @@ It now waits through that one refusal, and fails on any other as before. With re
 
 **Checked**, by reading only, by a tester who did not write it. The old test was wrong. All four failures were in its first wait, and the 12 weights are those of the last module that `test_an_import_lists_the_layout_that_a_mirror_would` imports.
 A mirror's `close` promises two origin disks and no host. The limit of 60 s, the weights and their tolerance are the same, and a host that keeps the 12 still fails it.
-**It is looser in one place:** the second wait also lets the 12 pass, though the only host has served the 35 by then. That would be a host going backward, which the old form would have failed.
+**At first it was looser in one place:** the second wait also let the 12 pass, though the only host had served the 35 by then, and would have gone backward. Now only the first wait does.
 
 ## Other changes since 4cd5e455
 

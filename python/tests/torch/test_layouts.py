@@ -236,7 +236,7 @@ def test_weights_are_sealed_in_each_format(publisher, reader, eventually, import
         try:
             freshet.torch.load_dense(reader, format, ranker)
         except ValueError as error:
-            if "has 12 weights" in str(error):  # The host still has what an earlier test left in this table.
+            if trained is mirrored and "has 12 weights" in str(error):  # The host still has an earlier test's.
                 return False
             raise
         return torch.allclose(ranker.weight, trained.weight, atol=0.01)
