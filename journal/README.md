@@ -349,6 +349,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A wrong clock has an override give up the history that is in use](bug-override-by-a-wrong-clock.md) (open)
 - [A host says that the origin has lost publishes, just after the override that settled it](bug-override-unannounced.md)
 - [A feed begins again and again while its sender has not heard of a drop](bug-sender-behind-a-drop.md) (open)
+- [With a narrow way back, regions can still refuse for minutes](bug-narrow-way-back-again.md) (open)
 - [An override took a working group back to a backup on which nothing had been written](bug-override-goes-back-to-an-unused-backup.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](bug-override-outranks-a-later-write.md)
 - [An override took one group back to a backup that another had left](bug-override-splits-the-groups.md)

@@ -50,3 +50,5 @@ With these the scenario held in two runs of two, and every node was ready after 
 On a thin way back, status is a second older, and the origin may hear 10 s later that a connected relay has got further in a term that it already named.
 
 **Tried first.** Parts and fewer reports alone, and then with fewer claims, did not help: the first missed the 120 s, and the second was still refusing when it was stopped at 105 s.
+
+**Left.** The scenario [still fails on another seed](bug-narrow-way-back-again.md).
