@@ -80,7 +80,7 @@ func TestTheTestsThatDocumentsNameExist(t *testing.T) {
 	}
 	for name, text := range read(t, ".md") {
 		for _, named := range find(`\b((?:Test|Benchmark|Fuzz)[A-Z]\w+)`, text) {
-			if path.Dir(name) != "journal" && !slices.ContainsFunc(tests, func(test string) bool { return strings.HasPrefix(test, named) }) {
+			if !strings.HasPrefix(name, "journal/") && !slices.ContainsFunc(tests, func(test string) bool { return strings.HasPrefix(test, named) }) {
 				t.Errorf("%s names %s, but no test's name begins so", name, named)
 			}
 		}
@@ -89,10 +89,12 @@ func TestTheTestsThatDocumentsNameExist(t *testing.T) {
 
 func TestTheJournalListsEveryEntry(t *testing.T) {
 	documents := read(t, ".md")
-	listed := append(links(documents["journal/README.md"]), "README.md")
-	for name := range documents {
-		if path.Dir(name) == "journal" && !slices.Contains(listed, path.Base(name)) {
-			t.Errorf("journal/README.md does not list %s", name)
+	for _, folder := range []string{"journal", "journal/bugs"} {
+		listed := append(links(documents[folder+"/README.md"]), "README.md")
+		for name := range documents {
+			if path.Dir(name) == folder && !slices.Contains(listed, path.Base(name)) {
+				t.Errorf("%s/README.md does not list %s", folder, name)
+			}
 		}
 	}
 }

@@ -22,7 +22,7 @@ import (
 
 // heavy runs the tests of size at their own size; their short twins always run. That gain has no figure. It is off by default
 // because they take gigabytes. Turn it on after changing work that grows with a partition. See
-// journal/bug-34-walks-under-the-lock.md.
+// journal/bugs/34-walks-under-the-lock.md.
 var heavy = flag.Bool("heavy", false, "also run the tests that take gigabytes of memory and disk")
 
 func startHeavy(t *testing.T) cluster {

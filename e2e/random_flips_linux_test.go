@@ -23,7 +23,7 @@ import (
 // so a rare failure would block an unrelated change. Turn it on after a change to what nodes keep in memory.
 // flipRounds looks for flips that nothing checks: 68 rounds, of 6,800 flips in all, gave no wrong answer. It is zero by default
 // because the flips are random, and may crash or hang a node. Raise it after changing how rows are kept. See
-// journal/bug-flips-that-nothing-checks.md.
+// journal/bugs/flips-that-nothing-checks.md.
 var flipRounds = flag.Int("flip-rounds", 0, "how many clusters TestRandomFlipsGiveNoWrongAnswer runs")
 
 const (

@@ -102,7 +102,7 @@ Relays now answer a probe with a full packet. In one run of 18 minutes, a group 
 
 ## Known limits
 
-- A path to one shard that is slow but not stalled was noticed only if another node had rows for that shard. That was [bug 77](bug-77-slow-path-from-the-only-feeder.md).
+- A path to one shard that is slow but not stalled was noticed only if another node had rows for that shard. That was [bug 77](bugs/77-slow-path-from-the-only-feeder.md).
 - A path that is merely slow passes the probes, so it is still tried again and again.
 - Shares follow groups, and a sick node's groups all go to the next seat, as a dead one's do. That node then does twice the work.
 - A shortage of CPU is seen only on Linux, and not if it is a hypervisor that takes the time.

@@ -32,4 +32,4 @@ inside the training site.
   the two outvoted the third. Now a member remembers whose snapshot it loaded, in its checkpoint too, and those two
   are no majority until a third has agreed. `TestAMemberThatCopiedWrongRowsIsNoSecondWitness` failed before that.
 
-The writers and their receipts [are digested too](bug-writers-not-compared.md).
+The writers and their receipts [are digested too](bugs/writers-not-compared.md).

@@ -71,4 +71,4 @@ So is each copy's ceiling. The audit raised one by a bit just before an election
 
 ## Not covered
 
-This left out the [index](bug-64-flipped-index.md), [frontiers and marks](bug-66-flipped-frontier.md), and [rows on their way](bug-63-flips-on-the-way.md) or [on a disk](bug-65-wrong-rows-under-good-checksums.md). Each has since been given a check.
+This left out the [index](bugs/64-flipped-index.md), [frontiers and marks](bugs/66-flipped-frontier.md), and [rows on their way](bugs/63-flips-on-the-way.md) or [on a disk](bugs/65-wrong-rows-under-good-checksums.md). Each has since been given a check.

@@ -7,7 +7,7 @@ Two ways to a wrong answer that the documents admitted. One is closed. The other
 A block that is coded against bases carries a checksum of 64 bits, so that a wrong base is noticed. Early releases sent only 32 of them, and a receiver took that from them:
 after a silent divergence, one such block in 2^32 would have passed.
 
-Those releases speak feed protocol 2 or less, and are [now refused](bug-08-fast-restore.md) when they connect (`TestANodeOfFeedProtocolTwoIsRefused`). Every sender that is left gives the whole checksum
+Those releases speak feed protocol 2 or less, and are [now refused](bugs/08-fast-restore.md) when they connect (`TestANodeOfFeedProtocolTwoIsRefused`). Every sender that is left gives the whole checksum
 with each block that has a base (`TestABlockWithBasesMustPassBothHalvesOfItsChecksum`). An upper half of zero is still read as none, but a true one is zero only once in 2^32, so the two chances multiply as they should.
 
 ## A machine that is frozen with its clock

@@ -19,5 +19,5 @@ up to 262,144 of them, in memory and in every checkpoint.
 
 ## The others
 
-Of the other leads in the Go client and the tools, three were real: [a read-only volume](bug-23-salvage-left-rows-out.md) could not be salvaged,
-[an export kept damaged files](bug-06-export-lacks-a-table.md), and [a denied publisher spun](bug-denied-publisher-spins.md).
+Of the other leads in the Go client and the tools, three were real: [a read-only volume](bugs/23-salvage-left-rows-out.md) could not be salvaged,
+[an export kept damaged files](bugs/06-export-lacks-a-table.md), and [a denied publisher spun](bugs/denied-publisher-spins.md).

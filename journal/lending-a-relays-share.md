@@ -14,7 +14,7 @@ budget. In a mesh with no slack the other regions then refused, from ten minutes
 | **group 0's leader and the sibling vote** | |
 
 Only the last was built; [`loan`](../internal/feeding/loan/loan.go) has the argument. An owner needs either vote, so an election costs it
-nothing. Votes ride on pings, at first only where regions had links to each other, and [now everywhere](bug-76-the-way-back.md). The simulation checks at every step that a region's
+nothing. Votes ride on pings, at first only where regions had links to each other, and [now everywhere](bugs/76-the-way-back.md). The simulation checks at every step that a region's
 relays, paused ones too, may spend at most its budget. With voters bound for three quarters of a term it fails within 24 seeds.
 
 A relay keeps a tenth of its share without any vote. One that has lost both voters must still acknowledge what it imports.

@@ -22,5 +22,5 @@ In the last, the whole region refused partition 2 as stale. We did not find the 
 No node notices such a state or restarts itself.
 
 **What this does not show.** The model is about 1 MB, so most flips land in the runtime, in buffers and in garbage. Code is not flipped, nor is a client's memory.
-Some moments are known to have no check, but are too short for so few flips to hit: see [their list](bug-flips-that-nothing-checks.md#what-is-still-under-no-checksum).
+Some moments are known to have no check, but are too short for so few flips to hit: see [their list](bugs/flips-that-nothing-checks.md#what-is-still-under-no-checksum).
 The test is off by default for that reason, and because no seed can repeat a run.

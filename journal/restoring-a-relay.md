@@ -1,6 +1,6 @@
 # A restarted relay need not wait for its frontier
 
-**Since removed:** see [bug 8](bug-08-fast-restore.md). This entry is kept for what it tried.
+**Since removed:** see [bug 8](bugs/08-fast-restore.md). This entry is kept for what it tried.
 
 ## The problem
 

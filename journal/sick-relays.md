@@ -46,7 +46,7 @@ The stalest row was 801 and 814 s old. These runs came before the changes for co
 - *Refusing a sick claimant only while another relay held the feed.* In a mesh the two relays choose their routes apart, so the sick one could ask a sender that its sibling did not use.
   With that, three more hosts refused 17 minutes into a cut, and the mean stood at 70 to 80 s. Refusing it whenever a healthy sibling imports, by any route, left 42 s and no refusal. A dead relay leaves 32 to 34 s.
   The same build also stopped a suspected relay from announcing its claims, and we did not separate the two.
-- *Letting the name decide between two relays that cannot talk.* That moved jobs and shares though every plain host was being fed, and the simulation's test of loans said so. It then applied only to a shard with no plain host, which was [bug 80](bug-80-siblings-cut-apart.md).
+- *Letting the name decide between two relays that cannot talk.* That moved jobs and shares though every plain host was being fed, and the simulation's test of loans said so. It then applied only to a shard with no plain host, which was [bug 80](bugs/80-siblings-cut-apart.md).
 - *A probe that counted only bytes.* With 30% loss a relay passed it, by spending what its sibling left, and got its work back twice. Retransmissions now count against it.
 - *Counting bytes that the kernel had accepted.* In the simulation, an origin node that lost its own large packets blamed one relay, on the word of a probe to the other that had not arrived either.
 - *Taking a sibling at full rate as proof that the link is sound.* On a link narrowed to 0.8 of its budget, TCP starved one connection for over 8 s while another ran at full rate, and senders blamed both relays.

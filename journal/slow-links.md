@@ -42,4 +42,4 @@ It may cost a little where nodes really do keep dying: `chaos` in a mesh left 1.
 An origin node from which a relay took nothing looked idle while it was feeding the sibling, and in a mesh with no slack the moves to it doubled the mean.
 And in such a mesh, moving a partition that is merely late loses more in bases than it gains.
 
-**Not done.** With a shared egress a relay never diverts to the origin, since a second copy would slow every region. So a slow link *from* the origin was not routed round there, until [bug 70](bug-70-slow-entry.md).
+**Not done.** With a shared egress a relay never diverts to the origin, since a second copy would slow every region. So a slow link *from* the origin was not routed round there, until [bug 70](bugs/70-slow-entry.md).

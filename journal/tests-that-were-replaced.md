@@ -13,24 +13,24 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 
 | test | what changed | why | verdict |
 |---|---|---|---|
-| `TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart` | A restarted relay had a tenth of the target to be ready. It was given half. | The fast restore is gone ([bug 8](bug-08-fast-restore.md)). | Half was more than it needs. It now has a fifth, and takes 18.5 s of 20. It must also have passed its start. |
-| `TestARelayThatCannotSendLendsItsShareAndGetsItBack` | After a cut between siblings, the shares had 10 s to be even again. They were given 20 s. They no longer stay even throughout the cut. | One sibling now takes all the jobs, and the other must pass a trial ([bug 80](bug-80-siblings-cut-apart.md)). | They now have 18 s, and take 16.3. |
-| `TestRelaysMakeRoomForOneThatTheirFileDoesNotList` | The unlisted relay had a third of the way back. It now needs only some. | The even split was [bug 76](bug-76-the-way-back.md). | The bounds that guard the budget are as tight, and the unlisted relay has an upper one again. |
-| `TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed` | The version flips as its row arrives. It was planted under a good checksum. | One flip can no longer do that ([bug 67](bug-67-flipped-version-and-election.md)). The bug's report allows for this. | The old control had been lost, and is back as `TestARelayWithAVersionThatWasNeverIssuedIsMendedByTheSameLeader`. A planted version with an election is not tested, and is not mended. |
-| `TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed` | The simulation no longer hands empty entries to the copies. | Nor does package `group` ([bug 40](bug-40-stranded-session.md)). | Its two cases now run the same code. `TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges` is what guards the fix. |
+| `TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart` | A restarted relay had a tenth of the target to be ready. It was given half. | The fast restore is gone ([bug 8](bugs/08-fast-restore.md)). | Half was more than it needs. It now has a fifth, and takes 18.5 s of 20. It must also have passed its start. |
+| `TestARelayThatCannotSendLendsItsShareAndGetsItBack` | After a cut between siblings, the shares had 10 s to be even again. They were given 20 s. They no longer stay even throughout the cut. | One sibling now takes all the jobs, and the other must pass a trial ([bug 80](bugs/80-siblings-cut-apart.md)). | They now have 18 s, and take 16.3. |
+| `TestRelaysMakeRoomForOneThatTheirFileDoesNotList` | The unlisted relay had a third of the way back. It now needs only some. | The even split was [bug 76](bugs/76-the-way-back.md). | The bounds that guard the budget are as tight, and the unlisted relay has an upper one again. |
+| `TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed` | The version flips as its row arrives. It was planted under a good checksum. | One flip can no longer do that ([bug 67](bugs/67-flipped-version-and-election.md)). The bug's report allows for this. | The old control had been lost, and is back as `TestARelayWithAVersionThatWasNeverIssuedIsMendedByTheSameLeader`. A planted version with an election is not tested, and is not mended. |
+| `TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed` | The simulation no longer hands empty entries to the copies. | Nor does package `group` ([bug 40](bugs/40-stranded-session.md)). | Its two cases now run the same code. `TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges` is what guards the fix. |
 | `TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped` | It runs only with `-heavy`. | It takes minutes of CPU. | Its assertions are the same, and it passes. CI runs its short twin. |
-| `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows` | A node on its newer folder had to become ready by itself. It must now refuse, until an override or until all are on theirs. | [Bugs 15](bug-15-acknowledged-on-one-disk.md) and [17](bug-17-newer-folders-overwritten.md). | As strict about rows and disks. They ask for less availability. |
-| The audit's `restore-host` | It no longer waits for the emptied relays to be ready. | They refuse while their hosts are ahead ([bug 24](bug-24-backward-after-restore.md)). | It asks for less availability. It is stricter about rows: no host is excused from going backward, and what hosts served must come back. |
+| `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows` | A node on its newer folder had to become ready by itself. It must now refuse, until an override or until all are on theirs. | [Bugs 15](bugs/15-acknowledged-on-one-disk.md) and [17](bugs/17-newer-folders-overwritten.md). | As strict about rows and disks. They ask for less availability. |
+| The audit's `restore-host` | It no longer waits for the emptied relays to be ready. | They refuse while their hosts are ahead ([bug 24](bugs/24-backward-after-restore.md)). | It asks for less availability. It is stricter about rows: no host is excused from going backward, and what hosts served must come back. |
 | The audit's `newer-folders` | The writers stop while the nodes go back. | Their writes hid lost rows from the count. | Stricter about rows, under less load. |
 
 ## Loosened, and made strict again
 
 | test | what changed | why | verdict |
 |---|---|---|---|
-| The audit's `restore-aside` and `override-ahead` | They stopped holding the origin to one region's value of a row that another region knew to be deleted. | The delete is the newer state. | But nothing checked the delete, so `restore-aside` passed while deleted rows came back. The checker `revived` now does. **It fails** in both, for 125 and 147 rows with seed 1: [the bug is open](bug-lost-delete-is-not-made-again.md). |
-| `TestAMemberWithAForgedCheckpointIsOutvoted` | Nothing, but its forged host is now mended as it starts. | [Bug 65](bug-65-wrong-rows-under-good-checksums.md). | It no longer showed that an outvoting calls for an audit. `TestOutvotingALeaderMendsTheHostsThatItFed` does, and fails without that call. |
+| The audit's `restore-aside` and `override-ahead` | They stopped holding the origin to one region's value of a row that another region knew to be deleted. | The delete is the newer state. | But nothing checked the delete, so `restore-aside` passed while deleted rows came back. The checker `revived` now does. **It fails** in both, for 125 and 147 rows with seed 1: [the bug is open](bugs/lost-delete-is-not-made-again.md). |
+| `TestAMemberWithAForgedCheckpointIsOutvoted` | Nothing, but its forged host is now mended as it starts. | [Bug 65](bugs/65-wrong-rows-under-good-checksums.md). | It no longer showed that an outvoting calls for an audit. `TestOutvotingALeaderMendsTheHostsThatItFed` does, and fails without that call. |
 | The watcher in package `group`'s simulation | The check that a machine hears of a term before it leads was removed. | `BeginTerm` is gone. | It now checks that a machine has the entries of earlier terms before it leads. A leader that is announced at its election fails that. |
-| `unconverged`, in the simulation | It skips a relay that the catalog calls removed. | Such a relay is no longer fed ([bug 55](bug-55-forged-catalog.md)). | That took the word of the code under test. The operator's file must now agree. |
+| `unconverged`, in the simulation | It skips a relay that the catalog calls removed. | Such a relay is no longer fed ([bug 55](bugs/55-forged-catalog.md)). | That took the word of the code under test. The operator's file must now agree. |
 
 ## As strict
 
@@ -40,12 +40,12 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | The two tests of bug 8 | They no longer set the catalog's `Direct`, and require that the host was fed. | The field is gone. The case of the earlier release still goes backward on the old code. |
 | The transcripts in `feeding/scenarios` | No leases, and some steps a tick earlier. Hosts are verified after a load. No command or lookup changed. | Bugs 8 and 65. |
 | `TestVerifyMendsAHostThatSilentlyDiverged` | It forges a running host's memory, and not its checkpoint. It also requires that no checksum found the row. | A wrong row from a disk is no longer served (bug 65). |
-| Tests of backups and salvages that publish onto a restored origin | The region is cut off meanwhile. | Otherwise the origin acknowledges nothing ([bug 22](bug-22-behind-origin-acknowledges.md)), which they now check. |
-| Tests of overrides | They repeat the command while a region sets its rows aside, and fail on any other refusal. They remove those rows before they expect "All is well". One skip became a failure. | [Bug 21](bug-21-override-replaces-region.md). |
+| Tests of backups and salvages that publish onto a restored origin | The region is cut off meanwhile. | Otherwise the origin acknowledges nothing ([bug 22](bugs/22-behind-origin-acknowledges.md)), which they now check. |
+| Tests of overrides | They repeat the command while a region sets its rows aside, and fail on any other refusal. They remove those rows before they expect "All is well". One skip became a failure. | [Bug 21](bugs/21-override-replaces-region.md). |
 | `TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft` | The two absent nodes return empty. | Their disks would bring the rows back, which `TestAnOverrideKeepsWhatAnIntactDiskBringsBack` checks. |
-| `TestOneNodeGoesOnAloneOnlyWhenOverridden` | It opens a new publisher after the override. | An override fences every writer ([bug 27](bug-27-override-lets-trainer-back.md)). |
+| `TestOneNodeGoesOnAloneOnlyWhenOverridden` | It opens a new publisher after the override. | An override fences every writer ([bug 27](bugs/27-override-lets-trainer-back.md)). |
 | Two tests in package `health`, of siblings that cannot talk | One sibling must be found sick, where neither could be. | They asserted bug 80. |
-| `TestPrintARegionThatIsCatchingUp` | Its budgets are "unconfirmed". | It asserted [bug 69](bug-69-unconfirmed-budget.md). |
+| `TestPrintARegionThatIsCatchingUp` | Its budgets are "unconfirmed". | It asserted [bug 69](bugs/69-unconfirmed-budget.md). |
 | `TestASalvagedRowIsJudgedFromTheFork` | One doubtful case is now decided, and a harder one has its name. | The ledger remembers which rows a publish left alone. |
 | The simulations' checks of rows, alarms and logs | They have exceptions for a restored origin and a damaged entry. | Only new scenarios have those faults. |
 | The other mutants | They patch the new text. | Each plants the same bug. |
@@ -59,7 +59,7 @@ Again the checker wrote none of the changes. The product passes all that was mad
 
 | test | what changed | verdict |
 |---|---|---|
-| `TestARestoredOriginWaitsForTheWordOfARegion`, `TestARestoredOriginWaitsForRelaysThatAreSlowToConnect`, `TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses` | Nothing, but the origin now [sees that their folders are copies](bug-only-witness-out-of-reach.md), and waits for every relay. | That hid the waits which guard a rolled-back disk: with both taken out, the first two passed. All three now run both ways, and those two then fail. |
+| `TestARestoredOriginWaitsForTheWordOfARegion`, `TestARestoredOriginWaitsForRelaysThatAreSlowToConnect`, `TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses` | Nothing, but the origin now [sees that their folders are copies](bugs/only-witness-out-of-reach.md), and waits for every relay. | That hid the waits which guard a rolled-back disk: with both taken out, the first two passed. All three now run both ways, and those two then fail. |
 | The checker `absent` | After an override it dated a rounded row from the last write of its bytes, even one that never landed. So a lost delete that was rightly made again seemed too old (`override-ahead`, seed 695245). If that write may be lost, it now goes by the last one that was safe, or else the first. | The old one was wrong. But the new one went back even to a write that other bytes had replaced for good, and so excused the delete of a newer row. It no longer does. `TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder` has that case, and the record of that seed still passes. |
 | `publishOntoBackup`, in the simulation | Where the origin seals, it did not check that witnesses halt it. | Hearsay rightly halts nothing, but the whole check had gone. One good seal in the log, or two witnesses that are not hearsay, must now halt it. |
 
@@ -69,17 +69,17 @@ Again the checker wrote none of the changes. The product passes all that was mad
 |---|---|---|
 | The checker `partial` | A missing partition is excused if every steady host refused it in that very lookup, for at most 1.5 s in a row. | The old one was wrong: sweeps are 0.7 s apart, and a host may refuse for less. The Go `Reader`'s refusals are overheard on the wire, and a host that was not asked excuses nothing. For Python it goes by the error's text. |
 | The scenario `restore-catalog` | It asks each host for a row in each of its partitions. | It had asked hosts for a row outside their shard. It is stricter. |
-| The audit's imports of a salvage, and `TestADeleteThatOnlyARegionHasOutlivesARestore` | They run `freshet redelete` after the import. | That is [the documented procedure](bug-lost-delete-is-not-made-again.md). `revived` is unchanged, and `restore-import` now checks deletes too. |
+| The audit's imports of a salvage, and `TestADeleteThatOnlyARegionHasOutlivesARestore` | They run `freshet redelete` after the import. | That is [the documented procedure](bugs/lost-delete-is-not-made-again.md). `revived` is unchanged, and `restore-import` now checks deletes too. |
 | The audit's plants for `fencing` | A run with no fenced batch is given one. | The same breach is planted. |
 | Six tests that publish onto a backup behind a cut, `TestOneRelayKeepsARestoredOriginFromAcknowledging`, and `backUpOrigin` | They restore with `rollBackDisks`, which hides that the folders are copies. | On copies they could not reach what they check. It removes one file, which leaves the origin knowing what it knew before. No assertion changed. |
 | The merge in package `group`'s simulation | It heeds where a folder's rows came from, and removes a guess that the group covers. | It follows `origin/merge.go`, and `checkRows` is unchanged. Only one new test takes doubtful rows. It fails if `Covers` always says yes. |
 | Reports of relays, in the simulation | They carry `ConfirmedRevision`. | So do a real relay's. |
-| `TestAChangeCanBeCalledOffAndServingNeedsNone` | It required that a new address take no change of relays. | That asserted [a bug](bug-two-relays-under-one-name.md). `TestANewAddressWaitsLikeANewRelay` asks the opposite. |
-| `TestStatusSaysThatARestartedOriginWaitsForARegion` | The relays that are left have lost their folders too. | Otherwise the origin [rightly goes on](bug-each-region-lacks-a-relay.md). Its assertions are the same. |
-| `contents`, in `e2e` | It also leaves out [a host's file of sites](bug-caller-admitted-at-a-start.md). | That has no rows, and is always written. |
+| `TestAChangeCanBeCalledOffAndServingNeedsNone` | It required that a new address take no change of relays. | That asserted [a bug](bugs/two-relays-under-one-name.md). `TestANewAddressWaitsLikeANewRelay` asks the opposite. |
+| `TestStatusSaysThatARestartedOriginWaitsForARegion` | The relays that are left have lost their folders too. | Otherwise the origin [rightly goes on](bugs/each-region-lacks-a-relay.md). Its assertions are the same. |
+| `contents`, in `e2e` | It also leaves out [a host's file of sites](bugs/caller-admitted-at-a-start.md). | That has no rows, and is always written. |
 | `systemCalls`, in `internal/layering` | It lists the two files that tell a folder from its copy. | No simulation calls them. |
-| `test_a_mirrored_tower_is_exported_and_imported` | Its import must first be refused. It deletes the list of layouts, and goes on as before. | The refusal is [a recorded cost](bug-weights-without-a-layout.md). |
-| The same, and `load` in `test_unusual_models.py` | Where they delete that list to use the table again, they delete row 0 too. The wait for the right weights goes on while a host has those deletions. | A layout over weights that have none [is now refused](bug-layout-over-unknown-weights.md). The weights must still come to be equal. |
+| `test_a_mirrored_tower_is_exported_and_imported` | Its import must first be refused. It deletes the list of layouts, and goes on as before. | The refusal is [a recorded cost](bugs/weights-without-a-layout.md). |
+| The same, and `load` in `test_unusual_models.py` | Where they delete that list to use the table again, they delete row 0 too. The wait for the right weights goes on while a host has those deletions. | A layout over weights that have none [is now refused](bugs/layout-over-unknown-weights.md). The weights must still come to be equal. |
 | The fixture `leave` of `test_rows_on_their_way.py` | A request that has expired counts as refused. | Only the node whose clock it names is believed. Where the cancellation is tested, the expiry is taken out. |
 | Five mutants | They patch the new text. | Each plants the same bug. |
 
@@ -98,7 +98,7 @@ These plant what they did, and four name another test. `disk-syncs-only-replacem
 ## After the second check
 
 `TestARegionThatIsKilledComesBackFromItsRelaysLogs` restarted both relays at once, only to give each its checkpoints, and later required that the host had written nothing.
-A host now [saves its rows](bug-said-to-hold-before-it-saved.md) if both its relays may be on backups and no mark has come for 3 s, so the test failed whenever their start was slow.
+A host now [saves its rows](bugs/said-to-hold-before-it-saved.md) if both its relays may be on backups and no mark has come for 3 s, so the test failed whenever their start was slow.
 It now restarts them in turn. Its assertions are the same, and it still kills the whole region at once.
 
 ## Acknowledgements and imports
@@ -118,7 +118,7 @@ at 3 minutes behind. Each of the two that are expected to fail does so by itself
 
 ## Towers in an open update
 
-Both tests required a guess that [publishes half an update](bug-half-an-update-still.md): their trainers make the same calls as one that edits or marks a tower between two optimizers.
+Both tests required a guess that [publishes half an update](bugs/half-an-update-still.md): their trainers make the same calls as one that edits or marks a tower between two optimizers.
 
 | test | what changed |
 |---|---|
@@ -140,7 +140,7 @@ The first three failed once in CI, on cores that were short of time. None of tho
 | `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` | That `/proc/net/tcp` is short. Its gate read that for every connection, and the barred nodes dial many times a second. With 25,000 sockets on the machine the test's process grew to 4 GB, and the test had not ended after five times its usual time. It also assumed that no election is under way at the one moment when it asks for the status, which a stall of a second makes false. CI kept no output, so which of the two it met is not known. | The gate asks the kernel about one socket. Each node must give ten statuses in a row without `no_leader`, and those must also show that the cut holds. It is asked again, for up to 30 s, only after a stall. |
 | `TestARollbackOutlivesAMemberThatComesBack`, `leaveBehind`, `TestAMemberThatComesBackBringsALargeLayer`, and the two tests in `override_loading_member_test.go` | That a third member has a publish after a second, that a node has started after three, that a signal acts at once, and that a poll sees a node while it loads. | They wait for those states. A node that has loaded unseen is started again. |
 
-The first three still fail with their bugs put back: the fence left out of the ledger's verdicts (for the old leader's folder, also the import and what an election has made void), the code from before [bug 16](bug-16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
+The first three still fail with their bugs put back: the fence left out of the ledger's verdicts (for the old leader's folder, also the import and what an election has made void), the code from before [bug 16](bugs/16-lost-log-leads.md) was fixed, and a status that does not believe a follower.
 
 **Checked** by a tester who wrote none of them.
 
@@ -170,7 +170,7 @@ So the sample and the limit are as they were. On cores that were crowded several
 `TestKeyUpdatesFromAStolenHostFolderDoNotHangTheOrigin` ran out of `patience` on a busy machine, with a healthy origin: each of its nine rounds took 30 to 50 s.
 That now begins again after each round. The limits that show a hang, of 8, 10 and 30 s, are the same. It then passed in 263 s.
 **Verdict.** The old test was wrong, and this one is as strict. `patience` ended none of its rounds, whose length is the attacker's own work. It only took the last publish's 30 s away, so the test said that the origin did not work without having asked it.
-On the code from before [bug 54](bug-54-key-updates.md) was fixed it fails, with all three throttles blocked.
+On the code from before [bug 54](bugs/54-key-updates.md) was fixed it fails, with all three throttles blocked.
 
 `TestDamagedDisksAreRefilledInsideTheRegion` has not failed, but took up to 196 s of the 240. Each of its five faults was given `patience` to itself.
 **Verdict.** That let refills be five times as slow on any machine, and is undone. But the old limit does fail a sound system on crowded cores, where the test took 292 s, and failed twice at 240.
@@ -191,19 +191,19 @@ another machine, another test, or this test's own nodes. So a refill that wastes
 
 **The status.** With no stall it needs ten right statuses from each node, where it needed one, and they must show the cut. But the excuse is wider than its comment says.
 It takes 0.4 s of silence and not a second, and a pause of the test's own process counts, as does one that a node brings on itself. It also covers a call that fails, which used to fail the test at once.
-So on crowded cores a status that is wrong only now and then can pass. One that is always wrong, as in [bug 41](bug-41-origin-nodes-cut-apart.md), still fails.
+So on crowded cores a status that is wrong only now and then can pass. One that is always wrong, as in [bug 41](bugs/41-origin-nodes-cut-apart.md), still fails.
 
 ## A second salvage
 
 `TestASecondSalvageIsJudgedAgainstTheFirst` was expected to fail. Its first rescue did not say what version its row had had, so nothing could have told it from the case "taken from another salvage" of `TestASalvagedRowIsJudgedFromTheFork`, which must stay in doubt.
-It now logs that version first, as a leader [does](bug-second-salvage.md). Its assertion is the same.
+It now logs that version first, as a leader [does](bugs/second-salvage.md). Its assertion is the same.
 
 **Checked** by a tester who did not write it, and as strict. It fails if the ledger ignores that version. It cannot see a leader that logs none, but `TestSalvagesOfOneHistoryAreImportedInAnyOrder` then fails.
 
 ## Marks without seals
 
 `TestMarksThatAnEarlierReleaseDidNotSealHaltARestoredGroup` was expected to fail. It wrote two relays' claims by hand, and they were those of a thief and its sibling, which `TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay` forbids to halt a group.
-The [fix](bug-marks-without-seals.md) is in what relays say. So the test now runs two relays and a leader that makes no seals. It still requires the restored group to be halted a minute later, and fails without the fix.
+The [fix](bugs/marks-without-seals.md) is in what relays say. So the test now runs two relays and a leader that makes no seals. It still requires the restored group to be halted a minute later, and fails without the fix.
 
 **Checked** by a tester who did not write it, and as strict. The old test asked for what the other forbids. The new one fails if a relay does not note a leader that makes no seals.
 
@@ -211,14 +211,14 @@ The [fix](bug-marks-without-seals.md) is in what relays say. So the test now run
 
 Checked by a tester who did not write it, and as strict. It fails if a node's address is spared, and also if its feeds are blocked.
 
-`TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes` required that any try from a node's address is answered, which was [the bug](bug-refused-caller-on-a-nodes-machine.md).
+`TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes` required that any try from a node's address is answered, which was [the bug](bugs/refused-caller-on-a-nodes-machine.md).
 It now requires that of a try from a feed's port, and that a client's is not. From any other address, neither may be answered.
 
 ## Old relays that miss a change
 
 `TestOldRelaysThatMissAChangeCannotRestoreAHost` requires a host to be ready 4 s after it can reach the new relays. But whether it calls them is the simulation's own draw, of one in ten, and no code of a host.
 In 2 seeds of 60 it called neither, and was right to refuse. It now calls them after 2 s, if it has not by then. Up to then each seed runs as before, and the assertions and limits are the same.
-[The real host was changed too](bug-host-stays-with-replaced-relays.md).
+[The real host was changed too](bugs/host-stays-with-replaced-relays.md).
 
 **Checked** by a tester who did not write it, and as strict: the old failure came from the test's own draw. Two of the three mutants that name this test are caught.
 `host-ignores-joining-relays` survived, with this change and without it. The seeds were not the cause: **it no longer planted its bug.** It changed one loop of `hasAllThatWasImported`,
@@ -305,28 +305,28 @@ The catch is narrower: it shows that the judgement is tested, and no longer that
 
 ## Two doubts that a late salvage no longer has
 
-`TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote` took the very steps of the test of [that bug](bug-late-salvage.md), and asserted its wrong outcome. It now loads an earlier release's image first, so that the group has really forgotten, and asserts what it did.
+`TestRowsAreInDoubtOnceTheGroupHasForgottenWhichItWrote` took the very steps of the test of [that bug](bugs/late-salvage.md), and asserted its wrong outcome. It now loads an earlier release's image first, so that the group has really forgotten, and asserts what it did.
 The case "too many were rescued since" of `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost` wanted the newer row to be in doubt, and now wants it taken. New cases hold an older row, another history's and an export's to the doubt.
 
 **Checked** by a tester who did not write them. Both old assertions pinned the bug. The first is as strict, and its old steps now demand the right verdicts. The second is stricter, by a reload and eight cases.
 
 ## A list of layouts in two rows
 
-The function `is_listed` of `test_layouts.py` joins [the two rows](bug-old-ranker-after-a-resize.md) that now hold the list. No assertion has changed.
+The function `is_listed` of `test_layouts.py` joins [the two rows](bugs/old-ranker-after-a-resize.md) that now hold the list. No assertion has changed.
 
 **Checked**, by reading only, by two testers who did not write it. It still fails if the first row is missing, and new tests check that row alone.
 
 ## An override that asks, and a row of another lost history
 
-- `TestAGivenUpHistoryThatStopsLeadingKeepsWhatItAcknowledged` expected a working majority to be outranked unasked. It now expects [the refusal](bug-override-goes-back-to-an-unused-backup.md), makes the choice, and checks the same rows.
+- `TestAGivenUpHistoryThatStopsLeadingKeepsWhatItAcknowledged` expected a working majority to be outranked unasked. It now expects [the refusal](bugs/override-goes-back-to-an-unused-backup.md), makes the choice, and checks the same rows.
 - The simulation's operator follows that refusal's advice.
-- The case "it is of another history" of `TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped` wanted a row taken on the very evidence of [a bug](bug-delete-of-another-lost-history.md). It now wants doubt, and two new cases want the row taken.
+- The case "it is of another history" of `TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped` wanted a row taken on the very evidence of [a bug](bugs/delete-of-another-lost-history.md). It now wants doubt, and two new cases want the row taken.
 
 **Checked** by a tester who did not write them. The first and third were wrong, and are as strict now. The second is looser in principle, since it does not check that the question was needed, but no usual seed reaches it.
 
 ## Disks that were rolled back, again
 
-The function `rollBackDisks` no longer removes the folder's mark, since [a folder without one now counts as a copy](bug-backup-from-before-the-mark.md). It writes a valid one.
+The function `rollBackDisks` no longer removes the folder's mark, since [a folder without one now counts as a copy](bugs/backup-from-before-the-mark.md). It writes a valid one.
 
 **Checked**, by reading only, by a tester who did not write it. The origin starts in the same state as before, and no assertion has changed.
 
@@ -355,7 +355,7 @@ Both gaps have since been narrowed. Those rows are now recorded under a host tha
 
 | what changed | verdict |
 |---|---|
-| The mutant `new-share-spent-at-once` names `TestLateBytesFitWheneverTheyCome`. | It plants the same bug, and fails 12 of that test's 16 cases. `TestASuccessorLeavesRoomForANodeThatRanAhead` is unchanged, but passes with the bug, now that a successor also [leaves room for late bytes](bug-late-resends.md). |
+| The mutant `new-share-spent-at-once` names `TestLateBytesFitWheneverTheyCome`. | It plants the same bug, and fails 12 of that test's 16 cases. `TestASuccessorLeavesRoomForANodeThatRanAhead` is unchanged, but passes with the bug, now that a successor also [leaves room for late bytes](bugs/late-resends.md). |
 | `TestRedeleteTakesADeleteThatWasMadeBetweenAnExportsPages` gives a call a new deadline after the test has paused it. | The test was wrong: its own pause used up the export's patience. The origin now has one minute, where the export gives two. The assertions are the same, and an export that ends early now fails the test at once. |
 | The audit's `fresh`, `deleted` and `late` skip answers from before `BoundSince`. | That is zero but in the new `lower-bound`, which begins with the bound off. There it is set only once all origin nodes have restarted and the cluster has recovered, so the time of the change itself is not checked. |
 | The audit's number of partitions is a variable. | It is still 12 in every older scenario, and their draws are the same. |
@@ -364,7 +364,7 @@ Both gaps have since been narrowed. Those rows are now recorded under a host tha
 
 ## A liar sums its subscription
 
-The simulation's `lie` puts a false mark into a subscription. It now makes [that message's checksum](bug-flipped-position.md) again, as a liar would. Otherwise the lie would be refused as damage, and never judged.
+The simulation's `lie` puts a false mark into a subscription. It now makes [that message's checksum](bugs/flipped-position.md) again, as a liar would. Otherwise the lie would be refused as damage, and never judged.
 No assertion has changed.
 
 **Checked** by a tester who did not write it, with a build that panics when it refuses a subscription as damaged. The liars' tests pass on that build, and panic without the new line. So the lies are judged, as they were.
@@ -372,7 +372,7 @@ The other tests that edit frames on their way were read: none edits a subscripti
 
 ## A disk's tail against a later leader's row
 
-One case of `TestALargeRescueFromADiskIsJudgedAsASmallOneIs` asked that such a row be taken. It now asks for [doubt](bug-backup-taken-for-an-election.md).
+One case of `TestALargeRescueFromADiskIsJudgedAsASmallOneIs` asked that such a row be taken. It now asks for [doubt](bugs/backup-taken-for-an-election.md).
 
 **Checked** by a tester who did not write it. The old case was wrong: a history that began from a backup has the same terms and versions, and taking its row undoes an acknowledged publish.
 With the old rule put back, the changed case and `TestAHistoryFromABackupDoesNotOutdateADisksLastPublish` both fail. The case still asks for one exact verdict, in all three states, and the other five are the same.
@@ -406,7 +406,7 @@ The old form failed in 1, passed in 2, and was stopped in 3.
 
 ## A host that had the previous test's weights
 
-`test_weights_are_sealed_in_each_format` failed in one run of the suite, once rows [waited for their seals](bug-served-before-it-is-noted.md). It shares its tables with an earlier test, which leaves 12 weights in each.
+`test_weights_are_sealed_in_each_format` failed in one run of the suite, once rows [waited for their seals](bugs/served-before-it-is-noted.md). It shares its tables with an earlier test, which leaves 12 weights in each.
 It loaded as soon as the origin had acknowledged its own 35, and so assumed that the host had them too, which nothing promises. `load_dense` rightly refused the 12.
 It now waits through that one refusal, and fails on any other as before. With relays that take 80 ms more for each save, the old form failed in all four formats, and the new one passed twice.
 
@@ -420,7 +420,7 @@ A mirror's `close` promises two origin disks and no host. The limit of 60 s, the
 
 | what changed | verdict |
 |---|---|
-| `TestNoHostGoesBackwardAfterItsRegionLostPowerAsItServedALostPublish` lost the mark of an open bug, and its origin now seals. | Its faults and checks are the same, but its world is narrower, and the fix rests on that. It is fair, since every real origin node offers a key. With an origin from before there were seals [the bug remains](bug-served-before-it-is-noted.md), and this test no longer shows that. |
+| `TestNoHostGoesBackwardAfterItsRegionLostPowerAsItServedALostPublish` lost the mark of an open bug, and its origin now seals. | Its faults and checks are the same, but its world is narrower, and the fix rests on that. It is fair, since every real origin node offers a key. With an origin from before there were seals [the bug remains](bugs/served-before-it-is-noted.md), and this test no longer shows that. |
 | Simulated relays save seals ahead of a frame, and doubt them after a start. A failure to read marks is fatal. | It follows the product, and no check has changed. The simulation does that saving itself and in no time, so only the tests of `link`, `regional` and `e2e` show that a real relay waits. |
 | `TestARestoreDrillKeepsAwayFromTheLiveCluster`, `TestAMemberFromAnotherFutureOfItsTermTakesNoEntry` and `test_a_wrapper_that_calls_no_hook_is_not_published_half_way_through_its_step` lost the mark of an open bug. | Stricter. Their bodies are the same. |
 | `TestFaultsWithRedoLogs` and `sealedRegion.step` were split up. | The same steps, seeds and checks. |

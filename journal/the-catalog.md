@@ -41,4 +41,4 @@ Hosts do not save it, since they are not ready before they hear from a relay. Re
 
 ## Since then
 
-Catalogs are no longer merged, and hosts save theirs: see [bug 25](bug-25-lost-catalog.md) and [bug 55](bug-55-forged-catalog.md).
+Catalogs are no longer merged, and hosts save theirs: see [bug 25](bugs/25-lost-catalog.md) and [bug 55](bugs/55-forged-catalog.md).

@@ -14,7 +14,7 @@ type redeleteCommand struct {
 	Table    []string  `placeholder:"NAME" help:"Only this table."`
 	Doubtful string    `enum:"ask,keep,take" default:"ask" help:"Whether to keep the origin's row or take the salvaged delete, where the origin cannot tell which is newer. Ask keeps it, and fails."`
 	// DryRun shows how many rows would go before any does. It is off by default because it deletes nothing. Turn it on if a
-	// folder may have been tampered with. Nothing was measured. See journal/bug-lost-delete-is-not-made-again.md.
+	// folder may have been tampered with. Nothing was measured. See journal/bugs/lost-delete-is-not-made-again.md.
 	DryRun bool `help:"Count the rows, and delete nothing."`
 }
 

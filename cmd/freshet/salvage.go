@@ -19,7 +19,7 @@ type salvageCommand struct {
 	Data   []localPath `required:"" placeholder:"FOLDER" help:"The data folder of a stopped node. Give enough of them to have every partition. One may be an export of the same cluster."`
 	// Partial saves what is left when some partitions are in no folder. That gain has no figure. It is off by default so that a
 	// forgotten folder is an error, and not a salvage with holes. Turn it on once those partitions are known to be gone. See
-	// journal/bug-23-salvage-left-rows-out.md.
+	// journal/bugs/23-salvage-left-rows-out.md.
 	Partial bool `help:"Go on even if no folder has some partitions, and leave their rows out."`
 }
 

@@ -29,7 +29,7 @@
 // The host is ready when all its copies are, and every lookup checks again after it has read its rows (lookup.go).
 //
 // Rule 1 rests on rule 2, because a relay is restored by rule 2 alone. Neither asks what was sent to whom, or
-// by which route. A shortcut that did so went wrong in too many ways; see journal/bug-08-fast-restore.md.
+// by which route. A shortcut that did so went wrong in too many ways; see journal/bugs/08-fast-restore.md.
 //
 // Each rule has a story in ../scenarios/testdata, told message by message: restart_with_both_relays (1),
 // and restart_with_one_relay and restart_of_a_relay (2). old_disk shows why they are needed.

@@ -17,7 +17,7 @@ import (
 )
 
 // heavy takes a real kernel counter through its wrap, which the twin in CI only imitates. It is off by default because that takes
-// 4.3 billion segments. Turn it on after changing how counters are read. See journal/bug-35-counter-wraps.md.
+// 4.3 billion segments. Turn it on after changing how counters are read. See journal/bugs/35-counter-wraps.md.
 var heavy = flag.Bool("heavy", false, "also run the tests that take minutes")
 
 // The kernel's count of the segments that a connection has received has 32 bits, and so is zero again

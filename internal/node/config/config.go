@@ -34,7 +34,7 @@ type Config struct {
 // Staleness is how far a host may fall behind.
 // Invariant: 0 < Target < Bound, or Bound is zero, which switches it off.
 // `bound: off` lets a region answer however stale it is. That gain has no figure. It is not the default because it gives up the
-// fourth promise. Use it only in an outage in which old rows are better than refusals. See journal/bug-bound-once-off.md.
+// fourth promise. Use it only in an outage in which old rows are better than refusals. See journal/bugs/bound-once-off.md.
 type Staleness struct{ Target, Bound time.Duration }
 
 // Feeds says how rows are chosen and coded.
@@ -88,7 +88,7 @@ type Origin struct {
 	// Networks has the addresses of the site's machines, as far as the file gives them.
 	// With them, a caller from another site is refused wherever its address is: one export from a region took 18 times its link's
 	// budget. There are none by default because only the operator knows them, and the subnets of the listed nodes stand in. Give them if
-	// a site has machines outside those subnets. See journal/bug-68-uncounted-traffic.md.
+	// a site has machines outside those subnets. See journal/bugs/68-uncounted-traffic.md.
 	Networks []netip.Prefix
 }
 

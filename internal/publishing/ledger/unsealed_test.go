@@ -198,7 +198,7 @@ func TestRowsComeWithTheirSealJustAfterARelayHasRepeatedItsClaims(t *testing.T) 
 }
 
 // A leader feeds a new connection at once, and seals only once it has judged the relay's first claims.
-// A relay that has only reconnected serves those rows, and its folder has no seal to keep; see journal/bug-served-before-it-is-noted.md.
+// A relay that has only reconnected serves those rows, and its folder has no seal to keep; see journal/bugs/served-before-it-is-noted.md.
 func TestRowsComeWithTheirSealJustAfterARelayHasReconnected(t *testing.T) {
 	if knownbug.StillFails(t, "has a row that its seals do not cover") {
 		return

@@ -161,7 +161,7 @@ def test_a_mirror_seals_no_other_weights_that_the_cluster_has(publisher):
         assert read(publisher, "foreign", id) is None
 
 
-@pytest.mark.xfail(strict=True, raises=NoSealError, reason="journal/bug-towers-left-without-a-seal.md")
+@pytest.mark.xfail(strict=True, raises=NoSealError, reason="journal/bugs/towers-left-without-a-seal.md")
 def test_a_rollback_to_an_earlier_releases_export_seals_its_tower(cluster, publisher, tmp_path):
     tower = matrix(4, 8)
     publisher.submit_batch(Layout(tower).row(publisher.table("exported"))).wait()  # as an earlier release's mirror

@@ -129,7 +129,7 @@ def test_a_pytorch_without_that_lock_is_mirrored_too(publisher, monkeypatch):
     assert mirror.published == 4
 
 
-@pytest.mark.xfail(strict=True, raises=FreedDuringAReadError, reason="journal/bug-resized-during-a-read.md")
+@pytest.mark.xfail(strict=True, raises=FreedDuringAReadError, reason="journal/bugs/resized-during-a-read.md")
 def test_a_weight_that_is_resized_outside_a_step_is_not_freed_while_it_is_read(publisher, monkeypatch):
     module, moved = nn.Embedding.from_pretrained(torch.zeros(4, 8)), []
     resizing = threading.Thread(target=lambda: module.weight.resize_(5, 8).zero_())

@@ -533,7 +533,7 @@ class HalfAnEditError(Exception):
     """Only this counts as the expected failure."""
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-half-a-row-by-hand.md")
+@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bugs/half-a-row-by-hand.md")
 def test_a_row_that_is_edited_by_hand_in_two_moves_is_not_published_between_them(publisher):
     users = nn.Embedding.from_pretrained(torch.zeros(1, 8))
     mirror, seen = attach(publisher, [], {"users": users}, **QUICKLY)
@@ -846,7 +846,7 @@ def test_an_edit_after_each_optimizer_ends_no_update(publisher, eventually, how)
     assert all(len(values) == 1 for values in seen)
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bug-two-edits-between-two-optimizers.md")
+@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bugs/two-edits-between-two-optimizers.md")
 def test_two_finished_edits_between_two_optimizers_publish_no_half_update(publisher):
     tower, mirror, seen = sit_one_out(publisher, **QUICKLY)
     with mirror:

@@ -103,7 +103,7 @@ def test_edits_before_between_and_after_the_inner_steps_are_published_together(p
     assert all(len(values) == 1 and min(values) % 5 == 0 for values in seen)
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAStepError, reason="journal/bug-wrapper-without-hooks.md")
+@pytest.mark.xfail(strict=True, raises=HalfAStepError, reason="journal/bugs/wrapper-without-hooks.md")
 @pytest.mark.parametrize("kind", ["not_listed", "bound_before_attach"])
 def test_a_wrappers_step_that_attach_cannot_reach_is_not_published_half_way(publisher, eventually, kind):
     users = zeros("users")

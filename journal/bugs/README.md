@@ -1,0 +1,333 @@
+# Bugs against the promises
+
+One file each. Those with a number were found by a review of all four promises, and the rest since.
+
+- [Half a checksum, and a frozen clock](../half-checksums-and-frozen-clocks.md)
+- [Two suspected bugs that break no promise](../leads-in-clients-and-tools.md)
+- [Flipping bits at random](../random-flips.md)
+- [Rescues: no restore, override or salvage destroys a row that still exists](../rescues.md)
+- [Tests that were replaced](../tests-that-were-replaced.md)
+- [The region's simulations on many seeds](../many-seeds.md)
+- 1: [Part of a mass delete never reached a region](01-lost-deletes.md)
+- 2: [A mirror that was left wrote old weights over later rows](02-left-mirror-overwrites.md)
+- 3: [Trained rows were never published, while `flush` succeeded](03-unpublished-rows.md)
+- 4: [Leaving `attach` dropped rows, and a second `close` succeeded](04-leaving-drops-rows.md)
+- 5: [`load_dense` succeeded with missing, scrambled or mixed weights](05-load-dense.md)
+- 6: [An export succeeded without a table, or over damaged files](06-export-lacks-a-table.md)
+- 7: [A member that was admitted while it reloaded skipped committed entries](07-admitted-while-reloading.md)
+- 8: [The fast restore took a host backward](08-fast-restore.md)
+- 9: [A host was restored while its frontier was held back](09-held-back-frontier.md)
+- 10: [A client returned an answer that had passed the bound on its way](10-late-answers.md)
+- 11: [Forgetting a writer undid its fence](11-forgotten-fence.md)
+- 12: [An upgraded cluster served the rows of another cluster's folder](12-folder-without-an-id.md)
+- 13: [A relay's folder was accepted in another region](13-relay-in-another-region.md)
+- 14: [Importing a salvage deleted and overwrote the origin's rows](14-importing-a-salvage.md)
+- 15: [A publish was acknowledged on one disk, once a member came back from a lost history](15-acknowledged-on-one-disk.md)
+- 16: [A member that an override had gone on without could lead with its lost log](16-lost-log-leads.md)
+- 17: [Going back to the newer folders, one node at a time, overwrote them](17-newer-folders-overwritten.md)
+- 18: [An override told two running members each to go on alone](18-two-members-go-alone.md)
+- 19: [An override discarded the rows of a running node that was still loading](19-override-while-loading.md)
+- 20: [An override behind a cut destroyed what the healthy majority acknowledged](20-override-behind-a-cut.md)
+- 21: [An override destroyed the last copies in a region](21-override-replaces-region.md)
+- 21: [An override destroyed the last copies on an intact disk that came back](21-returning-disk.md)
+- 22: [An origin that knew it was behind acknowledged publishes](22-behind-origin-acknowledges.md)
+- 23: [A salvage left out rows that its folders had](23-salvage-left-rows-out.md)
+- 24: [After a restore, relays and hosts went backward](24-backward-after-restore.md)
+- 25: [Regions kept a catalog that the origin had lost](25-lost-catalog.md)
+- 26: [A host that knew it had the last copy did not save it](26-host-keeps-last-copy.md)
+- 27: [An override let a replaced trainer back in](27-override-lets-trainer-back.md)
+- 28: [A loss went unseen after 256 terms, or with no new term](28-unseen-loss.md)
+- 29: [A log that had lost its newest file passed for a shorter one](29-lost-log-file.md)
+- 30: [An override did nothing if a voter was lost as a learner caught up](30-override-with-a-learner.md)
+- 31: [An override brought back relays that had been replaced](31-replaced-relays-return.md)
+- 32: [A member that was restored from before its own override never caught up](32-restored-from-before-its-override.md)
+- 33: [An override sent unchanged rows again](33-override-resends-rows.md)
+- 34: [With a large backlog, a group changed its leader again and again](34-walks-under-the-lock.md)
+- 35: [A link stopped for good when a count of segments wrapped](35-counter-wraps.md)
+- 36: [A `DataLoader`'s workers crashed the trainer, or jammed its publisher](36-dataloader-workers.md)
+- 37: [At about 550 large tables every origin node panicked](37-many-tables.md)
+- 38: [A dense layer starved rows past the bound, and hot rows starved a layer](38-layers-and-rows.md)
+- 39: [One group that stood still kept a node's whole log from being cut](39-log-pinned.md)
+- 40: [An empty Raft entry in mid-term left a partition unfed](40-stranded-session.md)
+- 41: [No trainer could start while two origin nodes could not reach each other](41-origin-nodes-cut-apart.md)
+- 42: [Trainers that each missed another origin node could not publish, and host names made a node sick](42-trainers-cut-from-different-nodes.md)
+- 43: [One host's bad `--advertise` stopped every new Go reader of its region](43-bad-advertised-address.md)
+- 44: [A host that met a replaced relay forgot the new ones](44-host-forgets-new-relays.md)
+- 45: [After a failover, a follower's feeds grew with every publish](45-follower-memory.md)
+- 46: [One damaged TLS record ended a Python trainer](46-broken-connection.md)
+- 47: [A TorchRec step without a lookup crashed the trainer](47-step-without-lookup.md)
+- 48: [On a thin budget, relays lost their connections and did not get them back](48-thin-budget.md)
+- 49: [A relay that was refilled took twice its rows](49-refill-memory.md)
+- 50: [A relay that started empty stalled its sibling's lookups](50-an-empty-sibling.md)
+- 51: [A relay or host exited at every start once its disk was read-only](51-read-only-disk.md)
+- 52: [One flipped bit in `IDENTITY` kept an origin node from starting](52-damaged-identity.md)
+- 53: [A stranger could fill any node's memory](53-unread-refusals.md)
+- 54: [A host's certificate deadlocked every origin node](54-key-updates.md)
+- 55: [Any relay could switch the bound off for good](55-forged-catalog.md)
+- 56: [One receiver's requests took all of its sender's time](56-requests-under-the-lock.md)
+- 57: [Any certificate could fill an origin node's memory](57-unread-answers.md)
+- 58: [One publish with chosen ids hung the origin, and again at each start](58-chosen-ids.md)
+- 59: [A host could hide other nodes from readers, or end their feeds](59-a-host-hides-others.md)
+- 60: [A reader believed a host of any region](60-hosts-of-another-region.md)
+- 61: [A relay that fed a region nothing moved all of a healthy relay's imports](61-verdicts-of-a-stranger.md)
+- 62: [A host could write control codes to the operator's terminal](62-control-codes.md)
+- 63: [A bit that flipped on a row's way into a store was served as published](63-flips-on-the-way.md)
+- 64: [A flipped bit in the index hid a row, and no audit mended it](64-flipped-index.md)
+- 65: [Rows that were wrong under good checksums were served and fed](65-wrong-rows-under-good-checksums.md)
+- 66: [A flipped frontier dropped rows, under a valid proof of freshness](66-flipped-frontier.md)
+- 67: [A flipped version and an election left a region unfed](67-flipped-version-and-election.md)
+- 68: [Some traffic between sites was in no budget](68-uncounted-traffic.md)
+- 69: [Status showed a lowered budget as in force while its senders lacked it](69-unconfirmed-budget.md)
+- 70: [One region's slow link made every region refuse](70-slow-entry.md)
+- 71: [A relay that kept freezing or dropping off took its shard out](71-relays-that-come-and-go.md)
+- 72: [A shard that lost both relays failed lookups, though its plain hosts were ready](72-hosts-without-relays.md)
+- 73: [A reader failed rows that hosts would have answered](73-partly-ready-hosts.md)
+- 74: [An origin node was ready before it had rejoined](74-ready-before-rejoined.md)
+- 75: [Status called the last serving relays "safe to stop"](75-last-relays-safe-to-stop.md)
+- 76: [Idle and dead relays kept their part of the way back](76-the-way-back.md)
+- 77: [An origin node with a slow path was never found if no other had rows for that path](77-slow-path-from-the-only-feeder.md)
+- 78: [`sick-origin` and `sick-relay` failed: a wrong excuse, and trials at the wrong times](78-trials-and-excuses.md)
+- 79: [In a mesh with many relays, one that had been mended stayed sick](79-mended-relay-stays-sick.md)
+- 80: [Siblings that were cut only from each other both refused](80-siblings-cut-apart.md)
+- 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](81-narrow-rows-recover-slowly.md)
+- 82: [With a narrow way back, a region took minutes to catch up](82-narrow-way-back.md)
+- 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md) (open)
+- [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
+- [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
+- [A relay that offered partitions and fed nothing took a linked region past its bound](an-offer-and-no-rows.md)
+- [A node wrote to a folder of another cluster](another-clusters-folder-written.md)
+- [After one lost answer, each request got the next one's version](answers-matched-by-order.md)
+- [A parametrized embedding was published with autocast's rounding](autocast-rounds-a-weight.md)
+- [A backup from before the upgrade was not seen to be a copy](backup-from-before-the-mark.md)
+- [A backup that was written over the origin's folders passed for the originals](backup-over-a-live-folder.md)
+- [A history that began from a backup undid a disk's last publish](backup-taken-for-an-election.md)
+- [A tower was published between the steps of its two optimizers](between-two-optimizers.md)
+- [New relays waited for good if the bound had ever been off](bound-once-off.md)
+- [A host that started while its relays were silent kept callers of another site](caller-admitted-at-a-start.md)
+- [A caller that nothing places is served, outside the budget](caller-that-nothing-places.md) (open)
+- [A refused caller that kept trying put a link over its budget](callers-in-no-budget.md)
+- [A catalog overwrote one that its author had not seen](catalog-overwritten-unseen.md)
+- [An override destroyed the checkpoint of a member whose log was damaged](checkpoint-of-a-damaged-log.md)
+- [`load_dense` refused a tower that was trained with `checkpoint_wrapper`](checkpointed-activations.md)
+- [Two ways in which clients lost track of nodes](clients-lose-track-of-nodes.md)
+- [`close` from `atexit`, or after an error, published a half-loaded tower](close-after-an-error-in-an-edit.md)
+- [`close` in a signal's handler published half an update](close-in-a-handler.md)
+- [A mirror misjudged whether coarse weights were its module's](coarse-weights-at-attach.md)
+- [Rows with chosen ids were one long step for digests](crowded-range-is-one-step.md)
+- [A Ctrl-C that was caught could freeze a process's Python clients](ctrl-c-freezes-clients.md)
+- [One Ctrl-C could hang a Python client's `close`](ctrl-c-hangs-close.md)
+- [Ctrl-C inside an exception group left the last changes unpublished](ctrl-c-in-a-group.md)
+- [On busy cores, a cut that let up now and then never brought a verdict](cut-with-gaps-never-judged.md)
+- [One listed name that did not resolve let callers of every site in](dead-name-switches-off-refusals.md)
+- [A delete that a lost origin knew of only from an import was undone](delete-known-only-from-an-import.md)
+- [A salvage could add a row that another lost history had deleted later](delete-of-another-lost-history.md)
+- [A delete that only an export knew of was not made again](delete-that-only-an-export-knows.md)
+- [Some deletes that only an export knew of were not made again](deletes-that-an-export-still-misses.md)
+- [A Go publisher that was denied spun, and told nobody](denied-publisher-spins.md)
+- [An override dropped a host's table before the host had set it aside](drop-before-setting-aside.md)
+- [Dropping a table after an override put the lost rows of every other table in doubt](drop-puts-other-tables-in-doubt.md)
+- [After a loss of power, nothing was published while each region lacked a relay](each-region-lacks-a-relay.md)
+- [An earlier release took an origin's folder, and skipped its override](earlier-release-skips-an-override.md)
+- [A `close` that succeeded left an old tower, if an optimizer had sat the last update out](edit-after-a-skipped-step.md)
+- [A node with no member could vouch for a backup](empty-node-vouches-for-a-backup.md)
+- [One publish to a rounded table kept an import from bringing back any row](every-rescued-row-in-doubt.md)
+- [A lookup dropped a healthy host's rows while it waited for a paused one](expired-rows-not-asked-again.md)
+- [A salvage that had merged an export overwrote newer rows](export-in-a-salvage-overwrites.md)
+- [An export of a restored origin made a salvage drop the regions' last copies](export-of-a-restored-origin.md)
+- [A distributed checkpoint that failed to load had half a tower published](failed-distributed-checkpoint.md)
+- [After a TorchRec step had failed, half an update of the tower was published](failed-torchrec-step.md)
+- [False listings crowded a region's hosts out of its readers' tries](false-listings.md)
+- [A fenced trainer's last delete kept an older salvage's rows out, unasked](fenced-delete-outranks-a-salvage.md)
+- [A fenced trainer's last publish came back after a loss of power](fenced-tail-after-a-loss-of-power.md)
+- [A fenced trainer's publish came back by an override, or by a salvage](fenced-tail-after-an-override.md)
+- [A fenced trainer's last publish came back with an old leader's folder](fenced-tail-comes-back.md)
+- [The steps after a restore skipped the only copies, and then deleted them](first-rows-in-no-file.md)
+- [A refused client's first try is in no budget](first-try-of-a-refused-client.md) (open)
+- [One flipped bit in a host's bound let it serve past the bound](flipped-bound.md)
+- [One flipped bit in a relay's highest mark stopped its region for good](flipped-claim.md)
+- [A ping that flipped on its way made a mark look newer](flipped-ping.md)
+- [A position that flipped on its way was believed](flipped-position.md)
+- [One flipped bit in a leader's terms stopped a region for good](flipped-term-in-a-leader.md)
+- [A relay saved a term that had flipped since its last tick](flipped-term-saved.md)
+- [A bit that flipped in an acknowledgement, or in an import's memory, was not noticed](flips-in-a-client.md)
+- [One flipped bit had a member skip acknowledged publishes](flips-in-writers.md)
+- [A bit that flipped in an answer reached the ranker](flips-that-nothing-checks.md)
+- [A new cluster forgot that a salvage's last delete was another cluster's](foreign-delete-forgotten.md)
+- [An older copy brought back rows whose tombstones a newer one had dropped](forgotten-delete-between-salvages.md)
+- [A new cluster kept rows that a newer region had deleted and forgotten](forgotten-delete-in-a-new-cluster.md)
+- [A new cluster keeps deleted rows if the copy that loaded it is not salvaged again](forgotten-delete-without-the-first-copy.md) (open)
+- [A host that is frozen with its clock serves rows that are past the bound](frozen-clock.md) (open)
+- [A full mesh can pass the bound while a region changes its relays](full-mesh-changes-relays.md) (open)
+- [A module that `fully_shard` had gathered passed for a whole one](gathered-by-fsdp.md)
+- [A second override went back to a history that the first had given up, if that had a leader](given-up-history-has-a-leader.md)
+- [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](guessed-folder-outlived-an-override.md)
+- [An edit of a tower by hand, outside any step, was published half done](half-a-hand-edit.md)
+- [An embedding's row that is edited by hand can be published half done](half-a-row-by-hand.md) (open)
+- [A tower could still be published between its two optimizers](half-an-update-still.md)
+- [`flush` and `close` said that a signal had come when none had](handler-called-in-the-ordinary-way.md)
+- [A signal's handler that flushed inside a move to shared memory hung for good](handler-inside-a-move.md)
+- [`attach` could raise `SystemError` in another thread of the trainer](heap-search-breaks-tuples.md)
+- [A sender's message could excuse the silence of another session](held-message-of-another-session.md)
+- [A host's hint could move a Python reader to another cluster](hint-chooses-the-cluster.md)
+- [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (open)
+- [A host that was moved to another region took its clients backward](host-moved-to-another-region.md) (open)
+- [A host stayed for long with relays that had been replaced](host-stays-with-replaced-relays.md)
+- [A plain host served callers of another site, outside the budget](hosts-refuse-no-other-site.md)
+- [A mirror's flush succeeded after an override had lost its rows](idle-mirror-misses-a-fence.md)
+- [Idle watchers kept an origin node busy, and status could leave them out](idle-watchers.md)
+- [An import before the override put all of a late region's newer rows in doubt](import-before-the-override.md)
+- [An import kept to `--rate` only with the rows that it counted as changed](import-outruns-its-rate.md)
+- [An import left a buffer named `ids` or `versions` out of a module's layout](import-skips-a-buffer.md)
+- [The steps for a shard that had lost both relays could wait for ever](kept-address-that-nobody-can-dial.md)
+- [A lone relay whose lease lapsed stayed at a sixth of the link](lapsed-lease-never-returns.md)
+- [No dense layer over 1 MiB could be rescued](large-layer-cannot-be-rescued.md)
+- [The folders of an origin of four or more nodes counted as copies for ever](larger-origin-is-a-copy.md)
+- [A trainer could end with no error, though its tower's last changes were left out](last-changes-left-out.md)
+- [A paused sender's kernel resends after its share has moved](late-resends.md)
+- [A late salvage can undo what was published after an override, or leave lost rows out](late-salvage.md) (open)
+- [A ranker loaded the weights of a new layout under the digest of the old](layout-apart-from-weights.md)
+- [`load_dense` took weights of another layout while a table changed size](layout-during-a-resize.md)
+- [A new layout vouched for the weights that an earlier release had imported](layout-over-unknown-weights.md)
+- [A folder in use was taken for a copy, after a step of the clock or a kill in an upgrade](live-folder-taken-for-a-copy.md)
+- [An override lost the rows that only a damaged member's log had](log-of-a-damaged-member.md)
+- [A long chain of errors left a mirror running](long-chain-of-errors.md)
+- [A long comparison was taken for a sick relay, and never ended](long-comparison-taken-for-sickness.md)
+- [A mirror could crash its trainer on Python 3.11](look-at-other-threads-crashes.md)
+- [A Python lookup failed though the reader had since heard of a host that could answer](lookup-keeps-old-routes.md)
+- [In a mesh, a relay with a lossy card got its work back too soon](lossy-relay-passes-its-probe.md)
+- [A delete that a restored origin had lost was not made again](lost-delete-is-not-made-again.md)
+- [A drop that the origin had lost was undone in silence](lost-drop-passed-over.md)
+- [One malformed frame switched off the count of a connection's memory](malformed-headers.md)
+- [`mark` raised on each TorchRec rank that had no part of the table](mark-on-another-rank.md)
+- [A restored origin acknowledged publishes although relays were ahead of it, if they had no seal for that](marks-without-seals.md)
+- [A model with `max_norm` was served rows that were not renormalised](max-norm.md)
+- [A member that returned after an override undid a rollback](merge-undoes-a-rollback.md)
+- [A salvage that had lost a file left deleted rows in a new cluster](missing-list-of-outlived-rows.md)
+- [A relay that was down through a change says that it keeps lost rows, though none is lost](needless-set-aside.md) (open)
+- [An error that was raised out of its group left a mirror running](error-out-of-its-group.md)
+- [`sys.exit` in `on_published` ended a mirror in silence](exit-in-on-published.md)
+- [Retiring a table that no longer changed ended its mirror](flush-names-a-retired-table.md)
+- [A mirror could fail if its tower gained a module without weights](module-added-during-a-look.md)
+- [A mirror could crash a trainer that moved its model to shared memory](moved-to-shared-memory.md)
+- [A module that was tied to a gathered one passed for a whole one](tied-to-a-gathered-module.md)
+- [A mirror published uninitialised memory for an embedding that FSDP had summoned](embedding-summoned-by-fsdp.md)
+- [A new host stopped answering its liveness probe](new-host-blocks-its-prober.md)
+- [A new host answered callers of any site until a relay had spoken](new-host-places-no-caller.md)
+- [Replacing the authority took hosts down, if the old certificates had been renewed meanwhile](new-signature-ignored.md)
+- [Publishers called a recorded table unknown, while one origin node was cut off](new-table-called-unknown.md)
+- [A folder that was newer only by its last write lost that write](newer-by-one-publish.md)
+- [Once a table had been dropped, relays took no rows from a host](no-refill-after-a-drop.md)
+- [A paused member took an old answer for new, and vouched for a backup](old-answer-after-a-pause.md)
+- [A moved relay's old process took hosts away from the new one](old-process-takes-hosts-away.md)
+- [An earlier release's ranker checked no layout once a tower had changed size](old-ranker-after-a-resize.md)
+- [An older salvage brought back a row that a returning disk had deleted](older-salvage-revives-a-row.md)
+- [An older tombstone hid a delete that only an export knew of](older-tombstone-hides-a-delete.md)
+- [An older tombstone hid a delete that a lost origin knew of only from an import](older-tombstone-hides-an-imported-delete.md)
+- [The loss of one whole group stranded the other groups' newest rows](one-group-lost.md)
+- [One member could vouch for two that were restored from a backup](one-member-vouches-for-two.md)
+- [A restored origin acknowledges publishes while the only region that knows better is out of reach](only-witness-out-of-reach.md) (open)
+- [Two optimizers that train copies of the weights let half an update out](optimizers-that-train-copies.md)
+- [The rows of a damaged member's log could be removed beside two restored members](orphan-with-unnamed-terms.md)
+- [An overdue layer took every turn of its connection, and a region refused for good](overdue-layer-takes-every-turn.md)
+- [An override stopped a quiet group before a busy one had heard the node that returned](override-before-a-group-has-heard.md)
+- [A wrong clock has an override give up the history that is in use](override-by-a-wrong-clock.md) (open)
+- [A host says that the origin has lost publishes, just after the override that settled it](override-unannounced.md)
+- [A feed begins again and again while its sender has not heard of a drop](sender-behind-a-drop.md) (open)
+- [With a narrow way back, regions can still refuse for minutes](narrow-way-back-again.md) (open)
+- [An override took a working group back to a backup on which nothing had been written](override-goes-back-to-an-unused-backup.md)
+- [A merge dropped a later write, because an override had raised the other history's versions](override-outranks-a-later-write.md)
+- [An override took one group back to a backup that another had left](override-splits-the-groups.md)
+- [Packets that a sender's own machine dropped stayed in flight for good](own-drops-stay-in-flight.md)
+- [A partial salvage could leave a tower without its seal](partial-salvage-leaves-a-tower-unsealed.md)
+- [A relay gave up a partition of which it had the last copy](partition-given-up-before-set-aside.md)
+- [A paused node delivered the rows of a mirror that had been left](paused-node-delivers-withdrawn-rows.md)
+- [`load_dense` took an earlier release's import for another layout](plain-weights-under-a-layout.md)
+- [A reader forgot a region's only hosts in the middle of an upgrade](reader-forgets-hosts-in-an-upgrade.md)
+- [A new reader finds no host in the middle of an upgrade](new-reader-in-an-upgrade.md) (open)
+- [A running reader never learned of new relays if all the old ones were gone](reader-never-finds-new-relays.md)
+- [A reader went on failing for minutes after a long cut had ended](reader-slow-after-a-cut.md)
+- [A reader stayed with old relays that were cut off and still answered](reader-stays-with-cut-off-relays.md)
+- [A relay that was cut off kept its work while its sibling restarted](ready-relay-keeps-its-work.md)
+- [`redelete` said nothing of rows that a copy with no position lacked](redelete-silent-without-a-position.md)
+- [`redelete` deleted rows that the origin had added after the fork](redelete-takes-added-rows.md)
+- [A refill could bring back a deleted row](refill-revives-a-row.md)
+- [A call that ran out of time could lose the reason why it had been refused](refusal-lost-at-a-deadline.md)
+- [A refused caller on a node's machine put a link over its budget](refused-caller-on-a-nodes-machine.md)
+- [Overrides that were refused used up the folders for setting rows aside](refused-overrides-use-up-folders.md)
+- [A Reader that was refused redialled for ever, over the budget](refused-reader-redials.md)
+- [On a thin way back, a relay never got through its checks after an override](relay-stuck-after-an-override.md)
+- [While a region catches up, its relays are found sick in turn](relays-blamed-in-turn.md) (open)
+- [A certificate that was being copied aborted a Python client](renewal-aborts-python.md)
+- [A rescued row came back over a later publish that had left the row unchanged](rescue-over-unchanged-row.md)
+- [A row that a restored origin had rescued overwrote a newer one, with nothing in doubt](rescued-row-passes-for-a-later-write.md)
+- [After TorchRec's `reshard`, steps succeeded while no table was published](reshard-stops-publishing.md)
+- [A mirror can crash a trainer that calls `resize_` on a weight outside a step](resized-during-a-read.md) (open)
+- [After a second return to old disks, `--doubtful take` put a backup's values over newer ones](restamped-rows-in-doubt.md)
+- [A backup that was started beside the live cluster joined it](restore-drill-joins-the-live-cluster.md)
+- [A drill's relay or host on a copy of a live folder joins the live cluster](drill-on-a-regions-folders.md) (open)
+- [Hosts go backward if the origin is restored and every copy that knew better is gone](restore-that-nobody-knows-of.md) (open)
+- [A restored origin acknowledged publishes before its relays had connected](restored-origin-waited-by-the-clock.md)
+- [A retired table stopped the import of a whole salvage](retired-table-stops-a-salvage.md)
+- [A member mixed two futures of one term](two-futures-of-one-term.md)
+- [A flipped bit in a sum kept a member out until an override](flipped-sum.md)
+- [After a stall, a deposed leader's last publishes kept acknowledged rows from being merged](renamed-tail.md)
+- [A new leader's unacknowledged publishes keep acknowledged rows from being merged](new-leaders-tail.md) (open)
+- [No override helped a lone voter that had heard of a lost era](lone-voter-in-an-earlier-era.md)
+- [The old process of a relay that had moved took a full link over its budget](moved-relays-floor.md)
+- [No room is left for a moved relay's old process that is refused in its greeting](old-process-refused-in-its-greeting.md) (open)
+- [A loss goes unseen if the origin's running machines are rolled back](rolled-back-while-running.md) (open)
+- [A rolling restart of the origin left no member that could feed a region](rolling-restart-withholds-every-member.md)
+- [A lookup that waited until its deadline lost a healthy host's rows](rows-expire-at-the-deadline.md)
+- [A relay's rows could be newer than its saved catalog](rows-saved-before-their-catalog.md)
+- [Status said that a host held lost publishes before the host had saved them](said-to-hold-before-it-saved.md)
+- [A salvage that followed an export into a new cluster was passed over in silence](salvage-after-an-export.md)
+- [A salvage that an earlier release had written was imported as the whole model](salvage-of-an-earlier-release.md)
+- [A salvage with several dense layers could not be imported](salvage-of-dense-layers.md)
+- [A region's older rows overwrote an export's in a new cluster](salvage-over-a-newer-export.md)
+- [A salvage vouched for rows of a log that it had failed to read](salvage-vouches-for-an-unread-log.md)
+- [Status waited for good for a node that had no seat](seatless-node-waited-for.md)
+- [A second override went back to the history that the first had given up](second-override-reverses-the-first.md)
+- [A second restore of one backup put every differing row in doubt](second-restore-all-in-doubt.md)
+- [In a new cluster, a second salvage brought back rows that the first knew to be deleted](second-salvage-into-a-new-cluster.md)
+- [A second salvage could not be judged against the first](second-salvage.md)
+- [Rows that a mirror sent landed after it was left in a long outage](sent-row-lands-late.md)
+- [Hosts go backward if the origin loses what they served just before they crashed](served-before-it-is-noted.md) (open)
+- [The steps of a recovery deleted a host's last copies before it had finished setting them aside](set-aside-folder-deleted-too-soon.md)
+- [A stolen relay could have a node set its rows aside without end](set-aside-without-end.md)
+- [One Ctrl-C in a loop with two optimizers published half an update](signal-in-the-mirrors-hook.md)
+- [One signal published half a tower, or dropped a trainer's last steps](signals-while-leaving.md)
+- [A host saved only the partitions whose relays had come back](silent-partitions-unsaved.md)
+- [A flush left out rows that had moved a little, and a mirror spoiled PyTorch's cache of weights](small-moves-and-cached-weights.md)
+- [A small tower that shared a partition with large ones was refused most of the time on a full link](small-tower-behind-large-ones.md)
+- [The PyTorch adapters passed over state that no row carries](state-that-no-row-carries.md)
+- [One stolen relay could halt the origin, by making its sibling a second witness](stolen-relay-makes-a-witness.md)
+- [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](swapped-tensors.md)
+- [A replaced trainer's unanswered publish comes back with a returning disk](tail-that-may-be-acknowledged.md) (open)
+- [A `TimeoutError` in `on_published` could keep a block from ever ending](timeout-in-on-published.md)
+- [Any caller could have a node hold 600 KiB a connection, uncounted](tls-message-after-the-handshake.md)
+- [Each replica of a `DMPCollection` published the same tables](torchrec-replicas.md)
+- [One open update kept all later updates by hand from being published](tower-frozen-by-an-open-update.md)
+- [One rank's shard of a tower was published for the whole](tower-inside-fsdp.md)
+- [A tower was not published while gradients were accumulated, or was copied between two optimizers](tower-never-still.md)
+- [In two kinds of loop, only a flush published the tower](tower-waits-for-a-flush.md)
+- [A mirror or an import can succeed and leave a tower without a seal](towers-left-without-a-seal.md) (open)
+- [Three more surprises in the PyTorch adapters](traces-and-resized-buffers.md)
+- [TorchRec's tracker kept every lookup once its mirror was closed](tracker-grows-after-close.md)
+- [A lookup spent its four tries on dead or refusing hosts, while another served the rows](tries-spent-on-hosts-that-cannot-answer.md)
+- [Two finished edits between two optimizers let half an update out](two-edits-between-two-optimizers.md) (open)
+- [Two relays under one name can take a host backward](two-relays-under-one-name.md) (open)
+- [A monitor that read no metrics held a megabyte for each connection](unread-metrics.md)
+- [A relay deleted a checkpoint that it merely could not read](unreadable-checkpoint.md)
+- [A recovery passed over the files that a relay had set aside as unreadable](unreadable-files-not-named.md)
+- [A host went backward after one failed read of its marks](unreadable-marks.md)
+- [After an unusual first step, a tower was copied between its two optimizers for the whole run](unusual-first-step.md)
+- [An upgrade stalled at a member that had been filled from the first to be upgraded](upgrade-stalls-after-a-round.md)
+- [An upgrade stalled at the second origin node](upgrade-stalls-in-a-round.md)
+- [An upgrade stopped a region whose files gave its relays different addresses](upgrade-with-unlike-addresses.md)
+- [A relay that restarts with no verified sibling starves the hosts that are serving](verification-starves-hosts.md) (open)
+- [A mirror published FSDP's rounded views of a module's weights](views-left-by-fsdp.md)
+- [A session was ended as stuck while its layer waited its turn](waiting-layer-taken-for-stuck.md)
+- [`load_dense` checked only the number of weights that no digest described](weights-without-a-layout.md)
+- [A wide `networks` entry locked another site out of its own nodes](wide-network-locks-a-site-out.md)
+- [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md) (open)
+- [The members' comparison left out the writers](writers-not-compared.md)
