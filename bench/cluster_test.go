@@ -129,11 +129,11 @@ func (c *cluster) value(number int) []byte {
 	return c.grid.Repack(nil, c.format, id, c.model.Value(number))
 }
 
-func (c *cluster) batch(updates []workload.Update) client.Batch {
+func (c *cluster) batch(rows []int) client.Batch {
 	batch := client.Batch{Table: c.table}
-	for _, update := range updates {
-		_, id := c.model.Name(update.Row)
-		value := c.value(update.Row)
+	for _, row := range rows {
+		_, id := c.model.Name(row)
+		value := c.value(row)
 		batch.IDs, batch.Values = append(batch.IDs, id), append(batch.Values, value...)
 		c.published.add(id, value)
 	}
@@ -152,11 +152,11 @@ func (c *cluster) publishAll() {
 	tasks.SetLimit(writers)
 	for first := 0; first < c.model.Rows(); first += batchRows {
 		tasks.Go(func() error {
-			var updates []workload.Update
+			var rows []int
 			for row := first; row < min(first+batchRows, c.model.Rows()); row++ {
-				updates = append(updates, workload.Update{Row: row})
+				rows = append(rows, row)
 			}
-			batch := c.batch(updates)
+			batch := c.batch(rows)
 			if _, err := c.publisher.Publish(ctx, batch); err != nil {
 				return err
 			}

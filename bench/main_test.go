@@ -13,7 +13,6 @@ var (
 	program = flag.String("freshet", "", "a freshet program to measure, in place of building one")
 	size    = flag.Int64("size", 1024, "the reference model's size in MB; a run needs 20 times as much memory")
 	regions = flag.Int("regions", 4, "how many regions are fed")
-	hosts   = flag.Int("hosts", 4, "the plain hosts in the larger region of RegionCPU, at least 2")
 	speed   = flag.Float64("speed", 60, "model seconds in a real second")
 )
 

@@ -21,14 +21,6 @@ func reference(b *testing.B) plan {
 	}
 }
 
-// BenchmarkSteady is the reference workload, fast enough that idle cost hardly counts.
-func BenchmarkSteady(b *testing.B) {
-	c := load(b, reference(b))
-	c.run(15*time.Minute, func() {})
-	c.measure(25 * time.Minute)
-	c.converge()
-}
-
 // BenchmarkCut stops every relay for half an hour of the model's time, with half the
 // model's size allowed for feeds, which is less than they would take. No origin node
 // may grow by more than that over its size under the same load with no backlog.

@@ -20,14 +20,16 @@ type runCommand struct {
 	Scenario string `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
 	Only     string `placeholder:"FAULT" help:"Run only the scenario's fault of this name, and skip the time of the others."`
 
-	Workload *string        `group:"Model" placeholder:"reference" help:"A workload's name, or the path of a file."`
-	Size     *scenario.Size `group:"Model" placeholder:"512MB" help:"The model's size. At speed 10 a run needs about a core for each 32MB."`
-	Speed    *float64       `group:"Model" placeholder:"10" help:"Model seconds in a real second."`
-	Seed     *uint64        `group:"Model" placeholder:"1" help:"Decides the model, the traffic and the faults."`
-	ReadRate *float64       `group:"Model" placeholder:"N" help:"Rows that a region looks up in a model second. The default is one for each 200 rows of the model."`
-	WarmUp   *scenario.Span `group:"Model" placeholder:"30m" help:"Model time before measuring starts."`
-	Measure  *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
-	Format   *string        `group:"Model" placeholder:"bf16" help:"Serve the same rows as fp32, fp16, bf16 or int8, on links of the same bits a second."`
+	Workload     *string        `group:"Model" placeholder:"reference" help:"A workload's name, or the path of a file."`
+	Size         *scenario.Size `group:"Model" placeholder:"512MB" help:"The model's size. At speed 10 a run needs about a core for each 32MB."`
+	Speed        *float64       `group:"Model" placeholder:"10" help:"Model seconds in a real second."`
+	Seed         *uint64        `group:"Model" placeholder:"1" help:"Decides the model, the traffic and the faults."`
+	ReadRate     *float64       `group:"Model" placeholder:"N" xor:"reads" help:"Rows that a region looks up in a model second. The default is one for each 200 rows of the model."`
+	RealReadRate *float64       `group:"Model" placeholder:"N" xor:"reads" help:"Rows that a region looks up in a real second."`
+	JudgeOneIn   *int           `group:"Model" placeholder:"1" help:"Judge the answers for only one row in so many, and compare all rows at the end."`
+	WarmUp       *scenario.Span `group:"Model" placeholder:"30m" help:"Model time before measuring starts."`
+	Measure      *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
+	Format       *string        `group:"Model" placeholder:"bf16" help:"Serve the same rows as fp32, fp16, bf16 or int8, on links of the same bits a second."`
 
 	System    *string              `group:"System" placeholder:"freshet" help:"freshet, or redis for Redis replication."`
 	Policy    *string              `group:"System" placeholder:"priority" help:"priority, oldest-first or top-k."`
@@ -35,6 +37,7 @@ type runCommand struct {
 	TopKShare *float64             `group:"System" name:"top-k-share" placeholder:"0.05" help:"The part of all rows that a round of top-k sends."`
 	Coding    *string              `group:"System" placeholder:"delta" help:"delta or raw."`
 	Precision *precision.Precision `group:"System" placeholder:"exact" help:"exact, auto, or a step such as 2^-10. int8 tables stay exact."`
+	Folders   *string              `group:"System" placeholder:"disk" help:"Where the servers keep their data: disk, which is under TMPDIR, or memory."`
 	// NoBound lets a peer that cannot hold the bound be measured, where its hosts would refuse. It gains no speed. It is off by default
 	// because the bound is a promise. Turn it on for raw rows or top-k at the reference budget. See journal/a-fair-top-k.md.
 	NoBound    *bool `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
@@ -77,7 +80,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		}
 	}
 	c.override(&s.Setting)
-	debug.SetGCPercent(50) // most of the heap is the model, which is never garbage
+	debug.SetGCPercent(garbagePercent(s.Size))
 	process.Precede()
 	if c.Out == "" {
 		c.Out = filepath.Join("out", "lab", fmt.Sprintf("%s-%s-%d", s.Name, time.Now().Format("20060102-150405"), os.Getpid()))
@@ -86,16 +89,25 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if outcome == nil {
 		return err
 	}
+	fmt.Fprintln(os.Stderr, "charts:", filepath.Join(c.Out, "report.html"))
 	if c.JSON {
 		err = errors.Join(err, outcome.WriteTable(os.Stderr), outcome.WriteJSON(os.Stdout))
 	} else {
 		err = errors.Join(err, outcome.WriteTable(os.Stdout))
 	}
-	fmt.Fprintln(os.Stderr, "charts:", filepath.Join(c.Out, "report.html"))
 	if !outcome.Passed() {
-		err = errors.Join(err, fmt.Errorf("%s failed: the servers' logs are in %s", s.Name, filepath.Join(c.Out, "logs")))
+		err = errors.Join(err, fmt.Errorf("%s did not pass: the servers' logs are in %s", s.Name, filepath.Join(c.Out, "logs")))
 	}
 	return err
+}
+
+// garbagePercent is low because most of the heap is the model, which is never garbage.
+// The servers of a large model need the memory more than the lab does.
+func garbagePercent(model scenario.Size) int {
+	if model > 1e9 {
+		return 20
+	}
+	return 50
 }
 
 func (c *runCommand) override(s *scenario.Setting) {
@@ -103,7 +115,13 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.Size, c.Size)
 	assign(&s.Speed, c.Speed)
 	assign(&s.Seed, c.Seed)
+	if c.ReadRate != nil || c.RealReadRate != nil {
+		s.ReadRate, s.RealReadRate = 0, 0
+	}
 	assign(&s.ReadRate, c.ReadRate)
+	assign(&s.RealReadRate, c.RealReadRate)
+	assign(&s.JudgeOneIn, c.JudgeOneIn)
+	assign(&s.Folders, c.Folders)
 	assign(&s.WarmUp, c.WarmUp)
 	assign(&s.Measure, c.Measure)
 	assign(&s.System, c.System)

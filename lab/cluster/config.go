@@ -125,7 +125,7 @@ func (c Config) Write(path string) error {
 
 func (c Config) sections() section {
 	setting := c.Setting
-	staleness := section{"target": setting.Real(scenario.Target), "bound": setting.Real(scenario.Bound)}
+	staleness := section{"target": setting.Target().Real(setting), "bound": setting.Bound.Real(setting)}
 	if setting.NoBound {
 		staleness["bound"] = "off"
 	}

@@ -16,7 +16,7 @@ import (
 func NewFillable() (*Folder, error) {
 	root, err := mount("tmpfs", nil)
 	if err != nil {
-		return nil, fmt.Errorf("a full disk needs a tmpfs, and so root: %w", err)
+		return nil, fmt.Errorf("a folder in memory, as for a full disk, needs a tmpfs and so root: %w", err)
 	}
 	return newOnVolume(root)
 }

@@ -186,3 +186,10 @@ func (p *Process) Usage() Usage {
 	}
 	return usage
 }
+
+// OwnCPU returns the CPU time that the lab's own process has used.
+func OwnCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail for the caller
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

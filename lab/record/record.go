@@ -32,6 +32,8 @@ type Options struct {
 	// KeepsVersion reports whether a write of a row's present value must leave its version as it is.
 	// Nil means that every write gets a new version.
 	KeepsVersion func(row int) bool
+	// Judged reports whether a row's answers are to be judged. Nil means that all are.
+	Judged func(row int) bool
 }
 
 // Record is safe for concurrent use.
@@ -40,6 +42,8 @@ type Record struct {
 	// A row is number row/len(stripes) of stripes[row%len(stripes)], which spreads the hot ones.
 	stripes []stripe
 	horizon atomic.Int64
+	// sample is nil if all rows are judged. Otherwise the stripes have only its rows, under its numbers.
+	sample *sample
 }
 
 // A stripe has few enough rows to be compacted in a moment. A small model still
@@ -98,7 +102,12 @@ func hash(value []byte) uint64 {
 
 // New returns the record of so many rows, none of which exists yet.
 func New(rows int, options Options) *Record {
-	r := &Record{options: options, stripes: make([]stripe, max(rows/stripeRows, leastStripes))}
+	r := &Record{options: options}
+	if options.Judged != nil {
+		r.sample = newSample(rows, options.Judged)
+		rows = r.sample.size
+	}
+	r.stripes = make([]stripe, max(rows/stripeRows, leastStripes))
 	each := rows/len(r.stripes) + 1
 	for i := range r.stripes {
 		r.stripes[i] = stripe{
@@ -115,6 +124,9 @@ func (r *Record) Advance(horizon time.Duration) { r.horizon.Store(int64(horizon)
 
 // lock returns a row's history, locked.
 func (r *Record) lock(row int) history {
+	if r.sample != nil {
+		row = r.sample.index(row)
+	}
 	s, at := &r.stripes[row%len(r.stripes)], row/len(r.stripes)
 	s.Lock()
 	return history{stripe: s, at: at, states: s.states.of(at)}
@@ -172,16 +184,13 @@ func prune(states []state, before time.Duration) []state {
 
 // Exists reports whether the last state sent for a row has a value.
 func (r *Record) Exists(row int) bool {
-	h := r.lock(row)
-	defer h.Unlock()
-	return h.last().hash != absent
+	_, lastHash := r.lastOf(row)
+	return lastHash != absent
 }
 
 // IsLast reports whether a version and value, or nil, are the last sent for a
 // row. Absence has many true versions, so its version is left to Check.
 func (r *Record) IsLast(row int, version uint64, value []byte) bool {
-	h := r.lock(row)
-	defer h.Unlock()
-	last := h.last()
-	return last.hash == hash(value) && (value == nil || r.options.Unversioned || last.version == version)
+	lastVersion, lastHash := r.lastOf(row)
+	return lastHash == hash(value) && (value == nil || r.options.Unversioned || lastVersion == version)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/traffic"
@@ -134,7 +135,7 @@ func (s *Server) Ready(ctx context.Context) error { return s.client.Ping(ctx).Er
 func (*Server) Holds(string, uint64) bool { return true }
 
 // Scan passes on all the rows of a table.
-func (s *Server) Scan(ctx context.Context, table string, batch func([]traffic.Answer)) error {
+func (s *Server) Scan(ctx context.Context, table string, _ client.Part, batch func([]traffic.Answer)) error {
 	for cursor := uint64(0); ; {
 		keys, next, err := s.client.Scan(ctx, cursor, table+":????????", 1000).Result()
 		if err != nil {

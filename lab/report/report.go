@@ -30,9 +30,23 @@ type Report struct {
 	Expectations []Verdict          `json:"expectations"`
 	Targets      []Verdict          `json:"targets"`
 	// Violations describes the first breaches. The figure of that name counts all.
-	Violations []string `json:"first_violations"`
-	Charts     []Chart  `json:"-"`
+	Violations       []Violation      `json:"first_violations"`
+	ViolationsByKind map[string]int64 `json:"violations_by_kind"`
+	// VoidReasons is empty unless the run lacked cores. Its figures then mean nothing, but its violations stand.
+	VoidReasons []string `json:"void_reasons,omitempty"`
+	Charts      []Chart  `json:"-"`
+	// LastLine names the figures that the table's last line repeats.
+	LastLine []string `json:"-"`
 }
+
+// Violation is one breach of a promise. docs/lab.md lists the kinds.
+type Violation struct {
+	Kind string  `json:"kind"`
+	At   float64 `json:"at_s"`
+	Text string  `json:"text"`
+}
+
+func (v Violation) String() string { return fmt.Sprintf("%s at %s: %s", v.Kind, Clock(v.At), v.Text) }
 
 // Figures maps names to measurements.
 type Figures map[string]float64
@@ -70,9 +84,13 @@ func (r *Report) Judge(expectations []scenario.Expectation) []Verdict {
 	return verdicts
 }
 
-// Passed reports whether every promise was kept and every expectation met.
+// Void reports whether the run lacked cores.
+func (r *Report) Void() bool { return len(r.VoidReasons) > 0 }
+
+// Passed reports whether the run counts, and every promise was kept and every expectation met.
 func (r *Report) Passed() bool {
-	return r.Figures["violations"] == 0 && !slices.ContainsFunc(r.Expectations, func(v Verdict) bool { return !v.Met })
+	missed := slices.ContainsFunc(r.Expectations, func(v Verdict) bool { return !v.Met })
+	return r.Figures["violations"] == 0 && !missed && !r.Void()
 }
 
 // WriteJSON writes one object, with the figures at its top level.
@@ -86,6 +104,7 @@ func (r *Report) WriteJSON(w io.Writer) error {
 		return err
 	}
 	fields["passed"] = json.RawMessage(strconv.FormatBool(r.Passed()))
+	fields["void"] = json.RawMessage(strconv.FormatBool(r.Void()))
 	for _, name := range r.FigureNames() {
 		fields[name] = json.RawMessage("null")
 		if value, measured := r.Figures[name]; measured {
@@ -136,6 +155,9 @@ func (r *Report) Outcome() string {
 	if r.Passed() {
 		return "passed"
 	}
+	if r.Void() && r.Figures["violations"] == 0 {
+		return "void"
+	}
 	return "FAILED"
 }
 
@@ -164,8 +186,22 @@ func (r *Report) WriteTable(w io.Writer) error {
 			fmt.Fprintf(table, "expected %s to be %s, but it was %s\n", verdict.Figure, verdict.Limits, r.Figures.Show(verdict.Figure))
 		}
 	}
-	fmt.Fprintf(table, "%s %s\n", r.Scenario, r.Outcome())
+	for _, reason := range r.VoidReasons {
+		fmt.Fprintf(table, "void: %s\n", reason)
+	}
+	fmt.Fprintln(table, r.lastLine())
 	return table.Flush()
+}
+
+// lastLine returns a line like "cost passed rows_per_second=154000 publish_p99_ms=41.5".
+func (r *Report) lastLine() string {
+	line := r.Scenario + " " + r.Outcome()
+	for _, name := range r.LastLine {
+		if _, measured := r.Figures[name]; measured {
+			line += " " + name + "=" + r.Figures.Show(name)
+		}
+	}
+	return line
 }
 
 // Remark says what was asked of a figure, and how that went.

@@ -41,6 +41,8 @@ type Scenario struct {
 	Expect []Expectation
 	// Targets holds goals for performance. A miss is reported, and is no failure.
 	Targets []Expectation
+	// LastLine names the figures that the last line of the output repeats, for scripts.
+	LastLine []string `yaml:"last_line"`
 }
 
 // Names lists the scenarios that ship with the lab.

@@ -22,8 +22,14 @@ type Setting struct {
 	Seed     uint64  `json:"seed"`
 	// ReadRate is the rows that a region looks up in a model second. Zero is one for each 200 rows of the model.
 	ReadRate float64 `json:"read_rate,omitempty" yaml:"read_rate"`
-	WarmUp   Span    `json:"warm_up" yaml:"warm_up"`
-	Measure  Span    `json:"measure"`
+	// RealReadRate, if set, takes the place of ReadRate. It is for a real second, and so the same at every speed.
+	RealReadRate float64 `json:"real_read_rate,omitempty" yaml:"real_read_rate"`
+	// JudgeOneIn, if above one, has the answers for only that part of the rows judged. All rows are still compared at the end.
+	// One in 64 takes about two thirds off the lab's CPU. It is off by default because a passing fault in a few rows
+	// may then go unseen. Turn it on at rates that the lab cannot otherwise drive. See journal/a-faster-lab.md.
+	JudgeOneIn int  `json:"judge_one_in" yaml:"judge_one_in"`
+	WarmUp     Span `json:"warm_up" yaml:"warm_up"`
+	Measure    Span `json:"measure"`
 	// Format, if set, replaces that of the workload's tables. The rows and the budget stay those of Size.
 	Format    string              `json:"format,omitempty"`
 	Precision precision.Precision `json:"precision"`
@@ -31,6 +37,10 @@ type Setting struct {
 	System string `json:"system"`
 	Policy string `json:"policy"`
 	Coding string `json:"coding"`
+	// Bound is the staleness that Freshet is to promise. Its target is two thirds of that.
+	Bound Span `json:"bound"`
+	// Folders says whether the servers' data is on a Disk or in Memory.
+	Folders string `json:"folders"`
 	// NoBound lets a peer that cannot hold the bound be measured, where its hosts would refuse. It gains no speed. It is off by default
 	// because the bound is a promise. Turn it on for raw rows or top-k at the reference budget. See journal/a-fair-top-k.md.
 	NoBound bool `json:"no_bound" yaml:"no_bound"`
@@ -73,7 +83,13 @@ const (
 	SharedEgress = "shared-egress"
 )
 
-// Target and Bound are the staleness that Freshet aims for and promises, in model time.
+// Where the servers' folders may be.
+const (
+	Disk   = "disk"
+	Memory = "memory"
+)
+
+// Target and Bound are the staleness that Freshet aims for and promises by default, in model time.
 const (
 	Target = 10 * time.Minute
 	Bound  = 15 * time.Minute
@@ -83,12 +99,16 @@ var defaults = Setting{
 	Workload: "reference", Size: 512e6, Speed: 10, Seed: 1,
 	WarmUp: Span{Length: 30 * time.Minute}, Measure: Span{Length: 30 * time.Minute},
 	System: Freshet, Policy: "priority", Coding: "delta",
+	Bound: Span{Length: Bound}, Folders: Disk, JudgeOneIn: 1,
 	Topology: Direct, BudgetScale: 1, Shaper: 2,
 	Origins: 3, Regions: 4, Shards: 2,
 }
 
 // Budget returns each link's budget in bits a real second: 2.5% of the model a minute.
 func (s Setting) Budget() float64 { return 8 * 0.025 * float64(s.Size) / 60 * s.Speed * s.BudgetScale }
+
+// Target returns the staleness that Freshet is to aim for.
+func (s Setting) Target() Span { return Span{Length: s.Bound.Length / 3 * 2, IsReal: s.Bound.IsReal} }
 
 // LoadWorkload reads the workload, and gives it the setting's format.
 func (s Setting) LoadWorkload() (*workload.Workload, error) {
@@ -128,6 +148,12 @@ func (s Setting) check() error {
 		oneOf("system", s.System, Freshet, Redis),
 		oneOf("topology", s.Topology, Direct, Mesh, SharedEgress),
 		require(s.Size > 0 && s.Speed > 0 && s.BudgetScale > 0 && s.Measure.Length > 0, "size, speed, budget scale and measure must be above 0"),
+		oneOf("folders", s.Folders, Disk, Memory),
+		require(s.Bound.Length > 0, "bound must be above 0: no_bound switches it off"),
+		require(s.ReadRate >= 0 && s.RealReadRate >= 0, "a read rate must be above 0"),
+		require(s.ReadRate == 0 || s.RealReadRate == 0, "give either read_rate or real_read_rate"),
+		require(s.JudgeOneIn >= 1 && s.JudgeOneIn <= 4096, "judge_one_in must be from 1 to 4096"),
+		require(s.System != Redis || s.JudgeOneIn == 1, "Redis has no versions, so every row must be judged"),
 		require(s.Shaper >= 1, "shaper must be at least 1"),
 		require(s.Loss >= 0 && s.Loss < 1, "loss is a chance, such as 0.02"),
 		require(s.Regions >= 1 && s.Regions <= len(regionNames), fmt.Sprintf("regions must be from 1 to %d", len(regionNames))),

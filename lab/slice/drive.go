@@ -83,7 +83,7 @@ func (d *Drive) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
-	if err := t.Finish(ctx, origin, stage.ConvergeWithin); err != nil {
+	if err := t.Finish(ctx, origin, stage.ConvergeWithin(s.Setting)); err != nil {
 		return err
 	}
 	result := t.Result()
@@ -107,18 +107,14 @@ func (d *Drive) origins() []string {
 
 // load returns once the hosts hold the slice. Its connections last as long as ctx.
 func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, laws *workload.Workload) (*traffic.Traffic, error) {
-	options := traffic.Options{
-		Workload: laws, Size: int64(s.Size), Seed: s.Seed, Slice: d.Slice, Speed: s.Speed, ReadRate: s.ReadRate, Precision: s.Precision,
-		Connect: func(ctx context.Context, writer string) (traffic.Client, error) {
-			publisher, err := traffic.DialPublisher(ctx, d.origins(), writer, d.as.Trainer)
-			if err == nil {
-				context.AfterFunc(ctx, func() { publisher.Close() })
-			}
-			return d.calls.Watch(publisher), err
-		},
-	}
-	if !s.NoBound {
-		options.Bound = scenario.Bound
+	options := stage.TrafficOptions(s, laws)
+	options.Slice = d.Slice
+	options.Connect = func(ctx context.Context, writer string) (traffic.Client, error) {
+		publisher, err := traffic.DialPublisher(ctx, d.origins(), writer, d.as.Trainer)
+		if err == nil {
+			context.AfterFunc(ctx, func() { publisher.Close() })
+		}
+		return d.calls.Watch(publisher), err
 	}
 	t, err := traffic.New(options)
 	if err != nil {
@@ -149,7 +145,6 @@ func (d *Drive) connect(ctx context.Context, t *traffic.Traffic, region string) 
 			return err
 		}
 		context.AfterFunc(ctx, func() { host.Close() })
-		host.Part = d.Slice.Part()
 		t.AddHost(region, member.Name, host)
 	}
 	reader, err := traffic.DialReader(ctx, d.roster.Of(scenario.Relay, region).Addresses(), d.as.Reader)
@@ -183,7 +178,7 @@ func showProgress(ctx context.Context, log *slog.Logger, t *traffic.Traffic, s s
 	}
 }
 
-// write fails if a promise was broken, but only once the result is safe.
+// write fails if a promise was broken or the slice fell behind, but only once the result is safe.
 func (o outcome) write(folder string) error {
 	text, err := json.Marshal(o)
 	if err != nil {
@@ -195,5 +190,5 @@ func (o outcome) write(folder string) error {
 	if len(o.Result.Violations) > 0 {
 		return fmt.Errorf("%d violations, the first of them %v", o.Result.ViolationCount(), o.Result.Violations[0])
 	}
-	return nil
+	return o.Result.CheckSchedule()
 }

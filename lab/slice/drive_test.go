@@ -74,7 +74,7 @@ func driveTwoSlices(t *testing.T, plan machine.Plan) {
 		t.Fatal(err)
 	}
 	for _, o := range outcomes {
-		// Whether the slices kept their schedule depends on the machine.
+		// How much traffic got through depends on the machine.
 		delete(o.Result.Breaches, tally.Traffic)
 		if o.Result.ViolationCount() > 0 || o.Result.RowsPublished == 0 || o.Result.Numbers(0, tally.Forever).RowsLookedUp == 0 {
 			t.Errorf("slice %d published %d rows, with violations %v", o.Index, o.Result.RowsPublished, o.Result.Violations)

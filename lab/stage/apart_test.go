@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -56,7 +57,7 @@ func TestReviewJudgesTheMachinesRecords(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := strings.Join(outcome.Violations, "; "); !strings.Contains(got, want) || outcome.Passed() != (want == "") {
+		if got := fmt.Sprint(outcome.Violations); !strings.Contains(got, want) || outcome.Passed() != (want == "") {
 			t.Errorf("got violations %q, want %q", got, want)
 		}
 	}

@@ -29,7 +29,7 @@ func (r *review) charts() []report.Chart {
 	charts := []report.Chart{
 		{Title: "Mean staleness of the rows looked up, in seconds (a refused row counts as 900)", Lines: staleness(func(f tally.Figures) float64 { return f.MeanStaleness })},
 		{Title: "Total error of the rows looked up, in millionths", Lines: staleness(func(f tally.Figures) float64 { return 1e6 * f.TotalError })},
-		{Title: "Stalest row served, in seconds, against the bound", Limit: scenario.Bound.Seconds(), Lines: staleness(func(f tally.Figures) float64 { return f.WorstStaleness })},
+		{Title: "Stalest row served, in seconds, against the bound", Limit: r.Bound.Model(r.Setting).Seconds(), Lines: staleness(func(f tally.Figures) float64 { return f.WorstStaleness })},
 		{Title: "Hosts ready", Lines: r.regionLines(r.readyPoints)},
 	}
 	if len(r.result.Steps) > 0 {

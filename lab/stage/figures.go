@@ -46,10 +46,14 @@ func (s *stage) report(result *tally.Result) *report.Report {
 	r.set("rows_checked", float64(r.result.RowsChecked))
 	r.set("violations", float64(r.result.ViolationCount()))
 	r.set("lab_lag_real_s", max(r.result.TrainerLag, r.result.ReaderLag).Seconds())
+	if s.coresBusy > 0 {
+		r.set("cores_busy", s.coresBusy)
+	}
 
 	outcome := &report.Report{
 		Scenario: s.Name, About: s.About, Setting: s.Setting, Notes: s.notes,
 		Figures: r.figures, Regions: map[string]report.Figures{}, Minutes: r.minutes(), Charts: r.charts(),
+		Violations: []report.Violation{}, ViolationsByKind: map[string]int64{}, LastLine: s.LastLine,
 	}
 	for name, figures := range numbers.Regions {
 		outcome.Regions[name] = stalenessFigures(figures)
@@ -58,9 +62,13 @@ func (s *stage) report(result *tally.Result) *report.Report {
 		outcome.Faults = append(outcome.Faults, report.Fault{What: e.what, Began: e.began.Seconds(), Ended: e.ended.Seconds()})
 	}
 	for _, violation := range r.result.Violations {
-		outcome.Violations = append(outcome.Violations, violation.String())
+		outcome.Violations = append(outcome.Violations, report.Violation{Kind: string(violation.Promise), At: violation.At.Seconds(), Text: violation.Text})
+	}
+	for promise, count := range r.result.Breaches {
+		outcome.ViolationsByKind[string(promise)] = count
 	}
 	outcome.Expectations, outcome.Targets = outcome.Judge(s.Expect), outcome.Judge(s.Targets)
+	outcome.VoidReasons = voidReasons(result, s.coresBusy, outcome.Passed())
 	return outcome
 }
 
@@ -111,11 +119,12 @@ func (r *review) reviewUsage() {
 	if len(snapshots) < 2 {
 		return
 	}
-	var hosts, relays, origin int64
+	var hosts, relays, origin, origins int64
 	for _, s := range snapshots {
 		hosts = max(hosts, s.total(scenario.Host).Resident)
 		relays = max(relays, s.total(scenario.Relay).Resident)
 		origin = max(origin, s.largest(scenario.Origin))
+		origins = max(origins, s.total(scenario.Origin).Resident)
 	}
 	if hosts+relays == 0 {
 		return // there is no /proc
@@ -127,6 +136,7 @@ func (r *review) reviewUsage() {
 		r.set("host_memory_ratio", r.figures["relay_memory_ratio"])
 	}
 	r.set("origin_memory_ratio", float64(origin)/modelBytes)
+	r.set("origin_total_memory_ratio", float64(origins)/modelBytes)
 
 	first, last := snapshots[0], snapshots[len(snapshots)-1]
 	for _, role := range []scenario.Role{scenario.Origin, scenario.Relay, scenario.Host} {
@@ -137,8 +147,21 @@ func (r *review) reviewUsage() {
 		r.set(string(role)+"_disk_bytes", written)
 		r.set(string(role)+"_disk_writes_per_day", written/days/(r.copies(role)*modelBytes))
 	}
-	rows := r.rowsPublished(first.at, last.at)
-	r.set("origin_cpu_us_per_row", float64((last.total(scenario.Origin).CPU-first.total(scenario.Origin).CPU).Microseconds())/float64(rows))
+	r.reviewCostOfRow(first, last)
+}
+
+// reviewCostOfRow divides CPU time by the rows published: that of the whole origin, and that of the mean relay and host.
+func (r *review) reviewCostOfRow(first, last snapshot) {
+	rows := float64(r.rowsPublished(first.at, last.at))
+	perRow := func(role scenario.Role) float64 {
+		return float64((last.total(role).CPU - first.total(role).CPU).Microseconds()) / rows
+	}
+	r.set("origin_cpu_us_per_row", perRow(scenario.Origin))
+	r.set("relay_cpu_us_per_row", perRow(scenario.Relay)/float64(r.count(scenario.Relay)))
+	r.set("host_cpu_us_per_row", perRow(scenario.Host)/float64(r.count(scenario.Host)))
+	if last.labCPU > 0 {
+		r.set("lab_cpu_us_per_row", float64((last.labCPU-first.labCPU).Microseconds())/rows)
+	}
 }
 
 // rowsPublished counts the rows that were acknowledged from one model time to another.
@@ -152,7 +175,13 @@ func (r *review) rowsPublished(from, to time.Duration) (rows int) {
 }
 
 func (r *review) reviewPublishes() {
-	if stall, resumed := longestStall(r.calls.Since(r.start.Add(r.Real(r.from)))); resumed {
+	r.set("rows_per_second", float64(r.rowsPublished(r.from, r.to))/r.Real(r.to-r.from).Seconds())
+	r.set("published_share", float64(r.result.RowsPublished)/float64(r.result.RowsHandedOver))
+	measured := r.calls.Since(r.start.Add(r.Real(r.from)))
+	if p99, known := p99Latency(measured); known {
+		r.set("publish_p99_ms", 1000*p99.Seconds())
+	}
+	if stall, resumed := longestStall(measured); resumed {
 		r.set("publish_stall_real_s", stall.Seconds())
 	}
 	for _, c := range acknowledgedAlone(r.calls.Since(r.start), r.absences, r.Origins) {

@@ -38,8 +38,6 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	}
 	if s.NoBound {
 		s.note("the staleness bound was switched off: hosts answered however stale they were")
-	} else {
-		options.Bound = scenario.Bound
 	}
 	origins, from := s.cluster.Addresses(scenario.Origin, scenario.TrainingSite), cluster.From(s.clients[scenario.TrainingSite])
 	options.Connect = func(ctx context.Context, writer string) (traffic.Client, error) {

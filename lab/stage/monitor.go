@@ -22,6 +22,7 @@ const (
 type snapshot struct {
 	at     time.Duration
 	usage  map[scenario.Role][]process.Usage
+	labCPU time.Duration             // of the lab itself, with Freshet's clients in it; zero on separate machines
 	status *freshetv1.StatusResponse // nil if there was no answer
 }
 
@@ -49,6 +50,7 @@ func (s *stage) monitor(ctx context.Context) {
 			latest.status, _ = s.cluster.Status(ctx) // faults make it fail, and the charts show the gap
 		}
 		latest.at = s.now()
+		latest.labCPU = process.OwnCPU()
 		for role, servers := range s.servers {
 			for _, server := range servers {
 				latest.usage[role] = append(latest.usage[role], server.Usage())
@@ -82,7 +84,7 @@ func (s *stage) progress(latest snapshot, result *tally.Result) string {
 		line += fmt.Sprintf("   backlog %d rows", backlog)
 	}
 	if result.TrainerLag > tally.MostLag {
-		line += fmt.Sprintf("   THE TRAINER FELL %v BEHIND, so this run will not count", result.TrainerLag.Round(time.Second))
+		line += fmt.Sprintf("   THE TRAINER FELL %v BEHIND, so this run is void", result.TrainerLag.Round(time.Second))
 	}
 	if count := result.ViolationCount(); count > 0 {
 		line += fmt.Sprintf("   %d VIOLATIONS, the first: %s", count, result.Violations[0])

@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -13,6 +14,8 @@ import (
 type Call struct {
 	Began, Ended       time.Time
 	Rows, Acknowledged int
+	// Waited is for how long its oldest row had been due to be sent when it began.
+	Waited time.Duration
 }
 
 // PublishLog records every publish.
@@ -32,7 +35,7 @@ func (l *PublishLog) Watch(client traffic.Client) traffic.Client {
 }
 
 func (w watchedClient) PublishWeights(ctx context.Context, b traffic.Batch, rounded func(traffic.Rounded)) ([]uint64, error) {
-	c := Call{Began: time.Now(), Rows: len(b.Changes)}
+	c := Call{Began: time.Now(), Rows: len(b.Changes), Waited: b.Waited}
 	versions, err := w.Client.PublishWeights(ctx, b, rounded)
 	c.Ended = time.Now()
 	for _, version := range versions {
@@ -69,6 +72,29 @@ func longestStall(calls []Call) (longest time.Duration, resumed bool) {
 		longest = max(longest, c.Ended.Sub(c.Began), success.Sub(c.Began))
 	}
 	return longest, len(calls) > 0
+}
+
+// latency includes the wait for a free call, and earlier attempts. Otherwise a slow origin would hide its own queue.
+func (c Call) latency() time.Duration { return c.Waited + c.Ended.Sub(c.Began) }
+
+// p99Latency returns the time within which 99% of the acknowledged rows were. It reports false if there were none.
+func p99Latency(calls []Call) (time.Duration, bool) {
+	above := acknowledged(calls) / 100
+	slowestFirst := func(a, b Call) int { return cmp.Compare(b.latency(), a.latency()) }
+	for _, c := range slices.SortedFunc(slices.Values(calls), slowestFirst) {
+		above -= c.Acknowledged
+		if above < 0 {
+			return c.latency(), true
+		}
+	}
+	return 0, false
+}
+
+func acknowledged(calls []Call) (rows int) {
+	for _, c := range calls {
+		rows += c.Acknowledged
+	}
+	return rows
 }
 
 // absence is a time in which an origin node was certainly dead or frozen.

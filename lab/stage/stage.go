@@ -4,6 +4,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,15 +39,24 @@ type Options struct {
 	Progress    io.Writer // for people
 }
 
-// ConvergeWithin is the model time that hosts get, once writes stop, to hold the last
-// values. The reference budget carries a whole raw model in three quarters of it.
-const ConvergeWithin = time.Hour
+// ConvergeWithin returns the model time that hosts get, once writes stop, to hold the last
+// values. The reference budget carries a whole raw model in three quarters of an hour.
+func ConvergeWithin(s scenario.Setting) time.Duration { return max(time.Hour, s.Bound.Model(s)) }
+
+// TrafficOptions returns the traffic of a setting. The caller says how to connect.
+func TrafficOptions(s scenario.Setting, laws *workload.Workload) traffic.Options {
+	options := traffic.Options{
+		Workload: laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed, Precision: s.Precision,
+		ReadRate: cmp.Or(s.RealReadRate/s.Speed, s.ReadRate), JudgeOneIn: s.JudgeOneIn,
+	}
+	if s.System == scenario.Freshet && !s.NoBound {
+		options.Bound = s.Bound.Model(s)
+	}
+	return options
+}
 
 // bytesPerCore is about how large a model one core keeps up with at speed 1, cluster and lab together.
 const bytesPerCore = 320e6
-
-// crowded is the use of the cores from which waiting for them shows in the figures.
-const crowded = 0.8
 
 // crashed is broken by a server that ends unasked.
 const crashed tally.Promise = "crash"
@@ -77,6 +87,7 @@ type stage struct {
 	snapshots  []snapshot                      // written only by monitor, and read once it has returned
 	imports    map[*cluster.Node][]importCount // likewise, by watchImports
 	tombstones report.Figures
+	coresBusy  float64 // the share of their time, or zero if that is unknown
 
 	mutex      sync.Mutex
 	notes      []string
@@ -127,7 +138,7 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 	if err := s.buildNetwork(); err != nil {
 		return err
 	}
-	options := traffic.Options{Workload: s.laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed, ReadRate: s.ReadRate, Precision: s.Precision}
+	options := TrafficOptions(s.Setting, s.laws)
 	if s.System == scenario.Redis {
 		return s.startRedis(ctx, options)
 	}
@@ -143,6 +154,10 @@ func (s *stage) loadWorkload() (err error) {
 	if s.Format != "" {
 		served := scenario.Size(s.laws.ServedBytes(int64(s.Size)))
 		s.note("the model's rows were served as %s, in %s. The links kept the budget of the workload's own %s", s.Format, served, s.Size)
+	}
+	if s.JudgeOneIn > 1 {
+		s.note("only a fixed sample of 1 row in %d was judged during the run, and staleness and errors are those of the sample. "+
+			"All rows were compared before and after it, and count in rows_failed", s.JudgeOneIn)
 	}
 	for _, table := range s.laws.Tables {
 		if s.Precision.For(table.Format) != s.Precision {
@@ -213,21 +228,13 @@ func (s *stage) perform(ctx context.Context) error {
 	return s.finish(ctx)
 }
 
-// noteCrowding keeps a starved cluster's figures from passing for its best.
-func (s *stage) noteCrowding(idleBefore time.Duration) {
-	idle, known := process.Idle()
-	if busy := 1 - (idle-idleBefore).Seconds()/time.Since(s.start).Seconds(); known && busy > crowded {
-		s.note("the cores were %.0f%% busy, so the servers waited for them and the figures read worse: lower the size or the speed", 100*busy)
-	}
-}
-
 func (s *stage) finish(ctx context.Context) (err error) {
 	s.say("writes have stopped; making the last checks")
 	if s.System == scenario.Redis || s.NoBound && s.Policy == "top-k" {
 		s.note("convergence was not checked: this peer does not promise it in any useful time")
 		return s.traffic.Finish(ctx, s.origin, 0)
 	}
-	if err := s.traffic.Finish(ctx, s.origin, ConvergeWithin); err != nil {
+	if err := s.traffic.Finish(ctx, s.origin, ConvergeWithin(s.Setting)); err != nil {
 		return err
 	}
 	s.tombstones, err = s.watchTombstones(ctx)

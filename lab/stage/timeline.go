@@ -214,6 +214,8 @@ func (s *stage) newFolder(node scenario.Node, path string) (*folder.Folder, erro
 	case device:
 		const room = 16 << 30 // for logs. It takes no space until it is written.
 		return folder.NewOnDevice(s.scratch, room+10*int64(s.Size))
+	case s.Folders == scenario.Memory:
+		return folder.NewFillable()
 	}
 	return folder.New(path)
 }

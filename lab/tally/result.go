@@ -30,6 +30,8 @@ type Observation struct {
 	Failed    bool
 	Staleness time.Duration
 	Errors    Errors
+	// Unjudged is how many other rows this one stands for, if only a sample is judged.
+	Unjudged int64
 }
 
 // Errors are squared distances, each over its table's mean squared norm.
@@ -42,10 +44,10 @@ type Errors struct {
 	Rounding float64 `json:"rounding"`
 }
 
-func (e *Errors) add(other Errors) {
-	e.Served += other.Served
-	e.Total += other.Total
-	e.Rounding += other.Rounding
+func (e *Errors) add(other Errors, times float64) {
+	e.Served += times * other.Served
+	e.Total += times * other.Total
+	e.Rounding += times * other.Rounding
 }
 
 // Result is all that is kept of a run, or of one slice of it. It survives JSON,

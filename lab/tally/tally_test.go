@@ -120,7 +120,6 @@ func TestReadyMeansReadyForGood(t *testing.T) {
 func TestARunWithoutTrafficFails(t *testing.T) {
 	for name, spoil := range map[string]func(*Result){
 		"":                 func(*Result) {},
-		"slow readers":     func(r *Result) { r.ReaderLag = 3 * time.Second },
 		"no publishes":     func(r *Result) { r.RowsPublished, r.RowsHandedOver = 0, 0 },
 		"a silent region":  func(r *Result) { r.Regions["north"] = new(Track) },
 		"a silent host":    func(r *Result) { probe(r, "idle", "---") },

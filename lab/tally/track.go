@@ -64,20 +64,21 @@ func (t *Track) between(from, to time.Duration) Cell {
 }
 
 func (c *Cell) add(o Observation) {
-	c.Rows++
+	rows := 1 + o.Unjudged
+	c.Rows += rows
 	if o.Failed {
-		c.Failed++
-		c.Late++
-		c.Staleness += FailedStaleness.Seconds()
+		c.Failed += rows
+		c.Late += rows
+		c.Staleness += float64(rows) * FailedStaleness.Seconds()
 		return
 	}
-	c.Errors.add(o.Errors)
+	c.Errors.add(o.Errors, float64(rows))
 	if o.Staleness > Late {
-		c.Late++
+		c.Late += rows
 	}
 	if seconds := o.Staleness.Seconds(); seconds > 0 {
-		c.Staleness += seconds
-		c.count(int(math.Ceil(math.Log(max(seconds/firstBin, 1))/logBinRatio)), 1)
+		c.Staleness += float64(rows) * seconds
+		c.count(int(math.Ceil(math.Log(max(seconds/firstBin, 1))/logBinRatio)), rows)
 	}
 }
 
@@ -93,7 +94,7 @@ func (c *Cell) merge(other *Cell) {
 	c.Failed += other.Failed
 	c.Late += other.Late
 	c.Staleness += other.Staleness
-	c.Errors.add(other.Errors)
+	c.Errors.add(other.Errors, 1)
 	c.Worst = max(c.Worst, other.Worst)
 	for bin, rows := range slices.Backward(other.Stale) {
 		c.count(bin, rows)

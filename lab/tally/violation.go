@@ -28,7 +28,7 @@ const (
 	Precision Promise = "precision"
 	// Unchanged: in a table that is not exact, a write of a row's present value keeps the row's version.
 	Unchanged Promise = "unchanged"
-	// Traffic: the run had enough traffic, on time, to mean something.
+	// Traffic: the run had enough traffic to mean something.
 	Traffic Promise = "traffic"
 )
 
@@ -65,6 +65,14 @@ func (r *Result) ViolationCount() (count int64) {
 // MostLag is by how much real time the lab may fall behind its own schedule.
 const MostLag = 2 * time.Second
 
+// CheckSchedule returns an error if the lab fell behind, and so did not play the traffic that it was to.
+func (r *Result) CheckSchedule() error {
+	if max(r.TrainerLag, r.ReaderLag) > MostLag {
+		return fmt.Errorf("the trainer fell %v behind and the readers %v: lower the speed or the size, or use more slices", r.TrainerLag, r.ReaderLag)
+	}
+	return nil
+}
+
 // What a run needs in order to count. The shares leave room for a region that
 // rightly refuses through a long cut.
 const (
@@ -78,9 +86,6 @@ const (
 // refusal break none of the others.
 func (r *Result) CheckTraffic(end time.Duration) {
 	fail := func(format string, args ...any) { r.Violate(Traffic, end, fmt.Sprintf(format, args...)) }
-	if max(r.TrainerLag, r.ReaderLag) > MostLag {
-		fail("the trainer fell %v behind and the readers %v: lower the speed or the size, or use more slices", r.TrainerLag, r.ReaderLag)
-	}
 	if r.RowsPublished == 0 || float64(r.RowsPublished) < leastPublished*float64(r.RowsHandedOver) {
 		fail("only %d of the %d rows handed over were acknowledged", r.RowsPublished, r.RowsHandedOver)
 	}

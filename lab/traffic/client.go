@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/lab/workload"
@@ -18,6 +19,10 @@ type Change struct {
 type Batch struct {
 	Table   string
 	Changes []Change
+	// Weights has those of all the changes, end to end.
+	Weights []float32
+	// Waited is for how much real time its oldest row had been due to be sent.
+	Waited time.Duration
 	// Bulk marks the first load of the model.
 	Bulk bool
 }
@@ -30,11 +35,11 @@ type Rounded struct {
 	Step, FinerShare float64
 }
 
-// Client is the library through which the trainer publishes. Calls overlap, but never for one row.
+// Client is the library through which the trainer publishes. Calls overlap, but never for one row that is judged.
 type Client interface {
 	// PublishWeights rounds a batch, calls rounded once, and waits for the batch to be published.
 	// It returns what [Publisher.Publish] does. If it fails without having called
-	// rounded, nothing was sent.
+	// rounded, nothing was sent. The batch's memory is used again once it has returned.
 	PublishWeights(ctx context.Context, b Batch, rounded func(Rounded)) ([]uint64, error)
 }
 

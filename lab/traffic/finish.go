@@ -16,7 +16,7 @@ import (
 
 const (
 	// parallelAudits limits the scans and origin reads that run at once.
-	parallelAudits = 8
+	parallelAudits = 12
 	// auditRows is how many rows are drawn to see whether a full audit is worth it.
 	auditRows = 200
 	// auditPause and originPatience are real times.
@@ -149,7 +149,7 @@ func (t *Traffic) audit(ctx context.Context, m member, random *rand.Rand) error 
 			}
 		}
 	}
-	found, err := t.scan(ctx, m, tally.Audit)
+	found, err := t.scan(ctx, m, tally.Audit, t.options.Slice.Part())
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", m.name, err)

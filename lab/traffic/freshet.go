@@ -33,15 +33,15 @@ func DialPublisher(ctx context.Context, origins []string, writer string, options
 
 // PublishWeights implements Client. Freshet's client does the rounding, as it does for any trainer.
 func (p FreshetPublisher) PublishWeights(ctx context.Context, b Batch, rounded func(Rounded)) ([]uint64, error) {
-	whole := client.Batch{Table: b.Table, Bulk: b.Bulk, Weights: make([]float32, 0, len(b.Changes)*len(b.Changes[0].Weights))}
-	var written, deleted []int
+	whole := client.Batch{Table: b.Table, Bulk: b.Bulk, Weights: b.Weights, IDs: make([]uint64, 0, len(b.Changes))}
+	written := make([]int, 0, len(b.Changes))
+	var deleted []int
 	for i, change := range b.Changes {
 		if change.Weights == nil {
 			whole.Deletes = append(whole.Deletes, change.ID)
 			deleted = append(deleted, i)
 		} else {
 			whole.IDs = append(whole.IDs, change.ID)
-			whole.Weights = append(whole.Weights, change.Weights...)
 			written = append(written, i)
 		}
 	}
@@ -114,11 +114,7 @@ func answersOf(rows *client.Rows) []Answer {
 }
 
 // FreshetHost is a Host made of Freshet's public client.
-type FreshetHost struct {
-	*client.Host
-	// Part is what Scan reads of each table. The slices of a run read all parts between them.
-	Part client.Part
-}
+type FreshetHost struct{ *client.Host }
 
 // DialHost connects to one host, which need not be ready.
 func DialHost(ctx context.Context, address string, options ...grpc.DialOption) (FreshetHost, error) {
@@ -135,8 +131,8 @@ func (h FreshetHost) Lookup(ctx context.Context, table string, ids []uint64) ([]
 }
 
 // Scan implements Host.
-func (h FreshetHost) Scan(ctx context.Context, table string, batch func([]Answer)) error {
-	for rows, err := range h.ScanPart(ctx, table, h.Part) {
+func (h FreshetHost) Scan(ctx context.Context, table string, part client.Part, batch func([]Answer)) error {
+	for rows, err := range h.ScanPart(ctx, table, part) {
 		if err != nil {
 			return err
 		}

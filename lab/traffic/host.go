@@ -22,7 +22,7 @@ const (
 	shortestProbeGap = 50 * time.Millisecond
 	// probeGapForEachHost, a real time too, spaces out the probes of a region with many hosts.
 	probeGapForEachHost = 2 * time.Millisecond
-	// scanEvery is how often each host is scanned whole.
+	// scanEvery is how often each host is scanned, unless the bound is longer.
 	scanEvery = 15 * time.Minute
 	// scanSilence is for how much real time a scan may bring nothing.
 	scanSilence = 10 * time.Second

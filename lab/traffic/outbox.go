@@ -3,6 +3,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	// mostCalls and batchBytes limit what is in flight. The bytes are those of fp32 weights.
 	mostCalls  = 32
 	batchBytes = 2 << 20
+	// mostCallsSampled takes the place of mostCalls at the rates that need a sample.
+	// It is half a second of the reference rows at a million a second.
+	mostCallsSampled = 128
 	// publishTimeout and retryPause are real times.
 	publishTimeout = 10 * time.Second
 	retryPause     = 50 * time.Millisecond
@@ -22,90 +26,172 @@ const (
 
 // outbox stands between a trainer that never waits and an origin that may.
 //
-// A row is in one publish at a time, so the order of its values is never in
-// doubt. Meanwhile only its newest value waits, which bounds the outbox by the
-// model. A row that was not acknowledged is sent again until it is.
+// It queues rows, and reads their weights from the model when they leave. So only a
+// row's newest value waits, which bounds the outbox by the model. A row that was not
+// acknowledged is sent again until it is.
+//
+// A row that is judged is in one publish at a time, so the order of its values is never in doubt.
+// Other rows do not wait for their last publish: at speed 60 a hot row is written every 17 ms,
+// and holding it back would merge writes that the workload says are published.
 type outbox struct {
 	traffic   *Traffic
 	client    Client
+	callLimit int
 	publishes sync.WaitGroup
+	spare     sync.Pool // of *batch
 
-	mu       sync.Mutex
-	inFlight []bool
-	// ready has the weights that may be sent, and held those of rows in flight.
-	ready, held map[int][]float32
-	calls       int
+	// mu is also held while the model trains, so that no value leaves before its hand-over is on record.
+	mu     sync.Mutex
+	states []rowState
+	queues map[string]*queue // by table
+	calls  int
 	// acknowledged counts rows, and failure is the last error of a publish.
 	acknowledged int64
 	failure      error
 }
 
+type rowState uint8
+
+const (
+	idle     rowState = iota
+	queued            // it is in its table's queue
+	inFlight          // it is judged, and in a publish
+	held              // it is in flight, and is to be queued when that publish ends
+)
+
+// queue has the rows of one table that may be sent, in the order in which they came.
+type queue struct {
+	table   string
+	entries []entry
+}
+
+type entry struct {
+	row   int
+	since time.Duration
+}
+
 type batch struct {
 	Batch
 	// rows has the number of each change's row.
-	rows  []int
-	bytes int
+	rows []int
+	// since is when the row that has waited longest was queued.
+	since time.Duration
 }
 
 func newOutbox(t *Traffic, client Client) *outbox {
-	return &outbox{traffic: t, client: client, inFlight: make([]bool, t.model.Rows()), ready: map[int][]float32{}, held: map[int][]float32{}}
+	o := &outbox{traffic: t, client: client, callLimit: mostCalls, states: make([]rowState, t.model.Rows()), queues: map[string]*queue{}}
+	o.spare.New = func() any { return new(batch) }
+	if t.options.JudgeOneIn > 1 {
+		o.callLimit = mostCallsSampled
+	}
+	for name := range t.tables {
+		o.queues[name] = &queue{table: name}
+	}
+	return o
 }
 
-func (o *outbox) handOver(updates []workload.Update, at time.Duration) {
+// handOver calls write, which may change the model, and queues the rows that it returns. It returns their number.
+func (o *outbox) handOver(write func() []int, at time.Duration) int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, update := range updates {
-		o.traffic.record.HandOver(update.Row, at)
-		if o.inFlight[update.Row] {
-			o.held[update.Row] = update.Weights
-		} else {
-			o.ready[update.Row] = update.Weights
+	rows := write()
+	for _, row := range rows {
+		if o.traffic.record.Judges(row) {
+			o.traffic.record.HandOver(row, at)
 		}
+		o.enqueue(row, at)
+	}
+	return len(rows)
+}
+
+func (o *outbox) enqueue(row int, since time.Duration) {
+	switch o.states[row] {
+	case idle:
+		o.states[row] = queued
+		q := o.queues[o.traffic.model.Table(row)]
+		q.entries = append(q.entries, entry{row, since})
+	case inFlight:
+		o.states[row] = held
 	}
 }
 
-// dispatch starts to publish the rows that are ready.
+// oldestQueue returns the queue whose first row has waited longest, or nil if no row waits.
+func (o *outbox) oldestQueue() (oldest *queue) {
+	for _, q := range o.queues {
+		if len(q.entries) == 0 {
+			continue
+		}
+		if oldest == nil || q.entries[0].since < oldest.entries[0].since {
+			oldest = q
+		}
+	}
+	return oldest
+}
+
+// dispatch starts to publish the rows that are queued.
 func (o *outbox) dispatch(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	now, open := o.traffic.now(), map[string]*batch{}
-	loading := o.traffic.start.Load() == nil
-	for row, weights := range o.ready {
-		table, id := o.traffic.model.Name(row)
-		b := open[table]
-		if b == nil && o.calls == mostCalls {
-			if len(open) == 0 {
-				break
-			}
-			continue // the open batches must fill, or a backlog would leave in calls of a row or two
+	for o.calls < o.callLimit {
+		q := o.oldestQueue()
+		if q == nil {
+			return
 		}
-		o.traffic.record.Begin(row, now)
-		o.inFlight[row] = true
-		delete(o.ready, row)
-		if b == nil {
-			b = &batch{Batch: Batch{Table: table, Bulk: loading}}
-			open[table] = b
-			o.calls++
-		}
-		b.rows, b.Changes = append(b.rows, row), append(b.Changes, Change{ID: id, Weights: weights})
-		b.bytes += 8 + 4*len(weights)
-		if b.bytes >= batchBytes || o.traffic.tables[table].dense {
-			o.publishes.Go(func() { o.publish(ctx, b) })
-			delete(open, table)
-		}
-	}
-	for _, b := range open {
+		b := o.takeBatch(q)
+		o.calls++
 		o.publishes.Go(func() { o.publish(ctx, b) })
 	}
 }
 
+// takeBatch makes a batch of the first rows of a queue.
+func (o *outbox) takeBatch(q *queue) *batch {
+	t, now := o.traffic, o.traffic.now()
+	b := o.spare.Get().(*batch)
+	b.Batch = Batch{Table: q.table, Bulk: t.start.Load() == nil, Changes: b.Changes[:0], Weights: b.Weights[:0]}
+	b.rows = b.rows[:0]
+	b.since = now
+
+	count := min(len(q.entries), t.tables[q.table].batchRows())
+	b.Weights = slices.Grow(b.Weights, count*t.tables[q.table].dimension)
+	for _, e := range q.entries[:count] {
+		o.states[e.row] = idle
+		if t.record.Judges(e.row) {
+			o.states[e.row] = inFlight
+			t.record.Begin(e.row, now)
+		}
+		b.add(t.model, e)
+	}
+	q.entries = q.entries[count:]
+	b.Waited = t.real(now - b.since)
+	return b
+}
+
+func (b *batch) add(model *workload.Model, e entry) {
+	var change Change
+	_, change.ID = model.Name(e.row)
+	before := len(b.Weights)
+	b.Weights = model.AppendWeights(b.Weights, e.row)
+	if len(b.Weights) > before {
+		change.Weights = b.Weights[before:]
+	}
+	b.Changes = append(b.Changes, change)
+	b.rows = append(b.rows, e.row)
+	b.since = min(b.since, e.since)
+}
+
 func (o *outbox) publish(ctx context.Context, b *batch) {
+	defer o.spare.Put(b)
+	var values [][]byte
 	call, cancel := context.WithTimeout(ctx, publishTimeout)
-	versions, err := o.client.PublishWeights(call, b.Batch, func(rounded Rounded) { o.traffic.checkRounding(b, rounded) })
+	versions, err := o.client.PublishWeights(call, b.Batch, func(rounded Rounded) {
+		values = rounded.Values
+		o.traffic.checkRounding(b, rounded)
+	})
 	cancel()
 	if len(versions) != len(b.rows) {
 		versions = make([]uint64, len(b.rows))
 	}
+	o.traffic.record.SettleUnjudged(b.rows, versions, values)
 	settled := o.settle(b, versions, err)
 	if settled.acknowledged < int64(len(b.rows)) {
 		sleep(ctx, retryPause)
@@ -119,13 +205,15 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	o.traffic.count(settled.verdicts)
 	o.traffic.update(func(r *tally.Result) {
 		r.RowsPublished += settled.acknowledged
-		r.RowsUnchanged += settled.unchanged
+		r.RowsUnchanged += settled.unchanged * int64(o.traffic.options.JudgeOneIn)
 	})
 }
 
 // settlement sums up the outcome of a publish.
 type settlement struct {
-	acknowledged, unchanged int64
+	acknowledged int64
+	// unchanged counts only rows that are judged.
+	unchanged int64
 	// verdicts are those that waited for it.
 	verdicts []record.Verdict
 }
@@ -136,24 +224,20 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled set
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for i, row := range b.rows {
-		outcome := t.record.Settle(row, versions[i], now)
-		if outcome.Broken != nil {
-			t.violate(outcome.Broken.Promise, "%s was %s", t.describe(row), outcome.Broken.Text)
+		var superseded bool
+		if t.record.Judges(row) {
+			settled.add(t, row, t.record.Settle(row, versions[i], now))
+			superseded = o.states[row] == held
+			o.states[row] = idle
 		}
-		settled.verdicts = append(settled.verdicts, outcome.Verdicts...)
-		if outcome.Unchanged {
-			settled.unchanged++
+		if versions[i] == 0 {
+			o.enqueue(row, b.since)
+			continue
 		}
-		if versions[i] != 0 {
-			settled.acknowledged++
-		} else {
-			o.ready[row] = b.Changes[i].Weights
+		settled.acknowledged++
+		if superseded {
+			o.enqueue(row, now)
 		}
-		if newer, ok := o.held[row]; ok {
-			o.ready[row] = newer
-			delete(o.held, row)
-		}
-		o.inFlight[row] = false
 	}
 	o.acknowledged += settled.acknowledged
 	if failure != nil {
@@ -162,13 +246,23 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled set
 	return settled
 }
 
+func (s *settlement) add(t *Traffic, row int, outcome record.Outcome) {
+	if outcome.Broken != nil {
+		t.violate(outcome.Broken.Promise, "%s was %s", t.describe(row), outcome.Broken.Text)
+	}
+	s.verdicts = append(s.verdicts, outcome.Verdicts...)
+	if outcome.Unchanged {
+		s.unchanged++
+	}
+}
+
 // drain waits until every row handed over has been acknowledged.
 func (o *outbox) drain(ctx context.Context) error {
 	var seen int64
 	for progress := time.Now(); ctx.Err() == nil; sleep(ctx, 5*time.Millisecond) {
 		o.dispatch(ctx)
 		o.mu.Lock()
-		done, acknowledged, failure := len(o.ready) == 0 && o.calls == 0, o.acknowledged, o.failure
+		done, acknowledged, failure := o.oldestQueue() == nil && o.calls == 0, o.acknowledged, o.failure
 		o.mu.Unlock()
 		switch {
 		case done:

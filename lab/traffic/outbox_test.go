@@ -31,13 +31,13 @@ func TestABacklogOfManyTablesLeavesInFullBatches(t *testing.T) {
 	var origin counter
 	o := newOutbox(traffic, ExactClient{Publisher: &origin, Tables: mixed.Tables})
 	for row := range traffic.model.Rows() {
-		o.handOver([]workload.Update{{Row: row, Weights: traffic.model.Weights(row)}}, 0)
+		o.handOver(func() []int { return []int{row} }, 0)
 	}
 	o.calls = mostCalls - 1 // as after a stall: one call ends, and one may start
 	o.dispatch(t.Context())
 	o.publishes.Wait()
 	const secondLayer = 1 // each layer of the dense table is a call of its own
-	if len(o.ready) > 0 || origin.calls > len(mixed.Tables)+secondLayer {
-		t.Errorf("%d calls left %d rows waiting; want a call for each of %d tables", origin.calls, len(o.ready), len(mixed.Tables))
+	if o.oldestQueue() != nil || origin.calls > len(mixed.Tables)+secondLayer {
+		t.Errorf("%d calls left %v waiting; want a call for each of %d tables", origin.calls, o.oldestQueue(), len(mixed.Tables))
 	}
 }

@@ -125,7 +125,10 @@ func TestScansFindOneLostRow(t *testing.T) {
 	wantBroken(t, result, tally.Published)
 }
 
-func TestALabThatFallsBehindFails(t *testing.T) {
+func TestALabThatFallsBehindSaysSoAndBlamesNoServer(t *testing.T) {
 	result := play(t, small, func(r *rig) { r.late = 3 * time.Second })
-	wantBroken(t, result, tally.Traffic)
+	wantBroken(t, result)
+	if result.CheckSchedule() == nil {
+		t.Error("the lab began 3 s late, and did not notice")
+	}
 }

@@ -92,11 +92,14 @@ func (t *Traffic) ask(ctx context.Context, reader Reader, rows []int, timeout ti
 // judge checks answers that have just come in.
 func (t *Traffic) judge(who asker, rows []int, answers []Answer, sent time.Duration) {
 	received := t.now()
-	verdicts := make([]record.Verdict, 0, len(rows))
+	verdicts := make([]record.Verdict, 0, len(rows)/t.options.JudgeOneIn)
 	var failed []int
 	for i, answer := range answers {
 		if answer.Failed {
 			failed = append(failed, rows[i])
+			continue
+		}
+		if !t.record.Judges(rows[i]) {
 			continue
 		}
 		from := who.host
@@ -127,7 +130,7 @@ func (t *Traffic) count(verdicts []record.Verdict) {
 			from := t.hosts[v.Host]
 			r.Observe(tally.Observation{
 				Source: v.Source, Region: from.region, Population: t.model.Population(v.Row),
-				At: v.Received, Staleness: v.Staleness, Errors: v.Errors,
+				At: v.Received, Staleness: v.Staleness, Errors: v.Errors, Unjudged: int64(t.options.JudgeOneIn - 1),
 			})
 			for _, breach := range v.Broken {
 				r.Violate(breach.Promise, v.Received, from.name+" answered "+t.describe(v.Row)+" with "+breach.Text)

@@ -11,6 +11,15 @@ type table struct {
 	format    client.Format
 	precision precision.Precision
 	dense     bool
+	dimension int
+}
+
+// batchRows returns the most rows that one publish takes.
+func (t table) batchRows() int {
+	if t.dense {
+		return 1
+	}
+	return batchBytes/(8+4*t.dimension) + 1
 }
 
 func (t table) rounds() bool { return t.precision.Kind() != precision.Exact }
@@ -22,7 +31,7 @@ func describeTables(options Options) (map[string]table, error) {
 		if err != nil {
 			return nil, err
 		}
-		tables[spec.Name] = table{format: format, precision: options.Precision.For(spec.Format), dense: spec.Dense}
+		tables[spec.Name] = table{format: format, precision: options.Precision.For(spec.Format), dense: spec.Dense, dimension: spec.Dimension}
 	}
 	return tables, nil
 }
@@ -35,6 +44,9 @@ func (t *Traffic) checkRounding(b *batch, rounded Rounded) {
 	}
 	var decoded []float32
 	for i, row := range b.rows {
+		if !t.record.Judges(row) {
+			continue
+		}
 		weights, value := b.Changes[i].Weights, rounded.Values[i]
 		t.record.Send(row, value)
 		if weights == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -118,7 +119,7 @@ var roundingBugs = map[string]struct {
 	"error accumulates, because a change is added to the rounded value": {func(r *rig) {
 		var last sync.Map
 		r.roundTo("auto").start = func(change Change) []float32 {
-			before, known := last.Swap(change.ID, change.Weights)
+			before, known := last.Swap(change.ID, slices.Clone(change.Weights))
 			present := r.toy.read("items", change.ID, time.Now()).Value
 			if !known || present == nil {
 				return change.Weights

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/lab/tally"
 	"github.com/larkfeed/freshet/lab/workload"
 )
@@ -14,7 +15,7 @@ func (t *Traffic) scanInTurn(ctx context.Context, r *region, length time.Duratio
 	var due time.Duration
 	for turn := 0; ; turn++ {
 		members := t.members(r)
-		due = max(due+scanEvery/time.Duration(max(len(members), 1)), t.now())
+		due = max(due+max(scanEvery, t.options.Bound)/time.Duration(max(len(members), 1)), t.now())
 		if due >= length {
 			return
 		}
@@ -28,10 +29,10 @@ func (t *Traffic) scanInTurn(ctx context.Context, r *region, length time.Duratio
 	}
 }
 
-// sampleWhole judges every row of a host. A scan cannot show that a row is
+// sampleWhole judges every row of a host that has a history. A scan cannot show that a row is
 // missing, nor since when, so the rows that it left out are looked up.
 func (t *Traffic) sampleWhole(ctx context.Context, m member) {
-	found, err := t.scan(ctx, m, tally.Sample)
+	found, err := t.scan(ctx, m, tally.Sample, t.options.judgedPart())
 	if err != nil {
 		return // The host is down or refuses, which its probes record.
 	}
@@ -50,12 +51,12 @@ type findings struct {
 	behind, example int
 }
 
-// scan has every row that a host streams judged and counted.
-func (t *Traffic) scan(ctx context.Context, m member, source tally.Source) (findings, error) {
+// scan has the rows that a host streams judged and counted. An audit also compares those that are not judged.
+func (t *Traffic) scan(ctx context.Context, m member, source tally.Source, part client.Part) (findings, error) {
 	var found findings
 	seen := make([]bool, t.model.Rows())
 	for _, table := range t.options.Workload.Tables {
-		err := t.scanTable(ctx, m, table.Name, func(rows []int, answers []Answer, sent time.Duration) {
+		err := t.scanTable(ctx, m, table.Name, part, func(rows []int, answers []Answer, sent time.Duration) {
 			t.judge(m.asker(source), rows, answers, sent)
 			for i, row := range rows {
 				seen[row] = true
@@ -69,7 +70,11 @@ func (t *Traffic) scan(ctx context.Context, m member, source tally.Source) (find
 		}
 	}
 	for row := range seen {
-		if !seen[row] && m.Holds(t.model.Name(row)) && t.record.Exists(row) {
+		expected := source == tally.Audit || t.record.Judges(row)
+		if seen[row] || !expected {
+			continue
+		}
+		if m.Holds(t.model.Name(row)) && t.record.Exists(row) {
 			found.missing = append(found.missing, row)
 		}
 	}
@@ -77,7 +82,7 @@ func (t *Traffic) scan(ctx context.Context, m member, source tally.Source) (find
 }
 
 // scanTable passes on the rows of this slice.
-func (t *Traffic) scanTable(ctx context.Context, m member, table string, batch func(rows []int, answers []Answer, sent time.Duration)) error {
+func (t *Traffic) scanTable(ctx context.Context, m member, table string, part client.Part, batch func(rows []int, answers []Answer, sent time.Duration)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(scanSilence, cancel)
@@ -86,7 +91,7 @@ func (t *Traffic) scanTable(ctx context.Context, m member, table string, batch f
 	defer end()
 	var rows []int
 	var own []Answer
-	return m.Scan(ctx, table, func(answers []Answer) {
+	return m.Scan(ctx, table, part, func(answers []Answer) {
 		rows, own = rows[:0], own[:0]
 		for _, answer := range answers {
 			switch row, ownership := t.model.Find(table, answer.ID); ownership {

@@ -1,6 +1,10 @@
 package traffic
 
-import "context"
+import (
+	"context"
+
+	"github.com/larkfeed/freshet/client"
+)
 
 // Write is a row's new value. A nil value deletes the row.
 type Write struct {
@@ -8,7 +12,7 @@ type Write struct {
 	Value []byte
 }
 
-// Publisher takes rows that are in their table's format already. Calls overlap, but never for one row.
+// Publisher takes rows that are in their table's format already. Calls overlap, but never for one row that is judged.
 type Publisher interface {
 	// Publish returns a version for each write, or zero for one that was not
 	// acknowledged. With an error it may return no versions at all.
@@ -42,6 +46,6 @@ type Host interface {
 	// Holds reports whether a row belongs on the host.
 	Holds(table string, id uint64) bool
 	// Scan passes on all the rows of a table that the host has, in batches.
-	// It may leave out those that another slice's scan passes on.
-	Scan(ctx context.Context, table string, batch func([]Answer)) error
+	// It may leave out those that are not in the given part.
+	Scan(ctx context.Context, table string, part client.Part, batch func([]Answer)) error
 }

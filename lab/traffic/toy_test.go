@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/larkfeed/freshet/client"
 )
 
 var errDown = errors.New("down")
@@ -109,10 +111,13 @@ func (h *toyHost) Ready(context.Context) error { return nil }
 
 func (h *toyHost) Holds(_ string, id uint64) bool { return h.holds == nil || h.holds(id) }
 
-func (h *toyHost) Scan(ctx context.Context, table string, batch func([]Answer)) error {
+func (h *toyHost) Scan(ctx context.Context, table string, part client.Part, batch func([]Answer)) error {
 	h.mu.Lock()
 	ids := slices.Collect(maps.Keys(h.tables[table]))
 	h.mu.Unlock()
+	ids = slices.DeleteFunc(ids, func(id uint64) bool {
+		return !part.Holds(client.Table{Name: table, Format: client.FP32, Dimension: 8}, id)
+	})
 	answers, _ := h.Lookup(ctx, table, ids)
 	if slices.ContainsFunc(answers, func(a Answer) bool { return a.Failed }) {
 		return errDown

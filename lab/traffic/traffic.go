@@ -37,6 +37,9 @@ type Options struct {
 	// ReadRate is the rows that a region looks up in a second, in all slices
 	// together. Zero means one for each 200 rows of the model, and at least 500.
 	ReadRate float64
+	// JudgeOneIn, if above one, has only that part of the rows judged, which then stands for all in the figures.
+	// All rows are still compared before and after the run.
+	JudgeOneIn int
 	// Precision is what the system's tables were set to.
 	Precision precision.Precision
 	// Connect opens the client of the trainer with the given name.
@@ -91,6 +94,7 @@ func New(options Options) (*Traffic, error) {
 	if options.ReadRate == 0 {
 		options.ReadRate = max(float64(model.WholeRows())/200, 500)
 	}
+	options.JudgeOneIn = max(options.JudgeOneIn, 1)
 	t := &Traffic{options: options, model: model, result: tally.NewResult(), questions: questions{sent: map[*time.Duration]bool{}}}
 	t.tables, err = describeTables(options)
 	if err != nil {
@@ -102,7 +106,7 @@ func New(options Options) (*Traffic, error) {
 		}
 	}
 	t.record = record.New(model.Rows(), record.Options{
-		Bound: options.Bound, Unversioned: options.Unversioned, Errors: t.errorsOf, KeepsVersion: t.keepsVersion,
+		Bound: options.Bound, Unversioned: options.Unversioned, Errors: t.errorsOf, KeepsVersion: t.keepsVersion, Judged: t.sample(),
 	})
 	return t, nil
 }

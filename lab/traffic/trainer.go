@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/lab/tally"
-	"github.com/larkfeed/freshet/lab/workload"
 )
 
 // loadRows is how many rows the first load hands over before it waits for them.
@@ -24,19 +23,25 @@ func (t *Traffic) Load(ctx context.Context) error {
 	}
 	t.outbox = newOutbox(t, client)
 	for first := 0; first < t.model.Rows(); first += loadRows {
-		var updates []workload.Update
-		for row := first; row < min(first+loadRows, t.model.Rows()); row++ {
-			if weights := t.model.Weights(row); weights != nil {
-				updates = append(updates, workload.Update{Row: row, Weights: weights})
-			}
-		}
-		t.outbox.handOver(updates, 0)
+		t.outbox.handOver(func() []int { return t.existing(first, min(first+loadRows, t.model.Rows())) }, 0)
 		if err := t.outbox.drain(ctx); err != nil {
 			return fmt.Errorf("load the model: %w", err)
 		}
 	}
 	t.update(func(r *tally.Result) { r.RowsPublished = 0 })
 	return nil
+}
+
+// existing lists the rows from first up to end that have weights.
+func (t *Traffic) existing(first, end int) (rows []int) {
+	var weights []float32
+	for row := first; row < end; row++ {
+		weights = t.model.AppendWeights(weights[:0], row)
+		if len(weights) > 0 {
+			rows = append(rows, row)
+		}
+	}
+	return rows
 }
 
 // train hands over each second's rows at the end of that second. They are dated
@@ -48,9 +53,7 @@ func (t *Traffic) train(ctx context.Context, length time.Duration) {
 		if _, ok := t.sleepUntil(ctx, due); !ok {
 			return
 		}
-		updates := t.model.Train()
-		t.outbox.handOver(updates, due)
-		rows += int64(len(updates))
+		rows += int64(t.outbox.handOver(t.model.Train, due))
 		t.outbox.dispatch(ctx)
 		t.trainerLag.note(t.real(t.now() - due))
 		t.record.Advance(t.horizon())

@@ -56,9 +56,9 @@ func (a *Audience) Lookup(now time.Duration) []int {
 		count = 1
 	}
 	shift := p.Reads.Move.shift(now, p.rows)
-	rows := make([]int, count)
-	for j := range rows {
-		rows[j] = p.firstRow + (a.ranks[i].draw(a.dice)+shift)%p.rows
+	rows := a.ranks[i].drawMany(a.dice, count)
+	for j, rank := range rows {
+		rows[j] = p.firstRow + (rank+shift)%p.rows
 	}
 	return rows
 }

@@ -16,6 +16,8 @@ const (
 	forWrites
 	forLookups
 	forReadRate
+	forNoise
+	forSteps
 )
 
 // dice repeats any draw on demand, so that none has to be stored.
@@ -133,10 +135,21 @@ func newUrn(count int, weight func(index int) float64) urn {
 	return u
 }
 
-func (u urn) draw(d *dice) int {
-	i := d.IntN(len(u.slots))
-	if d.Float32() < u.slots[i].keep {
-		return i
+func (u urn) draw(d *dice) int { return u.drawMany(d, 1)[0] }
+
+// drawMany reads its slots in a loop of their own, so that the waits for their cache misses overlap.
+func (u urn) drawMany(d *dice, count int) []int {
+	indexes, slots := make([]int, count), make([]slot, count)
+	for i := range indexes {
+		indexes[i] = d.IntN(len(u.slots))
 	}
-	return int(u.slots[i].other)
+	for i, index := range indexes {
+		slots[i] = u.slots[index]
+	}
+	for i, slot := range slots {
+		if d.Float32() >= slot.keep {
+			indexes[i] = int(slot.other)
+		}
+	}
+	return indexes
 }

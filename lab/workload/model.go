@@ -19,6 +19,7 @@ const initialDeviation = 0.1
 type Model struct {
 	seed        uint64
 	slice       Slice
+	noise       *noise
 	populations []*population
 	rows        int
 	wholeRows   int
@@ -66,7 +67,7 @@ func (n *norm) load() float64 { return math.Float64frombits(n.mean.Load()) }
 // NewModel draws a slice of a model that has size bytes in the formats of its workload's file.
 func NewModel(w *Workload, size int64, seed uint64, slice Slice) (*Model, error) {
 	slice.Count = max(slice.Count, 1)
-	m := &Model{seed: seed, slice: slice}
+	m := &Model{seed: seed, slice: slice, noise: newNoise(newDice(seed).at(forNoise, 0))}
 	norms := map[string]*norm{}
 	for _, spec := range w.Populations {
 		table, _ := w.table(spec.Table)
@@ -122,6 +123,7 @@ func width(format client.Format, dimension int) int {
 
 func (m *Model) initialize(p *population) {
 	p.weights, p.absent = make([]float32, p.rows*p.dimension), make([]bool, p.rows)
+	preferHugePages(p.weights)
 	p.rounding = make([]atomic.Uint32, p.rows)
 	squares := make([]float64, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup
@@ -131,7 +133,7 @@ func (m *Model) initialize(p *population) {
 			for i := p.rows * worker / len(squares); i < p.rows*(worker+1)/len(squares); i++ {
 				serial := p.serial(i)
 				p.absent[i] = d.at(forAbsence, serial).Float64() < p.Absent
-				sum += addNoise(p.row(i), d.at(forWeights, serial), p.deviation())
+				sum += drawWeights(p.row(i), d.at(forWeights, serial), p.deviation())
 			}
 			squares[worker] = sum
 		})
@@ -150,15 +152,6 @@ func (m *Model) initialize(p *population) {
 
 // deviation returns the standard deviation of the population's weights before any training.
 func (p *population) deviation() float64 { return initialDeviation * cmp.Or(p.Scale, 1) }
-
-// addNoise moves weights, and returns by how much their squared norm grew.
-func addNoise(weights []float32, d *dice, deviation float64) (growth float64) {
-	for i, old := range weights {
-		weights[i] += float32(deviation * d.NormFloat64())
-		growth += float64(weights[i]-old) * float64(weights[i]+old)
-	}
-	return growth
-}
 
 func (p *population) row(i int) []float32 { return p.weights[i*p.dimension:][:p.dimension] }
 
@@ -191,6 +184,12 @@ func (m *Model) WholeRows() int { return m.wholeRows }
 func (m *Model) Name(row int) (table string, id uint64) {
 	p, i := m.locate(row)
 	return p.Table, m.id(p.serial(i))
+}
+
+// Table returns the name of a row's table.
+func (m *Model) Table(row int) string {
+	p, _ := m.locate(row)
+	return p.Table
 }
 
 // Population returns the name of a row's population.

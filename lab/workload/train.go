@@ -3,53 +3,65 @@ package workload
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
-// adagradHistory is for how many seconds the model is taken to have been trained.
-const adagradHistory = 86400
-
-// Update is a row's weights after a second in which it was written.
-type Update struct {
-	Row int
-	// Weights is nil if the row was deleted.
-	Weights []float32
-}
+const (
+	// adagradHistory is for how many seconds the model is taken to have been trained.
+	adagradHistory = 86400
+	// taskRows is how many of a second's rows one goroutine writes. It does not
+	// depend on the cores, so a seed gives the same training on every machine.
+	taskRows = 4096
+	// fetchRows is how many rows are fetched from memory together.
+	fetchRows = 16
+)
 
 // hit says how many times a rank is written in one second.
-type hit struct{ rank, times int }
+type hit struct {
+	rank, times int
+	// position is that of the row which has the rank in this second.
+	position int
+}
 
-// Train runs the next second of training, and returns the rows that it wrote.
+// Train runs the next second of training, and returns the rows that it wrote or deleted.
 // The cost follows the writes, not the size of the model.
-func (m *Model) Train() []Update {
-	var updates []Update
-	t := trainer{Model: m, dice: newDice(m.seed).at(forWrites, uint64(m.second*m.slice.Count+m.slice.Index)), fixed: newDice(m.seed)}
+func (m *Model) Train() (rows []int) {
+	d := newDice(m.seed).at(forWrites, uint64(m.second*m.slice.Count+m.slice.Index))
 	for _, p := range m.populations {
-		shift := p.Writes.Move.shift(time.Duration(m.second)*time.Second, p.rows)
-		for _, h := range drawHits(t.dice, p.writes) {
-			if i := (h.rank + shift) % p.rows; t.write(p, i, h) {
-				updates = append(updates, Update{Row: p.firstRow + i, Weights: m.Weights(p.firstRow + i)})
-			}
+		var tasks []*task
+		var running sync.WaitGroup
+		for hits := range slices.Chunk(p.drawHits(d, m.second), taskRows) {
+			t := &task{model: m, population: p, dice: newDice(m.seed).at(forSteps, d.Uint64()), fixed: newDice(m.seed)}
+			tasks = append(tasks, t)
+			running.Go(func() { t.run(hits) })
+		}
+		running.Wait()
+		for _, t := range tasks {
+			rows = append(rows, t.changed...)
+			p.norm.sum += t.growth
 		}
 		p.norm.publish()
 	}
 	m.second++
-	return updates
+	return rows
 }
 
 // drawHits returns one second's writes. One Poisson process at the summed rate,
 // with each event given to a row in proportion to its rate, is the same as an
 // independent process for each row.
-func drawHits(d *dice, writes urn) []hit {
-	var ranks []int
-	for at := d.ExpFloat64(); at < writes.total; at += d.ExpFloat64() {
-		ranks = append(ranks, writes.draw(d))
+func (p *population) drawHits(d *dice, second int) []hit {
+	var count int
+	for at := d.ExpFloat64(); at < p.writes.total; at += d.ExpFloat64() {
+		count++
 	}
+	ranks := p.writes.drawMany(d, count)
 	slices.Sort(ranks)
-	var hits []hit
+	shift := p.Writes.Move.shift(time.Duration(second)*time.Second, p.rows)
+	hits := make([]hit, 0, count)
 	for i, rank := range ranks {
 		if i == 0 || rank != ranks[i-1] {
-			hits = append(hits, hit{rank: rank})
+			hits = append(hits, hit{rank: rank, position: (rank + shift) % p.rows})
 		}
 		hits[len(hits)-1].times++
 	}
@@ -60,17 +72,52 @@ func (m *Model) writeRate(p *population, rank int) float64 {
 	return p.writeScale * popularity(p.whole(rank), p.wholeRows, p.Writes.Skew)
 }
 
-// trainer runs one second of training.
-type trainer struct {
-	*Model
-	// dice makes this second's draws, and fixed those made once for a row.
+// task writes some of one second's rows. No two tasks have a row in common.
+type task struct {
+	model      *Model
+	population *population
+	// dice makes this task's draws, and fixed those made once for a row.
 	dice, fixed *dice
+
+	changed []int
+	growth  float64 // of the population's squared norm
+	fetched int     // keeps the compiler from dropping the reads of fetch
+}
+
+func (t *task) run(hits []hit) {
+	p := t.population
+	t.changed = make([]int, 0, len(hits))
+	for group := range slices.Chunk(hits, fetchRows) {
+		for _, h := range group {
+			t.fetched += p.fetch(h.position)
+		}
+		for _, h := range group {
+			if t.write(h) {
+				t.changed = append(t.changed, p.firstRow+h.position)
+			}
+		}
+	}
+}
+
+// fetch reads a word from each cache line of a row. Done for several rows in a tight
+// loop, it has the core wait for memory once, where writing them would wait for each.
+func (p *population) fetch(i int) int {
+	const weightsInLine = 16
+	sum, weights := p.whole(i), p.row(i)
+	for j := 0; j < len(weights); j += weightsInLine {
+		sum += int(math.Float32bits(weights[j]))
+	}
+	if p.absent[i] {
+		sum++
+	}
+	return sum
 }
 
 // write applies a second's writes of one row, and reports whether that changed it.
-func (t trainer) write(p *population, i int, h hit) bool {
-	t.lock(p.firstRow + i).Lock()
-	defer t.lock(p.firstRow + i).Unlock()
+func (t *task) write(h hit) bool {
+	m, p, i := t.model, t.population, h.position
+	m.lock(p.firstRow + i).Lock()
+	defer m.lock(p.firstRow + i).Unlock()
 	existed := !p.absent[i]
 	p.absent[i] = t.dice.Float64() < p.Writes.Deletes
 	if p.absent[i] {
@@ -83,13 +130,13 @@ func (t trainer) write(p *population, i int, h hit) bool {
 	serial := p.serial(i)
 	deviation := p.deviation() * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
 	if p.Steps.Adagrad {
-		deviation /= math.Sqrt(1 + adagradHistory*t.writeRate(p, h.rank))
+		deviation /= math.Sqrt(1 + adagradHistory*m.writeRate(p, h.rank))
 	}
 	if p.Steps.Creep {
-		p.norm.sum += addNoise(p.row(i), t.fixed.at(forCreep, serial), deviation*float64(h.times))
+		t.growth += m.noise.add(p.row(i), t.fixed.at(forCreep, serial), deviation*float64(h.times))
 	} else {
 		// Independent Gaussian steps add up to one, with the sum of their variances.
-		p.norm.sum += addNoise(p.row(i), t.dice, deviation*math.Sqrt(float64(h.times)))
+		t.growth += m.noise.add(p.row(i), t.dice, deviation*math.Sqrt(float64(h.times)))
 	}
 	return true
 }

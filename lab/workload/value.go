@@ -16,15 +16,15 @@ type Errors struct {
 	Total float64
 }
 
-// Weights returns a copy of a row's fp32 weights, or nil if it has none.
-func (m *Model) Weights(row int) []float32 {
+// AppendWeights appends a row's fp32 weights to dst. A row that does not exist has none.
+func (m *Model) AppendWeights(dst []float32, row int) []float32 {
 	p, i := m.locate(row)
 	m.lock(row).RLock()
 	defer m.lock(row).RUnlock()
 	if p.absent[i] {
-		return nil
+		return dst
 	}
-	return slices.Clone(p.row(i))
+	return append(dst, p.row(i)...)
 }
 
 // Value returns a row's latest value, or nil if it has none. That is what

@@ -40,8 +40,8 @@ func draw(t testing.TB, w *Workload, size int64, slice Slice) *Model {
 }
 
 func train(m *Model, written func(row int)) {
-	for _, update := range m.Train() {
-		written(update.Row)
+	for _, row := range m.Train() {
+		written(row)
 	}
 }
 
@@ -276,7 +276,7 @@ func TestAnotherFormatKeepsTheRowsAndTheirTraining(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if other.Rows() != own.Rows() || !reflect.DeepEqual(other.Train(), own.Train()) {
+	if other.Rows() != own.Rows() || !reflect.DeepEqual(other.Train(), own.Train()) || !slices.Equal(other.populations[0].weights, own.populations[0].weights) {
 		t.Error("the format changed the model or its training")
 	}
 	if width := len(other.Value(0)); width != 136 || w.ServedBytes(256) != 136 {

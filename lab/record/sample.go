@@ -1,0 +1,90 @@
+package record
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+)
+
+// sample says which rows have a history. Of each other row it keeps only the
+// last state, which is enough to compare a copy once the writes have stopped.
+type sample struct {
+	// words has a bit for each row, set if the row is judged.
+	words []sampleWord
+	size  int
+
+	// writing is held to change last. Reading takes no lock, since scans read billions of rows.
+	writing sync.Mutex
+	last    []lastState
+}
+
+type sampleWord struct {
+	judged uint64
+	// before counts the judged rows of all earlier words.
+	before int
+}
+
+// lastState is the state of a row that was acknowledged with the highest version.
+type lastState struct{ version, hash atomic.Uint64 }
+
+func newSample(rows int, judged func(row int) bool) *sample {
+	s := &sample{words: make([]sampleWord, rows/64+1), last: make([]lastState, rows)}
+	for row := range rows {
+		word := &s.words[row/64]
+		if row%64 == 0 {
+			word.before = s.size
+		}
+		if judged(row) {
+			word.judged |= 1 << (row % 64)
+			s.size++
+		}
+	}
+	return s
+}
+
+// index numbers the judged rows from zero.
+func (s *sample) index(row int) int {
+	word := s.words[row/64]
+	return word.before + bits.OnesCount64(word.judged&(1<<(row%64)-1))
+}
+
+// Judges reports whether a row has a history. HandOver, Begin, Send, Settle and Check take only such rows.
+func (r *Record) Judges(row int) bool {
+	return r.sample == nil || r.sample.words[row/64].judged&(1<<(row%64)) != 0
+}
+
+// SettleUnjudged notes the outcome of a publish, for those of its rows that have no history.
+// A version is zero if it was not acknowledged. A row's publishes may overlap, and end in any order.
+func (r *Record) SettleUnjudged(rows []int, versions []uint64, values [][]byte) {
+	s := r.sample
+	if s == nil {
+		return
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	// The first loop only reads, so that the waits for its cache misses overlap.
+	newer := make([]int, 0, len(rows))
+	for i, row := range rows {
+		if r.Judges(row) || versions[i] == 0 {
+			continue
+		}
+		// An equal version says that the row had these bytes already. If that was untrue, the last comparison fails.
+		if versions[i] >= s.last[row].version.Load() {
+			newer = append(newer, i)
+		}
+	}
+	for _, i := range newer {
+		s.last[rows[i]].version.Store(versions[i])
+		s.last[rows[i]].hash.Store(hash(values[i]))
+	}
+}
+
+// lastOf returns the version and the hash of a row's last state.
+func (r *Record) lastOf(row int) (version, hash uint64) {
+	if !r.Judges(row) {
+		return r.sample.last[row].version.Load(), r.sample.last[row].hash.Load()
+	}
+	h := r.lock(row)
+	defer h.Unlock()
+	return h.last().version, h.last().hash
+}
