@@ -74,6 +74,8 @@ type batch struct {
 	Batch
 	// rows has the number of each change's row.
 	rows []int
+	// unread has the rows that are still to be added. They are not judged, so that needs no lock on the outbox.
+	unread []int
 	// since is when the row that has waited longest was queued.
 	since time.Duration
 }
@@ -148,39 +150,45 @@ func (o *outbox) takeBatch(q *queue) *batch {
 	t, now := o.traffic, o.traffic.now()
 	b := o.spare.Get().(*batch)
 	b.Batch = Batch{Table: q.table, Bulk: t.start.Load() == nil, Changes: b.Changes[:0], Weights: b.Weights[:0]}
-	b.rows = b.rows[:0]
+	b.rows, b.unread = b.rows[:0], b.unread[:0]
 	b.since = now
 
 	count := min(len(q.entries), t.tables[q.table].batchRows())
 	b.Weights = slices.Grow(b.Weights, count*t.tables[q.table].dimension)
 	for _, e := range q.entries[:count] {
-		o.states[e.row] = idle
-		if t.record.Judges(e.row) {
-			o.states[e.row] = inFlight
-			t.record.Begin(e.row, now)
+		b.since = min(b.since, e.since)
+		if !t.record.Judges(e.row) {
+			o.states[e.row] = idle
+			b.unread = append(b.unread, e.row)
+			continue
 		}
-		b.add(t.model, e)
+		o.states[e.row] = inFlight
+		t.record.Begin(e.row, now)
+		b.add(t.model, e.row)
 	}
 	q.entries = q.entries[count:]
 	b.Waited = t.real(now - b.since)
 	return b
 }
 
-func (b *batch) add(model *workload.Model, e entry) {
+// add puts a row's present weights in the batch.
+func (b *batch) add(model *workload.Model, row int) {
 	var change Change
-	_, change.ID = model.Name(e.row)
+	_, change.ID = model.Name(row)
 	before := len(b.Weights)
-	b.Weights = model.AppendWeights(b.Weights, e.row)
+	b.Weights = model.AppendWeights(b.Weights, row)
 	if len(b.Weights) > before {
 		change.Weights = b.Weights[before:]
 	}
 	b.Changes = append(b.Changes, change)
-	b.rows = append(b.rows, e.row)
-	b.since = min(b.since, e.since)
+	b.rows = append(b.rows, row)
 }
 
 func (o *outbox) publish(ctx context.Context, b *batch) {
 	defer o.spare.Put(b)
+	for _, row := range b.unread {
+		b.add(o.traffic.model, row)
+	}
 	var values [][]byte
 	call, cancel := context.WithTimeout(ctx, publishTimeout)
 	versions, err := o.client.PublishWeights(call, b.Batch, func(rounded Rounded) {

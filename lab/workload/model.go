@@ -111,7 +111,7 @@ func (m *Model) layOut(spec Population, table Table, bytes float64) (*population
 	p.width = width(format, p.dimension)
 	part, served := m.slice.Part(), client.Table{Name: table.Name, Format: format, Dimension: table.Dimension}
 	p.owned = newOwned(p.wholeRows, func(position int) bool { return part.Holds(served, m.id(uint64(p.firstSerial+position))) })
-	p.rows = len(p.owned.positions)
+	p.rows = p.owned.count
 	m.wholeRows += p.wholeRows
 	m.rows += p.rows
 	return p, nil
@@ -156,7 +156,7 @@ func (p *population) deviation() float64 { return initialDeviation * cmp.Or(p.Sc
 func (p *population) row(i int) []float32 { return p.weights[i*p.dimension:][:p.dimension] }
 
 // whole turns a position or a rank in this slice into one in the whole population.
-func (p *population) whole(i int) int { return p.owned.positions[i] }
+func (p *population) whole(i int) int { return p.owned.position(i) }
 
 // serial numbers a row in the whole model, whichever way that is sliced.
 func (p *population) serial(i int) uint64 { return uint64(p.firstSerial + p.whole(i)) }

@@ -27,6 +27,8 @@ func (s Slice) Part() client.Part { return client.Part{Index: uint32(s.Index), C
 
 // owned lists a slice's rows by their positions in a whole population, in rising order.
 type owned struct {
+	count int
+	// positions is nil if the slice has every row, which spares each use of a row a cache miss.
 	positions []int
 	// below[b] of the positions are under b·block.
 	below []uint32
@@ -45,10 +47,24 @@ func newOwned(wholeRows int, owns func(position int) bool) owned {
 		}
 	}
 	o.below = append(o.below, uint32(len(o.positions)))
+	o.count = len(o.positions)
+	if o.count == wholeRows {
+		return owned{count: wholeRows}
+	}
 	return o
 }
 
-func (o owned) find(position int) (index int, found bool) {
+func (o *owned) position(index int) int {
+	if o.positions == nil {
+		return index
+	}
+	return o.positions[index]
+}
+
+func (o *owned) find(position int) (index int, found bool) {
+	if o.positions == nil {
+		return position, position < o.count
+	}
 	first, end := int(o.below[position/block]), int(o.below[position/block+1])
 	index, found = slices.BinarySearch(o.positions[first:end], position)
 	return first + index, found
