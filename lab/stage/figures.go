@@ -175,8 +175,10 @@ func (r *review) rowsPublished(from, to time.Duration) (rows int) {
 }
 
 func (r *review) reviewPublishes() {
-	r.set("rows_per_second", float64(r.rowsPublished(r.from, r.to))/r.Real(r.to-r.from).Seconds())
-	r.set("published_share", float64(r.result.RowsPublished)/float64(r.result.RowsHandedOver))
+	rate := float64(r.rowsPublished(r.from, r.to)) / r.Real(r.to-r.from).Seconds()
+	offered := float64(r.result.RowsHandedOver) / r.Real(r.to).Seconds()
+	r.set("rows_per_second", rate)
+	r.set("published_share", rate/offered)
 	measured := r.calls.Since(r.start.Add(r.Real(r.from)))
 	if p99, known := p99Latency(measured); known {
 		r.set("publish_p99_ms", 1000*p99.Seconds())
