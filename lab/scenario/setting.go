@@ -25,7 +25,7 @@ type Setting struct {
 	// RealReadRate, if set, takes the place of ReadRate. It is for a real second, and so the same at every speed.
 	RealReadRate float64 `json:"real_read_rate,omitempty" yaml:"real_read_rate"`
 	// JudgeOneIn, if above one, has the answers for only that part of the rows judged. All rows are still compared at the end.
-	// One in 64 takes about two thirds off the lab's CPU. It is off by default because a passing fault in a few rows
+	// One in 64 takes the trainer from 0.3 to 1.7 million rows a second. It is off by default because a passing fault in a few rows
 	// may then go unseen. Turn it on at rates that the lab cannot otherwise drive. See journal/a-faster-lab.md.
 	JudgeOneIn int  `json:"judge_one_in" yaml:"judge_one_in"`
 	WarmUp     Span `json:"warm_up" yaml:"warm_up"`
