@@ -115,5 +115,11 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Bugs found by the lab](bugs-found-by-the-lab.md)
 - [The tests on two cores](tests-on-two-cores.md)
 - [Planted bugs, and what survived](planted-bugs.md)
+- [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
+- [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
+- [Flipping bits at random](random-flips.md)
+- [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
+- [Tests that were replaced](tests-that-were-replaced.md)
+- [The region's simulations on many seeds](many-seeds.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.

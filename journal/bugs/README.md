@@ -2,12 +2,6 @@
 
 One file each. Those with a number were found by a review of all four promises, and the rest since.
 
-- [Half a checksum, and a frozen clock](../half-checksums-and-frozen-clocks.md)
-- [Two suspected bugs that break no promise](../leads-in-clients-and-tools.md)
-- [Flipping bits at random](../random-flips.md)
-- [Rescues: no restore, override or salvage destroys a row that still exists](../rescues.md)
-- [Tests that were replaced](../tests-that-were-replaced.md)
-- [The region's simulations on many seeds](../many-seeds.md)
 - 1: [Part of a mass delete never reached a region](01-lost-deletes.md)
 - 2: [A mirror that was left wrote old weights over later rows](02-left-mirror-overwrites.md)
 - 3: [Trained rows were never published, while `flush` succeeded](03-unpublished-rows.md)
