@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// On the thinnest links, answers to comparisons go in parts. A quarter of the nodes are of a release that cannot join them.
+// On the thinnest links, answers to comparisons go in parts.
 func TestFaultsWhileLongMessagesGoInParts(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		if seed%2 != 1 && *replay == 0 {
@@ -15,7 +15,6 @@ func TestFaultsWhileLongMessagesGoInParts(t *testing.T) {
 		w.rate = 1500
 		for _, n := range w.nodes {
 			w.stop(n)
-			n.JoinsParts = w.chance(0.75)
 			w.start(n)
 		}
 		// Frames between sites say that they have waited for the budget, as they would on so thin a link.

@@ -59,9 +59,6 @@ func (n *Node) claimHooks() replica.PeerHooks {
 				frame.Claims, relay.lacked = &wire.Claims{Claims: relay.lacked}, nil
 			}
 			t.mu.Unlock()
-			if n.options.Seal != nil {
-				peer.PromiseSeals(frame)
-			}
 			peer.WriteSeals(turn, frame, n.sealsFor(peer))
 		},
 		WriteTrailer: func(peer *replica.Peer, frame *wire.Frame) { peer.SealRows(frame, n.sealsFor(peer)) },

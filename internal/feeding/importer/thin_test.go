@@ -48,7 +48,7 @@ func compareOverAThinWayBack(t *testing.T, eachStep func(now time.Duration, held
 		writes = append(writes, exporter.Write{Table: table, Key: table.Key(id), Value: make([]byte, table.Width())})
 	}
 	as := func(name, site string, role replica.Role) replica.Options {
-		self := replica.Identity{Name: name, Site: site, Role: role, Incarnation: 1, JoinsParts: true}
+		self := replica.Identity{Name: name, Site: site, Role: role, Incarnation: 1}
 		return replica.Options{Self: self, Partitions: 1, Target: 10 * time.Second, Bound: time.Hour}
 	}
 	origin := exporter.New(exporter.Options{Options: as("origin", "home", replica.Origin), Regions: []string{"east"}})

@@ -45,8 +45,6 @@ type Options struct {
 	Serving bool
 	// MaxReport is the size of the largest status report that the remote node may send.
 	MaxReport int
-	// WholeMessages says that the remote node cannot join a message's parts.
-	WholeMessages bool
 
 	Partitions int
 	// Target is the staleness target.

@@ -51,15 +51,6 @@ func TestMessagesInPartsArriveWholeInOrderAndAheadOfRows(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleaseIsSentWholeMessages(t *testing.T) {
-	c := New(0, Options{Partitions: 2, Target: time.Minute, WholeMessages: true}, &quietEndpoint{}, func() {})
-	c.Post(numbered(1, 3<<10))
-	var frame wire.Frame
-	if err := proto.Unmarshal(c.Next(0, nil, 300), &frame); err != nil || len(frame.Messages) != 1 || frame.Part != nil {
-		t.Errorf("it has %d messages and %d bytes of a part (%v)", len(frame.Messages), len(frame.Part), err)
-	}
-}
-
 func TestPartsGetRoundNoLimit(t *testing.T) {
 	encode := func(frame *wire.Frame) []byte {
 		encoded, _ := proto.Marshal(frame)

@@ -29,7 +29,7 @@ const (
 
 // takeOutbox moves a frame's worth of the outbox to it, and returns its size. The lock is held.
 func (c *Conn) takeOutbox(turn Turn, frame *wire.Frame) (size int) {
-	if c.options.WholeMessages || math.IsInf(turn.BytesPerSecond, 1) && len(c.uncut) == 0 {
+	if math.IsInf(turn.BytesPerSecond, 1) && len(c.uncut) == 0 {
 		c.outbox = takePosted(c.outbox, frame, &size, turn.Pace.Bytes)
 		return size
 	}

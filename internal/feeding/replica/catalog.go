@@ -146,7 +146,7 @@ func (c *Copy) prepareTables() {
 	}
 }
 
-// markUnrecordedTables lets the next image shed the tables that came from a node of an earlier release.
+// markUnrecordedTables lets the next image shed the empty tables that an older folder may hold.
 func (c *Copy) markUnrecordedTables() {
 	known := c.Node.Catalog()
 	if known == nil {

@@ -25,7 +25,7 @@ type Refill interface {
 	Fetching() bool
 	// Continue follows the session's Start, and the checks of each fetch. It begins another fetch, or reports false.
 	Continue(now time.Duration) (more bool)
-	// Skip says that the sender can vouch for nothing, because it is of an earlier release.
+	// Skip says that the sender will vouch for nothing, as one in the same region does not.
 	Skip()
 	// Close follows the end of a session whose refill is not over.
 	Close()

@@ -23,6 +23,4 @@ type Identity struct {
 	Role                         Role
 	// Incarnation is drawn at random at each start.
 	Incarnation uint64
-	// JoinsParts says that the node can take a message in several frames. An earlier release cannot.
-	JoinsParts bool `json:",omitzero"`
 }

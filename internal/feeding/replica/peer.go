@@ -53,9 +53,8 @@ type Peer struct {
 	stalled, unstalled bool
 	// Only Tick uses this. It is a little after the peer last fed this node, so that its verdicts outlast the handover that they cause.
 	believedUntil time.Duration
-	// Only Receive uses these. makesSeals says that the remote is an origin node, and has said so.
+	// Only Receive uses this.
 	dispatcher Dispatcher
-	makesSeals bool
 	// Only Next uses these.
 	scratch     feed.Scratch
 	catalogSent *signedCatalog
@@ -100,7 +99,7 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	p := &Peer{Remote: remote, node: n, direction: n.hooks.Direction(remote), nextReport: now, dispatcher: new(inPlace)}
 	p.offer.Store(&Offer{})
 	options := mux.Options{
-		Name: remote.Name, Incarnation: remote.Incarnation, WholeMessages: !remote.JoinsParts,
+		Name: remote.Name, Incarnation: remote.Incarnation,
 		Partitions: n.options.Partitions, Target: n.options.Target,
 		MaxReport: maxRelayReport + reportPartitionBytes*n.options.Partitions,
 	}

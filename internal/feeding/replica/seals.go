@@ -18,7 +18,7 @@ import (
 // A relay cannot check a seal. It only keeps it, and hands it back with its claims; see package lineage.
 //
 // Invariant: a relay that says it keeps seals has one for every row and mark. So no frame has those without their
-// seal, and a relay that has met an origin node which makes none does not say so, until it has had a later seal.
+// seal, and a relay whose folder has versions from before there were seals does not say so, until it has had a later seal.
 //
 // So a relay whose folder has a frame's seals before the frame is received serves and passes on no version that
 // a crash could make it forget; see [Peer.KeepSealsAhead].
@@ -107,12 +107,10 @@ func (n *Node) RecallSeals(kept map[int]history.Seals) {
 	}
 }
 
-// KeepSeals takes the seals in a frame from an origin node or a relay. Call it for every frame, even if claims is nil.
+// KeepSeals takes the seals in a frame from an origin node or a relay.
 func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 	seals := claims.GetSeals()
-	from.makesSeals = from.makesSeals || claims.GetKeepsSeals() || len(seals) > 0
-	unsealed := from.Remote.Role == Origin && !from.makesSeals
-	if len(seals) == 0 && !unsealed || from.Remote.Role == Host || from.Removed() {
+	if len(seals) == 0 || from.Remote.Role == Host || from.Removed() {
 		return
 	}
 	s := &n.sealing
@@ -120,11 +118,6 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 	defer s.mu.Unlock()
 	if s.passedOnAt == nil {
 		s.passedOnAt, s.heard = map[int]time.Duration{}, map[int]heardSeal{}
-	}
-	for group := 0; unsealed && group < n.options.Shape().Groups; group++ {
-		kept := s.of(group)
-		kept.Unsealed = true
-		s.keep(group, kept)
 	}
 	for _, encoded := range seals {
 		if encoded.Group >= uint32(n.options.Shape().Groups) {
@@ -183,14 +176,6 @@ type NewestSeals func(group int) history.Seal
 type sealsSent struct {
 	byGroup   map[int]history.Seal
 	restUntil time.Duration
-	promised  bool
-}
-
-// PromiseSeals has an origin node say, in a connection's first frame, that it makes seals.
-func (p *Peer) PromiseSeals(frame *wire.Frame) {
-	if !p.sealsSent.promised {
-		p.sealsSent.promised, claimsOf(frame).KeepsSeals = true, true
-	}
 }
 
 // WriteSeals adds to a frame's header the seals that the peer has not had, unless the connection is resting.

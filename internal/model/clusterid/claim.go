@@ -22,9 +22,6 @@ type Claim struct {
 	Standing Standing
 }
 
-// LegacyClaim stands in for the claim of a node whose release makes none.
-var LegacyClaim = Claim{ID: Legacy, Standing: Confirmed}
-
 // Upstream is the last claim of each origin node and relay that a relay or host has met, by name.
 type Upstream struct{ Origins, Relays map[string]Claim }
 

@@ -20,7 +20,7 @@ type Seal struct {
 // Seals is what a relay has been told of one group: by an origin node itself, and by other relays, which may lie.
 type Seals struct {
 	Direct, PassedOn Seal
-	// Unsealed says that an origin node which makes no seals has spoken since Direct came. It may have published.
+	// Unsealed says that the relay may have versions above Direct that came without a seal. Only an older folder sets it.
 	Unsealed bool `json:",omitempty"`
 }
 

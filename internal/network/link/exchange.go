@@ -64,7 +64,7 @@ type Exchange struct {
 	Credentials *trust.Credentials
 
 	// Cluster, if set before Run, admits only nodes with its cluster id.
-	// Without it the exchange passes for a release that has no ids.
+	// Without it the exchange claims no id, and checks none.
 	Cluster *idcheck.Checker
 
 	// LacksCatalog, if set before Run, says whether this relay has no catalog. WithholdsCatalog says whether to turn away one that has none.
@@ -104,7 +104,6 @@ type Exchange struct {
 // NewExchange returns an exchange for the node. Nothing leaves the site until
 // both SetBudgets and SetShare have been called.
 func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shape, log *slog.Logger) *Exchange {
-	self.JoinsParts = true
 	return &Exchange{
 		Dial:      new(dialer).dial,
 		hello:     hello{Protocol: Protocol, Shape: shape, Node: self},

@@ -270,13 +270,12 @@ func FuzzStream(f *testing.F) {
 	})
 }
 
-// A release of protocol 2 may claim a frontier that it lacks deletes of, or call itself restored too soon.
-// The earliest ones also send only half of a block's checksum.
-func TestANodeOfFeedProtocolTwoIsRefused(t *testing.T) {
+// A node of protocol 3 may leave out checksums and seals, which this one takes for granted.
+func TestANodeOfAnOlderFeedProtocolIsRefused(t *testing.T) {
 	t.Parallel()
-	callee, caller := start(t, "a", "us", anyPort), start(t, "b", "eu", anyPort, func(e *end) { e.hello.Protocol = 2 })
+	callee, caller := start(t, "a", "us", anyPort), start(t, "b", "eu", anyPort, func(e *end) { e.hello.Protocol = 3 })
 	caller.SetPeers([]Remote{callee.remote})
-	eventually(t, "the log says what to do", func() bool { return callee.logged("run the same release on both") })
+	eventually(t, "the log says what to do", func() bool { return callee.logged("restart the one with the lower number") })
 	if callee.opened.Load()+caller.opened.Load() > 0 {
 		t.Error("the connection reached a replica")
 	}

@@ -14,10 +14,9 @@ import (
 )
 
 // Protocol rises with every change to frames that an older node would misread, and whenever
-// an older node's word can no longer be trusted. Nodes of protocol 2 could claim a frontier that they lacked
-// deletes of, call themselves restored too soon, or check only half of a block's checksum.
-// The hello's own layout never changes, so any two releases can say why they disagree.
-const Protocol = 3
+// an older node's word can no longer be trusted. Nodes of different protocols exchange nothing.
+// The hello's own layout never changes, so any two versions can say why they disagree.
+const Protocol = 4
 
 const maxHello = 2048
 
@@ -26,7 +25,7 @@ type hello struct {
 	Protocol int
 	Shape    partition.Shape
 	Node     replica.Identity
-	// Cluster is absent from a StartTLS hello, and from releases without cluster ids.
+	// Cluster is absent from a StartTLS hello.
 	Cluster *clusterid.Claim `json:",omitempty"`
 	// StartTLS says that its sender talks only under TLS, and tells nothing but its site.
 	StartTLS bool `json:"Knock,omitzero"`
@@ -41,7 +40,7 @@ func (h hello) startTLS() hello {
 
 func (h hello) claim() clusterid.Claim {
 	if h.Cluster == nil {
-		return clusterid.LegacyClaim
+		return clusterid.Claim{} // which matches no cluster
 	}
 	return *h.Cluster
 }
@@ -86,14 +85,15 @@ func (h hello) admit(other hello) error {
 	case other.StartTLS:
 		return errors.New("it uses TLS and this node does not; give --tls to every node, or to none")
 	case other.Protocol != h.Protocol:
-		return fmt.Errorf("%q speaks feed protocol %d and this node speaks %d; run the same release on both", remote.Name, other.Protocol, h.Protocol)
+		return fmt.Errorf("%q speaks feed protocol %d and this node speaks %d; restart the one with the lower number on the other's version of Freshet (see docs/upgrade.md)",
+			remote.Name, other.Protocol, h.Protocol)
 	case remote.Cluster != self.Cluster:
 		return fmt.Errorf("%q belongs to cluster %q and this node to %q; check the addresses in the configuration", remote.Name, remote.Cluster, self.Cluster)
 	case other.Shape != h.Shape:
 		return fmt.Errorf("%q has %d partitions in %d groups and this node has %d in %d; give both the same configuration",
 			remote.Name, other.Shape.Partitions, other.Shape.Groups, h.Shape.Partitions, h.Shape.Groups)
 	case remote.Role < replica.Origin || remote.Role > replica.Host:
-		return fmt.Errorf("%q has the unknown role %d; run the same release on both", remote.Name, remote.Role)
+		return fmt.Errorf("%q has the unknown role %d; run the same version of Freshet on both", remote.Name, remote.Role)
 	case remote.Role != replica.Relay && self.Role != replica.Relay:
 		return fmt.Errorf("%q is a %s and this node a %s, but every feed has a relay at one end; check the addresses", remote.Name, remote.Role, self.Role)
 	case remote.Site != self.Site && (remote.Role == replica.Host || self.Role == replica.Host):

@@ -25,7 +25,8 @@ func (t *Transport) guard(serve func(w http.ResponseWriter, r *http.Request, fro
 		case impostor != nil:
 			problem = impostor.Error()
 		case r.Header.Get("Upgrade") != protocol:
-			problem = fmt.Sprintf("this node speaks %s: run the same release on all origin nodes", protocol)
+			problem = fmt.Sprintf("%s speaks %s and its caller %.40q: stop every origin node, and start them all on the same version of Freshet (see docs/upgrade.md)",
+				t.options.Name, protocol, r.Header.Get("Upgrade"))
 		case query.Get("cluster") != t.options.Cluster || query.Get("to") != t.options.Name:
 			problem = fmt.Sprintf("this is %s of %s, not %s of %s: check origin.nodes",
 				t.options.Name, t.options.Cluster, query.Get("to"), query.Get("cluster"))

@@ -28,10 +28,11 @@ import (
 )
 
 const (
-	protocol     = "freshet-raft/1"
+	// protocol rises with every change to messages or log entries that an older node would misread or skip.
+	protocol     = "freshet-raft/2"
 	messagesPath = "/raft/messages"
 	snapshotPath = "/raft/snapshot"
-	// clusterIDHeader is in both the request and its answer, since a node of an older release checks neither.
+	// clusterIDHeader is in both the request and its answer, and each end checks the other's.
 	clusterIDHeader = "Freshet-Cluster-Id"
 	// snapshotSilence allows for a sender or a receiver that is waiting for its disk.
 	snapshotSilence = 10 * time.Second
@@ -221,13 +222,8 @@ func awaitUpgrade(reader *bufio.Reader, request *http.Request, own clusterid.ID)
 
 // checkClusterID returns why a node must not talk to the one that sent a header, or "".
 func checkClusterID(own clusterid.ID, header http.Header) (problem string) {
-	switch theirs := clusterid.ID(header.Get(clusterIDHeader)); {
-	case theirs == clusterid.None && own == clusterid.Legacy:
-		return "" // an upgrade is under way
-	case theirs == clusterid.None:
-		// Such a release skips the entries that it does not know, and could then lead with other rows.
-		return "one of the two runs a release without cluster ids, and this cluster has passed that: upgrade it"
-	case !own.Matches(theirs):
+	theirs := clusterid.ID(header.Get(clusterIDHeader))
+	if !own.Matches(theirs) {
 		return fmt.Sprintf("one of the two belongs to %s, and the other to %s: see `freshet status`", own.Describe(), theirs.Describe())
 	}
 	return ""

@@ -56,6 +56,28 @@ func TestOnlyListedNodesOfTheClusterAreServed(t *testing.T) {
 	}
 }
 
+func TestANodeOfAnOlderProtocolIsToldWhatToDo(t *testing.T) {
+	source, address := start(t, "one", "a")
+	source.SetPeers(map[string]string{"b": "127.0.0.1:0"})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+messagesPath+"?cluster=one&from=b&to=a", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {"freshet-raft/1"}, clusterIDHeader: {string(anID())}}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusForbidden {
+		t.Fatalf("it was answered with %s", response.Status)
+	}
+	reason, _ := io.ReadAll(response.Body)
+	if !strings.Contains(string(reason), "stop every origin node, and start them all on the same version") {
+		t.Errorf("it was told %q", reason)
+	}
+}
+
 func FuzzFrame(f *testing.F) {
 	f.Add([]byte("a payload of some length"), uint(3))
 	f.Fuzz(func(t *testing.T, payload []byte, bit uint) {

@@ -26,10 +26,8 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
-	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
@@ -206,18 +204,8 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 		return nil, err
 	}
 	h.node.Store(node)
-	h.lookups.Open(lookup.Source{Node: node, Partitions: partitions, Pacer: pacer, Described: describedTables(cluster)})
+	h.lookups.Open(lookup.Source{Node: node, Partitions: partitions, Pacer: pacer})
 	return node, nil
-}
-
-// describedTables returns the tables that a relay named when the host joined. They
-// matter only behind a relay of a release without a catalog, which takes them from its own file.
-func describedTables(cluster *freshetv1.DescribeResponse) *catalog.Catalog {
-	described := &catalog.Catalog{Tables: map[string]row.Table{}}
-	for _, table := range cluster.Tables {
-		described.Tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), int(table.Dimension))
-	}
-	return described
 }
 
 // checkCluster lets all pass while the host has no id, since it then refuses every lookup in the usual way.

@@ -15,8 +15,10 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -124,6 +126,8 @@ func (r *region) startOrigin(listener *port.Port) {
 	}
 	r.publish(items, nil)
 	exchange := link.NewExchange(r.origin.Node, self, partition.Shape{Partitions: partitions, Groups: cluster.Groups}, r.log("o1"))
+	exchange.Cluster = idcheck.New(replica.Origin, clusterid.New([16]byte{1}), nil, r.log("o1"))
+	exchange.Cluster.SetStanding(clusterid.Confirmed)
 	exchange.SetBudgets(cluster.Budgets("training"), 0)
 	exchange.SetShare(link.Share{Senders: 1, Kept: 1})
 	r.run(listener.Serve)

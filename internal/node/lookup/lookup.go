@@ -76,14 +76,14 @@ func (s *Service) find(name string) (*shardRows, row.Table, error) {
 	if err := held.Node.Cluster.Trouble(); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
-	if table, recorded := held.catalog().Table(name); recorded {
+	if table, recorded := held.Node.Replica.Catalog().Table(name); recorded {
 		return held, table, nil
 	}
 	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
 	if err := held.Node.Ready(); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
-	known := held.catalog()
+	known := held.Node.Replica.Catalog()
 	if table, recorded := known.Table(name); recorded {
 		return held, table, nil
 	}

@@ -2,7 +2,6 @@
 package lookup
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"sync"
@@ -12,7 +11,6 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/background"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/port"
@@ -67,8 +65,6 @@ type Source struct {
 	Partitions int
 	// Pacer is told of each lookup, so that the node's other work can make way.
 	Pacer *background.Pacer
-	// Described, if not nil, stands in until a catalog has come with the rows.
-	Described *catalog.Catalog
 }
 
 // shardRows is the rows that a service answers from.
@@ -80,8 +76,6 @@ type shardRows struct {
 	batches sync.Pool
 	region  string
 }
-
-func (r *shardRows) catalog() *catalog.Catalog { return cmp.Or(r.Node.Replica.Catalog(), r.Described) }
 
 // Open lets the service answer, whenever the copies are ready.
 func (s *Service) Open(source Source) {

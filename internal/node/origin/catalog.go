@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -30,9 +29,6 @@ import (
 //  2. The leader of group 0 proposes what most files agree on. Its log decides.
 //  3. The leader of each other group, once it knows of the decision, logs a copy.
 //  4. Only then does that group take publishes to the table.
-//
-// While a cluster is upgraded from a release without a catalog, one node at a time, the first new node has
-// nobody to agree with. So until there is a catalog, a node that sees an older one goes by its file, as that one does.
 
 const (
 	// A node polls every pollSoon while its file differs from the catalog, and otherwise every pollEvery.
@@ -48,15 +44,6 @@ const noCatalog = "this node does not know the cluster's tables yet. They are re
 	"and more than half of the origin nodes are up with the same staleness.bound in their files"
 
 var errNoCatalog = status.Error(codes.Unavailable, noCatalog)
-
-// catalogInForce returns the catalog by which this node answers clients, or nil.
-func (o *origin) catalogInForce() *catalog.Catalog {
-	known := o.replica.Catalog()
-	if known == nil && o.upgrading.Load() {
-		return o.watcher.Current().Catalog()
-	}
-	return known
-}
 
 // Catalog is part of the CatalogService.
 func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.CatalogResponse, error) {
@@ -122,13 +109,9 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 	poll.LeastRevision = uint64(max(0, time.Now().Unix()))
 	var asking sync.WaitGroup
 	var adding sync.Mutex
-	var outdated atomic.Bool
 	for _, node := range nodes {
 		asking.Go(func() {
 			answer, file, err := o.askForCatalog(ctx, others, node)
-			if status.Code(err) == codes.Unimplemented {
-				outdated.Store(true)
-			}
 			if err != nil {
 				return // status reports a node that is down
 			}
@@ -146,7 +129,6 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 		})
 	}
 	asking.Wait()
-	o.upgrading.Store(outdated.Load())
 	return poll, complete
 }
 
@@ -209,7 +191,7 @@ func (o *origin) leads(number int) (leading bool) {
 // table finds the table that a request names. It waits a little for one that is in this node's file, and about to be recorded.
 func (o *origin) table(ctx context.Context, name string) (config.Table, error) {
 	for deadline := clock.Now() + recordPatience; ; {
-		file, known := o.watcher.Current(), o.catalogInForce()
+		file, known := o.watcher.Current(), o.replica.Catalog()
 		table, err := file.RecordedTable(known, name)
 		if err == nil {
 			return table, nil
@@ -233,9 +215,6 @@ func (o *origin) awaitLogged(ctx context.Context, number int, name string) error
 		if _, logged := o.ledgers[number].Catalog().Table(name); logged {
 			return nil
 		}
-		if o.upgrading.Load() && o.replica.Catalog() == nil {
-			return nil
-		}
 		if !o.leads(number) {
 			return group.ErrNotLeader
 		}
@@ -247,7 +226,7 @@ func (o *origin) awaitLogged(ctx context.Context, number int, name string) error
 
 // catalogTrouble returns what an operator should put right, or nil.
 func (o *origin) catalogTrouble() error {
-	known := o.catalogInForce()
+	known := o.replica.Catalog()
 	if known == nil {
 		return errors.New(noCatalog)
 	}

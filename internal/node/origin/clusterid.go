@@ -97,18 +97,15 @@ func (o *origin) notReady(reason error) error {
 // survey is what the origin nodes say of their ids, by name.
 type survey struct {
 	nodes map[string]*report.Enrolment
-	// silent did not answer, and outdated run a release without ids.
-	silent, outdated []string
+	// silent did not answer.
+	silent []string
 }
 
 func (e *enrolment) survey(ctx context.Context) survey {
 	s := survey{nodes: map[string]*report.Enrolment{}}
 	for _, said := range e.gather(ctx) {
-		name := said.Sender.GetName()
-		s.nodes[name] = said.Enrolment
-		if said.Enrolment == nil {
-			s.nodes[name] = &report.Enrolment{ClusterId: string(clusterid.Legacy)}
-			s.outdated = append(s.outdated, name)
+		if said.Enrolment != nil {
+			s.nodes[said.Sender.GetName()] = said.Enrolment
 		}
 	}
 	s.nodes[e.name] = e.report()
@@ -187,7 +184,7 @@ func (e *enrolment) step(ctx context.Context) error {
 		if holders > 1 || len(s.silent) == 0 || clock.Now()-e.started > hearingTime {
 			return e.take(prevailing, founding)
 		}
-	case own == clusterid.Legacy && e.maker() == e.name && len(s.silent)+len(s.outdated) == 0 && holders == len(s.nodes):
+	case own == clusterid.Legacy && e.maker() == e.name && len(s.silent) == 0 && holders == len(s.nodes):
 		return e.take(clusterid.NewUpgraded(randomID()), false)
 	case holders > 1 && own == prevailing:
 		e.checker.SetStanding(clusterid.Confirmed)
@@ -195,18 +192,6 @@ func (e *enrolment) step(ctx context.Context) error {
 		e.checker.SetStanding(clusterid.Foreign)
 	}
 	return e.finishFounding()
-}
-
-// checkUpgraded returns a gRPC status if some member runs a release without ids. That release skips
-// the entries that it does not know, such as an override's. Once there is an id, no such member is let in.
-func (e *enrolment) checkUpgraded(ctx context.Context) error {
-	if e.checker.ID() != clusterid.Legacy {
-		return nil
-	}
-	if outdated := e.survey(ctx).outdated; len(outdated) > 0 {
-		return status.Errorf(codes.FailedPrecondition, "first upgrade or stop %s: the release there would not follow an override", strings.Join(outdated, " and "))
-	}
-	return nil
 }
 
 // maker names the one node that may make an id.

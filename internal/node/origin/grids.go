@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -42,8 +41,7 @@ func (o *origin) withFlags(entry []byte, rows *freshetv1.Rows) []byte {
 	if rows.Bulk && slices.ContainsFunc(cluster.Tables, isSteered) {
 		flags |= ledger.Bulk
 	}
-	// Until the cluster has an id, some member may run a release that would skip a flagged entry.
-	if flags == 0 || o.cluster.ID() == clusterid.Legacy {
+	if flags == 0 {
 		return entry
 	}
 	return ledger.WithFlags(entry, flags)

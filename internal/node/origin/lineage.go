@@ -133,7 +133,7 @@ func (o *origin) overrideEntry(group int) []byte {
 
 // AcceptLoss is part of the MembershipService.
 func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRequest) (*freshetv1.AcceptLossResponse, error) {
-	if err := o.checkOverride(ctx, request.AcceptDataLoss); err != nil {
+	if err := checkOverride(request.AcceptDataLoss); err != nil {
 		return nil, err
 	}
 	var behind []int
@@ -164,9 +164,9 @@ func (o *origin) AcceptLoss(ctx context.Context, request *freshetv1.AcceptLossRe
 	return response, nil
 }
 
-func (o *origin) checkOverride(ctx context.Context, acceptDataLoss bool) error {
+func checkOverride(acceptDataLoss bool) error {
 	if !acceptDataLoss {
 		return invalid(errors.New("accept_data_loss: an override can lose acknowledged rows: set it to go ahead"))
 	}
-	return o.enrolment.checkUpgraded(ctx)
+	return nil
 }

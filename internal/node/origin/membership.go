@@ -48,7 +48,7 @@ func (o *origin) seats(node string) bool {
 
 // PlanOverride is part of the MembershipService.
 func (o *origin) PlanOverride(ctx context.Context, request *freshetv1.PlanOverrideRequest) (*freshetv1.PlanOverrideResponse, error) {
-	if err := o.checkOverride(ctx, true); err != nil {
+	if err := checkOverride(true); err != nil {
 		return nil, err
 	}
 	response := &freshetv1.PlanOverrideResponse{Plans: map[uint32]*freshetv1.OverridePlan{}}
@@ -65,7 +65,7 @@ func (o *origin) PlanOverride(ctx context.Context, request *freshetv1.PlanOverri
 
 // Override is part of the MembershipService.
 func (o *origin) Override(ctx context.Context, request *freshetv1.OverrideRequest) (*freshetv1.OverrideResponse, error) {
-	if err := o.checkOverride(ctx, request.AcceptDataLoss); err != nil {
+	if err := checkOverride(request.AcceptDataLoss); err != nil {
 		return nil, err
 	}
 	var held []int

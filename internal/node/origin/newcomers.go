@@ -59,14 +59,14 @@ func (n *newcomers) trouble() error {
 }
 
 func (o *origin) observeNewcomers() {
-	o.newcomers.observe(o.watcher.Current(), o.catalogInForce(), o.replica.Peers())
+	o.newcomers.observe(o.watcher.Current(), o.replica.Catalog(), o.replica.Peers())
 }
 
 // withholdsCatalog reports whether a relay that has no catalog must be turned away.
 // A node that has none itself cannot tell what it would send later, unless the cluster is new.
 func (o *origin) withholdsCatalog(relay replica.Identity) bool {
 	o.observeNewcomers()
-	known := o.catalogInForce()
+	known := o.replica.Catalog()
 	if o.newcomers.welcome.Load() || isOldRelay(known, relay) {
 		return false
 	}

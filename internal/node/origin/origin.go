@@ -84,8 +84,6 @@ type origin struct {
 	// rescuing has a lock for each group, with which a rescue holds publishes back between its comparison
 	// and its entry. That only spares it from comparing again: the ledger refuses a rescue that was overtaken.
 	rescuing []sync.RWMutex
-	// upgrading says that some origin node runs a release without a catalog.
-	upgrading atomic.Bool
 	// leaders passes on the calls of clients that do not find leaders themselves.
 	leaders  *leader.Finder
 	intake   *intake
@@ -350,7 +348,7 @@ func (o *origin) ready() error {
 func (o *origin) Describe(_ context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	description := o.watcher.Current().Describe(o.self.Name)
 	o.cluster.Describe(description)
-	if !config.Overlay(description, o.catalogInForce(), request) {
+	if !config.Overlay(description, o.replica.Catalog(), request) {
 		if err := o.cluster.Trouble(); err != nil {
 			return nil, o.notReady(err)
 		}

@@ -24,7 +24,7 @@ func TestASilentSenderConfirmsNoBudget(t *testing.T) {
 		for _, relay := range c.current {
 			relay.Hosts = newHostCounts()
 		}
-		status := merge(testConfig(t), []*report.ReportResponse{{Sender: &report.Sender{Name: "o1"}, Relays: c.current, SilentRelays: c.silent}})
+		status := merge(testConfig(t), []*report.ReportResponse{{Enrolment: enrolled, Sender: &report.Sender{Name: "o1"}, Relays: c.current, SilentRelays: c.silent}})
 		if back := status.Links[1]; back.BudgetBitsPerSecond != c.budget || !slices.Equal(back.UnconfirmedBy, c.unconfirmedBy) {
 			t.Errorf("%s: status shows %v", name, back)
 		}

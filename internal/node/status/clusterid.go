@@ -23,10 +23,7 @@ var (
 )
 
 func idOf(origin *report.ReportResponse) clusterid.ID {
-	if origin.Enrolment == nil {
-		return clusterid.Legacy
-	}
-	return clusterid.ID(origin.Enrolment.ClusterId)
+	return clusterid.ID(origin.Enrolment.GetClusterId())
 }
 
 // withoutForeign returns the id of the running cluster, and the reports with what nodes

@@ -18,6 +18,9 @@ import (
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
+// enrolled is what each origin node says of its cluster.
+var enrolled = &report.Enrolment{ClusterId: "0123456789abcdef0123456789abcdef"}
+
 func testConfig(t testing.TB) *config.Config {
 	cluster, err := config.Parse([]byte(`
 cluster: test
@@ -45,8 +48,9 @@ func newScene(hosts int) *scene {
 	s := &scene{relays: []string{"r1", "r2"}, age: 90 * time.Second, hosts: map[string]*report.Host{}}
 	for i := range 3 {
 		s.origins = append(s.origins, &report.ReportResponse{
-			Sender: &report.Sender{Name: fmt.Sprint("o", i+1), Links: []*report.Link{{To: "eu", BudgetBitsPerSecond: 10e6, UsedBitsPerSecond: 3e6, BacklogRows: 500}}},
-			Groups: []*report.Group{{Leading: i == 1}},
+			Enrolment: enrolled,
+			Sender:    &report.Sender{Name: fmt.Sprint("o", i+1), Links: []*report.Link{{To: "eu", BudgetBitsPerSecond: 10e6, UsedBitsPerSecond: 3e6, BacklogRows: 500}}},
+			Groups:    []*report.Group{{Leading: i == 1}},
 		})
 	}
 	s.origins[1].Sender.Links[0].PartitionsFed = 2
@@ -308,7 +312,7 @@ func FuzzReports(f *testing.F) {
 		state.Peers = []replica.PeerStatus{{Identity: replica.Identity{Role: replica.Host}, Report: encoded}}
 		newTestRelay("r1").observe(0, state)
 		if said := (&report.Relay{}); proto.Unmarshal(encoded, said) == nil {
-			reports := []*report.ReportResponse{{Relays: []*report.Relay{said}}}
+			reports := []*report.ReportResponse{{Enrolment: enrolled, Relays: []*report.Relay{said}}}
 			Print(&strings.Builder{}, merge(cluster, reports))
 			auditOutcome(cluster, nil, newestRelays(reports), time.Second)
 		}

@@ -8,7 +8,7 @@ import (
 
 func TestVerifyNamesOnlyMembersFoundWrongSinceItBegan(t *testing.T) {
 	reports := func(groups ...*report.Group) []*report.ReportResponse {
-		return []*report.ReportResponse{{Sender: &report.Sender{Name: "o1"}, Groups: groups}}
+		return []*report.ReportResponse{{Enrolment: enrolled, Sender: &report.Sender{Name: "o1"}, Groups: groups}}
 	}
 	found := divergences(
 		reports(&report.Group{Group: 0, Outvoted: 1}, &report.Group{Group: 1, Outvoted: 1}),

@@ -353,25 +353,6 @@ func TestAGivenUpHistoryGivesWayToALearner(t *testing.T) {
 	}
 }
 
-// It would take a snapshot, and with it a lead in which the writers that the override fenced could publish again.
-func TestAnEarlierReleaseGetsNoSeatInAGroupThatWasOverridden(t *testing.T) {
-	playChecked(t, func(w *world, r *rescues) {
-		earlier := w.machines[2]
-		earlier.claimsAsEarlierRelease = true
-		r.changeDisks(map[*machine]*disk.Memory{earlier: disk.NewMemory()})
-		r.awaitWhole() // as in any upgrade
-		r.restoreAndAccept()
-		r.publishAWhile()
-		r.changeDisks(map[*machine]*disk.Memory{earlier: disk.NewMemory()})
-		r.run(15 * time.Second)
-		if earlier.process.status(0).Voting {
-			r.violate("%s has been given a seat", earlier.name)
-		}
-		earlier.claimsAsEarlierRelease = false
-		r.awaitWhole()
-	})
-}
-
 // The node may have other groups that would go back to the backup, and the command cannot learn that.
 func TestALeaderDoesNotGoOnWithoutAnOverriddenNodeThatTheCommandHasNotReached(t *testing.T) {
 	playChecked(t, func(w *world, r *rescues) {

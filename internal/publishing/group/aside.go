@@ -46,12 +46,6 @@ func (m *member) leave(now time.Duration) (waiting string) {
 		if !s.Voter || !m.seated(now, s.Node) {
 			continue
 		}
-		if h.Log == nil { // an earlier release cannot judge, but without an override it has all that was acknowledged
-			if answered = true; sameEra {
-				last = m.hard.Commit
-			}
-			continue
-		}
 		if h.Verdict == nil || h.Verdict.Of != m.subject() && !m.heldBy(h.answer) {
 			continue
 		}

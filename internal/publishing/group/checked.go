@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -28,7 +27,7 @@ func (g *group) learnChecked(h heard) {
 }
 
 // recent reports whether an answer was given lately. One that has only been read lately may have waited out a pause of this node.
-func (h heard) recent(now time.Duration) bool { return now-cmp.Or(h.AskedAt, h.at) < absence }
+func (h heard) recent(now time.Duration) bool { return now-h.AskedAt < absence }
 
 // stillSeated is seated, by an answer that is recent.
 func (g *group) stillSeated(now time.Duration, node string) bool {

@@ -89,15 +89,6 @@ func (n *Node) MisplaceCachedEntry(random *rand.Rand) {
 	})
 }
 
-// AsOfEarlierRelease leaves out of a claim what that would not say.
-func (m Message) AsOfEarlierRelease() Message {
-	if m.question != nil {
-		q := *m.question
-		q.KnowsOverrides, m.question = false, &q
-	}
-	return m
-}
-
 // FlipNewestSum damages the sum of each member's last entry.
 func (n *Node) FlipNewestSum() {
 	for _, g := range n.groups {

@@ -73,8 +73,6 @@ type member struct {
 	fetchAt    time.Duration
 
 	seen seenWrites
-	// refusedRelease is the last node whose claim was refused for its release.
-	refusedRelease string
 }
 
 type pendingRoster struct {

@@ -36,13 +36,11 @@ type question struct {
 	// is still Seen. The condition makes a late or repeated claim harmless.
 	Claim uint64
 	Seen  roster
-	// KnowsOverrides says that the asker applies all that an override does. An earlier release may let fenced writers back.
-	KnowsOverrides bool `json:",omitempty"`
 	// Log describes the asker's log, which Subject names, if it has a member. See proof.go.
 	Log     *excerpt `json:",omitempty"`
 	Subject subject  `json:",omitzero"`
 	// Busy makes this the reply of a node that is running, but cannot answer yet.
-	// An earlier release would take an answer with nothing in it for an empty folder's.
+	// An answer with nothing in it would pass for an empty folder's.
 	Busy bool `json:",omitempty"`
 	// Fitness is the asker's account of itself, if that is new. It rides on a question
 	// and not on an answer, so that it reaches a node whose own messages do not get out.
@@ -52,7 +50,7 @@ type question struct {
 type answer struct {
 	// Start is the question's, and Run names the run of the node that answers.
 	Start, Run uint64
-	// AskedAt is the question's At. An earlier release gives none.
+	// AskedAt is the question's At.
 	AskedAt time.Duration `json:",omitempty"`
 	// Roster is the newest that the node knows to be committed.
 	Roster roster
@@ -62,14 +60,14 @@ type answer struct {
 	Term uint64
 	// Last includes entries that are not yet durable.
 	Last position
-	// Log describes the member's log, and Verdict is on the asker's. An earlier release gives neither.
+	// Log describes the member's log, and Verdict is on the asker's. A node without a member gives neither.
 	Log     *excerpt `json:",omitempty"`
 	Verdict *verdict `json:",omitempty"`
 	// Leading says that the member leads in Term. Working and Eligible are what its methods of
 	// those names report, and Differing is its handicap.
 	Leading, Working, Eligible bool `json:",omitempty"`
 	Differing                  int  `json:",omitempty"`
-	// Written is the member's lastWritten. An earlier release gives none.
+	// Written is the member's lastWritten.
 	Written int64 `json:",omitempty"`
 	// WrittenSinceOverride is from the member's Condition.
 	WrittenSinceOverride bool `json:",omitempty"`
@@ -80,7 +78,7 @@ type answer struct {
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
 	Warm  bool
 	Reach int
-	// Unchecked is the opposite of Node.Checked, so that an earlier release counts as checked.
+	// Unchecked is the opposite of Node.Checked.
 	Unchecked bool `json:",omitempty"`
 	// Copied is what Node.SetCopied was last told.
 	Copied bool `json:",omitempty"`
@@ -127,7 +125,7 @@ func (m Message) Size() int {
 //	| 1 byte: kind | 4: group | 8: era | JSON of a question or an answer
 //	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data | seals
 //
-// In an append, seals has each entry's seal, or zeros. An earlier release sends none, and ignores ours.
+// In an append, seals has each entry's seal, or zeros.
 func (m Message) Encode() [][]byte {
 	front := make([]byte, envelopeBytes, 128)
 	binary.LittleEndian.PutUint32(front[1:], uint32(m.Group))
@@ -211,7 +209,10 @@ func decodeRaft(body []byte) (*raftpb.Message, error) {
 			return nil, errors.New("entries are not consecutive")
 		}
 	}
-	if r.GetType() == raftpb.MsgApp && len(body) == sealBytes*len(r.Entries) {
+	if r.GetType() == raftpb.MsgApp {
+		if len(body) != sealBytes*len(r.Entries) {
+			return nil, errors.New("its entries come without their checksums")
+		}
 		for i, e := range r.Entries {
 			if seal := body[sealBytes*i:][:sealBytes]; isSealed(seal) {
 				e.Data = slices.Concat(seal, e.Data)

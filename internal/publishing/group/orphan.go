@@ -46,7 +46,7 @@ type orphanLog struct {
 
 // A term is known by its first entry, which is soon trimmed. So before each trim the log is given, for each member, a bootstrap
 // as of its checkpoint. A group's own would drop its entries, so this one goes under the group's number plus trimmedGroups.
-// The log repeats it in every segment. An earlier release takes it for that of a group that it does not have.
+// The log repeats it in every segment.
 const trimmedGroups = 1 << 30
 
 // bootstrapAtCheckpoint describes a log that would start from the member's checkpoint.

@@ -163,8 +163,7 @@ func (m *member) betterSurvivor(now time.Duration) string {
 	handicap := m.handicap(now)
 	for _, node := range slices.Sorted(maps.Keys(m.answers)) {
 		a := m.answers[node]
-		eligible := a.Eligible || a.Log == nil && m.known.has(a.ID)
-		if m.up(now, node) && eligible && cmp.Or(cmp.Compare(handicap, a.Differing), a.Last.compare(m.last), cmp.Compare(m.name(), node)) > 0 {
+		if m.up(now, node) && a.Eligible && cmp.Or(cmp.Compare(handicap, a.Differing), a.Last.compare(m.last), cmp.Compare(m.name(), node)) > 0 {
 			return node
 		}
 	}

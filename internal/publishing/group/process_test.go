@@ -28,7 +28,6 @@ type machine struct {
 	backups []*disk.Memory
 	// A write takes leastDiskTime and up to diskTime more.
 	leastDiskTime, diskTime time.Duration
-	claimsAsEarlierRelease  bool
 	wallSkew                time.Duration
 	process                 *process // nil while it is down
 	replicas                []*exporter.Node
@@ -178,9 +177,6 @@ func (p *process) tick() {
 func (p *process) status(number int) group.Status { return p.node.Status(p.clock())[number] }
 
 func (p *process) Send(node string, message group.Message) {
-	if p.claimsAsEarlierRelease {
-		message = message.AsOfEarlierRelease()
-	}
 	if p.alive() {
 		p.send(p.machine, node, message)
 	}

@@ -114,14 +114,13 @@ func (m *member) heldBy(a *answer) bool {
 
 // takeProof lets the member follow a leader that has vouched for its log.
 func (m *member) takeProof(now time.Duration, from string, h heard) {
-	earlierRelease := h.ID != 0 && h.Log == nil // it cannot judge, and only an upgrade runs two releases
-	if !earlierRelease && !(h.Leading && m.heldBy(h.answer) && !h.differs) || h.Term < m.hard.Term {
-		return
+	if !h.Leading || h.Term < m.hard.Term {
+		return // not a current leader
 	}
-	if earlierRelease && !slices.ContainsFunc(m.held, func(held heldMessage) bool { return held.from == from }) {
-		return // its answer does not say whether it leads
+	if h.differs || !m.heldBy(h.answer) {
+		return // following it could lose committed entries
 	}
-	m.hasOwnTail = !earlierRelease && !h.Verdict.HoldsAll && h.Verdict.Void == 0
+	m.hasOwnTail = !h.Verdict.HoldsAll && h.Verdict.Void == 0
 	if m.hasOwnTail && h.Verdict.MayHaveLost {
 		if !m.saving { // or else at a later answer
 			m.setAside("it has entries that the group went on without, perhaps from a backup", false, m.last.Index)

@@ -52,7 +52,7 @@ func (g *group) ask(now time.Duration) {
 	if g.waiting != "" || m != nil && (m.last.compare(m.floor) < 0 || m.loaded && m.leadership != nil) {
 		g.askAt = now + askEagerly
 	}
-	q := &question{Start: g.node.start, At: now, Silent: m != nil && !m.admitted, Claim: g.claim, Seen: g.known, KnowsOverrides: g.claim != 0}
+	q := &question{Start: g.node.start, At: now, Silent: m != nil && !m.admitted, Claim: g.claim, Seen: g.known}
 	if m != nil {
 		q.Log, q.Subject = m.excerpt(), m.subject()
 	}

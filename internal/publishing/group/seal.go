@@ -25,7 +25,6 @@ import (
 //	applying    the log's checksum is used. The machine is damaged, and is loaded again from the checkpoint and the log on disk
 //
 // On disk the log's own checksum takes over, and in a message the seals follow the entries.
-// So a release that knows no seals can read both.
 
 const (
 	sealMark  = 0xff

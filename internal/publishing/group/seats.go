@@ -73,13 +73,6 @@ func (n *Node) Founded() bool {
 
 // grantClaim puts a new id in a node's seat, as a learner.
 func (m *member) grantClaim(node string, q *question) {
-	if q.Claim != 0 && m.roster.Era != 0 && !q.KnowsOverrides {
-		if m.refusedRelease != node {
-			m.log.Error("a node of an earlier release gets no seat in a group that has been overridden: start it on this release", "node", node)
-		}
-		m.refusedRelease = node
-		return
-	}
 	if number := m.roster.seatOf(node); q.Claim != 0 && q.Seen == m.roster && number >= 0 {
 		_ = m.reseat(number, seat{Node: node, ID: q.Claim}) // the node will ask again
 	}

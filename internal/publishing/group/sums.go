@@ -8,7 +8,7 @@ package group
 //     the receiver's log is dropped. So nothing is applied on top of another future, or counted for it.
 //   - A verdict (proof.go) has the sums of the last entries that both logs have, so that the two are known to differ.
 //
-// A sum of zero is unknown, and contradicts nothing: an earlier release sends none, and its checkpoints have none.
+// A sum of zero is unknown, and contradicts nothing: the oldest format of checkpoint has none.
 // Nor are the sums of trimmed entries known, but for those that another node last asked about.
 //
 // Every sum has even parity. One with a flipped bit is odd, as are all that are made from it, and those are unknown too.

@@ -53,7 +53,7 @@ func TestAMessageOfAnotherFutureContradictsALog(t *testing.T) {
 			message.Entries = entries[c.restsOn:]
 		}
 		if ours.contradictMessage(message) {
-			t.Errorf("%s: an earlier release's, which has no sum, is dropped", name)
+			t.Errorf("%s: it is dropped while its sum is unknown", name)
 		}
 		theirs.sign(message)
 		sent, err := Decode(slices.Concat(Message{raft: message}.Encode()...))

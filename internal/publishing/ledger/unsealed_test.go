@@ -50,7 +50,7 @@ func (s *sealedRegion) join(a, b *replica.Node) {
 	s.links = append(s.links, [2]*replica.Peer{a.Connect(s.now, b.Options().Self, func() {}), b.Connect(s.now, a.Options().Self, func() {})})
 }
 
-// lead replaces the leader by one that has this log. One of the earlier release makes no seals.
+// lead replaces the leader by one that has this log. One that makes no seals leaves what the oldest folders hold.
 func (s *sealedRegion) lead(log [][]byte, seals bool) {
 	for _, ends := range s.links[1:] {
 		ends[0].Close()
@@ -134,13 +134,24 @@ func (s *sealedRegion) expectHaltedOn(backup [][]byte) {
 	}
 }
 
-// A leader of the earlier release has published on a log that has a key, and the disks have been rolled back.
-func TestMarksThatAnEarlierReleaseDidNotSealHaltARestoredGroup(t *testing.T) {
+// recallUnsealed restarts the relays on folders which say that some of their versions came without a seal.
+func (s *sealedRegion) recallUnsealed() {
+	for _, relay := range s.relays {
+		kept, _ := relay.Seals()
+		seals := kept[0]
+		seals.Unsealed = true
+		relay.RecallSeals(map[int]history.Seals{0: seals})
+	}
+}
+
+// The relays' folders have versions that no seal covers, and the origin's disks have been rolled back.
+func TestStoredMarksWithoutSealsHaltARestoredGroup(t *testing.T) {
 	s := newSealedRegion(t, math.Inf(1))
 	backup := slices.Clone(s.log)
 	s.lead(backup, false)
 	s.publishAndFeed(2)
 	s.pass(2 * time.Second)
+	s.recallUnsealed()
 	s.expectHaltedOn(backup)
 }
 
@@ -160,6 +171,9 @@ func TestARelayKeepsSealsAgainOnceALeaderMakesThem(t *testing.T) {
 	for _, seals := range []bool{true, false, true} {
 		s.lead(s.log, seals)
 		s.publishAndFeed(byte(s.lives))
+		if !seals {
+			s.recallUnsealed()
+		}
 		for _, relay := range s.relays {
 			kept, _ := relay.Seals()
 			relay.RecallSeals(kept) // as after a restart
