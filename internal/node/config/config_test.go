@@ -99,7 +99,7 @@ func TestMistakesNameTheFieldAndTheFix(t *testing.T) {
 		{"from: europe", "from: training", "links[2]: \"training to asia\" is already used"},
 		{"  - {from: training, to: asia", "#", "add {from: training, to: asia, budget: 10Gbps}"},
 		{"10Gbps", "10GBps", "links[0].budget: \"10GBps\" is not a rate"},
-		{"10Gbps", "10mbps", "allow at least 100kbps"},
+		{"10Gbps", "10kbps", "allow at least 100kbps"},
 	} {
 		if _, err := Parse(example(t, test.old, test.new)); err == nil || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("with %q: got %v, want %q", test.new, err, test.want)

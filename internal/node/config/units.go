@@ -12,35 +12,6 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// Rate is a number of bits a second.
-type Rate float64
-
-// MinimumBudget leaves room for rows beside the pings and reports on a link.
-const MinimumBudget Rate = 100e3
-
-// ParseRate reads a rate such as "10Gbps" or "66.7Mbps". The unit is
-// required and its case matters, because "MBps" would mean eight times as much.
-func ParseRate(text string) (Rate, error) {
-	bits, unit, err := humanize.ParseSI(strings.Replace(text, "Kbps", "kbps", 1))
-	if err != nil || unit != "bps" || math.IsInf(bits, 0) {
-		return 0, fmt.Errorf("%q is not a rate: write bits a second, such as 10Gbps, 66.7Mbps or 500kbps", text)
-	}
-	return Rate(bits), nil
-}
-
-func (r Rate) String() string {
-	value, prefix := humanize.ComputeSI(math.Round(float64(r)))
-	return strconv.FormatFloat(value, 'g', 4, 64) + prefix + "bps"
-}
-
-func parseBudget(text string) (Rate, error) {
-	budget, err := ParseRate(text)
-	if err == nil && budget < MinimumBudget {
-		err = fmt.Errorf("%s is too little to keep a link alive: allow at least %s", text, MinimumBudget)
-	}
-	return budget, err
-}
-
 func parseDuration(text string) (time.Duration, error) {
 	duration, err := time.ParseDuration(text)
 	if err != nil || duration < time.Second {
