@@ -274,7 +274,7 @@ func (r *run) configuration() string {
 			}
 		}
 	}
-	b.WriteString("origin:\n  site: training\n")
+	fmt.Fprintf(&b, "origin:\n  site: training\n  networks: %s\n", networks(0))
 	if l.egress > 0 {
 		fmt.Fprintf(&b, "  egress: %dkbps\n", l.egress/1000)
 	}
@@ -285,7 +285,7 @@ func (r *run) configuration() string {
 		if site == l.unlisted {
 			continue
 		}
-		fmt.Fprintf(&b, "  - name: %s\n    relays:\n", sites[site])
+		fmt.Fprintf(&b, "  - name: %s\n    networks: %s\n    relays:\n", sites[site], networks(site))
 		list(site, "      ")
 	}
 	b.WriteString("links:\n")

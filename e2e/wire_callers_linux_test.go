@@ -13,7 +13,6 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/knownbug"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/window"
 )
@@ -172,9 +171,6 @@ func TestRefusalsOfACallerOnANodesMachineStayWithinTheBudget(t *testing.T) {
 
 // As in TestAnExportFromAnotherSiteStaysWithinTheBudget, but the operator's machine is in no relay's subnet, and the file has no `networks`.
 func TestAnExportFromAMachineThatNothingPlacesStaysWithinTheBudget(t *testing.T) {
-	if knownbug.StillFails(t, `during the export, training>europe was over its budget`) {
-		return
-	}
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(1e6, wireToEurope)})
 	r.fill(wireToEurope, 2*time.Minute)
 	machine := r.in("europe")[0].Machine

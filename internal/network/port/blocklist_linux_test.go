@@ -15,7 +15,7 @@ import (
 
 func TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile(t *testing.T) {
 	for _, each := range []struct{ listen, caller string }{{"127.0.0.1:0", "127.0.0.1"}, {"[::1]:0", "::1"}} {
-		listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.MustParseAddrPort(each.listen)))
+		listener, err := listenTCP(each.listen)
 		if err != nil && each.caller == "::1" {
 			t.Logf("this machine has no IPv6: %v", err)
 			continue

@@ -29,7 +29,7 @@ func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
 	served := make(chan error)
 	go func() { served <- p.Serve(ctx) }()
 	defer func() { stop(); <-served }()
-	for loopback := netip.MustParseAddr("127.0.0.1"); p.Sites.Elsewhere(loopback, loopback) == ""; {
+	for loopback := netip.MustParseAddr("127.0.0.1"); p.Sites.Place(loopback, loopback) == p.Sites.Own(); {
 		time.Sleep(time.Millisecond)
 	}
 
@@ -76,7 +76,7 @@ func TestACallerThatCameBeforeTheSitesWereKnownIsRefusedAfterwards(t *testing.T)
 	}
 
 	p.Sites.Set([]sites.Site{{Name: "training", Networks: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}}})
-	for loopback := netip.MustParseAddr("127.0.0.1"); p.Sites.Elsewhere(loopback, loopback) == ""; {
+	for loopback := netip.MustParseAddr("127.0.0.1"); p.Sites.Place(loopback, loopback) == p.Sites.Own(); {
 		time.Sleep(time.Millisecond)
 	}
 	time.Sleep(time.Second)

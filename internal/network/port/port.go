@@ -99,12 +99,21 @@ type Port struct {
 	published               grpc_health_v1.HealthCheckResponse_ServingStatus
 }
 
-// Listen opens the port. Connections wait in the kernel until Serve is called.
-func Listen(address string, security Security, options ...grpc.ServerOption) (*Port, error) {
-	// Keep-alive probes and multipath options are bytes that no budget has allowed.
+// listenTCP listens without keep-alive probes or multipath options, which are bytes that no budget has allowed.
+// A multipath socket would take no filter either, and the blocklist needs one.
+func listenTCP(address string) (*net.TCPListener, error) {
 	config := net.ListenConfig{KeepAlive: -1, Control: limitAnswersToSYNs}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+// Listen opens the port. Connections wait in the kernel until Serve is called.
+func Listen(address string, security Security, options ...grpc.ServerOption) (*Port, error) {
+	listener, err := listenTCP(address)
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose a free address of this machine with --listen", err)
 	}
@@ -116,7 +125,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 		HTTP:     http.NewServeMux(),
 		Metrics:  prometheus.NewRegistry(),
 		Ready:    func() error { return nil },
-		listener: listener.(*net.TCPListener),
+		listener: listener,
 		rpc:      newBranch(listener.Addr()),
 		web:      newBranch(listener.Addr()),
 		probes:   newBranch(listener.Addr()),

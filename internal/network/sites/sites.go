@@ -1,7 +1,7 @@
 // Package sites tells from a caller's address which site it is in.
 //
-// Only feeds are held to the budgets, so a node takes no other call from another site. Once its own has been given
-// networks, it takes none from an address that shows no site either. A client's certificate cannot say
+// Only feeds are held to the budgets, so a node takes no other call from another site,
+// nor from an address that is in no site, which may be across a link too. A client's certificate cannot say
 // where it is, since one folder is copied to wherever it is needed.
 package sites
 
@@ -169,14 +169,6 @@ func subnetOf(address netip.Addr) netip.Prefix {
 	return subnet
 }
 
-// Elsewhere returns the other site that a caller is in, or "" if it is in this one or nothing shows where it is.
-func (m *Map) Elsewhere(caller, called netip.Addr) string {
-	if site := m.Place(caller, called); site != m.own {
-		return site
-	}
-	return ""
-}
-
 // TooEarlyFor reports whether Place would only guess at a caller, since the map has yet to be told of any sites. Ask it before Place.
 func (m *Map) TooEarlyFor(caller, called netip.Addr) bool {
 	return !m.table.Load().known && !isNextTo(caller, called)
@@ -194,7 +186,7 @@ func (m *Map) Own() string { return m.own }
 
 // Place returns the site that a caller is in, or "" if it is in none.
 // The smallest network that has the caller decides, and a site that is given none has the subnets of its nodes.
-// Failing that, a caller is in the site of the nodes in its subnet, or else in this one if it has been given no networks.
+// Failing that, a caller is in the site of the nodes in its subnet.
 // To refuse a trainer by mistake would be an outage, so any sign of this site wins.
 func (m *Map) Place(caller, called netip.Addr) string {
 	caller = caller.Unmap().WithZone("")
@@ -223,9 +215,6 @@ func (m *Map) Place(caller, called netip.Addr) string {
 			return m.own
 		}
 		site = subnet.site
-	}
-	if site == "" && !slices.ContainsFunc(table.given, func(given network) bool { return given.site == m.own }) {
-		return m.own
 	}
 	return site
 }

@@ -20,14 +20,14 @@ func TestACallerIsPlacedByNetworkAndThenBySubnet(t *testing.T) {
 		"::ffff:10.1.0.77": "europe",
 		"fd00:1::77":       "europe",
 		"172.20.0.1":       "europe",
-		"172.16.5.1":       "", // the smaller network
-		"10.0.0.77":        "",
-		"10.1.1.77":        "", // near is not enough
-		"10.9.0.77":        "", // both sites have a node there
-		"10.8.0.77":        "", // the subnet on which it called
-		"127.0.1.1":        "",
+		"172.16.5.1":       "training", // the smaller network
+		"10.0.0.77":        "training",
+		"10.1.1.77":        "",         // near is not enough
+		"10.9.0.77":        "training", // both sites have a node there
+		"10.8.0.77":        "training", // the subnet on which it called
+		"127.0.1.1":        "training",
 	} {
-		if got := m.Elsewhere(netip.MustParseAddr(caller), netip.MustParseAddr("10.8.0.2")); got != want {
+		if got := m.Place(netip.MustParseAddr(caller), netip.MustParseAddr("10.8.0.2")); got != want {
 			t.Errorf("%s is placed in %q, and should be in %q", caller, got, want)
 		}
 	}
@@ -48,8 +48,8 @@ func TestANameThatDoesNotResolveSwitchesOffNoRefusal(t *testing.T) {
 	})
 	for _, when := range []string{"with one name gone", "with every lookup failing"} {
 		m.refresh(t.Context())
-		for caller, want := range map[string]string{"10.1.0.77": "europe", "10.9.0.77": ""} {
-			if got := m.Elsewhere(netip.MustParseAddr(caller), netip.MustParseAddr("10.0.0.1")); got != want {
+		for caller, want := range map[string]string{"10.1.0.77": "europe", "10.9.0.77": "training"} {
+			if got := m.Place(netip.MustParseAddr(caller), netip.MustParseAddr("10.0.0.1")); got != want {
 				t.Errorf("%s, %s is placed in %q, and should be in %q", when, caller, got, want)
 			}
 		}
@@ -63,15 +63,15 @@ func TestAWideNetworkTakesNoSubnetFromASiteThatIsGivenNone(t *testing.T) {
 		{Name: "europe", Networks: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}, Nodes: []string{"10.1.0.1:1"}},
 	}
 	for _, each := range []struct{ own, called, caller, want string }{
-		{"training", "10.0.0.1", "10.0.0.77", ""},
+		{"training", "10.0.0.1", "10.0.0.77", "training"},
 		{"training", "10.0.0.1", "10.5.0.77", "europe"},
 		{"europe", "10.1.0.1", "10.0.0.77", "training"},
-		{"europe", "10.1.0.1", "10.5.0.77", ""},
+		{"europe", "10.1.0.1", "10.5.0.77", "europe"},
 	} {
 		m := NewMap(each.own)
 		m.Set(all)
 		m.refresh(t.Context())
-		if got := m.Elsewhere(netip.MustParseAddr(each.caller), netip.MustParseAddr(each.called)); got != each.want {
+		if got := m.Place(netip.MustParseAddr(each.caller), netip.MustParseAddr(each.called)); got != each.want {
 			t.Errorf("in %s, %s is placed in %q, and should be in %q", each.own, each.caller, got, each.want)
 		}
 	}
@@ -83,7 +83,7 @@ func TestACallerThatNothingPlacesIsInNoSite(t *testing.T) {
 	place := func(caller string) string {
 		return m.Place(netip.MustParseAddr(caller), netip.MustParseAddr("10.0.0.1"))
 	}
-	if got := place("10.7.0.1"); got != "training" {
+	if got := place("10.7.0.1"); got != "" {
 		t.Errorf("a map without sites places a caller in %q", got)
 	}
 	m.Set([]Site{
@@ -105,15 +105,14 @@ func TestACallerThatNothingPlacesIsInNoSite(t *testing.T) {
 	}
 }
 
-// Its trainers and rankers may be anywhere, and a file from before `networks` must go on working.
-func TestASiteThatIsGivenNoNetworksServesACallerThatNothingPlaces(t *testing.T) {
+func TestASiteThatIsGivenNoNetworksHasOnlyTheSubnetsOfItsNodes(t *testing.T) {
 	m := NewMap("training")
 	m.Set([]Site{
 		{Name: "europe", Networks: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}, Nodes: []string{"10.1.0.1:1"}},
 		{Name: "training", Nodes: []string{"10.0.0.1:1"}},
 	})
 	m.refresh(t.Context())
-	if got := m.Place(netip.MustParseAddr("10.7.0.1"), netip.MustParseAddr("10.0.0.1")); got != "training" {
+	if got := m.Place(netip.MustParseAddr("10.7.0.1"), netip.MustParseAddr("10.0.0.1")); got != "" {
 		t.Errorf("it is placed in %q", got)
 	}
 }
@@ -126,7 +125,7 @@ func TestAMapThatHasBeenToldNothingPlacesOnlyItsOwnSubnet(t *testing.T) {
 			t.Errorf("that it is too early for %s is %v", caller, got)
 		}
 	}
-	m.Set(nil) // a relay of an earlier release names no sites
+	m.Set([]Site{{Name: "europe"}})
 	if m.refresh(t.Context()); m.TooEarlyFor(netip.MustParseAddr("10.0.0.77"), called) {
 		t.Error("it is still too early once a relay has answered")
 	}

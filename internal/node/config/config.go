@@ -85,10 +85,8 @@ type Origin struct {
 	// then share one copy's delays. Set it when the training site's uplink is narrower than its links together. See journal/routes.md.
 	Egress Rate // limit on all that leaves the site; zero for none
 	Nodes  []Node
-	// Networks has the addresses of the site's machines, as far as the file gives them.
-	// With them, a caller from another site is refused wherever its address is: one export from a region took 18 times its link's
-	// budget. There are none by default because only the operator knows them, and the subnets of the listed nodes stand in. Give them if
-	// a site has machines outside those subnets. See journal/bugs/68-uncounted-traffic.md.
+	// Networks has the addresses of the site's machines. Nodes serve no caller outside them, since
+	// its calls might cross a link outside the budget. If there are none, the subnets of Nodes stand in.
 	Networks []netip.Prefix
 }
 

@@ -16,7 +16,7 @@ const defaultWaitingWeight = 10
 // Precision says how publishers round a table's rows. The zero value is exact.
 type Precision struct {
 	// Auto lets the origin steer the step. It never rounds a dense table.
-	// On the reference workload it took mean staleness from 24 s to 0.06 s, and the error from 76e-6 to 4.5e-6 (docs/benchmarks.md). It
+	// On the reference workload it took mean staleness from 24 s to 0.06 s, and the error from 76e-6 to 4.5e-6 (docs/results.md). It
 	// is off by default because hosts then serve rounded weights, it has been measured only on small models, and it brings 2.7 times as
 	// many rows into each region. Turn it on when rows change faster than the links carry them, and rankers do not need the trainer's
 	// exact bits. See journal/precision-against-its-targets.md.

@@ -17,22 +17,17 @@ func DescribeSites(resolved []sites.Site) (described []*freshetv1.Site) {
 	return described
 }
 
-// DescribedSites undoes DescribeSites. It returns none if any prefix is malformed, since
-// the lost one might be the very sign that a caller is of the host's own site.
+// DescribedSites undoes DescribeSites.
 func DescribedSites(described []*freshetv1.Site) (resolved []sites.Site) {
-	sound := true
 	parse := func(texts []string) (prefixes []netip.Prefix) {
 		for _, text := range texts {
-			prefix, err := netip.ParsePrefix(text)
-			prefixes, sound = append(prefixes, prefix), sound && err == nil
+			prefix, _ := netip.ParsePrefix(text) // a malformed one contains no address
+			prefixes = append(prefixes, prefix)
 		}
 		return prefixes
 	}
 	for _, site := range described {
 		resolved = append(resolved, sites.Site{Name: site.Name, Networks: parse(site.Networks), Subnets: parse(site.Subnets)})
-	}
-	if !sound {
-		return nil
 	}
 	return resolved
 }

@@ -26,7 +26,7 @@ func TestARestartedHostPlacesCallersBeforeAnyRelayHasAnswered(t *testing.T) {
 	restarted := newDirectory(options, folder)
 	ctx, stop := context.WithCancel(t.Context())
 	restarted.sites.Run(ctx, stop)
-	if site := restarted.sites.Elsewhere(netip.MustParseAddr("10.0.0.77"), netip.MustParseAddr("10.1.0.9")); site != "training" {
+	if site := restarted.sites.Place(netip.MustParseAddr("10.0.0.77"), netip.MustParseAddr("10.1.0.9")); site != "training" {
 		t.Errorf("a caller in the training site is placed in %q", site)
 	}
 }
