@@ -10,7 +10,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // As docs/relays.md says. Its sibling confirms the move, so the relay need not wait out the bound.
@@ -142,9 +141,6 @@ func TestRelaysLeaveRoomInTheBudgetForTheOldProcessOfOneThatHasMoved(t *testing.
 
 // As above, but the old process has another number of partitions, so it is refused before any peer sees two of one name.
 func TestRelaysLeaveRoomForAnOldProcessThatIsRefusedInItsGreeting(t *testing.T) {
-	if knownbug.StillFails(t, "no room is left for the old process") {
-		return
-	}
 	c := start(t, smallest())
 	sibling, moved := c.Relays["europe"][0], c.Relays["europe"][1]
 	c.awaitReadyz(moved)

@@ -27,12 +27,12 @@ const Notice = time.Second
 // some of every budget aside, so one relay that claimed millions would stop all the origin's links.
 const mostGrowth = 3
 
-// namesakeMemory is how long room is left for a second process of one name, after it was last heard of.
+// refusedMemory is how long room is left for a refused process after its last call.
 // It calls again within seconds for as long as it runs.
-const namesakeMemory = 30 * time.Second
+const refusedMemory = 30 * time.Second
 
-// namesake is a process that has no connection, because another of its name has.
-type namesake struct{ site, name, address string }
+// refusedCaller is a process that keeps calling and gets no connection.
+type refusedCaller struct{ site, name, address string }
 
 // Senders counts the origin nodes or relays of each site. It is safe for concurrent use.
 type Senders struct {
@@ -43,8 +43,8 @@ type Senders struct {
 	counts map[string]uint32   // by site
 	// peers are the connected nodes that are not hosts.
 	peers map[*replica.Peer]*exchanged
-	// namesakes says until when each is counted.
-	namesakes map[namesake]time.Duration
+	// refused says until when each such caller is counted.
+	refused map[refusedCaller]time.Duration
 }
 
 // exchanged is the last counts that went over one connection.
@@ -55,7 +55,7 @@ type exchanged struct {
 
 // NewSenders returns the count of a node in some site.
 func NewSenders(site string) *Senders {
-	return &Senders{site: site, peers: map[*replica.Peer]*exchanged{}, namesakes: map[namesake]time.Duration{}}
+	return &Senders{site: site, peers: map[*replica.Peer]*exchanged{}, refused: map[refusedCaller]time.Duration{}}
 }
 
 // Hooks joins the count to a node's connections.
@@ -88,28 +88,44 @@ func (s *Senders) Count() int {
 	return int(most)
 }
 
-// NoteNamesake counts a relay that has lost its connection to another process of its name, as the old process
-// of one that has moved does. It pays for its calls from a floor of its own, for which the list of names leaves no room.
-// A relay says its own address, so a site is believed to have no more namesakes than names.
-func (s *Senders) NoteNamesake(now time.Duration, relay replica.Identity) {
+// NoteRefused counts a caller that this node has turned away, for whatever reason. It pays for its calls from a floor of its own,
+// for which the list of names may leave no room. An example is the old process of a relay that has moved.
+// The caller has no name if it failed before it could give one, as with an expired certificate.
+//
+// Nothing that it says has been proved, so a site is believed to have no more refused callers than listed nodes.
+func (s *Senders) NoteRefused(now time.Duration, caller replica.Identity) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key, others := namesake{relay.Site, relay.Name, relay.Address}, 0
-	for other := range s.namesakes {
+	if s.hasUnusedRoom(caller) {
+		return
+	}
+	key := refusedCaller{caller.Site, caller.Name, caller.Address}
+	others := 0
+	for other := range s.refused {
 		if other.site == key.site && other != key {
 			others++
 		}
 	}
 	if others < len(s.listed[key.site]) {
-		s.namesakes[key] = now + namesakeMemory
+		s.refused[key] = now + refusedMemory
 		s.recount()
 	}
 }
 
-func (s *Senders) forgetNamesakes(now time.Duration) {
-	before := len(s.namesakes)
-	maps.DeleteFunc(s.namesakes, func(_ namesake, until time.Duration) bool { return until <= now })
-	if len(s.namesakes) < before {
+// hasUnusedRoom reports whether a caller's name is listed, and no connected process has taken that place.
+func (s *Senders) hasUnusedRoom(caller replica.Identity) bool {
+	for peer := range s.peers {
+		if peer.Remote.Site == caller.Site && peer.Remote.Name == caller.Name {
+			return false
+		}
+	}
+	return slices.Contains(s.listed[caller.Site], caller.Name)
+}
+
+func (s *Senders) forgetRefused(now time.Duration) {
+	before := len(s.refused)
+	maps.DeleteFunc(s.refused, func(_ refusedCaller, until time.Duration) bool { return until <= now })
+	if len(s.refused) < before {
 		s.recount()
 	}
 }
@@ -134,7 +150,7 @@ func (s *Senders) disconnected(peer *replica.Peer) {
 	s.recount()
 }
 
-// recount follows each change to the lists, the peers or the namesakes.
+// recount follows each change to the lists, the peers or the refused.
 func (s *Senders) recount() {
 	s.counts = map[string]uint32{}
 	for site, names := range s.listed {
@@ -145,8 +161,8 @@ func (s *Senders) recount() {
 			s.counts[peer.Remote.Site]++
 		}
 	}
-	for namesake := range s.namesakes {
-		s.counts[namesake.site]++
+	for caller := range s.refused {
+		s.counts[caller.site]++
 	}
 }
 
@@ -175,7 +191,7 @@ func (s *Senders) writeHeader(peer *replica.Peer, _ mux.Turn, frame *wire.Frame)
 func (s *Senders) readHeader(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.forgetNamesakes(now)
+	s.forgetRefused(now)
 	if counts := s.peers[peer]; counts != nil && frame.Senders != 0 {
 		counts.heard = frame.Senders
 	}

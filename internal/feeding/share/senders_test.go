@@ -80,7 +80,7 @@ func TestARelayLeavesRoomForANamesakeThatItsPeerTurnsAway(t *testing.T) {
 	down, up := origin.Connect(0, a.Options().Self, func() {}), a.Connect(0, origin.Options().Self, func() {})
 	calls := func(now time.Duration, addresses ...string) {
 		for _, address := range addresses {
-			origin.Senders.NoteNamesake(now, replica.Identity{Name: "a", Site: "east", Address: address, Role: replica.Relay})
+			origin.Senders.NoteRefused(now, replica.Identity{Name: "a", Site: "east", Address: address, Role: replica.Relay})
 		}
 	}
 	expect := func(now time.Duration, story string, want int) {
@@ -97,4 +97,22 @@ func TestARelayLeavesRoomForANamesakeThatItsPeerTurnsAway(t *testing.T) {
 	expect(time.Minute, "it has stopped", 2)
 	calls(time.Minute, "1", "2", "3", "4")
 	expect(61*time.Second, "a liar gives many addresses", 4)
+}
+
+func TestOnlyARefusedCallerWithoutAPlaceOfItsOwnIsCounted(t *testing.T) {
+	for story, c := range map[string]struct {
+		name string
+		want int
+	}{
+		"a listed relay that waits for its catalog": {"a", 2},
+		"a relay that has been removed":             {"c", 3},
+		"a caller whose certificate has expired":    {"", 3},
+	} {
+		senders := share.NewSenders("east")
+		senders.Set(map[string][]string{"east": {"a", "b"}})
+		senders.NoteRefused(0, replica.Identity{Name: c.name, Site: "east", Address: "old"})
+		if senders.Count() != c.want {
+			t.Errorf("%s: %d senders are counted, want %d", story, senders.Count(), c.want)
+		}
+	}
 }

@@ -75,8 +75,8 @@ type Exchange struct {
 	// closed, or nil. A frame that brings seals waits for that, and so do those behind it; see sealed.go.
 	SaveSeals func() <-chan struct{}
 
-	// NoteNamesake, if set before Run, is told of a relay that gives way to one of its name at another address.
-	NoteNamesake func(now time.Duration, relay replica.Identity)
+	// NoteRefused, if set before Run, is told of a caller that fails its greeting, or gives way to one of its name at another address.
+	NoteRefused func(now time.Duration, relay replica.Identity)
 
 	// Dial opens a TCP connection. It may be replaced before Run.
 	Dial func(ctx context.Context, address string) (net.Conn, error)

@@ -207,6 +207,7 @@ func (x *Exchange) answer(ctx context.Context, conn *net.TCPConn) {
 		x.serve(s, caller.Node)
 	} else if s.ctx.Err() == nil && !errors.Is(err, syscall.ECONNRESET) {
 		x.logRefusal(conn, caller.Node, err)
+		x.noteRefused(conn, caller.Node)
 		_, _ = io.CopyN(io.Discard, s, maxHello) // a reset now could overtake the answer that explains it
 	}
 }
@@ -268,6 +269,17 @@ func (x *Exchange) meterIfRemote(s *socket, site string) error {
 		return nil
 	}
 	return s.meter(x.throttle, site)
+}
+
+// noteRefused has the senders of another site leave room in their budgets for a process there that will call again.
+func (x *Exchange) noteRefused(conn net.Conn, caller replica.Identity) {
+	if x.NoteRefused == nil || caller.Site == x.hello.Node.Site {
+		return
+	}
+	if caller.Address == "" { // it failed in the TLS handshake
+		caller.Address = conn.RemoteAddr().(*net.TCPAddr).IP.String()
+	}
+	x.NoteRefused(clock.Now(), caller)
 }
 
 func (x *Exchange) logRefusal(conn net.Conn, caller replica.Identity, reason error) {

@@ -124,8 +124,8 @@ func (x *Exchange) register(at peerKey, s *session) (unregister func(), err erro
 
 // noteNamesake has room left in the budgets for a relay that gives way to another process, since it will go on calling.
 func (x *Exchange) noteNamesake(loser, winner replica.Identity) {
-	if x.NoteNamesake != nil && loser.Role == replica.Relay && loser.Address != winner.Address && loser.Address != "" && winner.Address != "" {
-		x.NoteNamesake(clock.Now(), loser)
+	if x.NoteRefused != nil && loser.Role == replica.Relay && loser.Address != winner.Address && loser.Address != "" && winner.Address != "" {
+		x.NoteRefused(clock.Now(), loser)
 	}
 }
 

@@ -185,7 +185,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
 	o.exchange.Credentials, o.exchange.WithholdsCatalog = credentials, o.withholdsCatalog
-	o.exchange.NoteNamesake = o.replica.Senders.NoteNamesake
+	o.exchange.NoteRefused = o.replica.Senders.NoteRefused
 	o.sites = sites.NewMap(cluster.Origin.Site)
 	if credentials != nil {
 		o.replica.SetNotary(o.notary())

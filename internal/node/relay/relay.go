@@ -100,7 +100,7 @@ func Run(ctx context.Context, options Options) error {
 	r.disk = newDiskWatch(folder, watcher.Current().Staleness.Target)
 	watcher.Recorded = r.node.Replica.Catalog
 	r.node.Exchange.LacksCatalog = func() bool { return r.node.Replica.Catalog() == nil }
-	r.node.Exchange.NoteNamesake = r.importer.Senders.NoteNamesake
+	r.node.Exchange.NoteRefused = r.importer.Senders.NoteRefused
 	r.others = newOtherHosts(options.Security.Credentials)
 	defer r.others.close()
 	options.Log.Info("started", "region", r.region, "address", listener.Address(), "serves", r.self.Serves)
