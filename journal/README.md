@@ -43,6 +43,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 **Freshness for each byte**
 
 - [Counting wire bytes](counting-wire-bytes.md)
+- [The budget holds in the default configuration](budgets-by-default.md)
 - [A site's senders are counted by their peers](counting-the-senders.md)
 - [TLS within the budget](tls-within-the-budget.md)
 - [Coding a row against its base](delta-coding.md)
@@ -106,6 +107,13 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Judging rounded rows](judging-rounded-rows.md)
 - [A fair top-k, and rows that code less well](a-fair-top-k.md)
 - [Entries share appends](sharing-appends.md)
+
+**Past runs**
+
+- [The lab](runs-of-the-lab.md)
+- [A host and its lookups](runs-of-a-host.md)
+- [Separate machines](runs-on-separate-machines.md)
+- [The audit](runs-of-the-audit.md)
 
 **Bugs**
 

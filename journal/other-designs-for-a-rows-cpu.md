@@ -31,7 +31,7 @@ Those figures are marked †. Even so, two runs of one comparison differ by up t
 | 1 ms of timer slack | -2%†; nearly idle, -25%† | Most of a quiet node's context switches seem to be Go's monitor thread. Not tried on hosts, which share the systemd unit. |
 
 The first two together gave -8%† twice, and 29.6 µs in one whole run. The machine's host then became busy, and the runs of all three against the old code were void, old and new.
-`leader-failover` at 24 MB gave a mean of 30.7 s with every host ready throughout, but its trainer fell 2 s behind, which voids it too. `direct`, `storm` and `leader-failover` [passed later](../docs/benchmarks.md#faults).
+`leader-failover` at 24 MB gave a mean of 30.7 s with every host ready throughout, but its trainer fell 2 s behind, which voids it too. `direct`, `storm` and `leader-failover` [passed later](runs-of-the-lab.md#faults).
 The figures without † are single runs, and those for the two designs that give something up are against the 29.6.
 
 ## Wrong guesses

@@ -1,6 +1,6 @@
 # Precision against its targets
 
-[The figures](../docs/benchmarks.md#with-precision-auto) come from several commits, because an hour-long run had to begin while the fixes for accidents were still landing.
+[The figures](runs-of-the-lab.md#with-precision-auto) come from several commits, because an hour-long run had to begin while the fixes for accidents were still landing.
 Neither the coder nor the controller changed after 81f4bcb. Each machine had 8 cores and one to four runs.
 
 | commit | runs |

@@ -347,7 +347,7 @@ Here both processes are still swept at their own addresses, and held to every ch
 The rows that are left out are not counted, and escape `published` and `fresh` as well as `forward`. And nothing holds the two processes to one order, since [P73](../audit/promises.md) takes them for two hosts.
 
 Both gaps have since been narrowed. Those rows are now recorded under a host that stands for either process, and escape only `forward`. And the new process is held to all that the old one had answered before the move.
-[docs/audit.md](../docs/audit.md#a-relay-that-has-moved) says why the two are not held to one order after that.
+[docs/audit.md](runs-of-the-audit.md#a-relay-that-has-moved) says why the two are not held to one order after that.
 
 ## Other changes since b3ea31e7
 
@@ -427,3 +427,9 @@ A mirror's `close` promises two origin disks and no host. The limit of 60 s, the
 | The group's simulated nodes have a `RenamingEntry`. | It follows the product. It draws a term's id only when it is used, and no check has changed. |
 | The audit holds a moved relay to its old answers, records rows from either process, and asks gRPC health. | Stricter. Its new switches are off in older scenarios, and the plant for `readyz` is the same. |
 | The audit's `durable` allows for [two unanswered writes](#two-unanswered-writes-of-the-same-bytes). | Looser only for a rounded value from before any override, whose very bytes an unfenced writer had sent during a loss with no answer. A record cannot tell that from a value that may be lost. |
+
+## A rate in small letters, and a multipath listener
+
+- `TestMistakesNameTheFieldAndTheFix` expected `10mbps` to be too small a budget, which was [the bug](budgets-by-default.md#rates). It now gives `10kbps`.
+- `TestASiteThatIsGivenNoNetworksServesACallerThatNothingPlaces` asserted another bug. It now expects the refusal.
+- `TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile` made its own listener. Where the kernel has multipath TCP, Go gives it such a socket, which takes no filter, and the test always failed. It now listens as a node does.

@@ -1,6 +1,6 @@
 # A caller that nothing places is served, outside the budget
 
-**Open.** It is fixed for a site that is given `networks`, and given up for one that is not.
+**Fixed:** [such a caller is now always refused](../budgets-by-default.md). What follows is from when we had given that up.
 
 **How it shows.** An export is run in a region, on a machine outside the subnets of the listed nodes, with no `networks` in the file. It takes 18 times the budget.
 

@@ -1,6 +1,6 @@
 # No room is left for a moved relay's old process that is refused in its greeting
 
-**Open.** No fix has been tried.
+**Fixed:** [every refused caller of another site is now counted](../budgets-by-default.md). What follows is from before that.
 
 **How it showed.** A tester of [the fix for a moved relay's old process](moved-relays-floor.md) started the old process with another number of partitions.
 The two listed relays kept 99.5% of the budget, and the old process had its floor of 0.5% besides. On a thin link a floor is more than the slack. No window was measured there.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Plays fleet, fleet-few or fleet-restart on ten Linux machines: see docs/serving.md.
+# Plays fleet, fleet-few or fleet-restart on ten Linux machines: see docs/results.md.
 # Run it as root on all of them, with the same arguments but for the first.
 #
 #   fleet.sh MACHINE SCENARIO START FOLDER ADDRESS...

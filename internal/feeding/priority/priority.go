@@ -33,7 +33,7 @@ const (
 	Priority Policy = iota
 	// OldestFirst sends rows in the order in which the receiver began to lack them.
 	// On the reference workload its worst row was 157 s stale, against Priority's 585 s. It is not the default because its mean was 49 s
-	// against 24 s, and its error twice as large (docs/benchmarks.md). Choose it for comparisons, or if only the worst row matters. See
+	// against 24 s, and its error twice as large (docs/results.md). Choose it for comparisons, or if only the worst row matters. See
 	// journal/priority-index.md.
 	OldestFirst
 	// TopK is QuickUpdate's policy, kept for comparison. It holds no staleness bound.

@@ -1,6 +1,6 @@
-# Benchmarks
+# Runs of the lab, up to 8be687e0
 
-All figures are from [the lab](lab.md), on the `reference` workload unless another is named, in model seconds. Where there are
+All figures are from [the lab](../docs/lab.md), on the `reference` workload unless another is named, in model seconds. Where there are
 three seeds, each column has the worst. No run of Freshet on this page broke a promise, apart from the bound where that is switched off.
 
 **The baseline is commit `71ad8a8`,** the first that did the main job under the lab. The peers were measured with it.
@@ -20,7 +20,7 @@ At the default 512 MB, on 32 cores, that commit gave a mean of 22.2 s, took 7 mi
 ## With precision auto
 
 `direct` at speed 1, on machines of 8 cores, with 256 MB unless another size is given. Errors are ×1e-6. No run had a violation, and the fullest window was 0.993.
-[The journal](../journal/precision-against-its-targets.md) has the commits, and the runs that were void or failed.
+[The journal](precision-against-its-targets.md) has the commits, and the runs that were void or failed.
 
 | | mean | p99 | worst | `total_error` | `weighted_error` | link used | target |
 |---|---|---|---|---|---|---|---|
@@ -95,7 +95,7 @@ At twice the budget. Freshet was run with raw rows and one seed.
 | Redis replication | 1,489, 1,493, 1,492 | 2,292 | 2,292 | 90% | 2,909 | 1.001 | 1,569 |
 
 With QuickUpdate's own interval and share, top-k uses 24% of the link, and was still getting staler when the hour ended. So was Redis, which is held to the budget by the shaper alone.
-With [those that suit it best](../journal/a-fair-top-k.md), which are its default here, it uses 99% and does about as well as oldest-first. That row was measured later, with TLS, on 8 cores that were 84 to 88% busy.
+With [those that suit it best](a-fair-top-k.md), which are its default here, it uses 99% and does about as well as oldest-first. That row was measured later, with TLS, on 8 cores that were 84 to 88% busy.
 
     lab="go run ./cmd/freshet-lab run direct --size 256MB --seed 1"   # as root; also seeds 2 and 3
     $lab
@@ -130,16 +130,16 @@ At `594bbf6`, with TLS, one run to a virtual machine. The last column is `ae3c35
 | `leader-failover` | no host drops out; worst minute's rise | | none did; 12 s, raised for about 9 min a fault † | met | 14 s |
 | `relay-failover` | the same | | none did; 4.4 s, for 3 min † | met | 1.8 s |
 | coder, fp16 | length over the ideal's | 1.07 | 0.94 to 0.99 on Gaussian and Adagrad steps; 1.02 with heavy tails; 1.05 with sparse steps | met | 1.08 |
-| | MB/s a core, in and out | 400 | 500 and 567 on a quiet host. [Later](../journal/delta-coding.md#other-rows), on a slower one, 304 and 418; with heavy tails 93 and 296 | met on a quiet host, but for heavy tails | |
+| | MB/s a core, in and out | 400 | 500 and 567 on a quiet host. [Later](delta-coding.md#other-rows), on a slower one, 304 and 418; with heavy tails 93 and 296 | met on a quiet host, but for heavy tails | |
 
 † One or two of the three runs are left out, because the lab's own trainer fell 2.6 to 11 s behind, which fails a run. Their means were worse: 34 and 36 in `lossy`,
 with 94% of the budget used, and 70 with no skew, where 0.6% of rows were late or refused.
 
 - **Shared egress** gave 28.5 to 30.3 s, and each seed's ratio sets two different machines against each other. Two earlier pairs gave 1.251 and 1.250.
-  About 15% over `direct` is the cost of one order of rows for four regions' different lookups ([journal](../journal/routes.md)).
+  About 15% over `direct` is the cost of one order of rows for four regions' different lookups ([journal](routes.md)).
 - **In a mesh** the others' usual mean is a few hundredths of a second, and they lose one of their four links. The rise is over a tenth, as it can be
-  with no fault at all. So those two scenarios exit non-zero in a mesh ([journal](../journal/losing-a-neighbour.md)).
-- **A new leader** is told the read rates by the relays. That lowered its rise a little, but did not shorten it ([journal](../journal/read-rates-after-a-failover.md)).
+  with no fault at all. So those two scenarios exit non-zero in a mesh ([journal](losing-a-neighbour.md)).
+- **A new leader** is told the read rates by the relays. That lowered its rise a little, but did not shorten it ([journal](read-rates-after-a-failover.md)).
 
 ## What each part gives
 
@@ -154,7 +154,7 @@ One seed, at commit `286c62e` where not in a table above; routes and recovery or
 | routes alone, over four times the links | 3.0 | 14.1 |
 
 The recovery order saves little once rows are coded: after a cut, 16.0 minutes against oldest-first's 16.4, and from empty disks
-43.3 against 46.8. It matters on a link with no room ([journal](../journal/deadlines-and-recovery-order.md)).
+43.3 against 46.8. It matters on a link with no room ([journal](deadlines-and-recovery-order.md)).
 
 ## Other workloads
 
@@ -174,10 +174,10 @@ One seed, at 128 or 256 MB, at commits `8be934f` and `286c62e`, on direct links 
 
 ## Faults
 
-These runs had dedicated relays. The [journal](../journal/the-region-against-its-targets.md) has those with relays that serve.
+These runs had dedicated relays. The [journal](the-region-against-its-targets.md) has those with relays that serve.
 
 The fault scenarios were run with TLS at `2c40647`, on direct links and in a mesh, mostly at 128 MB. `chaos`, `tangle`, `overload`, `starvation` and `tombstones` were run again
-at `594bbf6` or later. With the runs above that is over 9 billion rows checked, and none of the four promises broken. [audit.md](audit.md) has an independent check.
+at `594bbf6` or later. With the runs above that is over 9 billion rows checked, and none of the four promises broken. [audit.md](runs-of-the-audit.md) has an independent check.
 
 All are at the reference budget but `refill` and `many-hosts`, which need idle links to count bytes. Under `starvation` the creeping rows were at most 604 s stale and their error did not
 grow; with QuickUpdate's top-k they were 21,678 s stale and it grew by 640%. `storm` and `cold-region` in a mesh miss one expectation, as above.
@@ -192,32 +192,32 @@ These were run again, once each, at 64 to 256 MB. No promise was broken. Those a
 | `tangle`, direct and in a mesh | `e9d1409` | passed. On direct links the fullest window read 1.001, with gaps between samples that leave 1.6% of doubt |
 | `origin-faults`, `disk-faults`, `budget-faults`, `refill`, `host-restart`, `rolling-restart` | `e9d1409` | passed |
 | `cold-region` | `818e4f6` | ready after 44.5 min; the others rose by 3% |
-| `relay-failover`, `replace`, `overload`, `stranded`, `detour` | `818e4f6` | passed. Before [the lab went first](../journal/a-lab-that-goes-first.md), three of them and `cold-region` had been void |
-| `slow-link` | `c376691` | passed on two seeds, with rows at most 683 and 797 s stale. It had **failed** at `818e4f6`, [on a link that flapped](../journal/slow-links.md) |
+| `relay-failover`, `replace`, `overload`, `stranded`, `detour` | `818e4f6` | passed. Before [the lab went first](a-lab-that-goes-first.md), three of them and `cold-region` had been void |
+| `slow-link` | `c376691` | passed on two seeds, with rows at most 683 and 797 s stale. It had **failed** at `818e4f6`, [on a link that flapped](slow-links.md) |
 | `lost-relay` at 128 MB, `uneven-mesh`, `starvation` | `c376691` | passed, with rows at most 641, 734 and 867 s stale |
-| `tombstones` at 64 MB | `e0c28df` | passed. It had **failed** twice at `c376691`, [on slow checkpoints](../journal/bugs-found-by-the-lab.md#a-slow-checkpoint-kept-tombstones) |
+| `tombstones` at 64 MB | `e0c28df` | passed. It had **failed** twice at `c376691`, [on slow checkpoints](bugs-found-by-the-lab.md#a-slow-checkpoint-kept-tombstones) |
 | `chaos` in a mesh, at 48 MB on 16 cores | `e0c28df` | passed, with 1.3% of lookups late or refused. `818e4f6`, beside it, had 0.9% |
 | the same at its own 128 MB, on 9 and 14 cores | `c376691`, `e0c28df` | void both times, with 47% and 58% late or refused. In the second, two origin nodes that gave up on full disks exited so late that the lab counted crashes |
 
 On 8 cores, `tombstones` twice and `starvation` with a shared egress once were void, because the lab's trainer fell behind. `tombstones` passed on 14 cores.
-`tangle` failed at `594bbf6` on [a real bug](../journal/bugs-found-by-the-lab.md#a-clock-set-back-closed-a-hosts-connections), and passes at `ea9f1d4`. `long-cut` passes on direct links, and has not been run in a mesh at its own size.
+`tangle` failed at `594bbf6` on [a real bug](bugs-found-by-the-lab.md#a-clock-set-back-closed-a-hosts-connections), and passes at `ea9f1d4`. `long-cut` passes on direct links, and has not been run in a mesh at its own size.
 
 ## Scale
 
 | | target | measured | baseline | |
 |---|---|---|---|---|
-| [20 GB on 73 machines](separate-machines.md#20-gb) | `direct`'s and `storm`'s | mean 23.9 s; ready after 16.4 min; no violation | not run | met. An earlier run, with 24.4 s, failed on the lab's own lateness |
-| [2,016 hosts](serving.md#two-thousand-hosts) against 32: bytes; staleness; origin CPU | 10%; 1 s; 10% | +1.2%; +0.001 s; -12% and +19% | not run | met, but CPU is lost in noise |
+| [20 GB on 73 machines](runs-on-separate-machines.md#20-gb) | `direct`'s and `storm`'s | mean 23.9 s; ready after 16.4 min; no violation | not run | met. An earlier run, with 24.4 s, failed on the lab's own lateness |
+| [2,016 hosts](runs-of-a-host.md#two-thousand-hosts) against 32: bytes; staleness; origin CPU | 10%; 1 s; 10% | +1.2%; +0.001 s; -12% and +19% | not run | met, but CPU is lost in noise |
 | 504 of them restart | no extra bytes, no harm | none | not run | met, in one run |
-| [origin CPU](cost.md) for a row | 8 µs | 23 to 34; the last changes save a few percent | 31 | **missed** |
-| [scale-out](separate-machines.md#origin-scale-out) to 24 machines | 80% | 75%, 61% | not run | **missed** |
+| [origin CPU](../docs/results.md) for a row | 8 µs | 23 to 34; the last changes save a few percent | 31 | **missed** |
+| [scale-out](runs-on-separate-machines.md#origin-scale-out) to 24 machines | 80% | 75%, 61% | not run | **missed** |
 | one link | 10 Gbit/s | 9.96 with fp32 rows; 6.4 to 6.6 with fp16 | has no coding | **missed** with fp16 |
 | growth to 100 million rows | 1.5 | 1.17, 1.31 | not run | met |
 | origin memory; in a cut | 1.6; a limit | 1.55 at 2 GB, 1.75 at 512 MB; 0.67 of the limit | 3.16 | met at 2 GB |
 | host memory | 1.15 | 1.154 at 1 GB. Before rows had a checksum, 1.12 at 10 GB, 1.14 at 1 GB, 1.33 at 128 MB | 1.21 at 1 GB | **missed** at 1 GB, narrowly |
-| [lookups](serving.md) over Redis's | 2 | 2.3 to 2.5; with TLS 1.8 to 1.9, but 2.2 to 2.8 on one busy core and 1.3 on two with slack | 1.6 to 1.8 | **missed** with TLS |
-| [relays' CPU](cost.md#a-region) for each row and further host | | 0.3 to 0.5 µs | not run; 3.3 when both relays fed each host | |
+| [lookups](runs-of-a-host.md) over Redis's | 2 | 2.3 to 2.5; with TLS 1.8 to 1.9, but 2.2 to 2.8 on one busy core and 1.3 on two with slack | 1.6 to 1.8 | **missed** with TLS |
+| [relays' CPU](../docs/results.md) for each row and further host | | 0.3 to 0.5 µs | not run; 3.3 when both relays fed each host | |
 | p99 beside chores | 1.5 | 1.25 to 1.55; on noisy machines up to 3.2 | 1.35 to 21 | **missed** |
 | p99.9 when a host stalls | 50 ms | 21 | 101 to 108 | met |
 
-[cost.md](cost.md) and [serving.md](serving.md) have the runs, and disk writes. [sizing.md](sizing.md) works out 3 TB from them.
+[cost.md](../docs/results.md) and [serving.md](runs-of-a-host.md) have the runs, and disk writes. [sizing.md](../docs/sizing.md) works out 3 TB from them.

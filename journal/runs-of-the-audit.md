@@ -1,0 +1,457 @@
+# Runs of the audit
+
+The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
+It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
+
+## The run at 6453b051
+
+46 runs played 46 of the 95 scenarios at 6453b051, on new seeds, with 1,759 faults and flipped bits. 19.6 million rows were acknowledged, and 592 million checked.
+**44 held, and two failed. None showed lost data, a wrong answer or a broken budget,** and the fullest window was 98.8%.
+Each cluster had two cores of its own. The tester wrote none of the fixes, and changed no checker. From that commit to 1060ddcd, only tests and documents changed.
+
+| commit | held, with the seed |
+|---|---|
+| 6453b051 | `moving-relays` 3419001, `budgets` 3419002, `late-resends` 3419003, `power` 3419004, `flipped-versions` 3419005, `override` 3419006, `restore` 3419007, `upgrade` 3419009, `upgrade-in-chaos` 3419010, `planted` 3419011, `override-intact` 3419012, `restore-import` 3419013, `override-ahead` 3419014, `restore-salvage` 3419015, `override-stuck` 3419016, `sublease` 3419017, `restore-unseen` 3419018, `override-cut` 3419019, `restore-relays` 3419020, `jumbled-links` 3419022, `jumbled-lopsided` 3419023, `first-link` 3419024, `flips` 3419025, `chaos-direct` 3419026, `tangle` 3419027, `both-relays` 3419028, `tables` 3419029, `snapshots` 3419030, `islands` 3419031, `reshard` 3419032, `rolling` 3419033, `change-in-chaos` 3419037, `replace-ahead` 3419038, `call-off` 3419039, `storm` 3419040, `replace` 3419041, `one-down` 3419042, `siblings-cut` 3419043, `halves` 3419044, `slow-link` 3419045, `round-slow-link` 3419046, `resets` 3419047, `no-bound` 3419048, `unstamped` 3419049 |
+
+The upgrades began from b3ea31e7. `planted` caught all 37 false entries.
+
+### What did not hold
+
+- **`lopsided` 3419021 broke `hang` (P44), and that is an open bug.** Both regions still refused 120 s after the last fault, and served again only once the writers had stopped. The links out were mostly a third to a half full, and the narrow ways back half full.
+  That is how [bug 82](bugs/82-narrow-way-back.md) showed, so its fix seems not to be enough, but the cause was not traced. No fix has been tried, and only this scenario shows it.
+  It repeats, and is not new: the seed failed alike in one run each of 6453b051, 3e9ece55 and b3ea31e7, which are not counted above. `jumbled-lopsided` held, but needed 118.7 s of the 120.
+- **`python` 3419008 failed `partial` (P23), in one lookup, and the record shows a false alarm.** From 61.21 to 61.37 s a Python `Reader` left out partitions 1 and 8, as its region passed the bound.
+  The checker held that one host could have given partition 8, since it answered sweeps of it at 61.03 and 61.97 s. But that host and both others refused both partitions to the Go `Reader`, in its lookups of 61.21 and 61.37 s.
+  Of a Python `Reader`'s refusals the checker has only the text, which names one partition, here 1. The checker is unchanged, so the same timing fails it again. The seed was not played again, and nobody else has checked this judgement.
+
+### Three earlier failures, played again
+
+Three runs had failed on overloaded cores: `upgrade` and `change-relays` on seed 11, which are [described below](#twelve-runs-against-the-saving-of-seals), and `replace-all` 575549, which failed `converge` with up to six clusters on two cores.
+The maintainers played each once more at 1d2c2656, on two cores of its own, and all three held. They are not counted above.
+That suggests that the load was the cause, and does not prove it, since a seed does not fix the timing.
+
+### What was not covered
+
+- For want of time, these scenarios, which the next two sections have at earlier commits: `thin`, `sick`, `change-relays`, `replace-all`, `override-early`, `two-disks`, `bad-path`, `large-layers`, `chaos-mesh`, `origin-chaos`, `take-back`, `tombstones`, `crash-loops`, `restore-and-wipe`, `restore-host`, `restore-aside`, `restore-interrupted`, `restore-catalog`, `begin-again`, `newer-folders`, `lost-history`, `override-loading`, `override-relays`, `clocks`, `full-disks`, `elections`, `standstill`, `failing-disks`, `dead-hosts`, `mixed-folders`, `forbidden-files`, `unlisted-hosts`.
+- And these, which they do not have either: `bulk-delete`, `bulk-delete-chaos`, `late-answers`, `python-rolling`, `idle`, `names-return`, `region-returns`, `wandering-seats`, `audits`, `plain-feeds`, `four-regions`, `new-tables`, `odd-weights`, `no-descriptors`, `reshard-in-chaos`, `lower-bound`, `odd-shapes`.
+- P71 and P72. The Python mirror, the PyTorch adapters and towers' seals.
+- The README's [known issues](../README.md) stay open, whatever held here.
+- Separate machines, large models, and anything longer than a few minutes. One run that holds does not rule out a rare failure.
+
+## The run from e82942f5 to 7dcaa36a
+
+22 runs played 22 scenarios on new seeds, chosen for the latest fixes. **21 held, and none showed lost data or a wrong answer. One broke the budget.**
+Two clusters shared 4 cores. The tester wrote none of the fixes.
+
+| commit | held, with the seed |
+|---|---|
+| e82942f5 | `newer-folders` 3418001, `lost-history` 3418002, `override-stuck` 3418003, `forbidden-files` 3418004 |
+| 490535cb | `restore-salvage` 3418005 with `interrupted=1` |
+| 6fa5a853 | `standstill` 3418006, `restore-relays` 3418008, `override-cut` 3418007 |
+| ec567206 | `override-intact` 3418010, `python` 3418009, `mixed-folders` 3418011, `elections` 3418012 |
+| fc2101b4 | `override-early` 3418013, `begin-again` 3418014 |
+| 7dcaa36a | `two-disks` 3418015, `override-relays` 3418016, `crash-loops` 3418017, `planted` 3418018, `origin-chaos` 3418019, `restore-import` 3418021, `restore-aside` 3418022 |
+
+- **`moving-relays` 3418020 broke the budget at 7dcaa36a,** with 101.4% in one link's fullest window, and 101.2% in a replay, which is not counted. The moved relay's old process kept dialling the other region. [That has since been fixed](bugs/moved-relays-floor.md).
+- **`planted`** caught all 37 false entries, with the checker that was [mended](tests-that-were-replaced.md#two-unanswered-writes-of-the-same-bytes) at a3bc61d9.
+- **Not covered:** the other scenarios, and anything after the commit of each run.
+
+### Twelve runs against the saving of seals
+
+Another tester played these on seed 11, with a build from about 5c0a4f4c, on overloaded cores. They are not counted above.
+`power`, `full-disks`, `thin`, `restore`, `restore-salvage`, `newer-folders`, `elections`, `override` and `override-ahead` held. **Three failed.**
+
+- **`upgrade` failed `hang` and `converge`, and `change-relays` those and `outage`.** Builds took their cores for a part of both runs, but that is not shown to be the cause. Both [held when played again](#three-earlier-failures-played-again).
+- **`failing-disks` failed `crash` (P44), once.** A relay's file system was shut down 0.25 s after its process was started. Its read of `IDENTITY` failed with `EIO`, and it exited with that error, before it had served or connected.
+  It ran again at its next start, and no other checker failed.
+
+A third tester judged that exit, from the logs and the code: **a deliberate refusal to start, and no broken promise.** A node that cannot read `IDENTITY` cannot tell whose folder it has, and must neither load nor overwrite it.
+P31 is about a full disk or a failed fsync, and no fault that P44 lists is a folder that cannot be read. The audit means this fault for a running node, and here it also failed the reads of one that was starting.
+But the refusal was not documented for operators. Only [the journal](bugs/unreadable-marks.md) mentioned it, and [recovery.md](../docs/recovery.md) read as if a node went on past any unreadable file. It now names this one.
+The node comes back only if something restarts it, as the systemd unit does. The checker is unchanged, so the same timing fails it again.
+
+### A check of the audit's changes in 5765ecf4
+
+This tester did not write them, and found none that makes a checker weaker or changes an older scenario's faults, limits or draws.
+
+- The test of a relay that has moved fails if the new process is not held to the old one's answers, and also if it is held to those from after the move.
+- The check of gRPC health can fail. Against a program that always answers `SERVING`, `override-intact` 3418099 broke `readyz` 34 times. That run is not counted above.
+- With `interrupted=1`, "nothing was overridden" passes for success after three tries that were interrupted. That was only read. It is off in older scenarios, and `rescued` still checks the rows.
+
+## The run at bec7faac, 097e067e and 8d2d3eda
+
+42 runs played 32 of the 95 scenarios on new seeds, with 1,174 faults. 12.9 million rows were acknowledged, and 488 million checked.
+**Those held,** and the fullest window was 99.2% of its budget. Three more runs failed, by faults of the audit's own, and are not in these counts.
+Two clusters shared 4 cores. The tester wrote none of the fixes.
+
+| commit | held, with the seed |
+|---|---|
+| bec7faac | `override-cut` 3417002, `late-resends` 3417001, `replace-all` 3417003, `restore-import` 3417004, `upgrade-in-chaos` 3417050, `moving-relays` 3417102, `forbidden-files` 3417101, `late-resends` 3417103 with `egress=15000000`, `clocks` 3417104 with `disks=1`, `override-loading` 3417005, `unlisted-hosts` 3417105, `forbidden-files` 3417106, `restore-aside` 3417111 with `interrupted=1`, `override-ahead` 3417113 with `interrupted=1`, `take-back` 3417006, `lost-history` 3417007, `restore-and-wipe` 3417008, `override-stuck` 3417009, `restore-import` 3417112 with `interrupted=1`, `restore-salvage` 3417114 with `interrupted=1`, `restore-interrupted` 3417115, `failing-disks` 3417010, `dead-hosts` 3417011, `planted` 3417116, `restore-unseen` 3417012, `large-layers` 3417117, `override-early` 3417013, `begin-again` 3417014, `moving-relays` 3417118, `chaos-mesh` 3417015, `restore-host` 3417016 |
+| 097e067e | `forbidden-files` 3417120, `bad-path` 3417119, `restore-host` 3417016, `tombstones` 3417020, `restore-catalog` 3417021, `sick` 3417121 |
+| 8d2d3eda | `restore-interrupted` 3417132, `clocks` 3417131, `power` 3417133, `restore-catalog` 3417135, `upgrade-in-chaos` 3417136 |
+
+The upgrades began from b3ea31e7. `planted` caught all 37 false entries.
+`forbidden-files`, `unlisted-hosts` and `restore-interrupted` are new. So are the check of gRPC health, which the first ten runs lacked, and a stricter check of a relay that has moved.
+The first run of `forbidden-files` had a bound of 30 s, and its hosts mostly refused, so the scenario now has 150 s.
+
+- **`override-intact` 3417134 failed `durable` at 8d2d3eda, for one row, and the checker is wrong.** Two trainers sent that row the same rounded bytes, and neither had an answer. One sent them 0.6 s before two origin nodes were killed, and one 0.1 s after.
+  The value was seen 0.1 s later still, when the origin had no quorum, so it was the first write, which the override may lose. The checker put it down to the second, and so took it for safe.
+  It has since been [checked and mended](tests-that-were-replaced.md#two-unanswered-writes-of-the-same-bytes), and the record now holds. Two replays of the seed held, and are not counted.
+- **The other two** were `restore-import` 3417112 and `restore-salvage` 3417114, with a draft of `interrupted=1`. That gave an override again after it had succeeded, and took "nothing was overridden" for a `hang`. No other checker failed. The runs above have the same seeds, and the mended audit.
+- **`late-resends`,** which broke the budget in the run before, held twice since its fix, once under an `egress` budget.
+- **`large-layers` held, but [its bug](bugs/83-large-layers.md) is open.** The `Reader`s failed a third of their lookups, which no checker counts while faults go on.
+
+### A relay that has moved
+
+[P73](../audit/promises.md) takes a moved relay's old and new process for two hosts, and [guarantee 2](../docs/guarantees.md) does not say so. **The tester found that no broken promise.**
+The requirement is about each serving machine, and these are two. The guarantee is about the lookups that are sent to one host, and they go to an address. It lets a client that moves see an older version.
+
+But the checker was too weak. A move must be as safe as a restart, so the new process is now held to all that the old one had answered before the move. That held in both runs of `moving-relays`.
+An answer gives only its host's name. So while the old process still runs, a ranker that takes the name for the host can see versions go backward under it.
+
+### What was not covered
+
+- These scenarios, for want of time: `thin`, `reshard`, `rolling`, `change-relays`, `change-in-chaos`, `replace-ahead`, `call-off`, `storm`, `first-link`, `restore`, `override`, `two-disks`, `replace`, `one-down`, `siblings-cut`, `halves`, `slow-link`, `round-slow-link`, `chaos-direct`, `tangle`, `both-relays`, `origin-chaos`, `sublease`, `resets`, `islands`, `crash-loops`, `lopsided`, `restore-relays`, `tables`, `budgets`, `newer-folders`, `override-intact`, `override-relays`, `bulk-delete`, `bulk-delete-chaos`, `snapshots`, `late-answers`, `python`, `python-rolling`, `full-disks`, `idle`, `elections`, `standstill`, `names-return`, `region-returns`, `upgrade`, `wandering-seats`, `audits`, `plain-feeds`, `flips`, `flipped-versions`, `jumbled-links`, `jumbled-lopsided`, `four-regions`, `new-tables`, `no-bound`, `odd-weights`, `mixed-folders`, `no-descriptors`, `reshard-in-chaos`, `lower-bound`, `odd-shapes`, `unstamped`.
+- Each run shows nothing of later commits. Most runs are from before the fixes between 097e067e and 8d2d3eda, which changed the origin's log and the relays' saving.
+- P71 and P72. The Python mirror, the PyTorch adapters and towers' seals.
+- Separate machines, large models, and anything longer than a few minutes. A seed does not fix the timing, so one run that holds does not rule out a rare failure.
+
+## The run at b3ea31e7 and 2742d911
+
+46 runs played 45 of the 92 scenarios on new seeds, with 2,249 faults. 17.6 million rows were acknowledged, and 644 million checked.
+**43 held, and none showed lost data or a wrong answer. One broke the budget, and in one the regions refused for minutes.** The third failure was the audit's own.
+Three clusters shared 6 cores. The tester wrote none of the fixes. The seven scenarios from `mixed-folders` to `unstamped` are new, and so are the promises from P71 on.
+
+| commit | seed | held | failed |
+|---|---|---|---|
+| b3ea31e7 | 2313844 | `budgets`, `islands`, `elections`, `thin`, `newer-folders`, `sick`, `replace-ahead`, `change-in-chaos`, `call-off`, `resets`, `sublease`, `crash-loops`, `tables`, `late-answers`, `bulk-delete-chaos`, `clocks`, `standstill`, `idle`, `names-return`, `flips`, `region-returns`, `jumbled-links`, `jumbled-lopsided`, `four-regions`, `odd-weights` | `late-resends`, `large-layers` |
+| b3ea31e7 | 2313901 | `reshard-in-chaos`, `lower-bound`, `mixed-folders`, `no-descriptors`, `unstamped` | `moving-relays` |
+| 2742d911 | 2313901 | `moving-relays`, `odd-shapes`, `replace-all`, `wandering-seats`, `planted`, `upgrade-in-chaos`, `restore-salvage`, `override`, `power`, `python`, `upgrade`, `origin-chaos`, `tangle` | |
+
+The upgrades began from c1c7177. `planted` caught every false entry.
+Three more runs, which are not counted above, held at 0c379d4f on seed 2313950: `chaos-direct`, `override-intact` and `restore-aside`.
+
+### What did not hold
+
+- **`late-resends` (`budget`, P5), a bug: 101.5% of a budget.** In that window a leader that was paused throughout sent 820,632 bytes, and the node that had taken over 19.4 million.
+  So [its kernel resent them after its share had moved](bugs/late-resends.md). The scenario was not played at a later commit.
+- **`large-layers` (`hang`, P44), a bug:** both regions refused for three to four minutes, until the writers stopped, while the links from the origin were at most about four fifths full.
+  That is how [bug 83](bugs/83-large-layers.md) shows, but no run has confirmed the cause. One relay changed its routes 95 times or more.
+- **`moving-relays` (`forward`, `scan`), a fault of the new scenario.** A relay that has moved is two hosts under one name, and the audit put all that a `Reader` got from either down to the old one.
+  It now tells them apart by address, and leaves out the rows of a lookup that both answered. The run at 2742d911 has that change, which [another tester has checked](tests-that-were-replaced.md#the-audits-answers-from-a-relay-that-has-moved).
+  A ranker that goes by the name in an answer can be misled in the same way, while the old process runs.
+
+### What was not covered
+
+- These scenarios, for want of time: `reshard`, `rolling`, `change-relays`, `storm`, `first-link`, `restore`, `override-stuck`, `override-early`, `two-disks`, `replace`, `one-down`, `bad-path`, `siblings-cut`, `halves`, `slow-link`, `round-slow-link`, `chaos-mesh`, `both-relays`, `take-back`, `tombstones`, `lopsided`, `restore-and-wipe`, `restore-unseen`, `restore-host`, `restore-relays`, `restore-import`, `restore-catalog`, `begin-again`, `lost-history`, `override-cut`, `override-loading`, `override-ahead`, `override-relays`, `bulk-delete`, `snapshots`, `python-rolling`, `full-disks`, `audits`, `plain-feeds`, `flipped-versions`, `failing-disks`, `new-tables`, `no-bound`, `dead-hosts`. [The run before](#the-first-run-at-b3ea31e7) played those.
+- Each run shows nothing of later commits, and fixes came after 2742d911.
+- P71 and P72. The Python mirror, the PyTorch adapters and towers' seals.
+- Separate machines, large models, and anything longer than a few minutes. A seed does not fix the timing, so one run that holds does not rule out a rare failure.
+
+## The first run at b3ea31e7
+
+A tester who wrote no fix played 58 of the 85 scenarios, 40 on seed 835278 and 18 on seed 855808, and **57 held.**
+They had 1,545 faults. 19.3 million rows were acknowledged, and 750 million checked.
+
+- **`wandering-seats` 835278 failed:** status warned `member_waiting` for good of a node with no seat. 1baccd41 has since changed that warning.
+- Not played: the 27 scenarios that have the seed 2313844 above. The upgrades were from that commit to itself.
+
+## The run at 53cd4b6
+
+Only two runs finished at 53cd4b6, both on seed 1386001, and **both held:** `restore-salvage`, and `dead-hosts` with 6 hosts.
+They had 11 faults. 183,265 rows were acknowledged, and 17 million checked. Three clusters shared 7 cores.
+In `dead-hosts` the `Reader` failed 461 of 997 lookups, from 36 s to 74 s, which no checker counted as a breach.
+
+`override`, on the same seed, was stopped after 150 s for want of time, and its record was not checked. No other scenario was played, nor were the Python clients.
+So this says little of the fixes since c1c7177. In particular `replace-all`, which failed in the run before, was not played again.
+
+## The run at b716341 and c1c7177
+
+78 runs played 56 of the 85 scenarios on new seeds, with 2,330 faults and 1,090 flipped bits. 24 million rows were acknowledged, and 927 million checked.
+**65 held, and none showed lost data or a wrong answer. A new scenario broke the budget.** The other failures cost availability.
+Four to seven clusters shared 10 cores, which were seldom over a tenth idle. The nine scenarios from `failing-disks` to `late-resends` are new, and so are the promises from P60 on.
+
+| commit | held, with the seed | failed |
+|---|---|---|
+| b716341 | `crash-loops` 1175001, `names-return` 1175001, `region-returns` 1175001, `reshard` 1175001, `sick` 1175001, `chaos-mesh` 1175003, `power` 1175004, `tangle` 1175005, `origin-chaos` 1175006, `tombstones` 1175007, `no-bound` 1175009 and 1175123, `new-tables` 1175010, `failing-disks` 1175101, `jumbled-links` 1175103, `four-regions` 1175104, `restore-salvage` 1175105, `override-intact` 1175106, `dead-hosts` with 4 hosts 1175107, `dead-hosts` with 1 host 1175108, `first-link` 1175109, `both-relays` 1175110, `islands` 1175111, `override-early` 1175112, `dead-hosts` with 2 hosts 1175115, `python` 1175116, `bulk-delete-chaos` 1175117, `restore-unseen` 1175118, `clocks` 1175119, `snapshots` 1175120, `odd-weights` 1175121 and 1175122, `sublease` 1175124, `late-answers` 1175125, `tables` 1175126, `override-ahead` 1175127, `call-off` with the bound off 1175128, `replace-ahead` with the bound off 1175129, `change-in-chaos` with the bound off 1175130, `tables` with the bound off 1175131, `names-return` with the bound off 1175132, `bulk-delete-chaos` with the bound off 1175133, `flipped-versions` 1175134, `lopsided` 1175136, `thin` 1175137, `newer-folders` 1175138, `elections` 1175143, `change-in-chaos` 1175144, `resets` 1175145, `idle` 1175146, `planted` 1175152, `flips` 1175156 | `replace-all` 1175008, `jumbled-lopsided` 1175102, `dead-hosts` 1175113 and 1175114, `large-layers` 1175135, `late-resends` 1175164 to 1175169 |
+| c1c7177 | `late-resends` 1175171 and 1175172, `chaos-direct` 1175173, `flipped-versions` 1175174, `restore-aside` 1175175, `override` 1175177, `restore-host` 1175178, `failing-disks` 1175179, `override-ahead` 1175180, `take-back` 1175181, `budgets` 1175182, `standstill` 1175183, `two-disks` 1175184 | `late-resends` 1175170, `replace-all` 1175176 |
+
+### What did not hold
+
+- **`late-resends` (`budget`, P5), a bug: up to 104.3% of a budget,** in 7 of 9 runs. [A paused sender's kernel resends after its share has moved](bugs/late-resends.md). Without the loss of packets, 3 of 3 runs held.
+  So did 19 runs of earlier drafts, in which the route stayed long. None of those is counted above. It has been fixed since.
+- **`replace-all` 1175008 and `dead-hosts` (`partial`, P23), a bug:** [a reader spends its tries on dead hosts](bugs/tries-spent-on-hosts-that-cannot-answer.md) while no live one is wholly ready.
+  In `replace-all` 1175176 (also `failover`) four live hosts that refused used them up instead. Both have been fixed since.
+- **`large-layers` and `jumbled-lopsided` (`hang`):** a region was not ready two minutes after the last fault. That is how [bug 83](bugs/83-large-layers.md) and [bug 82](bugs/82-narrow-way-back.md) show, but neither cause was traced.
+  In the second the MTU was still 576, and the link out was about a third full. Its budgets held.
+
+`planted` caught every false entry.
+
+### What was not covered
+
+- These scenarios, for want of time: `rolling`, `change-relays`, `storm`, `restore`, `override-stuck`, `replace`, `one-down`, `bad-path`, `siblings-cut`, `halves`, `slow-link`, `round-slow-link`, `restore-and-wipe`, `restore-relays`, `restore-import`, `restore-catalog`, `begin-again`, `lost-history`, `override-cut`, `override-loading`, `override-relays`, `bulk-delete`, `python-rolling`, `full-disks`, `upgrade`, `upgrade-in-chaos`, `wandering-seats`, `audits`, `plain-feeds`.
+- Each run shows nothing of later commits.
+- The Python mirror, the PyTorch adapters and towers' seals. Publishes without a stamp. Any number of partitions but 12.
+- Separate machines, large models, and anything longer than a few minutes. A seed does not fix the timing, so one run that holds does not rule out a rare failure.
+
+## The run at b95be19
+
+72 runs played 71 of the 76 scenarios on new seeds, with 1,598 faults and 701 flipped bits. 22 million rows were acknowledged, and 870 million checked.
+**69 held, and none showed lost data, a wrong answer or a broken budget.** Two found bugs that cost availability.
+Eight clusters shared 16 cores, at first with other tests, and the cores were seldom over a tenth idle. Fixes landed meanwhile, so the runs are of three commits. The upgrades began from 294155b.
+
+| commit | held, with the seed | failed |
+|---|---|---|
+| 1338607 | `rolling` 964003, `change-in-chaos` 964006, `replace-ahead` 964008, `call-off` 964009, `storm` 964010, `first-link` 964011, `restore` 964012, `override` 964013, `replace` 964017, `one-down` 964018, `bad-path` 964019, `siblings-cut` 964020, `slow-link` 964022, `large-layers` 964024, `sublease` 964031, `take-back` 964032, `lopsided` 964037, `tables` 964042, `budgets` 964043, `override-loading` 964052, `bulk-delete-chaos` 964057, `python` 964060, `python-rolling` 964061, `full-disks` 964063, `standstill` 964066, `upgrade-in-chaos` 964070, `wandering-seats` 964071, `plain-feeds` 964073 | `replace-all` 964007, `bulk-delete` 964056 |
+| 748c011 | `change-relays` 964005, `override-stuck` 964014, `override-early` 964015, `two-disks` 964016, `round-slow-link` 964023, `chaos-direct` 964025, `chaos-mesh` 964026, `power` 964027, `both-relays` 964029, `resets` 964033, `tombstones` 964035, `restore-and-wipe` 964038, `restore-unseen` 964039, `restore-host` 964040, `restore-relays` 964041, `restore-salvage` 964044, `restore-import` 964045, `restore-aside` 964046, `restore-catalog` 964047, `lost-history` 964050, `override-cut` 964051, `override-intact` 964053, `override-ahead` 964054, `override-relays` 964055, `snapshots` 964058, `idle` 964064, `elections` 964065, `upgrade` 964069, `audits` 964072, `planted` 964076, `override` 964113 | `flipped-versions` 964075 |
+| b95be19 | `thin` 964001, `halves` 964021, `tangle` 964028, `origin-chaos` 964030, `islands` 964034, `begin-again` 964048, `newer-folders` 964049, `late-answers` 964059, `clocks` 964062, `flips` 964074 |  |
+
+### What did not hold
+
+- **`flipped-versions` 964075, a bug (`hang`, `converge`): a region refused for good,** through a restart of every node. A bit flipped in a term that a group's leader held, and within a second status said that both of the region's relays held publishes which the origin had lost.
+  The leader's copies had mended their terms. That its own record of them did the harm is inferred from the logs, and no aimed flip has confirmed it. [It has since been fixed](bugs/flipped-term-in-a-leader.md).
+- **`replace-all` 964007, a bug (`partial`, P23): a running `Reader` did not find the new relays** while the old ones were cut off from them and from the origin, but still answered it. 119 lookups left out rows that a new relay was serving.
+  [The earlier fix](bugs/reader-never-finds-new-relays.md) asked hosts for the relays only when no relay answered. [That is fixed](bugs/reader-stays-with-cut-off-relays.md).
+- **`bulk-delete` 964056 (`hang`), probably for lack of cores.** After the cuts a region's relays took over three minutes to serve again, and one was called sick. The cores had no idle time, and the first load had taken 112 s.
+  In one replay, at 748c011 and with priority over the other clusters, that load took 16 s, the relays served within a minute, and all held. That suggests the cause, and does not prove it: seed 412045 [failed alike](#the-run-at-294155b), also on busy cores. The replay is not counted above.
+
+No other failure was played again. `planted` caught all 37 false entries. `large-layers` and `lopsided` held on these seeds, but their bugs were open. [That of `lopsided`](bugs/82-narrow-way-back.md) has been fixed since.
+
+### What was not covered
+
+- These did not start or did not finish, for want of time: `crash-loops`, `names-return`, `region-returns`, `reshard`, `sick`.
+- Each run shows nothing of later commits. 748c011 changed which member an override chooses, and 41a60cb how a link chooses its ports.
+- The Python `Publisher` and `Reader` ran, but the mirror, the PyTorch adapters and towers' seals are in no scenario.
+- Separate machines, large models, and anything longer than a few minutes. A seed does not fix the timing, so one run that holds does not rule out a rare failure.
+
+## The run at 01e0d8b
+
+40 runs of 26 scenarios, on seeds from 853001 and two older ones, had 1,282 faults and 1,635 flipped bits. 458 million rows were checked. **32 held, and none showed lost data, a wrong answer or a broken budget.** Six more held at d55c2e2.
+
+- **`flips` 853104: a leader skipped an entry that its followers applied,** and the group halted for good. Which bit did it is not known.
+  Aimed flips then [lost acknowledged rows](bugs/flips-in-writers.md), and [let a host serve stale ones](bugs/flipped-bound.md). Neither case repeats at d55c2e2.
+- **`flipped-versions` 853105, with `--layout bound=60`: a relay's highest mark flipped,** and its region refused through a restart of every node. f4f7bb4 [fixed that](bugs/flipped-claim.md). The run at b95be19 met the same symptom after another flip.
+- `chaos-mesh` 853013, `islands` 853023, `tangle` 853014, `clocks` 853024 and `planted` 731001 failed on cores with no idle time. Each broke no promise when played once more with fewer clusters beside it, though `planted` then missed a plant.
+
+### The plants that were missed
+
+- **`budget`.** A budget that is 3% lower is not broken by a window that is 96.9% full, so the plant was no breach. The run now goes on until one is over 97%. Two new plants are a few bytes over.
+- **`partial`, four plants.** The checker ignored a host whose sweeps of a partition were over 1.5 s apart, as on busy cores. It now counts one that answered for other partitions meanwhile.
+  That run left no record, so this cause is inferred. `TestAReaderThatLeavesOutRowsIsCaughtThoughTheSweepsAreSlow` has the case.
+- **`durable`,** once, on 731001. It was planted on a row that a delete with no answer had removed, and so was no breach. Another row is now chosen, and all 37 plants are caught in that record.
+
+### The checker `absent`, checked again
+
+`TestAbsentAgreesWithAModelOfEveryShortHistory` holds it to a model of up to four publishes of one rounded row, through a restore and an override. 2,614 records are allowed, and 31,160 are not.
+The tightening of 105ecc7 is sound: it added no false alarm, and cut the misses from 640 to 580. It still dated a value from a write with no answer, even if a safe write must have landed before it.
+Now it does not, and misses 24, which all have two writes with no answer. Only the model has checked that change.
+In 278 allowed records it is too strict, as it was before: the same bytes were sent twice, the first time with no answer.
+
+## The run at 4004cd1
+
+There all 72 scenarios ran once, on seeds 731001 to 731072, and **70 held.** Five ran again on seed 731200, and held.
+The 77 runs had 1,922 faults, 26 million rows were acknowledged, and 992 million were checked. None showed lost data, a wrong answer or a broken budget.
+
+- **`replace-all` 731036 broke `partial` (P23):** [a running reader never finds new relays](bugs/reader-never-finds-new-relays.md).
+- **`planted` 731001 missed 5 of its 35 false entries.** Its links were too far from full for the one of `budget`. The four of `partial` were probably missed because sweeps were slow on busy cores, so that checker may miss breaches under load.
+- `large-layers` and `lopsided` held on these seeds, but failed on others: their bugs were open.
+- Not covered: an upgrade from an earlier release, separate machines, large models, and anything longer than a few minutes.
+
+## The run at 294155b
+
+70 runs, on new seeds, played 66 of the 70 older scenarios and two new ones, `take-back` and `resets`. They had 1,758 faults, 20 million rows were acknowledged, and 823 million were checked.
+**None broke `published`, `absent`, `durable`, `forward`, `fresh`, `deleted`, `budget` or `fencing`.** 19 runs failed.
+For the first half the machine lost up to 60% of its time to others. Waits then ran out for want of CPU, the load was lighter than meant, and links were less full.
+
+| commit | held, with the seed | failed |
+|---|---|---|
+| 294155b | `override` 412001, `lost-history` 412006, `plain-feeds` 412008, `sublease` 412010, `standstill` 412011, `first-link` 412013, `restore` 412020, `override-stuck` 412021, `override-early` 412022, `two-disks` 412023, `take-back` 412071, `replace-all` 412016, `replace` 412024, `replace-ahead` 412017, `restore-catalog` 412074, `both-relays` 412031, `restore-and-wipe` 412035, `islands` 412032, `crash-loops` 412033, `restore-unseen` 412036, `tables` 412037, `newer-folders` 412040, `override-cut` 412041, `override-relays` 412044, `late-answers` 412047, `snapshots` 412046, `idle` 412050, `names-return` 412051, `upgrade` 412053, `region-returns` 412052, `clocks` 412048, `audits` 412054, `halves` 412028, `full-disks` 412049, `change-relays` 412014, `override-loading` 412042, `storm` 412019, `one-down` 412025 | `override-intact` 412005, `bulk-delete-chaos` 412004, `power` 412003, `planted` 412002, `slow-link` 412007, `restore-catalog` 412009, `tombstones` 412012, `resets` 412072, `change-in-chaos` 412015, `planted` 412073, `call-off` 412018, `restore-salvage` 412038, `restore-aside` 412039, `override-ahead` 412043, `bulk-delete` 412045 |
+| 76325f1, with the clients' address under `networks` | `restore-import` 412066, `bad-path` 412026, `restore-relays` 412064, `restore-host` 412063, `begin-again` 412067, `chaos-direct` 412059, `chaos-mesh` 412060, `tangle` 412061, `origin-chaos` 412062, `elections` 412070, `python` 412068, `round-slow-link` 412029, `siblings-cut` 412027 | `thin` 412055, `budgets` 412065, `rolling` 412057, `python-rolling` 412069 |
+
+### What did not hold
+
+- **Deleted rows came back after a restore or an override:** 131 in `restore-aside` and 165 in `override-ahead` (`revived`), and one in `restore-salvage` (`rescued`). That is [a known bug](bugs/lost-delete-is-not-made-again.md), which `freshet redelete` has been added for since.
+- **The `Reader` lost a healthy host's rows when its answer expired** (`partial`), in `bulk-delete-chaos`, `power`, `tombstones` and `call-off`. Three times it had [waited until its deadline](bugs/rows-expire-at-the-deadline.md).
+  Twice it had time left and did not ask again, which is new. A fix for both came later.
+- **`override-intact`, `rescued`, 32 rows: late.** The returning member finished its merge 3 s after the audit had begun to count. Of the three rows that were traced, one then came back and two were written anew.
+- **Waits that ran out on the starved machine** (`hang`, `converge`): `slow-link`, `change-in-chaos`, `call-off`, `restore-catalog` 412009 and `resets`. In the first two, status showed origin nodes that ran for 13% of the time, or took 12 s for a publish.
+  In the last two the origin did not answer the last sweep within its second. These say nothing either way about what they waited for, and need a quiet machine.
+- **`planted` crashed twice,** since so slow a run had no fenced batch to falsify. It now makes one. On the saved record of 412073 it then caught 34 of 35 entries, and missed the budget that is 3% lower, since no window was over 91% full.
+- **Not explained, on cores with no idle time:** in `bulk-delete` a region's relays refused for over four minutes and were called sick, with its link mostly idle (`hang`). In `rolling` publishes took 5.5 s and 75 lookups failed (`outage`), while status said that an origin node ran for 42% of the time.
+  In `python-rolling` publishes took 5.9 s too. In `budgets` one writer was not acknowledged in 30 s, and in `thin` the origin missed the last sweep. Each may be a bug, and needs a quiet machine.
+
+The checkers `partial` and `absent` and the scenario `restore-catalog` were wrong, and [were replaced](tests-that-were-replaced.md#the-second-check). Runs up to seed 412009 had the old `partial`, whose other alarms in `bulk-delete-chaos`, `power` and `slow-link` fit a refusal between two sweeps.
+No failed run was played again on its seed.
+
+### A sublease that is spent twice
+
+The planted bug `owner-spends-what-it-subleased` has two relays spend a third of a link twice, for under a second. No 10-second window showed that. In `take-back` the checker `pace` caught it in 6 of 8 take-backs,
+with the link up to 290 ms ahead of its pace, against a limit of 120. Without the bug it was at most 60 ms ahead. Each is one run.
+
+### What was not run
+
+- The scenarios `large-layers`, `lopsided`, `reshard`, `sick`, for want of time. `sick` and `reshard` were stopped before their end.
+- Most scenarios on the fixes after 294155b, and any on those after 76325f1.
+- Separate machines, large models, and anything longer than a few minutes. A seed does not fix the timing, so one run that holds does not rule out a rare failure.
+
+### Before it
+
+At 294155b another tester played 40 of the 70 scenarios, with seeds 99301 to 99344. 31 held and 9 failed, with no new bug. In `restore-import` 99301 one deleted row came back, and `standstill`, `first-link` and `tombstones` lost rows at a lookup's deadline.
+Five were judged false alarms: `override-intact` and `lost-history` (`absent`), `restore-catalog`, `slow-link` and, unproven, `plain-feeds`.
+
+At 756a4b8 and da0fe87, 4 of 25 runs failed: `tangle` 88217 on rows that expired at a lookup's deadline, `override` 88210 on a false alarm of `absent`, and `bulk-delete-chaos` 88203 and probably `power` 88218 on one of `partial`.
+
+At a173961, 7 of the 41 scenarios of that time failed. At 2aa5757 and 5cb9631, 19 of 70 failed, with none of `published`, `forward`, `budget` or `fresh` broken.
+
+## History
+
+All that follows is from earlier audits, of older code. Their client and checker are not in this repository, and they missed bugs that were found later.
+
+At b12fb1e they found no promise broken, in 27 short scenarios on one machine. The last run on separate machines, with real losses of power, was at e0c28df, and found none either.
+All were on small models. See [what they left unproven](#unproven).
+
+### The rebuilt region, on one machine
+
+Two regions had relays that serve, and a plain host in each shard. The links were full, and the bound was 40 s. Nodes were killed, paused, made sick, and started on old, empty and damaged disks,
+while relays were added, replaced and removed, the shards were changed, and an older cluster was upgraded. In 38 runs, up to ebdf9a2, 112 million rows were checked and no promise was broken.
+The checkers caught all 16 planted breaches.
+
+The audit found three outages, which have been fixed: a relay that lost large packets towards another region, an origin node that could not reach one shard's relays,
+and an empty host that knew only of relays that had been replaced. It also saw healthy relays called sick for some seconds, on an overloaded machine.
+Its twelve scenarios were repeated at e57e30e. No promise was broken, but a shard that lost both relays at once failed lookups for 24 s, until their replacements had caught up.
+It did not cover the loss of unsynced writes, or `auto`.
+
+### Accidents and rounding, on one machine
+
+Each scenario had its own cluster under TLS, in network namespaces: three origin nodes, two regions, links of 1 Mbit/s and a bound of 20 s. Tables were exact, on fixed steps, `auto` and dense.
+Besides random crashes, pauses, cuts and old disks, there were wrong files and folders, a cluster made anew, restores from backups, overrides, clock steps,
+flipped bits, hostile clients, and an upgrade from the last release.
+6.7 million rows were written and 22.4 million answers checked. The fullest window was 98.4% of its budget, and the stalest answer 19.7 s. The checker caught all 12 breaches that were planted in its record.
+
+The auditors did find faults on the way, which are now fixed:
+
+| found | since |
+|---|---|
+| After a restore or a second override, with a clock that was 25 s off, hosts served lost rows past the bound and then went backward. | Logs are told apart by random ids, and not by their versions. |
+| An override did not release a region if a restore had lost earlier overrides. | It begins an era above the region's. |
+| A leader with a flipped bit acknowledged unchanged rows under a version that they never had. | It leaves the answer to a retry. |
+| Status advised emptying hosts that could hold the last copy. | It no longer does. |
+| A flipped bit in a relay's record of its highest version, followed by an election, left its region unfed. | That record is kept twice. |
+| An override given a second after a restore missed the groups that had not yet found themselves behind, and returned before it had taken effect. | The command goes on until nothing more turns up. |
+
+The feed protocol is not public, so the auditors forged no feed messages. The repository's own tests do.
+
+### On separate machines
+
+Thirteen virtual machines made a training site, two regions and a client, with 80 ms between sites and 0.5% loss to one region.
+Three clusters ran on them side by side, under TLS, and took the same faults. Each had three origin nodes and a spare, and in each region two relays and three hosts.
+
+| cluster | links, kbit/s | settings | ids |
+|---|---|---|---|
+| direct | 900 and 800, with 1,500 of egress | the defaults: target 10 minutes, bound 15 | 240,000 |
+| mesh | 800 and 500, and 600 between regions | the defaults | 240,000 |
+| short | 3,000 and 1,800, and 1,800 between regions | target 20 s, bound 30 s, `feeds.memory: 1MiB` | 48,000 |
+
+Eight writers published about 6,500 rows a second to each, in all four formats and as dense layers, with deletes, retries and replaced writers.
+That is several times what the first two can carry. Their budgets were raised twentyfold for the last three minutes, so that they could converge.
+Every host was asked directly, all the time, and for all its rows whenever it came back. One clock timed everything.
+
+| fault | machines hit, or times |
+|---|---|
+| power loss, dropping unsynced writes: each origin node, all three at once, relays, hosts, each whole region | 25 |
+| an old data folder; an empty one; flipped bits; a full disk | 14; 5; 5; 5 |
+| SIGTERM; SIGKILL, once for good | 12; 4 |
+| a pause of 5 to 40 s, once of the whole origin | 7 |
+| a clock jump of 3 to 100 hours, either way, on every role | 11 |
+| a cut, three of them one-way. One region heard nothing for 12 minutes | 8 |
+| 8% loss, with reordering and duplicates | 1 |
+
+### Promises
+
+The figures are for the three clusters together. All of these held.
+
+| promise | evidence |
+|---|---|
+| [Published](../docs/guarantees.md): an acknowledged row is on two disks | 22.9 million rows acknowledged. None of 39.1 million read from the origin was older than an earlier acknowledgement or sighting, even after all three nodes lost power and one its disk. |
+| A host serves only published bytes, with their version, and "not found" is true | 62.3 million rows looked up, 1.8 million of them on hosts that were refusing other partitions. |
+| A retry changes nothing, and a replaced writer is fenced | 13,792 repeats got their first versions. None of 777 publishes by replaced writers landed. |
+| [Never backward](../docs/guarantees.md) | The same lookups, through every restart and disk. |
+| [Budget](../docs/guarantees.md): each link, both ways, and egress | The kernel's counters, read every 10 ms and summed over a site. The fullest of 2.1 million windows was 99.0% of its budget. A lowered budget bound from when status showed it: 96.8%. |
+| [Fresh](../docs/guarantees.md), whatever wall clocks do | The stalest row served was 889 s behind, of 900; in `short`, 29.5 s of 30. The region that was cut off refused. It came back by itself in `short`, and in the others once their budgets were raised. |
+| `/readyz` fails while a host refuses | 104,000 probes, beside 85,000 refusals. |
+| Convergence, and deletes stay deleted | At the end, 2.1 million rows on hosts equalled the origin's, and scans equalled lookups. `verify` found nothing to mend. |
+| Tombstones expire, and their rows stay gone | In `short` a quarter of the ids were deleted at once, twice. The tombstones went, and then older folders and the region that was cut off came back. 3.6 million lookups of rows deleted over two bounds before said "not found". |
+| [An export](../docs/snapshots.md) has each row in a state that it had meanwhile | 546 exports under load, with 16.5 million rows, present or absent. 65 were killed and run again. |
+| An import or a rollback leaves just what it should | 1,092 imports and 546 rollbacks. 386 were killed and run again. |
+| A dropped table stays dropped, and its name can be used again | 12 drops, beside power losses and cuts, and with older folders put back afterwards. |
+| Short of an override, no block is coded against a [wrong base](wrong-bases.md) | No node logged one, here or in the nine runs on one machine that had no override. |
+| `explain` gives true versions | 8,441 answers of leaders and relays. |
+| [Each role](../docs/security.md) may do only what is listed | 24 calls and paths, each by 7 roles, with no certificate, in plain text and under another authority. |
+| `replace` moves a dead node's seats | It took 2 to 4 s, and the new member then carried a quorum. |
+| A [rolling restart](../docs/guide.md) keeps rows served | Each host answered for about 8 s after `/readyz` failed, and some host of each shard answered throughout. Acknowledgements never stopped for 2 s. |
+
+**The checks can fail.** Nineteen or twenty kinds of false entry were planted in each record, such as a wrong byte, a lower version, a lost write, a stale row and
+a dropped row that returns. Each was caught. The budget check fails against a budget 5% lower.
+
+### Changes to a running cluster
+
+These ran on one machine, for 3 to 8 minutes each, under TLS, with each node in a network namespace and no delay between them.
+Links were full, the target was 20 s and the bound 30 s. The client and the checks were the same: 6.4 million rows were acknowledged,
+48.3 million looked up, and the fullest window was 98.9% of its budget.
+
+| what was done | result |
+|---|---|
+| In a mesh a relay was added and another removed, with the region's hosts stopped and the other nodes restarted in a drawn order. | All held, the budget too while the files disagreed. |
+| On direct links a table was added node by node. A region was added, removed while it ran, and added again after rows had been deleted. | All held. |
+| A relay fell behind, its sibling was paused, killed or cut off, and hosts restarted meanwhile. Two runs had 37 kills, 8 pauses, 6 cuts, and 30 old or empty folders. | All held. |
+| Tombstones expired while a region was cut off and other nodes were down. Then old folders came back on every role, and old hosts beside empty relays. | All held. No deleted row returned. |
+| A link carried 12% of its budget for two minutes. In another run, connections between sites were reset 16 times, and a region was cut off. | All held. |
+| Certificates were renewed, and the [authority replaced](../docs/security.md), between kills. | All held. Every node showed its new certificate with no restart, and refused the old authority's. |
+| In that run, 16 kinds of caller claimed to be each of several nodes, on feeds and Raft connections. | Of 592 tries, only the 14 with the right certificate were let in. |
+| An [upgrade](../docs/guide.md) from db1ea17, node by node. An origin node and a relay then went back, and forward again. | All held. Acknowledgements never stopped for 2 s. |
+
+### What it cost
+
+Safety was paid for in refusals, as [guarantees.md](../docs/guarantees.md) says. With default settings and full links:
+
+- Hosts that restarted about a minute after one of their relays refused for up to 3 minutes in `direct`. In `mesh` one still refused after 3.5, when its region lost power.
+  Others, whose region was cut off before they had caught up, refused for nearly 15.
+- A region that lost power, and came back on folders 30 s old, refused for about 6 minutes: in `mesh`, until its budget was raised.
+
+On one machine, with only 10 s between target and bound:
+
+- Adding or removing a relay made the other region refuse too, for up to a minute. Nodes were then restarted within seconds of each other, most by SIGKILL.
+- The slow link made both regions refuse, the last until 68 s after it was restored.
+- In the run of relay faults on direct links, egress stayed full, and hosts refused some partitions for most of six minutes. The authors traced that to overload: with the same writes and no fault, they saw both regions refuse.
+
+### Earlier rounds
+
+None broke one of the four promises. The auditors changed, and each took over the last one's client and checker. The first two rounds had no TLS, and a bound of 30 s.
+
+| commit | found | since |
+|---|---|---|
+| 8d834a7 | An origin node cut off from the regions kept leading, and all regions refused. In a mesh, one relay cut from the origin did the same. | The node passes on its groups. |
+| ae3c353 | The cut relay still made the other region refuse. `replace` could stop half way, so that run did not converge without help. | The relay's share is lent to its sibling. `replace` completed in every later run. |
+| e37035d | Beside the run: `explain` called connected relays silent on a full link of 100 kbit/s. On a thin link, rows that had not yet arrived lost to those that had, whatever their weight, and the test of weights could not fail. | Fixed in f581cc2 and 4426777, and tried again. |
+| 594bbf6 | Nothing new. It missed two faults that the authors then found: a mesh that could wedge, and a host that dropped its clients after its clock was set back. | Fixed in 8f956ab and ea9f1d4. |
+| ea9f1d4 | Status could say "about 0.0s to go" of a region that was far from ready. Relays in a mesh now and then logged "block does not match the rows held". | Neither was seen on the separate machines at e9d1409. |
+| e9d1409 | On one machine, 77 blocks did not match as relays were added and removed. After an override `verify` said that all was well, and two publishes that had been in flight came back under lower versions than their retries had been given. | Two causes of such blocks were removed, and their checksum has 64 bits. An override now gives every row a new version. |
+| db1ea17 | On one machine only. A slow link made both regions refuse, and so did an overloaded egress. | Both still do. |
+| c376691 | On one machine only: the same eleven runs. After an override, a lost delete could take a host backward. | An override now gives every row a new version. |
+
+Some earlier runs do not count. At e37035d a fault in the auditor's client left `short` without its final sweep. A run at e0ddd89 was stopped half way, to audit a later fix.
+An `override` failed to converge because one of the auditor's writers had lost its epoch, so origin.md now says to restart the trainers. Two runs and a rehearsal were void for want of CPU.
+
+### Unproven
+
+- The code since e0c28df under real losses of power, beyond two that the authors gave to a whole cluster just after an import. Those lost nothing.
+- Scale: the models were 20 MB at most, with two regions and six hosts. Nothing ran for hours, so starvation was tested only as far as the bound.
+- Recovery from the long cut on the original budget, which had only 70 s before it was raised.
+- Two disks are inferred from power losses, and not from watching each fsync. No fsync lied, and no clock ran at a wrong rate.
+- Lookups are samples, and staleness runs from the acknowledgement to the sending of the lookup. So it is a lower bound. So are the byte windows: by about 0.1%, and more in the seconds after a power loss.
+- The Go and Python clients, and so that no call of theirs fails in a rolling restart.
+- That no block is coded against a wrong base, short of an override or divergence. The simulation holds to it, but that is no proof. How far such blocks slow a large cluster after an override.
+- Mending of rows that differ under good checksums, a certificate that runs out, and what a node with a valid certificate may send once it is let in.
+- [Changes to a running cluster](#changes-to-a-running-cluster) with the default settings, or in every order: each ran in one. Changing a site's nodes while no node is connected to all of its senders.
+- That the memory limit is kept. `short` ran under a tiny one, but memory was not measured.
+- Which rows go first, the target, the alerts, and every figure for speed or cost.
