@@ -20,14 +20,11 @@ type Lenders = map[string]string
 // Backing counts only between nodes that go by the same list, and a voter that changes lists first
 // waits until all that it has promised has lapsed. So two divisions of one link are never spent together.
 type Division struct {
-	// List identifies the list. It is zero until a region's importers first change, as it is in earlier releases.
+	// List identifies the list. It is zero until a region's importers first change.
 	List    uint64
 	Lenders Lenders
 	// Parts has each relay's part of the links. They add up to 1. If it is nil, all of the site's senders have equal parts.
 	Parts map[string]float64
-	// Subleases says that relays pass what they can spare to their borrowers. Dedicated relays do
-	// not: one could be restarted as an earlier release, which would not wait for its grants to lapse.
-	Subleases bool
 }
 
 // Divide returns the division among a region's importers, and that which will follow the change that is under way.
@@ -45,13 +42,6 @@ func Divide(membership placement.Membership, shape partition.Shape) (present, co
 
 func divide(relays placement.List, shape partition.Shape) Division {
 	division := Division{Lenders: relays.Predecessors(), Parts: map[string]float64{}}
-	if relays.Dedicated() { // they prefer equally many partitions, give or take one, and earlier releases divide like this
-		for _, relay := range relays {
-			division.Parts[relay.Name] = 1 / float64(len(relays))
-		}
-		return division
-	}
-	division.Subleases = true
 	for _, holders := range relays.Holders(shape) {
 		if len(holders) > 0 {
 			division.Parts[holders[0].Name] += 1 / float64(shape.Partitions)

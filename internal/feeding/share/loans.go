@@ -209,8 +209,7 @@ func (l *Loans) ownLease(now time.Duration, senders int) (lease float64, withhel
 	}
 	ownPart := l.present.part(l.self, senders)
 	lease = (1 - loan.Kept) * ownPart
-	mayHaveGranted := l.present.Subleases || l.present.Parts == nil // without a catalog, it cannot tell
-	if mayHaveGranted && now < l.earlierGrantsEnd {
+	if now < l.earlierGrantsEnd {
 		return lease * (1 - mostSubleased), nil
 	}
 	tenantPart := l.present.part(l.present.borrowerOf(l.self), senders)
@@ -226,7 +225,7 @@ func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame
 
 // writeSublease tells the relay's lender of its load, and grants its borrower what it can spare.
 func (l *Loans) writeSublease(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
-	if !l.present.Subleases || frame.Ping == 0 || peer.Remote.Role != replica.Relay {
+	if l.present.Parts == nil || frame.Ping == 0 || peer.Remote.Role != replica.Relay {
 		return
 	}
 	if l.present.Lenders[l.self] == peer.Remote.Name {
@@ -239,7 +238,7 @@ func (l *Loans) writeSublease(peer *replica.Peer, turn mux.Turn, frame *wire.Fra
 
 // readSublease is the other end of writeSublease.
 func (l *Loans) readSublease(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
-	if !l.present.Subleases {
+	if l.present.Parts == nil {
 		return
 	}
 	if frame.Forwarding != nil && l.present.Lenders[peer.Remote.Name] == l.self {

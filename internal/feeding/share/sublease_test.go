@@ -87,10 +87,10 @@ func TestARestartedOwnerWaitsOutWhatItMayHaveSubleased(t *testing.T) {
 	o.expectToSpend("later", loan.Bond, 0.5)
 }
 
-func TestDedicatedRelaysDoNotSublease(t *testing.T) {
+func TestDedicatedRelaysSubleaseToo(t *testing.T) {
 	const now = 2 * loan.Term
 	o := startOwner(t, placement.List{{Name: "a"}, {Name: "b"}})
 	o.isBacked(now)
 	o.hears(now, 2)
-	o.expectToSpend("with one partition of three", now, 0.5)
+	o.expectToSpend("with one partition of three", now, 1.0/3)
 }
