@@ -108,6 +108,16 @@ func TestEveryRelayIsReplacedWhileTheRegionServes(t *testing.T) {
 		node.Kill()
 	}
 	c.must(host.Start())
+	c.await(func() error {
+		if _, err := c.fetch(host, "/livez"); err != nil || c.metric(host, "freshet_rows") == 0 {
+			return fmt.Errorf("the new relays have not filled the host (%v)", err)
+		}
+		return nil
+	})
+	c.prober(host).checkRefuses("with the origin gone")
+	for _, node := range c.Origins {
+		c.must(node.Start())
+	}
 	c.awaitReadyz(host)
 }
 

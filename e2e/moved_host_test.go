@@ -1,11 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // A host of europe is started again under its name and address, on an empty folder, in a region that is behind.
@@ -25,7 +26,7 @@ func TestNoClientFollowsAHostIntoAnotherRegion(t *testing.T) {
 	host, err := client.DialHost(c.ctx, moved.Address, c.As(trust.Reader))
 	c.must(err)
 	defer host.Close()
-	before, err := host.Lookup(c.ctx, "users", ids)
+	_, err = host.Lookup(c.ctx, "users", ids)
 	c.must(err)
 	for _, node := range serving {
 		node.Kill()
@@ -33,27 +34,25 @@ func TestNoClientFollowsAHostIntoAnotherRegion(t *testing.T) {
 	moved.SetFlag("--region", "asia")
 	moved.SetFlag("--relay", c.Relays["asia"][0].Address)
 	c.restartOn(nil, moved)
+	c.SetCut("asia", c.Origins, false) // no host becomes ready in a cut
 	c.awaitUsers(moved, ids)
 	c.await(func() error { return host.Ready(c.ctx) })
 
-	if rows, err := host.Lookup(c.ctx, "users", ids); err == nil && rows.Versions[0] < before.Versions[0] {
-		t.Errorf("a lookup went back from version %d to %d", before.Versions[0], rows.Versions[0])
+	if _, err := host.Lookup(c.ctx, "users", ids); err == nil {
+		t.Error("a lookup took an answer from asia")
 	}
-	for page, err := range host.Scan(c.ctx, "users") {
-		if err == nil && len(page.IDs) > 0 && page.Versions[0] < before.Versions[0] {
-			t.Errorf("a scan went back from version %d to %d", before.Versions[0], page.Versions[0])
+	for _, err := range host.Scan(c.ctx, "users") {
+		if err == nil {
+			t.Error("a scan took a page from asia")
 		}
 	}
-	if rows, err := reader.Lookup(c.ctx, "users", ids); err == nil && rows.Versions[0] < before.Versions[0] {
-		t.Errorf("a reader of europe went back from version %d to %d on %s", before.Versions[0], rows.Versions[0], rows.Hosts[0])
+	if rows, err := reader.Lookup(c.ctx, "users", ids); err == nil {
+		t.Errorf("a reader of europe took an answer from %s, in asia", rows.Hosts[0])
 	}
 }
 
 // The same move, seen by a client that connects only afterwards. Promise 2 is about the host, whoever asks it.
 func TestAHostThatIsMovedToAnotherRegionDoesNotGoBackwardForANewClient(t *testing.T) {
-	if knownbug.StillFails(t, "the host went back from version") {
-		return
-	}
 	plan := smallest()
 	plan.Regions, plan.Cuttable, plan.TLS = []string{"europe", "asia"}, true, false
 	c := start(t, plan)
@@ -85,6 +84,19 @@ func TestAHostThatIsMovedToAnotherRegionDoesNotGoBackwardForANewClient(t *testin
 	moved.SetFlag("--region", "asia")
 	moved.SetFlag("--relay", c.Relays["asia"][0].Address)
 	c.restartOn(nil, moved)
+	c.await(func() error {
+		if _, err := c.fetch(moved, "/livez"); err != nil || c.metric(moved, "freshet_rows") == 0 {
+			return fmt.Errorf("%s does not have asia's row yet (%v)", moved.Name, err)
+		}
+		return nil
+	})
+	prober := c.prober(moved)
+	for range 30 {
+		prober.checkRefuses("with asia's older row")
+		time.Sleep(100 * time.Millisecond)
+	}
+
+	c.SetCut("asia", c.Origins, false)
 	if after := askAnew(); after < before {
 		t.Errorf("the host went back from version %d to %d", before, after)
 	}

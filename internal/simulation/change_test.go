@@ -135,6 +135,14 @@ func (w *world) expectReady(host *node) {
 	}
 }
 
+func (w *world) expectRestoring(host *node) {
+	for _, p := range partition.All(partitions) {
+		if host.serving.Copy(p).Restored() {
+			w.fatalf("%s calls partition %d restored", host.Name, p)
+		}
+	}
+}
+
 func TestNewRelaysCostNoLookupAndTakeNoRowsFromTheLink(t *testing.T) {
 	eachRecorded(t, func(w *world, relays []*node, host *node) {
 		w.wipe(relays[2].Name)
@@ -151,15 +159,14 @@ func TestNewRelaysCostNoLookupAndTakeNoRowsFromTheLink(t *testing.T) {
 			}
 		}
 
-		// The new relays are all that a host needs, even with the region cut off.
-		w.isolate(relays[2:], bound)
+		// A restarted host needs none of the old relays.
 		w.restartAmong(host, relays[2:], bound)
 		w.run(bound/2, w.checkRestored)
 		w.expectReady(host)
 	})
 }
 
-// The cases are those of model/placement/change.go.
+// In these cases a restarted host reaches only relays that lack what it has served.
 
 func TestAHostDoesNotForgetWhatARemovedRelayFedIt(t *testing.T) {
 	eachRecorded(t, func(w *world, relays []*node, host *node) {

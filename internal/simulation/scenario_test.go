@@ -90,7 +90,8 @@ func TestARelayThatWasCutOffCatchesUpFromItsSibling(t *testing.T) {
 	})
 }
 
-func TestAHostIsRestoredByItsRelaysAlone(t *testing.T) {
+// Its relays cannot know what was served under its name beyond the cut.
+func TestAHostThatRestartsInACutRefusesUntilTheCutEnds(t *testing.T) {
 	eachLoaded(t, func(w *world) {
 		w.cutFor([2]string{home, "east"}, bound)
 		for _, region := range w.regions[1:] {
@@ -98,10 +99,19 @@ func TestAHostIsRestoredByItsRelaysAlone(t *testing.T) {
 		}
 		w.localRate = math.Inf(1)
 		w.wipe("east-host-0")
+		host := w.named("east-host-0")
+		w.run(bound-step, func() { w.expectRestoring(host) })
+		w.run(bound)
+		w.expectReady(host)
+	})
+}
+
+func TestAHostRestartsWithinASecondIfTheLinkHasRoom(t *testing.T) {
+	eachLoaded(t, func(w *world) {
+		w.localRate = math.Inf(1)
+		w.wipe("east-host-0")
 		w.run(time.Second)
-		if host := w.named("east-host-0"); host.serving.Ready(w.clock(host)) != nil {
-			w.fatalf("%v", host.serving.Ready(w.clock(host)))
-		}
+		w.expectReady(w.named("east-host-0"))
 	})
 }
 

@@ -164,7 +164,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A sender's message could excuse the silence of another session](held-message-of-another-session.md)
 - [A host's hint could move a Python reader to another cluster](hint-chooses-the-cluster.md)
 - [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (open)
-- [A host that was moved to another region took its clients backward](host-moved-to-another-region.md) (open)
+- [A host that was moved to another region took its clients backward](host-moved-to-another-region.md)
 - [A host stayed for long with relays that had been replaced](host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](hosts-refuse-no-other-site.md)
 - [A mirror's flush succeeded after an override had lost its rows](idle-mirror-misses-a-fence.md)
@@ -309,7 +309,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [TorchRec's tracker kept every lookup once its mirror was closed](tracker-grows-after-close.md)
 - [A lookup spent its four tries on dead or refusing hosts, while another served the rows](tries-spent-on-hosts-that-cannot-answer.md)
 - [Two finished edits between two optimizers let half an update out](two-edits-between-two-optimizers.md) (open)
-- [Two relays under one name can take a host backward](two-relays-under-one-name.md) (open)
+- [Two relays under one name can take a host backward](two-relays-under-one-name.md)
 - [A monitor that read no metrics held a megabyte for each connection](unread-metrics.md)
 - [A relay deleted a checkpoint that it merely could not read](unreadable-checkpoint.md)
 - [A recovery passed over the files that a relay had set aside as unreadable](unreadable-files-not-named.md)

@@ -1,6 +1,6 @@
 # A host that was moved to another region took its clients backward
 
-**Open.** Given up, after two attempts. No fix that keeps the other promises is possible for a client that first meets the host after its move. It is fixed for those that knew it before.
+**Fixed:** [every restarted copy waits for its frontier to pass its start](../one-rule-for-a-restart.md), in whatever region. The promise that a host needs only its relays was withdrawn. What follows was written while that promise stood.
 
 **How it showed.** A host of europe was started again under its name and address, on an empty folder, in a region that was behind.
 A `Host`, a scan and a `Reader` of europe then all got an older version of a row from it.

@@ -1,6 +1,6 @@
 # Two relays under one name can take a host backward
 
-**Open.** Given up, after three attempts. No fix that keeps the other promises is possible for two processes with one name and one address. It is fixed for a relay that is moved to another address.
+**Fixed,** by the first of the attempts below: [every restarted copy waits for its frontier to pass its start](../one-rule-for-a-restart.md). The promise that a host needs only its relays was withdrawn. What follows was written while that promise stood.
 
 **How it showed.** A relay whose machine seems gone is started elsewhere under its old name. The old process was only cut off. A host serves rows from the new process,
 restarts, and reaches only the old one and its old sibling. They vouch for older rows, until the bound has passed.

@@ -191,20 +191,18 @@ func TestFollow(t *testing.T) {
 	importer := Source{Imports: true, Session: CaughtUp}
 	slow := Source{Imports: true, Session: CaughtUp, Failing: true}
 	for _, c := range []struct {
-		name     string
-		relays   []Source
-		restored bool
-		want     []bool
+		name   string
+		relays []Source
+		want   []bool
 	}{
-		{"only the importer", []Source{{}, importer, {}}, true, []bool{false, true, false}},
-		{"all, until restored", []Source{{}, importer}, false, []bool{true, true}},
-		{"all, while none imports", []Source{{}, {}}, true, []bool{true, true}},
-		{"all, until caught up", []Source{{}, {Imports: true, Session: Behind}}, true, []bool{true, true}},
-		{"all, if the importer is silent", []Source{{Failing: true}, {Imports: true, Session: CaughtUp, Silent: true}}, true, []bool{true, true}},
-		{"the others too, if the importer is slow", []Source{{}, slow}, true, []bool{true, true}},
-		{"no more, if all are slow", []Source{{Failing: true}, slow}, true, []bool{false, true}},
+		{"only the importer", []Source{{}, importer, {}}, []bool{false, true, false}},
+		{"all, while none imports", []Source{{}, {}}, []bool{true, true}},
+		{"all, until caught up", []Source{{}, {Imports: true, Session: Behind}}, []bool{true, true}},
+		{"all, if the importer is silent", []Source{{Failing: true}, {Imports: true, Session: CaughtUp, Silent: true}}, []bool{true, true}},
+		{"the others too, if the importer is slow", []Source{{}, slow}, []bool{true, true}},
+		{"no more, if all are slow", []Source{{Failing: true}, slow}, []bool{false, true}},
 	} {
-		if got := Follow(c.relays, c.restored); !slices.Equal(got, c.want) {
+		if got := Follow(c.relays); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v", c.name, got)
 		}
 	}

@@ -18,12 +18,10 @@ type Source struct {
 // A host takes its rows from the relay that imports them. The others have only what that one gave them,
 // so they stand by. In any doubt the host takes from them too, and it leaves them only once it has caught
 // up with the importer. So a wrong guess costs work, and never rows.
-//
-// oneIsEnough is false while the host needs the word of every relay that may have fed it, in order to be restored.
-func Follow(relays []Source, oneIsEnough bool) []bool {
+func Follow(relays []Source) []bool {
 	delivers := func(relay Source) bool { return relay.Imports && relay.Session == CaughtUp && !relay.Silent }
-	slowly := oneIsEnough && slices.ContainsFunc(relays, delivers)
-	well := oneIsEnough && slices.ContainsFunc(relays, func(relay Source) bool { return delivers(relay) && !relay.Failing })
+	slowly := slices.ContainsFunc(relays, delivers)
+	well := slices.ContainsFunc(relays, func(relay Source) bool { return delivers(relay) && !relay.Failing })
 
 	follow := make([]bool, len(relays))
 	for i, relay := range relays {

@@ -17,9 +17,8 @@ import (
 type relayCopy struct {
 	*serving.Copy
 	node *Node
-	// awaited is the time that some host needs the frontier to pass, or zero.
-	awaited time.Duration
 
+	hurrying
 	sources
 	refilling
 	reads
@@ -45,40 +44,6 @@ func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica
 	c.recallLookups(now)
 	c.offerOnward(now, next)
 	c.hurry(now)
-	c.hurryToServe(now)
-}
-
-// HandleProgress may restore the copy. A relay has only one way to that: its frontier must pass its start.
-func (c *relayCopy) HandleProgress(now time.Duration, _ *replica.Inbound) { c.Observe(now) }
-
-// hurry asks the site that we import from for all that a waiting host needs.
-//
-// A host asks for that once it has caught up with its relays. But while none of those is restored, as after a
-// loss of power, every host that has started will have to ask, and filling them may take minutes. So the relay asks at once.
-func (c *relayCopy) hurry(now time.Duration) {
-	in := c.RemoteInbound()
-	if in == nil {
-		return
-	}
-	fellowRestored := slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool { return in.Peer.Local() && in.Receiver.Restored })
-	if !c.Restored() && !fellowRestored {
-		c.awaited = max(c.awaited, c.Started())
-	}
-	in.Hurry(now, c.awaited)
-}
-
-// hurryToServe is for a relay that serves, and has not been restored. It must wait for its frontier to pass
-// its start, which on a full link takes a whole target. So it asks whichever relay imports, itself included, to hurry.
-func (c *relayCopy) hurryToServe(now time.Duration) {
-	if !c.node.options.Serves || c.Restored() {
-		return
-	}
-	c.awaited = max(c.awaited, c.Started())
-	for _, in := range c.Inbound {
-		if in.Peer.Local() {
-			in.Hurry(now, c.Started())
-		}
-	}
 }
 
 // subscribe asks another relay, or an origin node, for this partition.
@@ -98,16 +63,6 @@ func (c *relayCopy) Admit(_ time.Duration, peer *replica.Peer, _ *wire.Subscribe
 		return peer.Remote.Role == replica.Relay && c.mayExportTo(peer.Remote.Site)
 	}
 	return peer.Remote.Role == replica.Relay || peer.Remote.Role == replica.Host
-}
-
-// HandleHurry passes a request from this region on to the site that we import from, on the next tick.
-// Another region's request is about our own feed to it.
-func (c *relayCopy) HandleHurry(now time.Duration, out *replica.Outbound) {
-	if out.Peer.Local() {
-		c.awaited = now
-	} else {
-		out.Sender.Hurry(now)
-	}
 }
 
 func (c *relayCopy) HandleOther(peer *replica.Peer, context feed.Context, message *wire.Message) {

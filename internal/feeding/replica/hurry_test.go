@@ -36,6 +36,8 @@ type way struct {
 
 const chainTarget, chainStep = 100 * time.Second, 100 * time.Millisecond
 
+const hotRows = 200
+
 var hotTable, coldTable = row.NewTable("hot", row.FP32, 16), row.NewTable("cold", row.FP32, 16)
 
 func chainOptions(name, site string, role replica.Role) replica.Options {
@@ -86,11 +88,10 @@ func (c *chain) connect(a, b *replica.Node, rate float64) {
 
 // step writes every hot row, and one cold row that is never written again.
 func (c *chain) step() {
-	const hot = 200
 	c.now += chainStep
 	version, value := c.era+row.Version(c.now/chainStep), make([]byte, hotTable.Width())
 	writes := []exporter.Write{{Table: coldTable, Key: coldTable.Key(uint64(version)), Value: value}}
-	for id := range uint64(hot) {
+	for id := range uint64(hotRows) {
 		writes = append(writes, exporter.Write{Table: hotTable, Key: hotTable.Key(id), Value: value})
 	}
 	c.origin.Copy(0).Commit(c.now, version, append(writes, c.extra...))
@@ -113,23 +114,92 @@ func (c *chain) step() {
 	}
 }
 
-func TestOnlyAHostThatLacksARelayHurriesTheFrontier(t *testing.T) {
+func (c *chain) run(length time.Duration) {
+	for end := c.now + length; c.now < end; {
+		c.step()
+	}
+}
+
+// fillLink runs until cold rows wait for their deadlines.
+func (c *chain) fillLink() {
+	c.run(2 * chainTarget)
+	if age := c.relay.Copy(0).Status(c.now).Age; age < chainTarget/2 {
+		c.Fatalf("cold rows wait only %v, so the link is not full", age)
+	}
+}
+
+func TestARestartedHostHurriesItsFrontierPastItsStart(t *testing.T) {
 	for story, relays := range map[string][]string{"it has all its relays": {"relay"}, "one is down": {"relay", "down"}} {
 		c := newChain(t, relays...)
-		for c.now < 2*chainTarget {
-			c.step()
-		}
-		age := func() time.Duration { return c.relay.Copy(0).Status(c.now).Age }
-		if age() < chainTarget/2 {
-			t.Fatalf("%s: cold rows wait only %v, so the link is not full", story, age())
-		}
+		c.fillLink()
 		host, started := c.addHost(relays...), c.now
-		for c.now < started+chainTarget/4 {
+		for host.Ready(c.now) != nil && c.now < started+chainTarget/4 {
 			c.step()
 		}
-		if err, hurried := host.Ready(c.now), age() < chainTarget/2; err != nil || hurried != (len(relays) == 2) {
-			t.Errorf("%s: the frontier is %v old, and the host says: %v", story, age(), err)
+		t.Logf("%s: the host waited %v", story, c.now-started)
+		if err := host.Ready(c.now); err != nil {
+			t.Errorf("%s: %v", story, err)
 		}
+		if asOf := host.Copy(0).AsOf(); asOf < started {
+			t.Errorf("%s: its frontier is %v short of its start", story, started-asOf)
+		}
+	}
+}
+
+// hotStaleness returns how far the relay's hot rows are behind the origin's, on average.
+func (c *chain) hotStaleness() time.Duration {
+	rows := c.relay.Copy(0).Partition.Rows
+	var sum time.Duration
+	for id := range uint64(hotRows) {
+		version := rows.Get(rows.Table(hotTable), hotTable.Key(id)).Version
+		sum += c.now - time.Duration(version)*chainStep
+	}
+	return sum / hotRows
+}
+
+// Each host restarts as soon as the one before it is ready, so some host is always waiting.
+func TestRollingHostsDoesNotDefeatThePriorities(t *testing.T) {
+	c := newChain(t, "relay")
+	var sum, samples time.Duration
+	step := func() {
+		// A thousand more rows that hardly matter change every 10 s. Each hurry sends them again.
+		c.extra = nil
+		for i := range uint64(10) {
+			id := 1<<40 + uint64(c.now/chainStep)%100*10 + i
+			c.extra = append(c.extra, exporter.Write{Table: coldTable, Key: coldTable.Key(id), Value: make([]byte, coldTable.Width())})
+		}
+		c.step()
+		sum += c.hotStaleness()
+		samples++
+	}
+	for range chainTarget / chainStep {
+		step()
+	}
+	sum, samples = 0, 0
+	for range chainTarget / chainStep {
+		step()
+	}
+	calm := sum / samples
+
+	sum, samples = 0, 0
+	var hosts time.Duration
+	for end := c.now + 5*chainTarget; c.now < end; hosts++ {
+		host, started := c.addHost("relay"), c.now
+		for host.Ready(c.now) != nil {
+			if c.now > started+chainTarget {
+				t.Fatalf("after a whole target: %v", host.Ready(c.now))
+			}
+			step()
+		}
+		for _, way := range c.ways[2:] {
+			way.from.Close()
+		}
+		c.nodes, c.ways = c.nodes[:2], c.ways[:2]
+	}
+	rolling := sum / samples
+	t.Logf("%d hosts waited %v on average; hot rows were %v stale before, and %v meanwhile", hosts, samples*chainStep/hosts, calm, rolling)
+	if rolling > 2*calm {
+		t.Error("the roll more than doubled the staleness of hot rows")
 	}
 }
 

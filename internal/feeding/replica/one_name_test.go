@@ -8,15 +8,11 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The operator takes a relay that is only cut off for dead, and starts another under its name and its address.
 // A host serves that one's rows, and then restarts on an empty folder where it reaches only the first.
 func TestAHostDoesNotGoBackwardBetweenTwoRelaysOfOneName(t *testing.T) {
-	if knownbug.StillFails(t, "the host went back from version") {
-		return
-	}
 	c := newChain(t, "relay")
 	servedBy := func(relay *importer.Node) row.Version {
 		c.relay = relay

@@ -11,28 +11,23 @@
 // has proved neither thing, since the disk may be an old one. So each copy starts as [Restoring] (ready.go), and refuses.
 //
 // Each copy first subscribes to one of its partition's relays, which sends it the bulk of what it lacks
-// (fill.go), and then to the others (host.go). A session compares the two copies, streams what the
+// (fill.go), and then follows the one that imports (host.go). A session compares the two copies, streams what the
 // host still lacks, and is then caught up (feed.State). Along the way the relay sends Progress messages,
 // which move the copy's frontier, and date it by the origin's marks (package frontier).
 //
 // A relay then compares the rows that came from a disk, value by value (replica/verify.go).
-// After that, the copy is restored as soon as either of these holds:
-//
-//  1. It has caught up with every one of its relays, while that relay was itself restored.
-//     Whatever the host served came from one of them. This takes moments; see restore.go,
-//     which also allows for relays that have been added or removed.
-//  2. Its frontier is proved to cover all that was published before the start. This needs only
-//     one relay, but also the origin; see [Copy.Observe]. A host that is left waiting for it asks for the
-//     missing rows ahead of their deadlines; see hostCopy.hurryIfBlocked.
+// After that, the copy is restored as soon as its frontier is proved to cover all that was published before
+// the start; see [Copy.Observe]. That needs one relay, and the origin. The host asks for the missing rows
+// ahead of their deadlines; see hostCopy.hurry.
 //
 // A restored copy is [Ready] while its frontier's proved age is within the bound, and otherwise [Stale].
 // The host is ready when all its copies are, and every lookup checks again after it has read its rows (lookup.go).
 //
-// Rule 1 rests on rule 2, because a relay is restored by rule 2 alone. Neither asks what was sent to whom, or
-// by which route. A shortcut that did so went wrong in too many ways; see journal/bugs/08-fast-restore.md.
+// Relays are restored by the same rule. It does not ask what was sent to whom, by which relay or in which region.
+// Two shortcuts that did so took hosts backward; see journal/one-rule-for-a-restart.md.
 //
-// Each rule has a story in ../scenarios/testdata, told message by message: restart_with_both_relays (1),
-// and restart_with_one_relay and restart_of_a_relay (2). old_disk shows why they are needed.
+// The rule has stories in ../scenarios/testdata, told message by message: restart_with_both_relays,
+// restart_with_one_relay and restart_of_a_relay. old_disk shows why it is needed.
 //
 // # Hosts and relays
 //

@@ -78,16 +78,26 @@ func (c *Copy) State(now time.Duration) State {
 	}
 }
 
-// Observe looks at the frontier's proved age. The policy calls it after each Progress.
+// HandleProgress is part of replica.Policy.
+func (c *Copy) HandleProgress(now time.Duration, _ *replica.Inbound) { c.Observe(now) }
+
+// Observe looks at the frontier's proved age, and ends Restoring or Repairing once the frontier has passed the start.
 //
-// It also applies rule 2, which every copy may use. Say that the copy started at 12:00, and the origin has
-// confirmed that at 12:01 it had published nothing above the copy's frontier. Whatever the copy served before
-// 12:00 had been published by then, so it now holds that version of the row, or a newer one.
+// Say that the copy started at 12:00, and the origin has confirmed that at 12:01 it had published nothing above
+// the copy's frontier. Whatever was served under the copy's name before 12:00, by any process in any region,
+// had been published by then. So the copy now holds that version of the row, or a newer one.
+//
+// That rests on the origin having lost nothing, so it does not count while that is in doubt; see replica/doubts.go.
+// Nor does it count until rows from a disk have been compared by value; see replica/verify.go.
 func (c *Copy) Observe(now time.Duration) {
 	asOf := c.AsOf()
 	c.gate.Observe(now-asOf, c.Node.Bound())
-	if asOf >= c.started {
-		c.BecomeRestored()
+	if c.recovery == restored || asOf < c.started {
+		return
+	}
+	if !c.InDoubt() && !c.Unverified() {
+		c.recovery = restored
+		c.NotifyAll() // the copy's own receivers may be waiting to hear this
 	}
 }
 
@@ -96,16 +106,6 @@ func (c *Copy) Verify(now time.Duration) {
 	c.CheckCeiling(now)
 	c.RepairIfDamaged(now)
 	c.Observe(now)
-}
-
-// BecomeRestored ends Restoring or Repairing. The caller has proved that the copy holds all that it may have served or fed.
-// Every such proof rests on the origin having lost nothing, so none counts while that is in doubt; see replica/doubts.go.
-// Nor does any count until rows from a disk have been compared by value; see replica/verify.go.
-func (c *Copy) BecomeRestored() {
-	if c.recovery != restored && !c.InDoubt() && !c.Unverified() {
-		c.recovery = restored
-		c.NotifyAll() // the copy's own receivers may be waiting to hear this
-	}
 }
 
 // HandleDamage is part of replica.Policy. It begins Repairing.

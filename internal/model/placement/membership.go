@@ -115,8 +115,6 @@ type Holders struct {
 	Importers []string
 	// All has the importers, and then the relays that are joining or leaving.
 	All []string
-	// Floor is a version above which no relay that has left ever imported a row of the partition.
-	Floor row.Version
 }
 
 // Holders returns the relays of each partition.
@@ -125,9 +123,6 @@ func (m Membership) Holders(shape partition.Shape) []Holders {
 	holders := make([]Holders, shape.Partitions)
 	for _, p := range partition.All(shape.Partitions) {
 		holders[p] = Holders{Importers: importers[p].Names(), All: importers[p].With(others[p]).Names()}
-		if group := p.Group(shape.Groups); group < len(m.Floors) {
-			holders[p].Floor = m.Floors[group]
-		}
 	}
 	return holders
 }
