@@ -204,14 +204,14 @@ func TestARemovedRelayTakesNoRowThatFollowsTheNews(t *testing.T) {
 		w.listRelays("east", 1, 2)
 		w.awaitStage("east", placement.Leaving, func() { w.repeatReports(relays[1:]) })
 		w.awaitStage("east", placement.Settled)
-		floor := w.recorded("east").Floors[0]
+		removedAt := w.version
 		w.publish(w.rows)
 		w.run(5 * step)
 		relays[0].paused = false // and finds the news and the rows waiting together
 		w.run(5 * step)
 		for _, h := range w.rows {
-			if held, _ := w.read(relays[0], h); !held.Deleted() && held.Version > floor {
-				w.fatalf("it imported version %d of %v, above the floor of %d", held.Version, h, floor)
+			if held, _ := w.read(relays[0], h); !held.Deleted() && held.Version > removedAt {
+				w.fatalf("it imported version %d of %v, though it was removed at %d", held.Version, h, removedAt)
 			}
 		}
 	})

@@ -98,7 +98,7 @@ func (w *world) stepMembership() {
 	if w.leader != nil && w.leader.following() && w.chance(0.3) {
 		if known := w.leader.replica.Catalog(); known != nil && known.Revision > m.logged.Revision {
 			w.log = append(w.log, entry{catalog: known})
-			m.logged = placement.Logged{Revision: known.Revision, Version: w.version}
+			m.logged = placement.Logged{Revision: known.Revision}
 		}
 	}
 	w.countSenders()

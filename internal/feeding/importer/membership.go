@@ -15,8 +15,8 @@ func (c *relayCopy) mayImport() bool {
 	return slices.Contains(c.Holders().Importers, c.Options.Self.Name) && !c.Node.Misplaced(c.Options.Self)
 }
 
-// mayImportFrom keeps the rows of other regions out of one that the origin has not recorded. Its hosts
-// would have no list of relays to be sure of after a restart; see model/placement/change.go.
+// mayImportFrom keeps the rows of other regions out of one that the origin has not recorded. The origin
+// would not know that its relays hold rows.
 // A relay that has no catalog may ask, since the sender checks too, and sends its catalog ahead of any row.
 func (c *relayCopy) mayImportFrom(peer *replica.Peer) bool {
 	recorded := c.Node.Catalog()
@@ -36,7 +36,7 @@ func (c *relayCopy) mayExportTo(region string) bool {
 }
 
 // followCatalog runs before the relay takes in the rows that came with a new catalog. One that is leaving must stop
-// importing there and then, and not on its next tick: restarted hosts rely on it. See rule 1 in model/placement/change.go.
+// importing there and then, and not on its next tick. See rule 1 in model/placement/change.go.
 func (n *Node) followCatalog(recorded *catalog.Catalog) {
 	for base := range n.Copies {
 		base.Lock()

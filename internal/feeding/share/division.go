@@ -30,7 +30,7 @@ type Division struct {
 // Divide returns the division among a region's importers, and that which will follow the change that is under way.
 func Divide(membership placement.Membership, shape partition.Shape) (present, coming Division) {
 	present, coming = divide(membership.Relays, shape), divide(membership.Goal(), shape)
-	if membership.Stage == placement.Leaving || membership.Floors != nil {
+	if membership.Stage == placement.Leaving || membership.TookOver != 0 {
 		var text []byte
 		for _, relay := range membership.Relays {
 			text = fmt.Appendln(text, relay.Name, relay.Shard)

@@ -117,7 +117,7 @@ func (c *Catalog) amendBound(before *Catalog, poll Poll, revision uint64) {
 	}
 }
 
-// knownToAllRelays reports whether every relay has a revision, and cannot forget it (rule 2 in placement/change.go).
+// knownToAllRelays reports whether every relay has a revision, and cannot forget it, since every group has logged it.
 // A host that restarts is then told of it by any relay that it catches up with.
 func (c *Catalog) knownToAllRelays(evidence placement.Evidence, revision uint64) bool {
 	for region := range c.Relays {

@@ -37,7 +37,7 @@ func (o *origin) poll() Poll {
 	if o.Catalog != nil {
 		poll.Evidence = placement.Evidence{
 			Shape:  partition.Shape{Partitions: 1, Groups: 1},
-			Groups: []placement.Logged{{Revision: o.Revision, Version: row.Version(o.Revision)}}, Reports: map[string]placement.Report{},
+			Groups: []placement.Logged{{Revision: o.Revision}}, Reports: map[string]placement.Report{},
 		}
 		for _, name := range o.up {
 			poll.Evidence.Reports[name] = placement.Report{Revision: o.Revision, Ready: []partition.ID{0}, Current: true, Steady: true}
@@ -98,7 +98,7 @@ func TestARestoredOriginKeepsTheRelaysThatTheRegionHas(t *testing.T) {
 			if !restored.IsRemoved("east", "a") || restored.IsRemoved("east", "c") {
 				t.Errorf("the removed relays are %v", restored.Removed)
 			}
-			if !restored.Includes(lost.Catalog) || !slices.Equal(restored.Changes["east"].Floors, lost.Changes["east"].Floors) {
+			if !restored.Includes(lost.Catalog) || restored.Changes["east"].TookOver != lost.Changes["east"].TookOver {
 				t.Errorf("the origin has %+v, and the region %+v", restored.Catalog, lost.Catalog)
 			}
 		})
@@ -114,14 +114,14 @@ func TestALostCatalogThatTurnsUpLateBringsBackNoRelay(t *testing.T) {
 			lost.settle()
 			restored.relays = []string{"e", "f"}
 			restored.settle()
-			floor := restored.Changes["east"].Floors[0]
+			tookOver := restored.Changes["east"].TookOver
 
 			restored.up = restored.relays
 			restored.find(false, lost.Catalog)
 			restored.settle()
 			restored.expectRelays(t, placement.Settled, "e", "f")
-			if raised := restored.Changes["east"].Floors[0] > floor; raised != (lostRelays[0] == "c") {
-				t.Errorf("the floor went from %d to %v", floor, restored.Changes["east"].Floors)
+			if again := restored.Changes["east"].TookOver > tookOver; again != (lostRelays[0] == "c") {
+				t.Errorf("the relays took over at revision %d, and then at %d", tookOver, restored.Changes["east"].TookOver)
 			}
 		})
 	}

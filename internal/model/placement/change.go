@@ -4,42 +4,26 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
-	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// Changing a region's relays without letting a row go backward.
+// Changing a region's relays while it serves.
 //
-// A restarted host may have an old or empty disk, so it cannot know what it served before. Every such row
-// was imported by some relay, so the host may answer once it has caught up with every relay that may have
-// imported one. It learns who those are from the relays themselves. When the list changes, that can fail in two ways:
-//
-//	(a) Relay A imports version 9 of a row, feeds it to the host, and is removed. B and C have only version 8.
-//	    The host restarts, catches up with B and C, and serves version 8.
-//	(b) A and B are cut off, and are replaced by C and D, which feed version 9 to the host. The host restarts,
-//	    and reaches only A and B. They tell it that they are the relays, and it serves version 8.
+// The stages keep each partition imported throughout, and let new relays copy their rows from the old ones and not
+// across the link. They play no part in keeping a host from going backward: a restarted copy trusts no list of
+// relays; see package serving.
 //
 // The catalog travels ahead of the rows, from the log of the rows' own Raft group. The rules rest on that:
 //
 //  1. A relay imports a partition only while its catalog lists it among the Importers. So once a group has
-//     logged that a relay is leaving, the relay imports none of that group's later versions. The group's version
-//     at that time is recorded as a Floor, and only then does the relay leave the list.
+//     logged that a relay is leaving, the relay imports none of that group's later versions.
 //  2. A new relay becomes an importer only once an old importer of the same partition has confirmed that it knows
-//     of it. That relay cannot forget: every group had logged the news before, and after a
-//     restart a relay vouches for nothing until it has heard from the group again.
-//  3. If no old importer confirms, the new one waits out the staleness bound instead. Whoever
-//     has still not heard of it by then has a frontier that is older than the bound.
-//  4. A restarted host needs to have caught up with All of its catalog's holders, joining and leaving ones too.
-//     Its frontier must have reached the Floor, and be within the bound. Package serving checks that.
+//     of it. Say that C and D replace A and B, and the origin is then restored from a backup that lists only A and B.
+//     One of those has the newer catalog, and hands it back, so the origin learns that C and D may be ahead of it.
+//  3. If no old importer confirms, the new one waits out the staleness bound instead. Whoever has still not heard
+//     of it by then refuses lookups.
 //
-// A relay that moves to another address counts as leaving, and as joining under the same name. Its old process may
-// only be cut off, and would otherwise vouch for the new one as A does in (b).
-//
-// In (a), the Floor is at least 9. In (b), A or B has told the host of C and D, or else its frontier is too old.
-// In general, take the first relay that became an importer unknown to the host. The one that
-// confirmed it was an importer before, so the host knows that one, has caught up with it, and has been told.
-//
-// None of this needs the origin once a change is over, so a host can still restart in a region that is
-// cut off. And a host that cannot meet rule 4 is restored like any relay, when its frontier passes its start.
+// A relay that moves to another address counts as leaving, and as joining under the same name,
+// since its old process may only be cut off.
 
 // Evidence is what the origin knows when it considers a step.
 type Evidence struct {
@@ -54,10 +38,9 @@ type Evidence struct {
 	TurnedAway bool
 }
 
-// Logged says that a Raft group had logged a revision of the catalog before it issued any version above Version.
+// Logged says that a Raft group has logged a revision of the catalog.
 type Logged struct {
 	Revision uint64
-	Version  row.Version
 }
 
 // Report is what a relay has told the origin.
@@ -78,13 +61,12 @@ func (m Membership) Advance(wanted List, evidence Evidence, revision uint64) Mem
 	// Whether a relay serves bears on no promise.
 	m.Relays, m.Other = m.Relays.updatedFrom(wanted), m.Other.updatedFrom(wanted)
 	enter := func(stage Stage, relays, other List) Membership {
-		return Membership{relays, Change{Stage: stage, Other: other, Since: revision, TookOver: m.TookOver, Floors: m.Floors}}
+		return Membership{relays, Change{Stage: stage, Other: other, Since: revision, TookOver: m.TookOver}}
 	}
 	onCourse := slices.Equal(wanted, m.Goal())
 	switch {
 	case m.Stage == Leaving:
 		if evidence.AllLogged(m.Since) && (!onCourse || m.handedOver(evidence)) {
-			m.Floors = evidence.floors()
 			return enter(Settled, m.Relays, nil)
 		}
 	case !onCourse && slices.Equal(wanted, m.Relays): // called off before any new relay could import
@@ -114,14 +96,6 @@ func (l List) updatedFrom(newer List) List {
 // AllLogged reports whether every group has logged a revision of the catalog.
 func (e Evidence) AllLogged(revision uint64) bool {
 	return e.Groups != nil && !slices.ContainsFunc(e.Groups, func(group Logged) bool { return group.Revision < revision })
-}
-
-func (e Evidence) floors() []row.Version {
-	floors := make([]row.Version, len(e.Groups))
-	for i, group := range e.Groups {
-		floors[i] = group.Version
-	}
-	return floors
 }
 
 // Awaited names the relays for which the Joining stage is waiting.

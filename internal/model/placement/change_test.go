@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
-	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // whole returns relays that each hold the whole model.
@@ -27,7 +26,7 @@ type origin struct {
 
 func newOrigin(t *testing.T, wanted List) *origin {
 	shape := partition.Shape{Partitions: 2, Groups: 2}
-	evidence := Evidence{Shape: shape, Groups: []Logged{{1, 10}, {1, 20}}, Reports: map[string]Report{}}
+	evidence := Evidence{Shape: shape, Groups: []Logged{{1}, {1}}, Reports: map[string]Report{}}
 	return &origin{T: t, Membership: Membership{Relays: whole("a", "b")}, Evidence: evidence, wanted: wanted, revision: 1}
 }
 
@@ -45,7 +44,7 @@ func (o *origin) expect(when string, stage Stage, importers ...string) {
 
 func (o *origin) log(groups ...int) {
 	for _, group := range groups {
-		o.Groups[group] = Logged{Revision: o.revision, Version: o.Groups[group].Version + 1}
+		o.Groups[group] = Logged{Revision: o.revision}
 	}
 }
 
@@ -73,7 +72,7 @@ func TestAChangeWaitsAtEachStage(t *testing.T) {
 	o.expect("with one group behind again", Leaving, "b", "c")
 	o.log(0)
 	o.expect("in the end", Settled, "b", "c")
-	if !slices.Equal(o.Floors, []row.Version{12, 22}) || o.Other != nil {
+	if o.TookOver == 0 || o.Other != nil {
 		t.Errorf("it ends as %+v", o.Membership)
 	}
 }
@@ -113,7 +112,7 @@ func TestAChangeCanBeCalledOffAndServingNeedsNone(t *testing.T) {
 	o.wanted = whole("a", "b")
 	o.wanted[1].Serves = true
 	o.expect("once the files are put back", Settled, "a", "b")
-	if !slices.Equal(o.Relays, o.wanted) || o.Floors != nil {
+	if !slices.Equal(o.Relays, o.wanted) || o.TookOver != 0 {
 		t.Errorf("it ends as %+v", o.Membership)
 	}
 }
@@ -128,7 +127,7 @@ func TestANewAddressWaitsLikeANewRelay(t *testing.T) {
 	o.expect("once its sibling has", Leaving, "a", "b")
 	o.log(0, 1)
 	o.expect("in the end", Settled, "a", "b")
-	if !slices.Equal(o.Relays, o.wanted) || !slices.Equal(o.Floors, []row.Version{12, 22}) {
+	if !slices.Equal(o.Relays, o.wanted) || o.TookOver == 0 {
 		t.Errorf("it ends as %+v", o.Membership)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
-	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // Stage is how far a change of a region's relays has come. The origin records each step; see [Membership.Advance].
@@ -41,14 +40,12 @@ type Change struct {
 	Since uint64 `json:",omitzero"`
 	// TookOver is the revision at which the present Relays began to import.
 	TookOver uint64 `json:",omitzero"`
-	// Floors has a version for each Raft group. No relay that has left ever imported a row above it.
-	Floors []row.Version `json:",omitzero"`
 }
 
 // Equal reports whether two changes are the same in every way.
 func (c Change) Equal(other Change) bool {
 	return c.Stage == other.Stage && c.Since == other.Since && c.TookOver == other.TookOver &&
-		slices.Equal(c.Other, other.Other) && slices.Equal(c.Floors, other.Floors)
+		slices.Equal(c.Other, other.Other)
 }
 
 // Goal returns the list that will remain when the change is over.

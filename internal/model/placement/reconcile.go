@@ -16,8 +16,8 @@ func (m Membership) Reconcile(lost Membership, shared, revision uint64) Membersh
 	case !ownTookOver && (lost.Since > shared || firstListsDiffer):
 		return lost.repeatStage(revision)
 	case ownTookOver && lostTookOver && m.Stage != Leaving:
-		// Each record has had importers of its own. The lost ones leave, which sets a floor above all that they imported.
-		return Membership{m.Relays, Change{Stage: Leaving, Other: lost.Relays, Since: revision, TookOver: revision, Floors: m.Floors}}
+		// Each record has had importers of its own. The lost ones leave, and meanwhile pass on what they imported.
+		return Membership{m.Relays, Change{Stage: Leaving, Other: lost.Relays, Since: revision, TookOver: revision}}
 	}
 	return m.repeatStage(revision)
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/placement"
-	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/node/status/report"
@@ -19,7 +18,7 @@ import (
 func (o *origin) loggedCatalogs() (all []*report.LoggedCatalog) {
 	for number, l := range o.ledgers {
 		if logged := l.Logged(); logged.Revision > 0 {
-			all = append(all, &report.LoggedCatalog{Group: uint32(number), Revision: logged.Revision, Version: uint64(logged.Version)})
+			all = append(all, &report.LoggedCatalog{Group: uint32(number), Revision: logged.Revision})
 		}
 	}
 	return all
@@ -29,7 +28,7 @@ func (o *origin) loggedCatalogs() (all []*report.LoggedCatalog) {
 func addLogged(groups []placement.Logged, told []*report.LoggedCatalog) {
 	for _, logged := range told {
 		if int(logged.Group) < len(groups) && logged.Revision > groups[logged.Group].Revision {
-			groups[logged.Group] = placement.Logged{Revision: logged.Revision, Version: row.Version(logged.Version)}
+			groups[logged.Group] = placement.Logged{Revision: logged.Revision}
 		}
 	}
 }

@@ -32,7 +32,7 @@ const (
 //
 // The catalog gets to the disk ahead of the rows, as it does to a peer. Otherwise a relay could restart with rows
 // that are newer than its catalog, and feed them to a relay that is leaving, without the news. That one
-// would import rows above its floor; see rule 1 in model/placement/change.go.
+// would go on importing; see rule 1 in model/placement/change.go.
 type catalogCache struct {
 	node   *replica.Node
 	folder disk.FS

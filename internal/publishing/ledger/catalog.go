@@ -20,8 +20,7 @@ func CatalogEntry(proposed *catalog.Catalog) []byte {
 // Catalog returns what the group has recorded, or nil. It may be called at any time.
 func (l *Ledger) Catalog() *catalog.Catalog { return l.catalog.Load() }
 
-// Logged returns the revision of that catalog, and a version that the group had not passed when it logged it.
-// It may be called at any time.
+// Logged returns the revision of that catalog. It may be called at any time.
 func (l *Ledger) Logged() placement.Logged {
 	if logged := l.logged.Load(); logged != nil {
 		return *logged
@@ -43,6 +42,6 @@ func (l *Ledger) record(news *catalog.Catalog) {
 	l.node.Learn(merged) // first, so that no row can be published before the feeds know its table
 	l.catalog.Store(merged)
 	if merged != nil {
-		l.logged.Store(&placement.Logged{Revision: merged.Revision, Version: l.version})
+		l.logged.Store(&placement.Logged{Revision: merged.Revision})
 	}
 }

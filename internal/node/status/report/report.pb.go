@@ -238,7 +238,6 @@ type LoggedCatalog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,13 +282,6 @@ func (x *LoggedCatalog) GetGroup() uint32 {
 func (x *LoggedCatalog) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
-	}
-	return 0
-}
-
-func (x *LoggedCatalog) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
 	}
 	return 0
 }
@@ -1765,11 +1757,10 @@ const file_report_proto_rawDesc = "" +
 	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\x128\n" +
 	"\x06logged\x18K \x03(\v2 .freshet.report.v1.LoggedCatalogR\x06logged\x12\x12\n" +
 	"\x04lost\x18L \x03(\fR\x04lost\x12\x16\n" +
-	"\x06behind\x18M \x01(\bR\x06behind\"[\n" +
+	"\x06behind\x18M \x01(\bR\x06behind\"A\n" +
 	"\rLoggedCatalog\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x0e\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
 	"\rAuditResponse\"6\n" +
 	"\rReportRequest\x12%\n" +
