@@ -27,6 +27,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Restarting every node in turn](restarting-in-turn.md)
 - [Where the time goes in `chaos`, and a host that hurries its frontier](hurrying-a-frontier.md)
 - [A restarted relay need not wait for its frontier](restoring-a-relay.md)
+- [One rule for a restarted copy](one-rule-for-a-restart.md)
 - [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
 - [The status page runs beside the cluster](the-status-page.md)
 - [Showing the error of rounding without the true weights](showing-the-rounding-error.md)
