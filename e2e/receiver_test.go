@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -44,7 +45,7 @@ func (c cluster) impersonate(claim replica.Identity, credentials string, to *loc
 func (i impostor) subscribe(frame *wire.Frame, p uint32, request *wire.Subscribe) {
 	i.t.Helper()
 	frame.Messages = []*wire.Message{{Partition: p, Session: 1, Body: &wire.Message_Subscribe{Subscribe: request}}}
-	_, err := protodelim.MarshalTo(i.connection, frame)
+	_, err := protodelim.MarshalTo(i.connection, feed.SumFrame(frame))
 	i.must(err)
 	for answered := false; !answered; {
 		var answer wire.Frame

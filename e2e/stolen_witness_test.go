@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/network/trust"
@@ -27,7 +28,7 @@ func (i impostor) feedFalseMarks(ahead, incarnation uint64) {
 		defer mu.Unlock()
 		pings++
 		frame.Ping = pings
-		_, err := protodelim.MarshalTo(i.connection, frame)
+		_, err := protodelim.MarshalTo(i.connection, feed.SumFrame(frame))
 		return err
 	}
 	go func() {
@@ -80,7 +81,7 @@ func TestOneStolenRelayCannotMakeItsSiblingAWitness(t *testing.T) {
 		thieves := []impostor{thief}
 		for _, origin := range c.Origins {
 			thief, _ := as(origin)
-			_, _ = protodelim.MarshalTo(thief.connection, &wire.Frame{Ping: 1, Claims: claims})
+			_, _ = protodelim.MarshalTo(thief.connection, feed.SumFrame(&wire.Frame{Ping: 1, Claims: claims}))
 			thieves = append(thieves, thief)
 		}
 		time.Sleep(4 * time.Second)

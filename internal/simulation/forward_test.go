@@ -97,7 +97,7 @@ func TestAHostComesToForwardThoughItsNetworkCannotCarryTheRawStream(t *testing.T
 	w.expectForwarding(train)
 }
 
-// During an upgrade, some receivers cannot take forwarded blocks.
+// Some receivers take no forwarded blocks, as in a refill.
 func TestFaultsWhileSomeNodesTakeOnlyRawRows(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed)
@@ -112,7 +112,7 @@ func TestFaultsWhileSomeNodesTakeOnlyRawRows(t *testing.T) {
 	})
 }
 
-// withoutForwarding makes a frame's subscriptions those of an older release.
+// withoutForwarding has a frame's subscriptions ask for raw rows.
 func withoutForwarding(encoded []byte) []byte {
 	var frame wire.Frame
 	_ = proto.Unmarshal(encoded, &frame) // Receive reports a malformed one

@@ -461,13 +461,12 @@ func (w *world) lie(n *node, encoded []byte) []byte {
 	for _, message := range frame.Messages {
 		if request := message.GetSubscribe(); request != nil {
 			request.Known = falsehood
-			message.PositionChecksum = feed.SumOfPosition(message)
 		}
 	}
 	if frame.Ping != 0 {
 		frame.Claims = &wire.Claims{Claims: []*wire.Claim{falsehood, falsehood}}
 	}
-	encoded, _ = proto.Marshal(&frame)
+	encoded, _ = proto.Marshal(feed.SumFrame(&frame))
 	return encoded
 }
 

@@ -18,8 +18,6 @@ type Encoder struct {
 	// a sixth of an exact fp16 row and half of a rounded one. It takes several times as
 	// long as copying, so it pays only where bytes are scarce.
 	Compress bool
-	// IgnoreGrids writes blocks for a release that knows nothing of grids. Rounded rows then cost as much as exact ones.
-	IgnoreGrids bool
 	// Recent is a version that the decoder will be given too, or zero. The nearer it is to the rows', the shorter the block.
 	Recent row.Version
 
@@ -67,7 +65,6 @@ func (e *Encoder) pushValues(t row.Table, changes []*Change) {
 			prefetch.Bytes(c.Value)
 		}
 	}
-	e.deltas.IgnoreGrids = e.IgnoreGrids
 	e.deltas.Start(&e.stack, t)
 	for i := len(changes) - 1; i >= 0; i-- {
 		switch c := changes[i]; {

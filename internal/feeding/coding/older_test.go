@@ -37,8 +37,8 @@ func olderSample(format row.Format) sample {
 	return s
 }
 
-// The file has a block of each olderSample, written by the last release that knew nothing of grids.
-func TestBlocksOfAnOlderReleaseStillDecode(t *testing.T) {
+// The file has a block of each olderSample, written before there were grids. Relays keep blocks on disk.
+func TestBlocksFromBeforeGridsStillDecode(t *testing.T) {
 	file, err := os.ReadFile("testdata/older-blocks.txt")
 	if err != nil {
 		t.Fatal(err)

@@ -1,7 +1,6 @@
 package coding
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -105,9 +104,8 @@ func TestRoundedRowsComeCloseToTheirEntropy(t *testing.T) {
 			rounded := onGrids(updates, c.pick)
 			s := newSample(format, rounded)
 			_, got := s.blocks(new(Encoder))
-			_, ignoring := s.blocks(&Encoder{IgnoreGrids: true})
 			least := entropy(format, rounded)
-			t.Logf("%v, %s: %.2f bytes a row, entropy %.2f, ignoring grids %.2f", format, c.name, got, least, ignoring)
+			t.Logf("%v, %s: %.2f bytes a row, entropy %.2f", format, c.name, got, least)
 			if got > least+c.most {
 				t.Errorf("%v, %s: %.1f bytes a row, where the entropy is %.1f", format, c.name, got, least)
 			}
@@ -146,14 +144,16 @@ func TestRoundedRowsWithoutBasesGainFromTheGrid(t *testing.T) {
 }
 
 func TestExactRowsPayNothingForGrids(t *testing.T) {
+	// What these rows take with an encoder that does not look for grids.
+	withoutGrids := map[row.Format]int{row.FP16: 39448, row.BF16: 27218, row.FP32: 93027, row.Int8: 22798}
 	for _, format := range formats {
+		size := 0
 		for _, steps := range []stepper{mixedSteps, heavySteps, sparseSteps} {
-			s := newSample(format, synthetic(500, 32, steps))
-			got, _ := s.blocks(new(Encoder))
-			want, _ := s.blocks(&Encoder{IgnoreGrids: true})
-			if !slices.EqualFunc(got, want, bytes.Equal) {
-				t.Errorf("%v: the blocks differ", format)
-			}
+			blocks, _ := newSample(format, synthetic(500, 32, steps)).blocks(new(Encoder))
+			size += len(slices.Concat(blocks...))
+		}
+		if size > withoutGrids[format] {
+			t.Errorf("%v: %d bytes, and %d without grids", format, size, withoutGrids[format])
 		}
 	}
 }

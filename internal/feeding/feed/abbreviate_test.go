@@ -16,12 +16,11 @@ import (
 )
 
 // roundedSession trains 26 small rounded tables for some rounds, and feeds them in one session.
-// It returns the bytes of messages for each changed row. The request may be edited first.
-func roundedSession(t *testing.T, edit func(*wire.Subscribe)) float64 {
+// It returns the bytes of messages for each changed row.
+func roundedSession(t *testing.T) float64 {
 	const tables, rowsEach, rounds, dimension = 26, 10, 20, 32
 	p := newDeltaPair(t)
 	receiver, request := p.to.Subscribe()
-	edit(request)
 	sender := p.feed.Open(0, request)
 	context, scratch := Context{Decoder: new(coding.Decoder)}, new(Scratch)
 	weights, sent := make([]float32, tables*rowsEach*dimension), 0
@@ -69,13 +68,10 @@ func roundedSession(t *testing.T, edit func(*wire.Subscribe)) float64 {
 	return float64(sent) / (tables * rowsEach * rounds)
 }
 
-func TestASenderUsesOnlyWhatItsReceiverKnows(t *testing.T) {
-	newest := roundedSession(t, func(*wire.Subscribe) {})
-	inFull := roundedSession(t, func(request *wire.Subscribe) { request.KnowsAbbreviations = false })
-	oldest := roundedSession(t, func(request *wire.Subscribe) { request.KnowsAbbreviations, request.KnowsGrids = false, false })
-	t.Logf("bytes a row: %.2f, without abbreviations %.2f, and without grids too %.2f", newest, inFull, oldest)
-	if newest > inFull-1 || inFull > oldest/2 {
-		t.Error("each should save bytes")
+func TestAbbreviationsSaveAByteOnEachRowOfASmallTable(t *testing.T) {
+	const inFull = 10.67 // bytes a row, if each block names its table and its versions in full
+	if got := roundedSession(t); got > inFull-1 {
+		t.Errorf("%.2f bytes a row, and %.2f without abbreviations", got, inFull)
 	}
 }
 

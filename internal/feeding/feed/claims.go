@@ -14,15 +14,15 @@ import (
 
 var errDamagedClaim = errors.New("a message fails its checksum: check the memory of both machines")
 
-// claimsIntact reports false if a message has such a checksum, and fails it.
+// claimsIntact reports false if a message is of such a kind, and fails its checksum.
 func claimsIntact(message *wire.Message) bool {
 	switch body := message.Body.(type) {
 	case *wire.Message_Start:
-		return body.Start.GetChecksum() == 0 || body.Start.Checksum == sumOfStart(body.Start)
+		return body.Start.Checksum == sumOfStart(body.Start)
 	case *wire.Message_Gone:
-		return body.Gone.GetChecksum() == 0 || body.Gone.Checksum == sumOfGone(body.Gone)
+		return body.Gone.Checksum == sumOfGone(body.Gone)
 	case *wire.Message_Progress:
-		return body.Progress.GetChecksum() == 0 || body.Progress.Checksum == sumOfProgress(body.Progress)
+		return body.Progress.Checksum == sumOfProgress(body.Progress)
 	}
 	return true
 }
@@ -42,9 +42,9 @@ func SumOfClaims(claims *wire.Claims) uint32 {
 	return sum.finish()
 }
 
-// CheckClaims returns an error if a frame's claims have a checksum, and fail it.
+// CheckClaims returns an error if a frame has claims, and they fail their checksum.
 func CheckClaims(claims *wire.Claims) error {
-	if claims.GetChecksum() != 0 && claims.Checksum != SumOfClaims(claims) {
+	if claims != nil && claims.Checksum != SumOfClaims(claims) {
 		return errDamagedClaim
 	}
 	return nil
@@ -65,9 +65,44 @@ func SumOfPosition(message *wire.Message) uint32 {
 	return sum.finish()
 }
 
-// PositionIntact reports false if a message has that checksum, and fails it.
+// PositionIntact reports false if a message fails that checksum. One that says nothing of its copy's position needs none.
 func PositionIntact(message *wire.Message) bool {
-	return message.PositionChecksum == 0 || message.PositionChecksum == SumOfPosition(message)
+	if !hasPosition(message) {
+		return message.PositionChecksum == 0
+	}
+	return message.PositionChecksum == SumOfPosition(message)
+}
+
+func hasPosition(message *wire.Message) bool {
+	return message.Position != nil || message.GetSubscribe() != nil
+}
+
+// Summed gives a message every checksum that its receiver demands, and returns it. It is for one
+// that was edited or built by hand. A session sums each part as it is made, since a bit may flip while the message waits.
+func Summed(message *wire.Message) *wire.Message {
+	switch body := message.Body.(type) {
+	case *wire.Message_Start:
+		body.Start.Checksum = sumOfStart(body.Start)
+	case *wire.Message_Gone:
+		body.Gone.Checksum = sumOfGone(body.Gone)
+	case *wire.Message_Progress:
+		body.Progress.Checksum = sumOfProgress(body.Progress)
+	}
+	if hasPosition(message) {
+		message.PositionChecksum = SumOfPosition(message)
+	}
+	return message
+}
+
+// SumFrame is [Summed] for a whole frame, with its claims.
+func SumFrame(frame *wire.Frame) *wire.Frame {
+	for _, message := range frame.Messages {
+		Summed(message)
+	}
+	if frame.Claims != nil {
+		frame.Claims.Checksum = SumOfClaims(frame.Claims)
+	}
+	return frame
 }
 
 func sumOfStart(start *wire.Start) uint32 {
@@ -115,5 +150,5 @@ func (s wordSum) add(words ...uint64) wordSum {
 	return s
 }
 
-// finish never returns zero, which stands for no checksum.
+// finish never returns zero, so a message whose checksum is missing fails.
 func (s wordSum) finish() uint32 { return max(uint32(s), 1) }

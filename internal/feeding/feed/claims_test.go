@@ -12,6 +12,7 @@ import (
 func TestAProgressThatFlipsOnItsWayMovesNoFrontier(t *testing.T) {
 	for name, flip := range map[string]func(*wire.Progress){
 		"control":  func(*wire.Progress) {},
+		"unsummed": func(p *wire.Progress) { p.Checksum = 0 },
 		"advance":  func(p *wire.Progress) { p.Advance ^= 1 << 8 },
 		"version":  func(p *wire.Progress) { p.MarkVersions[0] ^= 4 },
 		"age":      func(p *wire.Progress) { p.MarkAgesMs[0] ^= 4 },
@@ -19,7 +20,7 @@ func TestAProgressThatFlipsOnItsWayMovesNoFrontier(t *testing.T) {
 	} {
 		to := newDeltaPair(t).to
 		receiver, request := to.Subscribe()
-		if _, err := receiver.Handle(Context{}, &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}}); err != nil {
+		if _, err := receiver.Handle(Context{}, Summed(&wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}})); err != nil {
 			t.Fatal(err)
 		}
 		progress := &wire.Progress{From: request.Frontier, Advance: 7, MarkVersions: []int64{7}, MarkAgesMs: []uint64{7}}
@@ -88,11 +89,11 @@ func TestAFlippedClaimOfAReceiverLosesNoChange(t *testing.T) {
 func TestASessionWhoseSendersHorizonHasFlippedEnds(t *testing.T) {
 	to := newDeltaPair(t).to
 	receiver, _ := to.Subscribe()
-	if _, err := receiver.Handle(Context{}, &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{Frontier: 9, Horizon: 8}}}); err != nil {
+	if _, err := receiver.Handle(Context{}, Summed(&wire.Message{Body: &wire.Message_Start{Start: &wire.Start{Frontier: 9, Horizon: 8}}})); err != nil {
 		t.Fatal(err)
 	}
 	receiver.horizon ^= 8
-	if _, err := receiver.Handle(Context{}, &wire.Message{Body: &wire.Message_Progress{Progress: &wire.Progress{Advance: 9}}}); err == nil {
+	if _, err := receiver.Handle(Context{}, Summed(&wire.Message{Body: &wire.Message_Progress{Progress: &wire.Progress{Advance: 9}}})); err == nil {
 		t.Errorf("the copy has frontier %d and horizon %d, though it may lack tombstones up to 8", to.Rows.Frontier, to.Rows.Horizon)
 	}
 }

@@ -33,7 +33,7 @@ type fill struct {
 	next row.Key
 }
 
-// AskForFill adds that to a request from Subscribe. A sender in another site, or of an earlier release, ignores it.
+// AskForFill adds that to a request from Subscribe. A sender in another site ignores it.
 func (p *Partition) AskForFill(request *wire.Subscribe) {
 	request.Fill = &wire.Fill{Above: uint64(p.Rows.Ceiling())}
 }

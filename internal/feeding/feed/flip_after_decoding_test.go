@@ -22,7 +22,7 @@ func TestABitThatFlipsBetweenDecodingAndStoringIsNotServed(t *testing.T) {
 			table := p.Rows.Table(deltaTable)
 			receiver, _ := p.Subscribe()
 			context := Context{Decoder: new(coding.Decoder)}
-			if _, err := receiver.Handle(context, &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}}); err != nil {
+			if _, err := receiver.Handle(context, Summed(&wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}})); err != nil {
 				t.Fatal(err)
 			}
 			published := row.Row{Key: deltaTable.Key(7), Version: 3, Value: bytes.Repeat([]byte{10, 0x2c}, deltaTable.Dimension())}

@@ -27,7 +27,7 @@ import (
 type forwardingState uint8
 
 const (
-	// neverForwarding: the receiver is in another site, or runs a release that cannot take forwarded blocks.
+	// neverForwarding: the receiver is in another site, or is a relay that fetches rows from a host.
 	neverForwarding forwardingState = iota
 	// catchingUp: the feed records each change, and rows are sent raw.
 	catchingUp

@@ -209,7 +209,7 @@ func TestABlockIsNotSentBackToItsSender(t *testing.T) {
 	}
 }
 
-func TestAnOlderReceiverIsSentRawRows(t *testing.T) {
+func TestAReceiverThatTakesNoForwardedBlocksIsSentRawRows(t *testing.T) {
 	r := newRegion(t)
 	feed := r.relay.NewFeed(Options{Policy: priority.OldestFirst, Eager: true})
 	older := r.connect(feed, newDeltaPair(t).to, func(request *wire.Subscribe) { request.TakesForwarded = false })

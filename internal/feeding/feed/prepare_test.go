@@ -35,12 +35,13 @@ func TestABlockDecodedAheadIsJudgedByTheRowsHeldWhenItIsApplied(t *testing.T) {
 			p.Merge(table, row.Row{Key: key, Version: 1, Value: c.before}, Arrival{})
 			receiver, _ := p.Subscribe()
 			context := Context{Decoder: new(coding.Decoder)}
-			if _, err := receiver.Handle(context, &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}}); err != nil {
+			if _, err := receiver.Handle(context, Summed(&wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}})); err != nil {
 				t.Fatal(err)
 			}
 			change := coding.Change{Row: row.Row{Key: key, Version: 3, Value: next}, Base: base, Prefix: 8}
-			block := new(coding.Encoder).Append(nil, deltaTable, []coding.Change{change})
-			message := &wire.Message{Body: &wire.Message_Rows{Rows: &wire.Rows{Table: uint64(deltaTable), Block: block}}}
+			var encoder coding.Encoder
+			block := encoder.Append(nil, deltaTable, []coding.Change{change})
+			message := &wire.Message{Body: &wire.Message_Rows{Rows: &wire.Rows{Table: uint64(deltaTable), Block: block, UpperSum: encoder.UpperSum()}}}
 
 			context = receiver.Prepare(context, message)
 			if !bytes.Equal(p.Rows.Get(table, key).Value, c.before) {

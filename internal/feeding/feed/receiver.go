@@ -70,7 +70,6 @@ type Context struct {
 // Subscribe begins a session, and returns its first message.
 func (p *Partition) Subscribe() (*Receiver, *wire.Subscribe) {
 	request := &wire.Subscribe{Frontier: uint64(p.Rows.Frontier), Marked: uint64(p.Timeline.Newest()), CanCheck: true}
-	request.KnowsGrids, request.KnowsAbbreviations = true, true
 	for _, table := range p.Rows.Tables() {
 		request.Tables = append(request.Tables, uint64(table.ID()))
 		request.TableRows = append(request.TableRows, uint64(table.Len()))
@@ -164,8 +163,11 @@ func (r *Receiver) applyRows(context Context, received *wire.Rows) error {
 	if err != nil {
 		return err
 	}
-	// Whoever is forwarded the block gets the whole checksum, even if our sender gave only half.
+	// Only a block without bases may come with half of its checksum. Whoever is forwarded it gets the whole.
 	block.UpperSum = context.Decoder.UpperSum()
+	if len(r.finder.bases) > 0 && received.UpperSum != block.UpperSum {
+		return coding.ErrBase
+	}
 	if received.Mend != nil {
 		block = nil // mends are not passed on
 	}
@@ -202,7 +204,7 @@ func (r *Receiver) applyGone(context Context, gone *wire.Gone) error {
 		sums[i] = rows[i].Sum(table.ID())
 	}
 	// The rows have checksums of their own now, so the message's is checked for the last time.
-	if gone.Checksum != 0 && gone.Checksum != sumOfGone(gone) {
+	if gone.Checksum != sumOfGone(gone) {
 		return errMalformed
 	}
 	r.apply(context, table, rows, sums, &wire.Mend{SenderFrontier: gone.SenderFrontier}, nil)

@@ -98,7 +98,7 @@ func newBenchHost(b *testing.B, grid, step float64) *benchHost {
 	b.Cleanup(h.partition.Close)
 	h.receiver, _ = h.partition.Subscribe()
 	h.context.Decoder = new(coding.Decoder)
-	h.receive(b, &wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}})
+	h.receive(b, Summed(&wire.Message{Body: &wire.Message_Start{Start: &wire.Start{}}}))
 	for range 1 << 14 {
 		deviation := step * math.Exp(0.8*h.random.NormFloat64())
 		var before, after []float32

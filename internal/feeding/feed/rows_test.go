@@ -192,14 +192,17 @@ func TestABlockWithBasesMustPassBothHalvesOfItsChecksum(t *testing.T) {
 	if rows.UpperSum == 0 {
 		t.Fatal("the block came with only half of its checksum")
 	}
-	rows.UpperSum++ // what a wrong base looks like when the lower half matches by chance
-	before := p.to.Changed
-	if _, err := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message); !errors.Is(err, coding.ErrBase) || p.to.Changed != before {
-		t.Errorf("with a wrong upper half, %d bytes were written: %v", p.to.Changed-before, err)
+	right, before := rows.UpperSum, p.to.Changed
+	// A wrong upper half is what a wrong base looks like when the lower half matches by chance.
+	for name, upper := range map[string]uint32{"a wrong": right + 1, "no": 0} {
+		rows.UpperSum = upper
+		if _, err := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message); !errors.Is(err, coding.ErrBase) || p.to.Changed != before {
+			t.Errorf("with %s upper half, %d bytes were written: %v", name, p.to.Changed-before, err)
+		}
 	}
-	rows.UpperSum = 0
+	rows.UpperSum = right
 	if _, err := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message); err != nil {
-		t.Errorf("from an older release: %v", err)
+		t.Errorf("with the right upper half: %v", err)
 	}
 }
 

@@ -44,8 +44,6 @@ type Sender struct {
 	restored bool
 	// saidUnverified is from the last Progress.
 	saidUnverified bool
-	// knowsGrids says that the receiver can decode rows that are coded on a grid.
-	knowsGrids bool
 	// numbers is nil unless the session abbreviates.
 	numbers tableNumbers
 
@@ -85,7 +83,6 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 		outbox:     []*wire.Message{{Body: &wire.Message_Start{Start: start}}},
 		opening:    newComparison(rows, scope{above: theirs, all: theirs < rows.Horizon}),
 		promised:   theirs,
-		knowsGrids: request.KnowsGrids,
 		horizon:    rows.Horizon,
 		tables:     len(rows.Tables()),
 		uncompared: slices.ContainsFunc(request.Tables, func(id uint64) bool { return rows.Existing(row.Table(id)) == nil }),
@@ -99,7 +96,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 		f.sender.becomeComparing()
 	}
 	start.Checksum = sumOfStart(start)
-	if f.delta && request.KnowsAbbreviations {
+	if f.delta {
 		f.sender.numbers = tableNumbers{}
 	}
 	f.sender.forwarding = neverForwarding

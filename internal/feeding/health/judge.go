@@ -202,7 +202,7 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	if r.failing.Level() == 0 && r.accused.Level() == 0 {
 		r.lastWell = now
 	}
-	if connection != nil && (connection.Report.Ready || connection.Report.MayHideReady) {
+	if connection != nil && connection.Report.Ready {
 		r.lastReady = now
 	}
 	if r.failing.Level() > noticeable || r.accused.Level() > noticeable {

@@ -15,8 +15,6 @@ type Report struct {
 	Complaints []Complaint
 	// Ready says that a relay could answer lookups.
 	Ready bool
-	// MayHideReady: the report is from an earlier release, which sets Ready only beside a complaint.
-	MayHideReady bool
 	// Trouble is what a relay has found wrong with itself.
 	Trouble Cause
 	// SendsWell is for [SendsWell].
@@ -64,14 +62,14 @@ func (r *Report) About(relay string) Complaint {
 // Equal reports whether two reports say the same.
 func (r *Report) Equal(other *Report) bool {
 	return r.Ready == other.Ready && r.Trouble == other.Trouble && r.SendsWell == other.SendsWell && r.Process == other.Process &&
-		r.MayHideReady == other.MayHideReady && slices.Equal(r.Siblings, other.Siblings) && slices.Equal(r.Complaints, other.Complaints) &&
+		slices.Equal(r.Siblings, other.Siblings) && slices.Equal(r.Complaints, other.Complaints) &&
 		slices.Equal(r.Verdicts, other.Verdicts) && slices.Equal(r.Hearsay, other.Hearsay)
 }
 
 // Message returns the report as it is sent.
 func (r *Report) Message() *wire.Health {
 	message := &wire.Health{Siblings: r.Siblings, Ready: r.Ready, Trouble: uint32(r.Trouble), Verdicts: r.Verdicts, Hearsay: r.Hearsay}
-	message.SendsWell, message.AlwaysTellsReady = r.SendsWell, !r.MayHideReady
+	message.SendsWell = r.SendsWell
 	message.Slowdown, message.Unsteady = float32(r.Process.Slowdown), r.Process.Unsteady
 	for _, c := range r.Complaints {
 		message.Complaints = append(message.Complaints, &wire.Complaint{
@@ -84,7 +82,7 @@ func (r *Report) Message() *wire.Health {
 // ReportFrom is the inverse of Message.
 func ReportFrom(message *wire.Health) *Report {
 	report := &Report{Siblings: message.Siblings, Ready: message.Ready, Verdicts: message.Verdicts, Hearsay: message.Hearsay}
-	report.SendsWell, report.MayHideReady = message.SendsWell, !message.AlwaysTellsReady
+	report.SendsWell = message.SendsWell
 	report.Process.Unsteady = message.Unsteady
 	if message.Slowdown > 0 { // which rules out NaN
 		report.Process.Slowdown = Slowdown(message.Slowdown)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/knownbug"
 )
 
@@ -142,10 +141,6 @@ func TestARelayThatMayBeReadyGetsNoLongerBeforeAVerdict(t *testing.T) {
 	}
 	regions := map[string]func(c *court){
 		"its sibling is restoring": func(c *court) { c.b.Report.Ready = false },
-		"both run an earlier release": func(c *court) {
-			c.a.Report = ReportFrom(&wire.Health{Siblings: []string{"b"}})
-			c.b.Report = ReportFrom(&wire.Health{Siblings: []string{"a"}})
-		},
 	}
 	for symptom, show := range symptoms {
 		for region, arrange := range regions {

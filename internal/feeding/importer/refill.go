@@ -231,8 +231,9 @@ func (c *relayCopy) surplus(f *fetch, importer *feed.Receiver) int64 {
 // take applies a host's message, within the limits that the import's sender has set by its own size.
 func (f *fetch) take(context feed.Context, message *wire.Message, importer *feed.Receiver) error {
 	if start := message.GetStart(); start != nil {
-		// A host's drops are not believed. The checksum covered them, and a fetch needs none: the sender vouches for each row.
-		start.Drops, start.Checksum = nil, 0
+		// A host's drops are not believed. Making the checksum anew hides no damage that matters: the sender vouches for each row.
+		start.Drops = nil
+		feed.Summed(message)
 	}
 	named := max(message.GetRows().GetTable(), message.GetPiece().GetTable(), message.GetGone().GetTable())
 	if named != 0 && !importer.SenderHas(row.Table(named)) {

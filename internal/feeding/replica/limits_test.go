@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -17,7 +18,7 @@ import (
 )
 
 func receiveFrame(p *replica.Peer, now time.Duration, frame *wire.Frame) error {
-	encoded, err := proto.Marshal(frame)
+	encoded, err := proto.Marshal(feed.SumFrame(frame))
 	if err != nil {
 		return err
 	}

@@ -419,10 +419,9 @@ type Claims struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Claims []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
 	Seals  []*Claim               `protobuf:"bytes,2,rep,name=seals,proto3" json:"seals,omitempty"`
-	// The relay has kept seals for as long as it has had the versions that it claims. An older release has not.
-	// From an origin node, in its first frame: it makes seals.
+	// The relay has kept seals for as long as it has had the versions that it claims. One on an older folder may not have.
 	KeepsSeals bool `protobuf:"varint,3,opt,name=keeps_seals,json=keepsSeals,proto3" json:"keeps_seals,omitempty"`
-	// Of the other fields; see feed.SumOfClaims. An older release leaves it out.
+	// Of the other fields; see feed.SumOfClaims.
 	Checksum      uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -659,19 +658,18 @@ func (x *Sublease) GetParts() map[string]float64 {
 
 // Health is a health.Report, which explains its fields.
 type Health struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Siblings         []string               `protobuf:"bytes,1,rep,name=siblings,proto3" json:"siblings,omitempty"`
-	Complaints       []*Complaint           `protobuf:"bytes,2,rep,name=complaints,proto3" json:"complaints,omitempty"`
-	Ready            bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	Trouble          uint32                 `protobuf:"varint,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	Verdicts         []string               `protobuf:"bytes,5,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	Hearsay          []string               `protobuf:"bytes,6,rep,name=hearsay,proto3" json:"hearsay,omitempty"`
-	SendsWell        bool                   `protobuf:"varint,7,opt,name=sends_well,json=sendsWell,proto3" json:"sends_well,omitempty"`
-	Slowdown         float32                `protobuf:"fixed32,8,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
-	Unsteady         bool                   `protobuf:"varint,9,opt,name=unsteady,proto3" json:"unsteady,omitempty"`
-	AlwaysTellsReady bool                   `protobuf:"varint,10,opt,name=always_tells_ready,json=alwaysTellsReady,proto3" json:"always_tells_ready,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Siblings      []string               `protobuf:"bytes,1,rep,name=siblings,proto3" json:"siblings,omitempty"`
+	Complaints    []*Complaint           `protobuf:"bytes,2,rep,name=complaints,proto3" json:"complaints,omitempty"`
+	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	Trouble       uint32                 `protobuf:"varint,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Verdicts      []string               `protobuf:"bytes,5,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Hearsay       []string               `protobuf:"bytes,6,rep,name=hearsay,proto3" json:"hearsay,omitempty"`
+	SendsWell     bool                   `protobuf:"varint,7,opt,name=sends_well,json=sendsWell,proto3" json:"sends_well,omitempty"`
+	Slowdown      float32                `protobuf:"fixed32,8,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
+	Unsteady      bool                   `protobuf:"varint,9,opt,name=unsteady,proto3" json:"unsteady,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -763,13 +761,6 @@ func (x *Health) GetSlowdown() float32 {
 func (x *Health) GetUnsteady() bool {
 	if x != nil {
 		return x.Unsteady
-	}
-	return false
-}
-
-func (x *Health) GetAlwaysTellsReady() bool {
-	if x != nil {
-		return x.AlwaysTellsReady
 	}
 	return false
 }
@@ -1018,7 +1009,7 @@ type Message struct {
 	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// On a Subscribe, and from a sender whenever it has entered another term.
 	Position *Position `protobuf:"bytes,41,opt,name=position,proto3" json:"position,omitempty"`
-	// Of the position, and of a Subscribe's frontier and marks; see feed.SumOfPosition. An older release leaves it out.
+	// Of the position, and of a Subscribe's frontier and marks; see feed.SumOfPosition.
 	// It is outside both, so that it also shows one that has been lost.
 	PositionChecksum uint32 `protobuf:"fixed32,42,opt,name=position_checksum,json=positionChecksum,proto3" json:"position_checksum,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -1523,7 +1514,7 @@ type Subscribe struct {
 	Marked uint64 `protobuf:"varint,2,opt,name=marked,proto3" json:"marked,omitempty"`
 	// The receiver's tables. The sender keeps none of them, and notes only whether it lacks any.
 	Tables []uint64 `protobuf:"fixed64,3,rep,packed,name=tables,proto3" json:"tables,omitempty"`
-	// How many rows it has of each, so that a sender that has fewer can cut its comparison to that. An older release does not say.
+	// How many rows it has of each, so that a sender that has fewer can cut its comparison to that.
 	TableRows []uint64 `protobuf:"varint,8,rep,packed,name=table_rows,json=tableRows,proto3" json:"table_rows,omitempty"`
 	// Whether this relay displaces its sibling as the region's receiver.
 	Preferred bool `protobuf:"varint,4,opt,name=preferred,proto3" json:"preferred,omitempty"`
@@ -1533,15 +1524,11 @@ type Subscribe struct {
 	// Progress, but count from `frontier`, and back from when this message was made.
 	MarkVersions []uint64 `protobuf:"varint,6,rep,packed,name=mark_versions,json=markVersions,proto3" json:"mark_versions,omitempty"`
 	MarkAgesMs   []uint64 `protobuf:"varint,7,rep,packed,name=mark_ages_ms,json=markAgesMs,proto3" json:"mark_ages_ms,omitempty"`
-	// The receiver can make checks. An older release cannot.
+	// The receiver can make checks. A relay that fetches rows from a host does not.
 	CanCheck bool `protobuf:"varint,50,opt,name=can_check,json=canCheck,proto3" json:"can_check,omitempty"`
 	// If set, the receiver has rows from a host to check, and this keys the sums. It never goes to a host.
 	CheckSecret []byte `protobuf:"bytes,51,opt,name=check_secret,json=checkSecret,proto3" json:"check_secret,omitempty"`
-	// The receiver can decode rows that are coded on a grid. An older release cannot.
-	KnowsGrids bool `protobuf:"varint,60,opt,name=knows_grids,json=knowsGrids,proto3" json:"knows_grids,omitempty"`
-	// The same for Rows.table_number.
-	KnowsAbbreviations bool `protobuf:"varint,61,opt,name=knows_abbreviations,json=knowsAbbreviations,proto3" json:"knows_abbreviations,omitempty"`
-	// The receiver takes Forwarded, and answers with Receipt. An older release does not.
+	// The receiver takes Forwarded, and answers with Receipt. A relay that fetches rows from a host does not.
 	TakesForwarded bool `protobuf:"varint,85,opt,name=takes_forwarded,json=takesForwarded,proto3" json:"takes_forwarded,omitempty"`
 	// The receiver has just started, and would like its missing rows ahead of the comparison.
 	Fill *Fill `protobuf:"bytes,100,opt,name=fill,proto3" json:"fill,omitempty"`
@@ -1651,20 +1638,6 @@ func (x *Subscribe) GetCheckSecret() []byte {
 		return x.CheckSecret
 	}
 	return nil
-}
-
-func (x *Subscribe) GetKnowsGrids() bool {
-	if x != nil {
-		return x.KnowsGrids
-	}
-	return false
-}
-
-func (x *Subscribe) GetKnowsAbbreviations() bool {
-	if x != nil {
-		return x.KnowsAbbreviations
-	}
-	return false
 }
 
 func (x *Subscribe) GetTakesForwarded() bool {
@@ -2512,7 +2485,7 @@ type Rows struct {
 	// See package coding.
 	Block []byte `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
 	Mend  *Mend  `protobuf:"bytes,3,opt,name=mend,proto3" json:"mend,omitempty"`
-	// The upper half of the block's checksum. It is zero if the block has no bases, or comes from an older release.
+	// The upper half of the block's checksum. It is zero if the block has no bases.
 	UpperSum uint32 `protobuf:"fixed32,4,opt,name=upper_sum,json=upperSum,proto3" json:"upper_sum,omitempty"`
 	// The session's number for the table, from 1 up. Only the first message with each number has `table` too.
 	// If it is set, the block's versions count from the end of the last Progress, or else from Subscribe.frontier.
@@ -3058,7 +3031,7 @@ func (*Audited) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{32}
 }
 
-// Verify asks the sender to compare every value now, and to replace those that differ. An older release ignores it.
+// Verify asks the sender to compare every value now, and to replace those that differ.
 type Verify struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3528,7 +3501,7 @@ type Backlog struct {
 	TrackedFrom uint64 `protobuf:"varint,2,opt,name=tracked_from,json=trackedFrom,proto3" json:"tracked_from,omitempty"`
 	// As feed.SaveBacklog packs them.
 	Entries []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
-	// A message that has this has nothing else. An earlier release passes over it, as it names no region.
+	// A message that has this has nothing else.
 	Past          *Past `protobuf:"bytes,5,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3730,7 +3703,7 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc8\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa0\x02\n" +
 	"\x06Health\x12\x1a\n" +
 	"\bsiblings\x18\x01 \x03(\tR\bsiblings\x127\n" +
 	"\n" +
@@ -3743,9 +3716,8 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"sends_well\x18\a \x01(\bR\tsendsWell\x12\x1a\n" +
 	"\bslowdown\x18\b \x01(\x02R\bslowdown\x12\x1a\n" +
-	"\bunsteady\x18\t \x01(\bR\bunsteady\x12,\n" +
-	"\x12always_tells_ready\x18\n" +
-	" \x01(\bR\x10alwaysTellsReady\"\xa5\x01\n" +
+	"\bunsteady\x18\t \x01(\bR\bunsteadyJ\x04\b\n" +
+	"\x10\v\"\xa5\x01\n" +
 	"\tComplaint\x12\x14\n" +
 	"\x05relay\x18\x01 \x01(\tR\x05relay\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12 \n" +
@@ -3798,7 +3770,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xb2\x04\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xec\x03\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -3811,14 +3783,11 @@ const file_wire_proto_rawDesc = "" +
 	"\fmark_ages_ms\x18\a \x03(\x04R\n" +
 	"markAgesMs\x12\x1b\n" +
 	"\tcan_check\x182 \x01(\bR\bcanCheck\x12!\n" +
-	"\fcheck_secret\x183 \x01(\fR\vcheckSecret\x12\x1f\n" +
-	"\vknows_grids\x18< \x01(\bR\n" +
-	"knowsGrids\x12/\n" +
-	"\x13knows_abbreviations\x18= \x01(\bR\x12knowsAbbreviations\x12'\n" +
+	"\fcheck_secret\x183 \x01(\fR\vcheckSecret\x12'\n" +
 	"\x0ftakes_forwarded\x18U \x01(\bR\x0etakesForwarded\x12&\n" +
 	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fill\x12*\n" +
 	"\x05known\x18\xa0\x01 \x01(\v2\x13.freshet.wire.ClaimR\x05known\x12)\n" +
-	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverifiedJ\x04\bF\x10G\"\x1c\n" +
+	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverifiedJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"\x1c\n" +
 	"\x04Fill\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\"\r\n" +
 	"\vUnsubscribe\"\a\n" +

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -48,7 +49,7 @@ func (f fixture) hear(now time.Duration, relay string, claim *wire.Claim) {
 func (f fixture) hearAll(now time.Duration, relay string, claims *wire.Claims) {
 	f.t.Helper()
 	peer := f.node.Connect(now, replica.Identity{Name: relay, Site: "east", Role: replica.Relay}, func() {})
-	frame, err := proto.Marshal(&wire.Frame{Claims: claims})
+	frame, err := proto.Marshal(feed.SumFrame(&wire.Frame{Claims: claims}))
 	if err := errors.Join(err, peer.Receive(now, frame)); err != nil {
 		f.t.Fatal(err)
 	}

@@ -27,9 +27,6 @@ const withGrids = 2 * uint64(shapes)
 
 // Encoder pushes a run of rows of one table. The zero value is ready for Start.
 type Encoder struct {
-	// IgnoreGrids codes every row as exact, for a decoder that knows nothing of grids.
-	IgnoreGrids bool
-
 	stack   *bitstack.Writer
 	table   row.Table
 	lattice lattice
@@ -76,7 +73,7 @@ func (e *Encoder) Start(stack *bitstack.Writer, t row.Table) {
 func (e *Encoder) Push(base, value []byte) bool {
 	e.load(base, value)
 	nearestBase := base
-	if f, isFloat := e.lattice.(*floats); isFloat && !e.IgnoreGrids {
+	if f, isFloat := e.lattice.(*floats); isFloat {
 		nearestBase = e.moveToGrid(f, f.gridOf(e.all.values), base)
 	}
 	best := e.choose(e.lattice.moved(&e.all, nearestBase, value))
