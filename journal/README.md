@@ -27,6 +27,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Restarting every node in turn](restarting-in-turn.md)
 - [Where the time goes in `chaos`, and a host that hurries its frontier](hurrying-a-frontier.md)
 - [A restarted relay need not wait for its frontier](restoring-a-relay.md)
+- [One rule for a restarted copy](one-rule-for-a-restart.md)
 - [Status that does not grow with the hosts, and spends no budget when asked](status-without-crossing-the-link.md)
 - [The status page runs beside the cluster](the-status-page.md)
 - [Showing the error of rounding without the true weights](showing-the-rounding-error.md)
@@ -43,6 +44,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 **Freshness for each byte**
 
 - [Counting wire bytes](counting-wire-bytes.md)
+- [The budget holds in the default configuration](budgets-by-default.md)
 - [A site's senders are counted by their peers](counting-the-senders.md)
 - [TLS within the budget](tls-within-the-budget.md)
 - [Coding a row against its base](delta-coding.md)
@@ -107,6 +109,13 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A fair top-k, and rows that code less well](a-fair-top-k.md)
 - [Entries share appends](sharing-appends.md)
 
+**Past runs**
+
+- [The lab](runs-of-the-lab.md)
+- [A host and its lookups](runs-of-a-host.md)
+- [Separate machines](runs-on-separate-machines.md)
+- [The audit](runs-of-the-audit.md)
+
 **Bugs**
 
 - [Bugs in the feed protocol, and what found them](bugs-in-the-feed.md)
@@ -115,5 +124,11 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Bugs found by the lab](bugs-found-by-the-lab.md)
 - [The tests on two cores](tests-on-two-cores.md)
 - [Planted bugs, and what survived](planted-bugs.md)
+- [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
+- [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
+- [Flipping bits at random](random-flips.md)
+- [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
+- [Tests that were replaced](tests-that-were-replaced.md)
+- [The region's simulations on many seeds](many-seeds.md)
 
 [bugs/](bugs/README.md) has the bugs against the promises, one file each.
