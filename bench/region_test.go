@@ -25,12 +25,6 @@ func oneRegion(b *testing.B, plainHosts int, rounding grid.Grid) plan {
 	return p
 }
 
-// startCPU returns a function that gives the microseconds of CPU that some processes have used since this call.
-func (c *cluster) startCPU(processes []*local.Process) func() float64 {
-	before := c.usage(processes).cpuSeconds
-	return func() float64 { return (c.usage(processes).cpuSeconds - before) * 1e6 }
-}
-
 // runInTime is run, and fails if the trainer falls behind.
 func (c *cluster) runInTime(span time.Duration) {
 	began := time.Now()

@@ -104,6 +104,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Separate machines](separate-machines.md)
 - [A slice that keeps time](a-slice-that-keeps-time.md)
 - [A lab that goes first](a-lab-that-goes-first.md)
+- [A lab that drives a million rows a second](a-faster-lab.md)
 - [Making nodes sick, and cutting their power](making-nodes-sick.md)
 - [Judging rounded rows](judging-rounded-rows.md)
 - [A fair top-k, and rows that code less well](a-fair-top-k.md)
@@ -112,6 +113,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 **Past runs**
 
 - [The lab](runs-of-the-lab.md)
+- [The benchmarks](runs-of-the-benchmarks.md)
 - [A host and its lookups](runs-of-a-host.md)
 - [Separate machines](runs-on-separate-machines.md)
 - [The audit](runs-of-the-audit.md)
