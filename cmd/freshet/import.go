@@ -14,12 +14,16 @@ import (
 
 type importCommand struct {
 	originFlags
-	Paths    []localPath       `arg:"" name:"path" help:"Safetensors files, a folder of them, or a folder that an export made."`
-	Table    []string          `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
-	Rename   map[string]string `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
-	Others   snapshot.Others   `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
-	Doubtful string            `enum:"ask,keep,take" default:"ask" help:"For a salvage: whether to keep the origin's row or take the salvaged one, where the origin cannot tell which is newer. Ask keeps it, and fails."`
-	Writer   string            `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
+	Paths      []localPath         `arg:"" name:"path" help:"Safetensors files, their index, a folder of them, or a folder that an export made."`
+	Table      []string            `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
+	Rename     map[string]string   `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
+	Ignore     []string            `placeholder:"TENSOR" help:"Leave out a tensor on which no lookup depends. * stands for any part of its name."`
+	Ranks      int                 `placeholder:"N" help:"How many ranks wrote the files of a distributed checkpoint that was not consolidated."`
+	Int8Layout snapshot.Int8Layout `name:"int8-layout" enum:",fbgemm,torchrec" default:"" placeholder:"LAYOUT" help:"Whose int8 rows the U8 tensors have: fbgemm or torchrec."`
+	Layout     map[string]string   `placeholder:"TABLE=FILE" help:"For a dense table's weights that have no layout: a safetensors file of the same model, or none."`
+	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
+	Doubtful   string              `enum:"ask,keep,take" default:"ask" help:"For a salvage: whether to keep the origin's row or take the salvaged one, where the origin cannot tell which is newer. Ask keeps it, and fails."`
+	Writer     string              `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
 	// Rate keeps a large import from pushing the regions past the bound. The gain was not measured. There is no limit by default,
 	// because the right one depends on what training leaves of the links. Set it when importing into a cluster that serves. No journal
 	// entry is about it: see docs/snapshots.md.
@@ -56,6 +60,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
 		BytesPerSecond: float64(rate) / 8, TakeDoubtful: c.Doubtful == "take", Progress: progress,
 		Open: c.openWriter, DryRun: c.DryRun,
+		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout,
 	}
 	for _, path := range c.Paths {
 		job.Paths = append(job.Paths, string(path))
@@ -82,10 +87,6 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tOTHERS DELETED\tOTHERS KEPT")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Deleted, o.Kept)
-		if o.Unsealed {
-			fmt.Fprintf(os.Stderr, "freshet: warning: the files do not say how the weights of table %s are laid out, so load_dense refuses them, "+
-				"and rankers keep the tower that they have: import the module's own file, or mirror it\n", o.Table)
-		}
 	}
 	if c.DryRun {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")

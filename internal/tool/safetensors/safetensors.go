@@ -22,7 +22,18 @@ const (
 )
 
 // elementBytes has the types that Freshet reads. A tensor of another can only be skipped.
-var elementBytes = map[string]uint64{"U8": 1, "F16": 2, "BF16": 2, "F32": 4, "I32": 4, "I64": 8, "U64": 8}
+var elementBytes = map[string]uint64{
+	"BOOL": 1, "U8": 1, "I8": 1, "U16": 2, "I16": 2, "U32": 4, "I32": 4, "U64": 8, "I64": 8,
+	"F16": 2, "BF16": 2, "F32": 4,
+}
+
+// ElementBytes returns the size of one element of a type, or zero if Freshet does not read the type.
+func ElementBytes(tensorType string) int64 { return int64(elementBytes[tensorType]) }
+
+// IsInteger reports whether a type is BOOL, or holds whole numbers.
+func IsInteger(tensorType string) bool {
+	return elementBytes[tensorType] != 0 && !strings.Contains(tensorType, "F")
+}
 
 // Header describes a file.
 type Header struct {

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,41 +23,79 @@ const chunkBytes, chunkRows = 8 << 20, 64 << 10
 type block struct {
 	source  *source
 	table   client.Table
-	weights safetensors.Tensor
+	weights *tensor
 	// ids is nil if the rows are numbered from zero, as PyTorch's are.
-	ids   *safetensors.Tensor
+	ids   *tensor
 	layer uint64
 	// module is the tensors that weights stands for, if it is not itself in the file.
-	module []safetensors.Tensor
+	module []moduleTensor
 	// state is all that module's tensors, whatever their types.
 	state []moduleTensor
+	// givenLayout is the layout that the operator has given a layer 0, if any.
+	givenLayout []moduleLayout
 
-	// These are worked out by fit.
+	// These are worked out by fit. width is a row's bytes in format.
 	format      client.Format
+	int8Layout  Int8Layout
 	rows, width int64
 }
 
-// fit checks that the tensors' types and shapes suit the table.
-func (b *block) fit() error {
+// errorf returns an error that names the weights and their file.
+func (b *block) errorf(format string, args ...any) error {
+	return fmt.Errorf("%s: %s %w", b.source.path, b.weights.Name, fmt.Errorf(format, args...))
+}
+
+// fit checks that the tensors' types and shapes suit the table. int8Layout is empty unless the operator has stated it.
+func (b *block) fit(int8Layout Int8Layout) error {
 	b.format = formatOf(b.weights.Type)
 	if b.format == 0 || b.format == client.Int8 && b.table.Format != client.Int8 {
-		return fmt.Errorf("%s cannot become %s: save it as F32, F16 or BF16", b.weights.Type, b.table.Format)
+		return b.errorf("of type %s cannot become %s: save it as F32, F16 or BF16, with any scales multiplied in", b.weights.Type, b.table.Format)
 	}
-	from, to, shape := row.Format(b.format), row.Format(b.table.Format), b.weights.Shape
+	b.int8Layout = int8Layout
+	if b.source.isExported() {
+		b.int8Layout = FBGEMM
+	}
 	if b.table.Dimension == 0 {
-		b.rows, b.width = 1, b.weights.Bytes
-		if count := weight.Count(from, int(b.width)); count == 0 || to.Bytes(count) > row.MaxDenseBytes {
-			return fmt.Errorf("it has %d weights, and a dense layer takes from one up to %d bytes of them", count, row.MaxDenseBytes)
-		}
-		return nil
+		return b.fitLayer()
 	}
-	b.width = int64(from.Bytes(b.table.Dimension))
-	if columns := elements(b.format, int(b.width)); len(shape) != 2 || shape[1] != columns {
-		return fmt.Errorf("its shape is %v, and table %s needs [ROWS %d]", shape, b.table.Name, columns)
+	return b.fitRows()
+}
+
+func (b *block) hasTorchRecRows() bool {
+	return b.format == client.Int8 && b.int8Layout == TorchRec && b.table.Dimension > 0
+}
+
+func (b *block) fitLayer() error {
+	b.rows, b.width = 1, b.weights.Bytes
+	count := weight.Count(row.Format(b.format), int(b.width))
+	if count == 0 || row.Format(b.table.Format).Bytes(count) > row.MaxDenseBytes {
+		return b.errorf("has %d weights, and a dense layer takes from one up to %d bytes of them", count, row.MaxDenseBytes)
+	}
+	return nil
+}
+
+func (b *block) fitRows() error {
+	b.width = int64(row.Format(b.format).Bytes(b.table.Dimension))
+	shape, columns := b.weights.Shape, elements(b.format, int(b.width))
+	switch {
+	case b.hasTorchRecRows():
+		if len(shape) != 2 || !fitsTorchRec(b.table.Dimension, shape[1]) {
+			return b.errorf("has the shape %v, which is not that of TorchRec's int8 rows of %d weights: %s", shape, b.table.Dimension, quantisedRemedy)
+		}
+	case len(shape) == 2 && shape[1] == columns:
+		// It fits.
+	case b.format == client.Int8:
+		return b.errorf("has the shape %v, and table %s needs [ROWS %d]: %s", shape, b.table.Name, columns, quantisedRemedy)
+	default:
+		return b.errorf("has the shape %v, and table %s needs [ROWS %d]: import it into a table of its own dimension", shape, b.table.Name, columns)
 	}
 	b.rows = shape[0]
-	if b.ids != nil && (!slices.Equal(b.ids.Shape, shape[:1]) || !slices.Contains([]string{"I64", "U64", "I32"}, b.ids.Type)) {
-		return fmt.Errorf("its ids are %s%v: give I64[%d]", b.ids.Type, b.ids.Shape, b.rows)
+	if b.ids == nil {
+		return nil
+	}
+	isColumn := slices.Equal(b.ids.Shape, []int64{b.rows}) || slices.Equal(b.ids.Shape, []int64{b.rows, 1})
+	if !holdsIDs(b.ids) || !isColumn {
+		return b.errorf("has %d rows, and its ids, %s, are %s%v: give I64[%[1]d]", b.rows, b.ids.Name, b.ids.Type, b.ids.Shape)
 	}
 	return nil
 }
@@ -106,17 +144,12 @@ func (r fileRows) check() error {
 
 // read returns the rows, if they can be published.
 func (c chunk) read() (rows fileRows, err error) {
-	file, err := c.source.open()
-	if err != nil {
-		return rows, err
-	}
-	defer file.Close()
 	rows.chunk = c
-	rows.stored, err = c.readValues(file)
+	rows.stored, err = c.readValues()
 	if err != nil {
 		return rows, err
 	}
-	rows.IDs, err = c.readIDs(file)
+	rows.IDs, err = c.readIDs()
 	if err != nil {
 		return rows, err
 	}
@@ -129,32 +162,50 @@ func (c chunk) read() (rows fileRows, err error) {
 	return rows, err
 }
 
-func (c chunk) readValues(file io.ReaderAt) ([]byte, error) {
-	if c.module != nil {
-		return c.readModule(file)
+// readValues returns the chunk's rows in the block's format.
+func (c chunk) readValues() (values []byte, err error) {
+	switch {
+	case c.module != nil:
+		return c.readModule()
+	case c.table.Dimension == 0:
+		values, err = c.weights.readAll()
+	default:
+		values, err = c.weights.readRows(c.first, c.count)
 	}
-	values := make([]byte, c.count*c.width)
-	_, err := file.ReadAt(values, c.weights.Offset+c.first*c.width)
-	return values, err
+	switch {
+	case err != nil || c.format != client.Int8 || c.int8Layout == FBGEMM:
+		return values, err
+	case c.hasTorchRecRows():
+		return c.fromTorchRec(values)
+	default:
+		return values, c.checkLooksLikeFBGEMM(values)
+	}
 }
 
-func (c chunk) readIDs(file io.ReaderAt) ([]uint64, error) {
+func (c chunk) readIDs() ([]uint64, error) {
+	if c.ids != nil {
+		packed, err := c.ids.readRows(c.first, c.count)
+		return widen(c.ids.Type, packed), err
+	}
 	ids := make([]uint64, c.count)
-	if c.ids == nil {
-		for i := range ids {
-			ids[i] = c.layer + uint64(c.first) + uint64(i)
-		}
-		return ids, nil
-	}
-	size := c.ids.Bytes / c.rows
-	packed := make([]byte, c.count*size)
-	_, err := file.ReadAt(packed, c.ids.Offset+c.first*size)
 	for i := range ids {
-		if size == 8 {
-			ids[i] = binary.LittleEndian.Uint64(packed[8*i:])
-		} else {
-			ids[i] = uint64(int32(binary.LittleEndian.Uint32(packed[4*i:]))) // as the same number in I64 would
+		ids[i] = c.layer + uint64(c.first) + uint64(i)
+	}
+	return ids, nil
+}
+
+// widen returns integers of any type with the bits that the same numbers have in I64.
+func widen(tensorType string, packed []byte) []uint64 {
+	size := int(safetensors.ElementBytes(tensorType))
+	signed, spareBits := strings.HasPrefix(tensorType, "I"), 64-8*size
+	numbers := make([]uint64, len(packed)/size)
+	for i := range numbers {
+		var wide [8]byte
+		copy(wide[:], packed[i*size:][:size])
+		numbers[i] = binary.LittleEndian.Uint64(wide[:])
+		if signed {
+			numbers[i] = uint64(int64(numbers[i]) << spareBits >> spareBits)
 		}
 	}
-	return ids, err
+	return numbers
 }

@@ -46,8 +46,12 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	sources, manifest, err := findSources(m.Paths, m.tablesToRead())
+	files, err := findFiles(m.Paths, m.tablesToRead())
 	if err != nil {
+		return nil, err
+	}
+	sources, manifest := files.sources, files.manifest
+	if err := cmp.Or(checkNoAdapter(sources), checkRanks(sources, m.Ranks)); err != nil {
 		return nil, err
 	}
 	c, byName, found := &contents{sources: sources}, map[string]client.Table{}, map[string]bool{}
@@ -58,19 +62,15 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 		// A table counts only if tensors go to it, or one renamed away would be emptied. But no layers make no tensor.
 		byName[table.Name], found[table.Name] = table, manifest != nil && table.Dimension == 0 && manifest.listsAsEmpty(table.Name)
 	}
-	for _, s := range sources {
-		err = s.readHeader()
-		if err == nil {
-			err = s.findBlocks(byName, m.Renames, m.Tables)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", s.path, err)
-		}
-		for _, b := range s.blocks {
-			found[b.table.Name], c.bytes = true, c.bytes+b.weights.Bytes
-		}
+	blocks, err := m.findBlocks(sources, byName)
+	if err != nil {
+		return nil, err
 	}
-	if err := cmp.Or(m.checkSalvage(c), m.checkRenames(sources)); err != nil {
+	for _, b := range blocks {
+		found[b.table.Name] = true
+		c.bytes += b.rows * b.width
+	}
+	if err := cmp.Or(m.checkSalvage(c), m.checkRenames(sources), m.giveLayouts(c, byName)); err != nil {
 		return nil, err
 	}
 	for _, table := range chosen {

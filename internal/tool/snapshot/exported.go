@@ -155,7 +155,8 @@ func (e *Exported) Read(table client.Table, piece Piece) (_ []Part, err error) {
 	if s.header.Metadata[headerChecksumKey] == "" {
 		return nil, errors.New("it is from an earlier release, which wrote exports and salvages alike, so it may lack rows: import it by itself")
 	}
-	if err := cmp.Or(s.verify(), s.findBlocks(map[string]client.Table{table.Name: table}, nil, nil)); err != nil {
+	_, err = Import{}.findBlocks([]*source{s}, map[string]client.Table{table.Name: table})
+	if err := cmp.Or(s.verify(), err); err != nil {
 		return nil, err
 	}
 	for _, part := range inTurns([]*source{s}) {

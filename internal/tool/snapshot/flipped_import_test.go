@@ -28,7 +28,7 @@ func TestAnImportTakesNoRowThatFlippedInItsFileAfterTheCheck(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	data[s.blocks[0].weights.Offset] ^= 1
+	data[s.blocks[0].weights.shards[0].Offset] ^= 1
 	if err := errors.Join(os.WriteFile(s.path, data, 0o600), os.Chtimes(s.path, s.info.ModTime(), s.info.ModTime())); err != nil {
 		t.Fatal(err)
 	}

@@ -38,6 +38,14 @@ type Import struct {
 	Paths, Tables []string
 	// Renames gives tensors other names.
 	Renames map[string]string
+	// Ignore has the names of tensors to leave out, in which * stands for any part.
+	Ignore []string
+	// Ranks is how many ranks wrote the files of a distributed checkpoint that has no index.
+	Ranks int
+	// Int8Layout is that of U8 tensors. If it is empty they are taken for FBGEMM's, unless they may have another.
+	Int8Layout Int8Layout
+	// Layouts gives, for a dense table whose layer 0 has no layout, a file of the same module, or NoLayout.
+	Layouts map[string]string
 	Others  Others
 	// Exact publishes weights as they are in the table's format, whatever its grid.
 	Exact bool
@@ -65,8 +73,6 @@ type Outcome struct {
 	Foreign int
 	// Retired says that a salvage's rows were only counted, since the table takes no publishes.
 	Retired bool
-	// Unsealed says that the table has held a module, and that load_dense will refuse the weights that the files gave it.
-	Unsealed bool
 	// Unchecked says that the origin awaits an override, so that a salvaged module's layout and seal could not be fitted to its weights.
 	Unchecked bool
 }
@@ -96,6 +102,9 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	}
 	if err == nil {
 		err = files.check(ctx, ids, m.Progress)
+	}
+	if err == nil {
+		err = m.checkTowers(ctx, files)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)

@@ -1,13 +1,10 @@
 package snapshot
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +16,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
-	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
 // Two rows of a dense table list the layouts of the modules that its layer 0 has held.
@@ -146,28 +142,16 @@ func exactLayer(table client.Table, id uint64, value []byte) client.Batch {
 	return client.Batch{Table: table.Name, IDs: []uint64{id}, Values: value, RoundedTo: &client.Grid{}, Bulk: true}.Summed()
 }
 
-// tableLayouts is what the files have for one table.
-type tableLayouts struct {
-	layouts []moduleLayout
-	// weights is layer 0, if they have it.
-	weights *block
-}
-
 // listLayouts adds the files' layouts to their tables' lists. It comes before any weights are published.
 func (m *importer) listLayouts(ctx context.Context, files *contents) error {
-	wanted := map[client.Table]tableLayouts{}
+	wanted := map[client.Table][]moduleLayout{}
 	for _, s := range files.sources {
 		for _, b := range s.blocks {
 			layouts, err := b.layouts()
 			if err != nil {
 				return fmt.Errorf("%s: %w", s.path, err)
 			}
-			ours := wanted[b.table]
-			ours.layouts = append(ours.layouts, layouts...)
-			if b.table.Dimension == 0 && b.layer == 0 {
-				ours.weights = b
-			}
-			wanted[b.table] = ours
+			wanted[b.table] = append(wanted[b.table], layouts...)
 		}
 	}
 	return m.changeLists(ctx, func() ([]client.Batch, error) { return m.longerLists(ctx, wanted) })
@@ -206,27 +190,16 @@ func publishInOrder(ctx context.Context, publisher *client.Publisher, rows []cli
 }
 
 // longerLists returns the origin's lists that lack some wanted layouts, with those added.
-func (m *importer) longerLists(ctx context.Context, wanted map[client.Table]tableLayouts) (lists []client.Batch, _ error) {
+func (m *importer) longerLists(ctx context.Context, wanted map[client.Table][]moduleLayout) (lists []client.Batch, _ error) {
 	for table, ours := range wanted {
-		if len(ours.layouts) == 0 && ours.weights == nil {
+		if len(ours) == 0 {
 			continue
-		}
-		read := func(ctx context.Context, id uint64) ([]client.PublishedRow, error) {
-			return m.Origin.Read(ctx, table.Name, []uint64{id})
-		}
-		held, err := patiently(ctx, read, 0) // first, since others write the list before their weights
-		if err != nil {
-			return nil, err
 		}
 		live, err := readLayouts(ctx, m.Origin, table)
 		if err != nil {
 			return nil, err
 		}
-		before := live.all()
-		after, err := addLayouts(before, ours.layouts)
-		if err == nil {
-			err = m.checkUndescribed(ctx, table, held, after[len(before):], ours.weights)
-		}
+		after, err := addLayouts(live.all(), ours)
 		if err != nil {
 			return nil, fmt.Errorf("table %s: %w", table.Name, err)
 		}
@@ -322,50 +295,22 @@ func (m *importer) missingDescription(ctx context.Context, table client.Table, s
 	return writes, nil
 }
 
-// checkUndescribed refuses a new entry that would vouch for weights in layer 0 other than the files' own.
-func (m *importer) checkUndescribed(ctx context.Context, table client.Table, held []client.PublishedRow, added []moduleLayout, ours *block) error {
-	if len(added) == 0 || held[0].Value == nil {
-		return nil
-	}
-	size := uint64(len(client.Decode(nil, table.Format, held[0].Value)))
-	if !slices.ContainsFunc(added, func(l moduleLayout) bool { return l.size() == size }) {
-		return nil
-	}
-	if ours != nil {
-		rows, err := ours.chunks()[0].read()
-		if err != nil {
-			return err
-		}
-		grid, err := m.gridFor(ctx, rows.chunk)
-		if err != nil {
-			return err
-		}
-		if differing, err := rows.differing(held, grid); err != nil || len(differing.IDs) == 0 {
-			return err
-		}
-	}
-	return fmt.Errorf("it has %d weights whose layout is not known, and a ranker could load them as this module's: "+
-		"first import their file again, or import this module into a new table. Or, if no ranker loads from the table, delete its row 0", size)
-}
-
 // layouts returns that of a module or of sealed weights that were exported, or those of a list that was.
 func (b *block) layouts() ([]moduleLayout, error) {
+	if b.givenLayout != nil {
+		return b.givenLayout, nil
+	}
 	if b.module == nil && b.layer != layoutID && b.layer != historyID {
 		return b.exportedLayout(), nil
 	}
-	file, err := b.source.open()
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
 	if b.module == nil {
-		value, err := b.chunks()[0].readValues(file)
+		value, err := b.chunks()[0].readValues()
 		if list := decodeLayouts(b.format, value); err != nil || list != nil {
 			return list, err
 		}
 		return nil, fmt.Errorf("%s is no list of layouts, for which that id is kept: give the layer another with --rename", b.weights.Name)
 	}
-	digest, err := digestOf(b.state, file)
+	digest, err := digestOf(b.state)
 	var l moduleLayout
 	binary.BigEndian.PutUint64(l[:], uint64(b.weights.Bytes/4))
 	binary.BigEndian.PutUint64(l[8:], digest)
@@ -373,7 +318,7 @@ func (b *block) layouts() ([]moduleLayout, error) {
 }
 
 // digestOf is Layout.digest of the Python client, which says what counts and why. It hashes Python's repr.
-func digestOf(state []moduleTensor, file io.ReaderAt) (uint64, error) {
+func digestOf(state []moduleTensor) (uint64, error) {
 	var all [][]string
 	for _, tensor := range state {
 		for _, name := range tensor.names {
@@ -386,7 +331,7 @@ func digestOf(state []moduleTensor, file io.ReaderAt) (uint64, error) {
 	}
 	digest := xxh3.New()
 	for _, tensor := range state {
-		floating := isFloating(tensor.Tensor)
+		floating := isFloating(tensor.tensor)
 		if !floating && strings.HasSuffix(tensor.names[0], "num_batches_tracked") {
 			continue
 		}
@@ -397,11 +342,13 @@ func digestOf(state []moduleTensor, file io.ReaderAt) (uint64, error) {
 		}
 		text := fmt.Appendf(nil, "([%s], (%s))", paths, shape)
 		if !floating {
-			values, err := readAsI64(tensor.Tensor, file)
+			values, err := tensor.readAll()
 			if err != nil {
 				return 0, err
 			}
-			text = append(text, values...)
+			for _, number := range widen(tensor.Type, values) {
+				text = binary.LittleEndian.AppendUint64(text, number)
+			}
 		}
 		if _, err := digest.Write(text); err != nil {
 			return 0, err
@@ -410,9 +357,11 @@ func digestOf(state []moduleTensor, file io.ReaderAt) (uint64, error) {
 	return digest.Sum64(), nil
 }
 
-// pathOf leaves out what torch.compile and DistributedDataParallel add to names.
+// pathOf leaves out what torch.compile, DistributedDataParallel and checkpoint_wrapper add to names.
 func pathOf(name string) []string {
-	return slices.DeleteFunc(strings.Split(name, "."), func(part string) bool { return part == "_orig_mod" || part == "module" })
+	return slices.DeleteFunc(strings.Split(name, "."), func(part string) bool {
+		return part == "_orig_mod" || part == "module" || part == "_checkpoint_wrapped_module"
+	})
 }
 
 func joined[T any](list []T, text func(T) string) string {
@@ -430,21 +379,4 @@ func pythonString(s string) string {
 		quote = `"`
 	}
 	return quote + strings.NewReplacer(`\`, `\\`, quote, `\`+quote).Replace(s) + quote
-}
-
-var integerBytes = map[string]int{"BOOL": 1, "U8": 1, "I8": 1, "U16": 2, "I16": 2, "U32": 4, "I32": 4}
-
-func readAsI64(tensor safetensors.Tensor, file io.ReaderAt) (values []byte, _ error) {
-	stored := make([]byte, tensor.Bytes)
-	if _, err := file.ReadAt(stored, tensor.Offset); err != nil {
-		return nil, err
-	}
-	for number := range slices.Chunk(stored, cmp.Or(integerBytes[tensor.Type], 8)) {
-		padding := []byte{0}
-		if strings.HasPrefix(tensor.Type, "I") && number[len(number)-1] >= 0x80 {
-			padding[0] = 0xff
-		}
-		values = append(append(values, number...), bytes.Repeat(padding, 8-len(number))...)
-	}
-	return values, nil
 }

@@ -100,8 +100,11 @@ func readManifest(folder string) (*Manifest, error) {
 // parseManifest refuses one that has lost a file, whose rows would pass for deleted.
 func parseManifest(text []byte) (*Manifest, error) {
 	m := &Manifest{}
-	if err := json.Unmarshal(text, m); err != nil {
+	if err := unmarshalText(text, m); err != nil {
 		return nil, err
+	}
+	if m.Layout == 0 {
+		return nil, errors.New("it is not the manifest of an export: if another program wrote it, name the safetensors files or their index")
 	}
 	if m.Layout != layout && m.Layout != salvageLayout {
 		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d and %d: use the release that wrote it", m.Layout, layout, salvageLayout)

@@ -2,8 +2,8 @@ package snapshot
 
 import (
 	"cmp"
-	"fmt"
-	"io"
+	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,70 +25,78 @@ func moduleOf(name string, tables map[string]client.Table) (_ client.Table, foun
 	return client.Table{}, false
 }
 
-// moduleTensor is a tensor of a module, and all its names in order.
+// moduleTensor is a tensor of a module, and all its names there in order.
 type moduleTensor struct {
-	safetensors.Tensor
+	*tensor
 	names []string
 }
 
-// otherNames returns those that save_model has left out of a module for a tensor, and noted in the metadata.
-func (s *source) otherNames(tensor string, module client.Table, tables map[string]client.Table, renames map[string]string) (names []string) {
-	for name, kept := range s.header.Metadata {
-		if kept != tensor {
-			continue
-		}
-		name = cmp.Or(renames[name], name)
-		table, _, known := tableOf(name, tables, false)
-		if within, _ := moduleOf(name, tables); within == module && (!known || table == module) {
-			names = append(names, name)
-		}
+// addName adds a tensor to a module. Tied tensors count once, with all their names.
+func addName(module []moduleTensor, t *tensor, name string) []moduleTensor {
+	stored := cmp.Or(t.tiedTo, t)
+	at := slices.IndexFunc(module, func(other moduleTensor) bool { return other.tensor == stored })
+	if at < 0 {
+		return append(module, moduleTensor{stored, []string{name}})
 	}
-	return names
+	module[at].names = append(module[at].names, name)
+	slices.Sort(module[at].names)
+	return module
 }
 
-func isFloating(tensor safetensors.Tensor) bool {
-	format := formatOf(tensor.Type)
+func joinModules(modules map[client.Table][]moduleTensor) (blocks []*block, _ error) {
+	for _, table := range slices.SortedFunc(maps.Keys(modules), func(a, b client.Table) int { return strings.Compare(a.Name, b.Name) }) {
+		// A module may have buffers of these names. With no other tensor, they only go with a table's numbered layers.
+		isOwn := func(t moduleTensor) bool {
+			return t.names[0] != table.Name+".ids" && t.names[0] != table.Name+".versions"
+		}
+		if !slices.ContainsFunc(modules[table], isOwn) {
+			continue
+		}
+		b, err := joinModule(table, modules[table])
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, b)
+	}
+	return blocks, nil
+}
+
+// packedWeight matches the names under which quantising libraries save a layer's weights as integers.
+var packedWeight = regexp.MustCompile(`\.(q?weight|weight_packed|W_q|weight\._data|_?weight_qdata)$`)
+
+// joinModule makes a block that reads as one F32 tensor. Counters and masks are no weights, and are left out.
+func joinModule(table client.Table, state []moduleTensor) (*block, error) {
+	slices.SortStableFunc(state, func(a, b moduleTensor) int { return strings.Compare(a.names[0], b.names[0]) })
+	b := &block{source: state[0].source(), table: table, state: state, weights: &tensor{Name: table.Name + ".*", Type: types[client.FP32]}}
+	for i, t := range state {
+		switch {
+		case i > 0 && t.names[0] == state[i-1].names[0]:
+			return nil, t.errorf("would be %s, and so would %s of %s: name only one of the files", t.names[0], state[i-1].Name, state[i-1].source().path)
+		case isFloating(t.tensor):
+			b.module = append(b.module, t)
+			b.weights.Bytes += 4 * volume(t.Shape)
+		case !safetensors.IsInteger(t.Type):
+			return nil, t.errorf("is %s: save it as F32, F16 or BF16, with any scales multiplied in", t.Type)
+		case packedWeight.MatchString(t.names[0]):
+			return nil, t.errorf("is %s, as in a quantised module, and integers do not travel: save the module's weights as F32, F16 or BF16", t.Type)
+		}
+	}
+	return b, b.fit("")
+}
+
+func isFloating(t *tensor) bool {
+	format := formatOf(t.Type)
 	return format != 0 && format != client.Int8
 }
 
-func (s *source) joinModules(modules map[client.Table][]moduleTensor) error {
-	for table, tensors := range modules {
-		b, err := s.joinModule(table, tensors)
-		if err != nil {
-			return err
-		}
-		s.blocks = append(s.blocks, b)
-	}
-	return nil
-}
-
-// joinModule makes a block that reads as one F32 tensor. Counters and masks are no weights, and are left out.
-func (s *source) joinModule(table client.Table, tensors []moduleTensor) (*block, error) {
-	b := &block{source: s, table: table, state: tensors, weights: safetensors.Tensor{Name: table.Name + ".*", Type: types[client.FP32]}}
-	slices.SortFunc(tensors, func(a, b moduleTensor) int { return strings.Compare(a.Name, b.Name) })
-	for _, tensor := range tensors {
-		slices.Sort(tensor.names)
-		switch {
-		case isFloating(tensor.Tensor):
-			b.module, b.weights.Bytes = append(b.module, tensor.Tensor), b.weights.Bytes+4*elements(formatOf(tensor.Type), int(tensor.Bytes))
-		case strings.HasPrefix(tensor.Type, "F"):
-			return nil, fmt.Errorf("%s is %s: save it as F32, F16 or BF16", tensor.Name, tensor.Type)
-		}
-	}
-	if err := b.fit(); err != nil {
-		return nil, fmt.Errorf("%s: %w", b.weights.Name, err)
-	}
-	return b, nil
-}
-
-func (b *block) readModule(file io.ReaderAt) ([]byte, error) {
+func (b *block) readModule() ([]byte, error) {
 	var weights []float32
-	for _, tensor := range b.module {
-		values := make([]byte, tensor.Bytes)
-		if _, err := file.ReadAt(values, tensor.Offset); err != nil {
+	for _, t := range b.module {
+		values, err := t.readAll()
+		if err != nil {
 			return nil, err
 		}
-		weights = client.Decode(weights, formatOf(tensor.Type), values)
+		weights = client.Decode(weights, formatOf(t.Type), values)
 	}
 	return client.Encode(nil, client.FP32, weights), nil
 }

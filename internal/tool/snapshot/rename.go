@@ -1,10 +1,49 @@
 package snapshot
 
 import (
+	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
+
+	"github.com/larkfeed/freshet/client"
 )
+
+func (m Import) nameOf(t *tensor) string { return cmp.Or(m.Renames[t.Name], t.Name) }
+
+func (m Import) chooses(table client.Table) bool {
+	return len(m.Tables) == 0 || slices.Contains(m.Tables, table.Name)
+}
+
+func (m Import) ignores(t *tensor) bool { return slices.ContainsFunc(m.Ignore, t.matches) }
+
+// matches reports whether a tensor has some name, in which * may stand for any part.
+func (t *tensor) matches(pattern string) bool {
+	matched, _ := path.Match(pattern, t.Name) // a name need not be a valid pattern
+	return matched || pattern == t.Name
+}
+
+// checkNames refuses flags that name no tensor.
+func (m Import) checkNames(tensors []*tensor) error {
+	for name := range m.Renames {
+		if !slices.ContainsFunc(tensors, func(t *tensor) bool { return t.Name == name }) {
+			return fmt.Errorf("--rename: the files have no tensor %s: check its spelling", name)
+		}
+	}
+	for _, pattern := range m.Ignore {
+		if !slices.ContainsFunc(tensors, func(t *tensor) bool { return t.matches(pattern) }) {
+			return fmt.Errorf("--ignore: the files have no tensor %s: check its spelling", pattern)
+		}
+	}
+	// An export has nothing to spare: without its ids, or one of its layers, a rollback would overwrite or delete the wrong rows.
+	for _, t := range tensors {
+		if t.source().isExported() && m.ignores(t) {
+			return t.errorf("is part of an export, and cannot be ignored: choose tables with --table")
+		}
+	}
+	return nil
+}
 
 // tablesToRead returns the tables whose exported files are needed, or nil for all.
 func (m Import) tablesToRead() []string {
@@ -20,11 +59,6 @@ func (m Import) tablesToRead() []string {
 
 // checkRenames refuses those that would harm the table that they were meant to spare.
 func (m Import) checkRenames(sources []*source) error {
-	for name := range m.Renames {
-		if !slices.ContainsFunc(sources, func(s *source) bool { return s.has(name) || s.has(s.header.Metadata[name]) }) {
-			return fmt.Errorf("--rename: the files have no tensor %s: check its spelling", name)
-		}
-	}
 	stays, leaves := map[string]bool{}, map[string]string{}
 	for _, s := range sources {
 		for _, b := range s.blocks {

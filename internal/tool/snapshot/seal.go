@@ -78,10 +78,7 @@ func encodeSeals(format client.Format, seals []seal) []byte {
 // seal adds that of the bytes which a block's layer 0 is about to have, if the files say what their layout is.
 func (m *importer) seal(ctx context.Context, b *block, value []byte) error {
 	layouts, err := b.layouts()
-	if err == nil && len(layouts) == 0 {
-		return m.noteIfUnsealed(ctx, b.table, value)
-	}
-	if err != nil || m.publisher == nil {
+	if err != nil || len(layouts) == 0 || m.publisher == nil {
 		return err
 	}
 	writes, err := m.toSeal(ctx, b.table, sealOf(layouts[0], value))
@@ -111,19 +108,6 @@ func (c *contents) salvagedSeals(table client.Table) ([]seal, error) {
 	}
 	rows, err := b.chunks()[0].read()
 	return decodeSeals(table.Format, rows.Values), err
-}
-
-// noteIfUnsealed is for weights whose files do not say what their layout is. The origin may still have their seal.
-func (m *importer) noteIfUnsealed(ctx context.Context, table client.Table, value []byte) error {
-	list, err := readLayouts(ctx, m.Origin, table)
-	if err != nil || len(list.all()) == 0 {
-		return err
-	}
-	live, err := readLayer(ctx, m.Origin, table, sealsID(table, m.ids.partitions))
-	seals := decodeSeals(table.Format, live)
-	sealed := slices.ContainsFunc(list.all(), func(l moduleLayout) bool { return slices.Contains(seals, sealOf(l, value)) })
-	m.count(table, func(o *Outcome) { o.Unsealed = !sealed })
-	return err
 }
 
 // sealedLayout returns the text for layoutKey if some pages have a layer 0 that is sealed, or else nothing.

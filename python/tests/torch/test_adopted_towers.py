@@ -47,5 +47,3 @@ def test_ones_and_zeros_do_not_pass_for_a_rounding_of_other_weights(publisher, f
     trained = untrained + torch.linspace(-0.1, 0.1, 16)
     assert not is_adopted(publisher, name, untrained, trained, Grid())
     assert publisher._read(publisher.table(name), LAYOUT_ID, lambda: True) is None
-    with pytest.raises(ValueError, match="whose layout is not known"):
-        freshet.torch.attach(publisher, [], {name: nn.ParameterList([trained])}).close()

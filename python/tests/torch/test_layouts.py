@@ -30,7 +30,7 @@ def cluster():
         "late",
         "first",
         "second",
-        "warned",
+        "refused",
     ]
     tables = [{"name": name, "format": "fp32", "dense": True} for name in names]
     with Cluster([*tables, *({"name": format, "format": format, "dense": True} for format in FORMATS)]) as cluster:
@@ -149,19 +149,23 @@ def test_a_mirror_lists_its_layout_again_if_the_origin_has_lost_it(publisher):
 
 
 @pytest.mark.parametrize("way", ["mirror", "import"])
-def test_a_new_layout_vouches_for_no_other_weights_that_the_table_has(publisher, import_module, way):
-    """Its list may reach a host long before its weights do."""
-    table, earlier, other = f"undescribed_{way}", matrix(4, 8), matrix(8, 4)
-    publisher.publish(table, [0], earlier.weight.detach().ravel())  # as an earlier release's import
+def test_a_new_layout_vouches_for_no_other_weights_that_the_table_has(
+    publisher, reader, eventually, import_module, monkeypatch, way
+):
+    """Its list and its seal may reach a host long before its weights do. The host's answer for row 0 is kept."""
+    table, earlier, other, lookup = f"undescribed_{way}", matrix(4, 8), matrix(8, 4), reader.lookup
+    publisher.publish(table, [0], earlier.weight.detach().ravel())  # as a173961 did
+    eventually(lambda: lookup(table, [0]).found[0])
+    kept = lookup(table, [0])
     if way == "mirror":
-        with pytest.raises(ValueError, match="whose layout is not known"):
-            mirror(publisher, table, other)
-        with freshet.torch.attach(publisher, [], {table: earlier}):
-            earlier.weight.data += 1
+        mirror(publisher, table, other)
     else:
-        assert "whose layout is not known" in import_module(table, other)
-        assert not import_module(table, earlier)
-    assert is_listed(publisher, table, earlier)
+        assert not import_module(table, other)
+    ranker = matrix(8, 4)
+    eventually(lambda: freshet.torch.load_dense(reader, table, ranker))
+    assert ranker.weight.equal(other.weight)
+    monkeypatch.setattr(reader, "lookup", lambda table, ids: kept if list(ids) == [0] else lookup(table, ids))
+    expect_not_to_load(reader, table, matrix(8, 4), earlier)
 
 
 @pytest.mark.parametrize("name", ["ids", "versions"])
@@ -272,7 +276,7 @@ def test_a_rollback_seals_no_weights_that_had_no_seal(publisher, run, tmp_path):
     publisher.publish("laundered", [0], matrix(8, 4).weight.detach().ravel())
     assert not run("export", "--table=laundered", tmp_path / "saved")
     mirror(publisher, "laundered", tower)
-    assert not run("import", tmp_path / "saved")
+    assert not run("import", tmp_path / "saved", "--layout=laundered=none")
     assert not is_sealed(publisher, "laundered", tower)
 
 
@@ -321,12 +325,10 @@ def test_a_small_tower_keeps_as_many_seals_as_the_large_one_that_it_waits_behind
         assert len(seals_in(row)) >= 20
 
 
-@pytest.mark.parametrize("sealed", [True, False])
-def test_a_rollback_warns_of_a_tower_that_rankers_will_refuse(cluster, publisher, run, tmp_path, sealed):
-    mirror(publisher, "warned", matrix(4, 8))
-    if not sealed:
-        publisher.publish("warned", [0], np.ones(32))
-    assert not run("export", "--table=warned", tmp_path / "saved")
-    mirror(publisher, "warned", matrix(4, 8))
-    command = ["freshet", "import", "--config", cluster.config, tmp_path / "saved"]
-    assert (b"load_dense refuses" in subprocess.run(command, capture_output=True, check=True).stderr) != sealed
+def test_a_rollback_to_a_tower_that_rankers_would_refuse_publishes_nothing(publisher, run, tmp_path):
+    publisher.publish("refused", [0], np.ones(32))
+    assert not run("export", "--table=refused", tmp_path / "saved")
+    live = matrix(4, 8)
+    mirror(publisher, "refused", live)
+    assert "--layout refused=FILE" in run("import", tmp_path / "saved")
+    assert np.array_equal(publisher._read(publisher.table("refused"), 0, lambda: True), live.weight.detach().ravel())

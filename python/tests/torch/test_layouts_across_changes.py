@@ -34,7 +34,7 @@ class NoCheckError(Exception):
 
 
 class NoSealError(Exception):
-    """Only this counts as the expected failure."""
+    pass
 
 
 def expect_a_seal(publisher, name, module):
@@ -161,14 +161,15 @@ def test_a_mirror_seals_no_other_weights_that_the_cluster_has(publisher):
         assert read(publisher, "foreign", id) is None
 
 
-@pytest.mark.xfail(strict=True, raises=NoSealError, reason="journal/bugs/towers-left-without-a-seal.md")
 def test_a_rollback_to_an_earlier_releases_export_seals_its_tower(cluster, publisher, tmp_path):
     tower = matrix(4, 8)
     publisher.submit_batch(Layout(tower).row(publisher.table("exported"))).wait()  # as an earlier release's mirror
     publisher.publish("exported", [0], tower.weight.detach().ravel())
     run(cluster, "export", "--table=exported", tmp_path / "saved")
     freshet.torch.attach(publisher, [], {"exported": matrix(4, 8)}).close()
-    run(cluster, "import", tmp_path / "saved")
+    save_model(nn.ModuleDict({"exported": matrix(4, 8)}), tmp_path / "like.safetensors")
+    run(cluster, "import", tmp_path / "saved", f"--layout=exported={tmp_path / 'like.safetensors'}")
+    assert np.array_equal(read(publisher, "exported", 0), tower.weight.detach().ravel())
     expect_a_seal(publisher, "exported", tower)
 
 

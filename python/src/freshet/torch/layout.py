@@ -260,26 +260,14 @@ class LayoutRow:
     def _longer_list(self, publisher: Publisher, withdrawn: threading.Event) -> Batch | None:
         """Returns the next write toward a list that has this layout and forgets no other, if any is needed."""
         # In the opposite order to that in which they are written.
-        held, current, history = (self._read(publisher, withdrawn, id) for id in (0, LAYOUT_ID, HISTORY_ID))
+        current, history = (self._read(publisher, withdrawn, id) for id in (LAYOUT_ID, HISTORY_ID))
         listed = whole_list(current, history)
         if not self._is_in(listed):
-            self._check_undescribed(held, publisher.grid(self._table.name))
             listed = np.append(listed, self._layout._bits())
         entries = _listed(listed)
         if (len(entries) > 1 or history is not None) and not np.array_equal(_listed(history), entries):
             return _listing(self._table, HISTORY_ID, listed)
         return None if len(_listed(current)) else self._layout.row(self._table)
-
-    def _check_undescribed(self, held: NDArray[np.float32] | None, grid: Grid) -> None:
-        """A new entry also vouches for as many weights that hosts have already, so those must be this module's."""
-        if self._first is None or held is None or len(held) != self._layout.size:
-            return
-        if self._as_attached(held, grid) is None:
-            raise ValueError(
-                f"table {self._table.name!r} has as many weights whose layout is not known, and a ranker could load "
-                "them as this module's: attach the module while it has those weights, or import their file again, or "
-                "give the module a new table. Or, if no ranker loads from the table, delete its row 0"
-            )
 
     def _read(
         self, publisher: Publisher, withdrawn: threading.Event, id: int = LAYOUT_ID

@@ -1,0 +1,242 @@
+package snapshot
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// This file decides which files an import reads. Libraries split a model over several files, and leave those of
+// earlier saves lying beside them. So a folder is read only if it is clear which files make up the model, and all are there.
+
+// fileSet is the files of one import.
+type fileSet struct {
+	sources []*source
+	// manifest is nil unless the files are one folder that an export made.
+	manifest *Manifest
+	indexes  []*index
+}
+
+// findFiles lists the files, and reads their headers. Of an export it lists only those of some tables, unless tables is empty.
+func findFiles(paths, tables []string) (*fileSet, error) {
+	files := &fileSet{}
+	var named []*source
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		switch {
+		case err != nil:
+			err = explainMissing(path, err)
+		case info.IsDir():
+			err = files.addFolder(path, tables)
+		case filepath.Base(path) == manifestName:
+			err = fmt.Errorf("%s is no safetensors file: give the folder that it is in", path)
+		case filepath.Ext(path) == ".json":
+			err = files.addIndex(path)
+		default:
+			named = append(named, newSource(path))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if files.manifest != nil && len(paths) > 1 {
+			return nil, fmt.Errorf("%s is a whole snapshot: import it by itself", path)
+		}
+	}
+	if err := files.addNamed(named); err != nil {
+		return nil, err
+	}
+	return files, files.readHeaders()
+}
+
+func (f *fileSet) readHeaders() error {
+	for _, s := range f.sources {
+		if err := s.readHeader(); err != nil {
+			return fmt.Errorf("%s: %w", s.path, explainMissing(s.path, err))
+		}
+	}
+	for _, index := range f.indexes {
+		if err := index.check(); err != nil {
+			return fmt.Errorf("%s: %w", index.path, err)
+		}
+	}
+	return checkSeries(f.sources)
+}
+
+func (f *fileSet) addFolder(folder string, tables []string) error {
+	manifest, err := readManifest(folder)
+	if err != nil {
+		return err
+	}
+	if manifest != nil {
+		f.addExport(folder, manifest, tables)
+		return nil
+	}
+	names, err := listFolder(folder)
+	if err != nil {
+		return err
+	}
+	if err := checkFolder(folder, names); err != nil {
+		return err
+	}
+	if indexes := matching(names, indexName); len(indexes) > 0 {
+		return f.addIndexedFolder(folder, indexes, matching(names, safetensorsName))
+	}
+	for _, name := range matching(names, safetensorsName) {
+		s := newSource(filepath.Join(folder, name))
+		if s.readHeader() == nil && s.isExported() {
+			return fmt.Errorf("%s is an export with no %s: run the export again to finish it, or name the files to import", folder, manifestName)
+		}
+		f.sources = append(f.sources, s)
+	}
+	return nil
+}
+
+func (f *fileSet) addExport(folder string, manifest *Manifest, tables []string) {
+	var sources []*source
+	for i, piece := range manifest.Pieces {
+		if len(tables) == 0 || slices.Contains(tables, piece.Table) {
+			sources = append(sources, &source{path: filepath.Join(folder, piece.File), listed: &manifest.Pieces[i]})
+		}
+	}
+	// Files from the same stretch of each listing go together, so that neighbours are of different groups.
+	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.listed.Next-1, b.listed.Next-1) })
+	f.sources, f.manifest = sources, manifest
+}
+
+// addIndexedFolder takes the files that a folder's index names. It passes over the shards of an earlier save into
+// another number of files. Any other file may be the newer: transformers deletes neither an old model.safetensors nor an old index.
+func (f *fileSet) addIndexedFolder(folder string, indexes, names []string) error {
+	if len(indexes) > 1 {
+		return fmt.Errorf("%s holds several models, with the indexes %s: give the index of the one to import", folder, strings.Join(indexes, " and "))
+	}
+	index, err := readIndex(filepath.Join(folder, indexes[0]))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := filepath.Join(folder, name)
+		if !slices.Contains(index.files, path) && !index.supersedes(name) {
+			return fmt.Errorf("%s is not listed in %s, so one of them may be left from an earlier save: give the one to import, or both, in place of the folder", path, index.path)
+		}
+	}
+	return f.addListed(index)
+}
+
+var (
+	safetensorsName = regexp.MustCompile(`(?i)\.safetensors$`)
+	// indexName matches model.safetensors.index.json, and a variant's model.safetensors.index.fp16.json.
+	indexName = regexp.MustCompile(`\.safetensors\.index(\.[^.]+)?\.json$`)
+	// partialName matches what download tools call a file until they have all of it.
+	partialName = regexp.MustCompile(`\.safetensors[._]+(part|partial|incomplete|crdownload|download|aria2|gstmp|tmp)$`)
+	distcpName  = regexp.MustCompile(`\.distcp$`)
+	pickleName  = regexp.MustCompile(`\.(pt|pth|bin|ckpt)$`)
+)
+
+const (
+	distcpRemedy = "save it with torch.distributed.checkpoint's HuggingFaceStorageWriter, or load it and write it with safetensors.torch.save_file"
+	pickleRemedy = "load it in Python, and write its state dict with safetensors.torch.save_file"
+)
+
+// checkFolder refuses a folder that is still being copied, or whose model is in another format.
+func checkFolder(folder string, names []string) error {
+	if partial := matching(names, partialName); len(partial) > 0 {
+		return fmt.Errorf("%s is from a copy that has not finished: finish it, or remove that file", filepath.Join(folder, partial[0]))
+	}
+	if len(matching(names, safetensorsName)) > 0 {
+		return nil
+	}
+	if found := matching(names, distcpName); len(found) > 0 {
+		return fmt.Errorf("%s is a distributed checkpoint in PyTorch's own format (%s), which only Python reads: %s", folder, found[0], distcpRemedy)
+	}
+	if found := matching(names, pickleName); len(found) > 0 {
+		return fmt.Errorf("%s has no safetensors file, and only Python reads %s: %s", folder, found[0], pickleRemedy)
+	}
+	if len(matching(names, indexName)) == 0 {
+		return fmt.Errorf("%s has no safetensors file: name safetensors files, or the folder that they are in", folder)
+	}
+	return nil
+}
+
+// listFolder leaves out hidden files, such as the ._model.safetensors that macOS adds to a copy.
+func listFolder(folder string) (names []string, _ error) {
+	entries, err := os.ReadDir(folder)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), ".") {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func matching(names []string, pattern *regexp.Regexp) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !pattern.MatchString(name) })
+}
+
+// explainMissing tells a link that leads nowhere from a file that is not there. Hugging Face's cache is made of links.
+func explainMissing(path string, err error) error {
+	target, notLink := os.Readlink(path)
+	if notLink != nil || !os.IsNotExist(err) {
+		return err
+	}
+	return fmt.Errorf("%s is a link to %s, which is not there: copy the folder again with `cp -rL`, which follows links", filepath.Base(path), target)
+}
+
+// seriesName matches model-00001-of-00002.safetensors, with a variant such as .fp16 on either side of the
+// numbers, and with the shard-00001- by which torch.distributed.checkpoint tells its ranks' files apart.
+var seriesName = regexp.MustCompile(`^(?:shard-(\d{5})-)?(.*)[-_](\d{1,6})[-_]of[-_](\d{1,6})((?:\.[^.]+)?\.safetensors)$`)
+
+// series is what a file's name says of the other files of its save. It is zero if the name says nothing.
+type series struct {
+	// stem is the name without its numbers.
+	stem          string
+	number, total int
+	// rank counts from 1. It is zero unless each rank wrote files of its own.
+	rank int
+}
+
+func seriesOf(path string) series {
+	parts := seriesName.FindStringSubmatch(filepath.Base(path))
+	if parts == nil {
+		return series{}
+	}
+	s := series{stem: parts[2] + parts[5]}
+	s.rank, _ = strconv.Atoi(parts[1]) // zero if there is none
+	s.number, _ = strconv.Atoi(parts[3])
+	s.total, _ = strconv.Atoi(parts[4])
+	return s
+}
+
+// checkSeries refuses numbered files that have no index, unless they are all of one save and none is missing.
+func checkSeries(sources []*source) error {
+	first, numbers := map[string]*source{}, map[string]map[int]bool{}
+	for _, s := range sources {
+		if s.series.stem == "" || s.index != nil {
+			continue
+		}
+		save := s.save()
+		if first[save] == nil {
+			first[save], numbers[save] = s, map[int]bool{}
+		}
+		if s.series.total != first[save].series.total {
+			return fmt.Errorf("%s and %s are of different saves: name the files of one, or remove the other's", first[save].path, s.path)
+		}
+		numbers[save][s.series.number] = true
+	}
+	for save, s := range first {
+		start := 1
+		if numbers[save][0] {
+			start = 0
+		}
+		for number := start; number < start+s.series.total; number++ {
+			if !numbers[save][number] {
+				return fmt.Errorf("%s is one of %d files, and %05d-of-%05[2]d is missing: give them all, and choose tables with --table", s.path, s.series.total, number)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package snapshot
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
+)
+
+// Some files have a dense table's layer 0 as plain numbers, with no layout: exports of 5d53c00 and a173961 do.
+// load_dense refuses such weights. So a rollback to them would succeed, and leave rankers with the tower that was to be rolled back.
+// Only the operator can say whose weights they are, since another module may have as many.
+
+// NoLayout stands for a file in Import.Layouts, and says that the layer is to be published as plain numbers.
+const NoLayout = "none"
+
+// checkTowers refuses files that would leave a table with weights that load_dense refuses.
+func (m Import) checkTowers(ctx context.Context, files *contents) error {
+	if files.salvage != nil {
+		return nil
+	}
+	for _, table := range files.tables {
+		b := files.layer(table, 0)
+		if b == nil || m.Layouts[table.Name] == NoLayout {
+			continue
+		}
+		if err := m.checkSealable(ctx, files, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSealable passes weights that have a layout, those whose seal the origin still has, and those of a table that has held no module.
+func (m Import) checkSealable(ctx context.Context, files *contents, b *block) error {
+	layouts, err := b.layouts()
+	if err != nil || len(layouts) > 0 {
+		return err
+	}
+	list, err := readLayouts(ctx, m.Origin, b.table)
+	if err != nil || len(list.all()) == 0 && files.layer(b.table, layoutID) == nil {
+		return err
+	}
+	rows, err := b.chunks()[0].read()
+	if err != nil {
+		return err
+	}
+	grid, err := (&importer{Import: m}).gridFor(ctx, rows.chunk)
+	if err != nil {
+		return err
+	}
+	live, err := readLayer(ctx, m.Origin, b.table, sealsID(b.table, m.Origin.Partitions()))
+	if err != nil {
+		return err
+	}
+	for _, l := range list.all() {
+		if slices.Contains(decodeSeals(b.table.Format, live), sealOf(l, rows.onGrid(grid))) {
+			return nil
+		}
+	}
+	return b.errorf("does not say which module's weights it has, so load_dense would refuse them, and rankers would keep the tower that they have: "+
+		"add --layout %s=FILE, where FILE is a safetensors file of the same model, with any weights. "+
+		"To publish them as plain numbers, add --layout %[1]s=%s", b.table.Name, NoLayout)
+}
+
+// giveLayouts gives each layer 0 that the operator has named the layout of the module in another file.
+func (m Import) giveLayouts(files *contents, tables map[string]client.Table) error {
+	for name, path := range m.Layouts {
+		b := files.layer(tables[name], 0)
+		if b == nil || files.salvage != nil {
+			return fmt.Errorf("--layout: the files are a salvage, or have no layer 0 for a dense table %s: leave the flag out", name)
+		}
+		if b.module != nil || b.exportedLayout() != nil {
+			return b.errorf("has a layout of its own: leave out --layout %s", name)
+		}
+		if path == NoLayout {
+			continue
+		}
+		if err := b.takeLayoutFrom(path, tables); err != nil {
+			return fmt.Errorf("--layout %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (b *block) takeLayoutFrom(path string, tables map[string]client.Table) error {
+	files, err := findFiles([]string{path}, nil)
+	if err != nil {
+		return err
+	}
+	blocks, err := Import{Tables: []string{b.table.Name}}.findBlocks(files.sources, tables)
+	if err != nil {
+		return err
+	}
+	at := slices.IndexFunc(blocks, func(other *block) bool { return other.module != nil })
+	if at < 0 {
+		return fmt.Errorf("%s has no module whose tensors are named %s.*: save one with safetensors.torch.save_model(nn.ModuleDict({%[2]q: module}), path)", path, b.table.Name)
+	}
+	template := blocks[at]
+	const remedy = "import with --layout %s=" + NoLayout + ", and then call freshet.torch.migrate_dense"
+	for _, t := range template.module {
+		if len(t.names) > 1 {
+			return t.errorf("has several names, and the place of such a tensor depends on what wrote the layer: "+remedy, b.table.Name)
+		}
+	}
+	have, want := weight.Count(row.Format(b.format), int(b.width)), int(template.weights.Bytes/4)
+	if have != want {
+		return b.errorf("has %d weights, and the module in %s has %d: give the module that was published. "+
+			"If it has embeddings inside it, "+remedy, have, path, want, b.table.Name)
+	}
+	b.givenLayout, err = template.layouts()
+	return err
+}
