@@ -136,8 +136,8 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 	if err != nil {
 		return nil, nil, err
 	}
-	request := &freshetv1.ScanRequest{Table: table, Part: part.Index, Parts: part.Count, PageToken: token}
 	sent := time.Now()
+	request := &freshetv1.ScanRequest{Table: table, Part: part.Index, Parts: part.Count, PageToken: token, CallerTimeUs: sent.UnixMicro()}
 	var answered peer.Peer
 	page, err := freshetv1.NewLookupServiceClient(h.connection).Scan(ctx, request, grpc.Peer(&answered))
 	if err == nil {
@@ -194,7 +194,7 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, table Table, ids []uint64) (*Rows, error) {
 	sent := time.Now()
 	var answered peer.Peer
-	request := &freshetv1.LookupRequest{Table: table.Name, Ids: ids}
+	request := &freshetv1.LookupRequest{Table: table.Name, Ids: ids, CallerTimeUs: sent.UnixMicro()}
 	response, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, request, grpc.Peer(&answered))
 	if err == nil {
 		err = checkRegion(&answered, response.Region, region)

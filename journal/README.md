@@ -125,6 +125,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The tests on two cores](tests-on-two-cores.md)
 - [Planted bugs, and what survived](planted-bugs.md)
 - [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
+- [A node that was frozen with its clock](frozen-clocks.md)
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
 - [Flipping bits at random](random-flips.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)

@@ -12,6 +12,8 @@ with each block that has a base (`TestABlockWithBasesMustPassBothHalvesOfItsChec
 
 ## A machine that is frozen with its clock
 
+**Since [fixed](frozen-clocks.md):** the argument below overlooks that a lookup can carry a clock.
+
 A host proves its freshness with its boot clock, which runs on while the process is stopped and while the machine is suspended. A hypervisor can stop that clock too.
 The host then wakes with proofs that look younger than they are, and may answer from rows that are past the bound. A relay passes such proofs on to its hosts.
 

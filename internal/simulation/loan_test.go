@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/loan"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 )
@@ -32,6 +33,9 @@ func (w *world) stepLoans() {
 	for _, n := range w.nodes {
 		if n.Role == replica.Relay && n.running() {
 			n.holding = n.importer.Loans.Share(w.clock(n), max(n.importer.Senders.Count(), 2))
+		}
+		if w.unawareOfFreeze(n) {
+			n.holding = budget.Share{} // outside the fault model: it cannot know yet that its lease has lapsed
 		}
 	}
 	if w.membership != nil {

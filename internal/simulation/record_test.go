@@ -158,7 +158,7 @@ func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
 }
 
 func (w *world) checkServed(n *node, h *history) {
-	clock := func() time.Duration { return w.clock(n) }
+	clock := func() time.Duration { return w.lookupClock(n) }
 	if n.serving.NewReader().Lookup(clock, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
 		return
 	}
@@ -173,7 +173,7 @@ func (w *world) checkAnswer(n *node, h *history) {
 	case n.Role == replica.Host:
 		w.checkServed(n, h)
 	case w.flipped[heldRow{n, h}]: // only a lookup would notice the damage, and refuse
-	case n.Role == replica.Relay && n.serving.Copy(h.partition).Ready(w.clock(n)) == nil:
+	case n.Role == replica.Relay && n.serving.Copy(h.partition).Ready(w.lookupClock(n)) == nil:
 		w.checkPromises(n, h)
 	}
 }

@@ -24,6 +24,9 @@ const (
 
 // world is a cluster, and all that happens to it.
 type world struct {
+	// wallClocks has nodes compare clocks; see freeze_test.go.
+	wallClocks bool
+
 	t      *testing.T
 	random *rand.Rand
 	// now is true time. No node can read it.

@@ -26,7 +26,10 @@ type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// At most 65,536, whose values come to at most 64 MiB. They may repeat.
-	Ids           []uint64 `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids []uint64 `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The caller's wall clock, in microseconds since 1970, or 0 for none. It shows a host that its machine has been
+	// frozen. It need not be right: if it jumps ahead, the host proves its freshness again before it answers.
+	CallerTimeUs  int64 `protobuf:"fixed64,3,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +76,13 @@ func (x *LookupRequest) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetCallerTimeUs() int64 {
+	if x != nil {
+		return x.CallerTimeUs
+	}
+	return 0
 }
 
 // LookupResponse has an entry for each id, in the order asked.
@@ -202,8 +212,10 @@ type ScanRequest struct {
 	PageSize uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// To scan in parallel, cut the table into parts and give each scanner its own,
 	// counting from 0, on every page. Zero parts is the whole table.
-	Part          uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
-	Parts         uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
+	Part  uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
+	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
+	// As in LookupRequest. Read the clock again for each page.
+	CallerTimeUs  int64 `protobuf:"fixed64,6,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +281,13 @@ func (x *ScanRequest) GetPart() uint32 {
 func (x *ScanRequest) GetParts() uint32 {
 	if x != nil {
 		return x.Parts
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetCallerTimeUs() int64 {
+	if x != nil {
+		return x.CallerTimeUs
 	}
 	return 0
 }
@@ -466,10 +485,11 @@ var File_freshet_v1_lookup_proto protoreflect.FileDescriptor
 const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\n" +
 	"\x17freshet/v1/lookup.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"7\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"]\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x06R\x03ids\"\xf2\x01\n" +
+	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12$\n" +
+	"\x0ecaller_time_us\x18\x03 \x01(\x10R\fcallerTimeUs\"\xf2\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x14\n" +
@@ -478,14 +498,15 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\x89\x01\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xaf\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
-	"\x05parts\x18\x05 \x01(\rR\x05parts\"\x80\x02\n" +
+	"\x05parts\x18\x05 \x01(\rR\x05parts\x12$\n" +
+	"\x0ecaller_time_us\x18\x06 \x01(\x10R\fcallerTimeUs\"\x80\x02\n" +
 	"\fScanResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x1a\n" +

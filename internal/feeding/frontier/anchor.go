@@ -10,6 +10,9 @@ import "time"
 // driftParts bounds how far two clocks' rates differ: one part in this many.
 const driftParts = 1000
 
+// Drift returns the most by which two clocks can drift apart in some time.
+func Drift(elapsed time.Duration) time.Duration { return elapsed / driftParts }
+
 // Age returns how old a mark was when a ping arrived, in milliseconds, rounded up.
 func Age(mark Mark, pingArrived time.Duration) uint64 {
 	return uint64((max(0, pingArrived-mark.AsOf) + time.Millisecond - 1) / time.Millisecond)

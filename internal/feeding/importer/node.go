@@ -64,6 +64,7 @@ func New(options Options) *Node {
 		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}, n.claimHooks()},
 		AfterTick:      n.afterTick,
 		CatalogChanged: n.followCatalog,
+		ClockMissed:    n.Loans.EndLeases,
 	})
 	return n
 }

@@ -226,8 +226,11 @@ func (c *Conn) mayHaveSent(now time.Duration, ping uint64) bool {
 
 // SentAt is the inverse of PingAt.
 func (c *Conn) SentAt(ping uint64) time.Duration {
-	return c.opened + time.Duration(ping>>1)*time.Microsecond
+	return c.opened + SinceOpening(ping)
 }
+
+// SinceOpening returns how long its sender's end of the connection had been open when a ping was sent.
+func SinceOpening(ping uint64) time.Duration { return time.Duration(ping>>1) * time.Microsecond }
 
 // Post sends a message ahead of all rows.
 func (c *Conn) Post(message *wire.Message) {

@@ -136,7 +136,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 	}
 	c.lockFor(peer)
 	defer c.unlockFor(peer)
-	if c.closed || peer.Closed() {
+	if c.closed || peer.Closed() || peer.predatesFreeze() {
 		return
 	}
 	c.RepairIfDamaged(context.Now) // a lookup may have found some
@@ -223,6 +223,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	if progress := message.GetProgress(); progress != nil && err == nil {
 		in.hearProgress(context.Now, progress)
 		c.noteFallenMarks(marked)
+		c.Node.freezes.Marked(c.Partition.Timeline.AsOf(c.Partition.Timeline.Newest()))
 		c.Policy.HandleProgress(context.Now, in)
 		in.askToVerify(context.Now)
 	}

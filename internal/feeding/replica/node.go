@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/freeze"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -33,6 +34,10 @@ type Options struct {
 	// WalkStep, if set, is for feed.Partition.SetStep. With a small one, a simulation's short backlogs take many steps too.
 	WalkStep int
 
+	// Wall reads the wall clock, as the time since 1970. It serves only to find out that a clock
+	// has been frozen; see clocks.go. Without it the node shows its peers no clock.
+	Wall func() time.Duration
+
 	Log *slog.Logger
 }
 
@@ -53,6 +58,7 @@ type Node struct {
 	catalog   knownCatalog
 	incidents incidents
 	checkups  checkups
+	freezes   *freeze.Detector
 	sealing   sealing
 	// setsAside says that the driver has called KeepLostRows.
 	setsAside atomic.Bool
@@ -73,6 +79,7 @@ func New(options Options, hooks Hooks) *Node {
 	n.memory.Fixed = options.FeedMemory
 	n.offer.Store(&Offer{})
 	n.checkups.init(options)
+	n.freezes = freeze.New(freeze.Options{Target: options.Target, Wall: n.readWall, AgeProofs: n.ageProofs})
 	return n
 }
 
@@ -131,6 +138,7 @@ func (n *Node) TickEvery() time.Duration {
 
 // Tick does all that depends on time passing. It must not run beside itself.
 func (n *Node) Tick(now time.Duration) {
+	n.freezes.Tick(now)
 	peers := n.Peers()
 	sources := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.Remote.Role == Host })
 	next := &Offer{}

@@ -61,6 +61,8 @@ type Outbound struct {
 	preferred bool
 	// answered is the last ping that got a Progress.
 	answered uint64
+	// agedMarks says that the last Progress had a jump added to its marks; see clocks.go.
+	agedMarks bool
 	// keepsUp says that the last turn left nothing to send. Only Take uses it.
 	keepsUp bool
 	// movedAt is when the session was last seen to get somewhere; see stall.go.
@@ -311,7 +313,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	restored := c.Policy.Restored()
 	sentSome := len(messages) > before
 	if turn.Ping != 0 && (turn.Ping != out.answered || out.Sender.HasNews(restored)) {
-		if progress := out.Sender.Progress(turn.PingArrived, restored); progress != nil {
+		if progress := out.Sender.Progress(turn.PingArrived+out.clockJump(turn), restored); progress != nil {
 			out.answered, progress.Doubts = turn.Ping, c.doubtsFor(out.Peer)
 			promised := row.Version(progress.From + progress.Advance)
 			out.stream.SetPromisedAge(ageSince(turn.Now, c.Partition.Timeline.AsOf(promised)))

@@ -36,6 +36,7 @@ type Peer struct {
 	node      *Node
 	direction Direction
 	closed    atomic.Bool
+	clocks    peerClocks
 	offer     atomic.Pointer[Offer]         // the remote's
 	health    atomic.Pointer[health.Report] // the remote's, or nil
 	// catalog is the last that the remote has sent down, or nil.
@@ -98,6 +99,7 @@ func (p *Peer) SetDispatcher(dispatcher Dispatcher) { p.dispatcher = dispatcher 
 func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	p := &Peer{Remote: remote, node: n, direction: n.hooks.Direction(remote), nextReport: now, dispatcher: new(inPlace)}
 	p.offer.Store(&Offer{})
+	p.clocks.epoch = n.freezes.Epoch(now)
 	options := mux.Options{
 		Name: remote.Name, Incarnation: remote.Incarnation,
 		Partitions: n.options.Partitions, Target: n.options.Target,
@@ -223,6 +225,7 @@ func (p endpoint) WriteHeader(turn mux.Turn, frame *wire.Frame) {
 	}
 	frame.Offer = p.offerToSend(frame.Ping != 0)
 	frame.Health = p.healthToSend()
+	p.writeClocks(frame)
 	for _, hooks := range p.node.hooks.Peers {
 		if hooks.WriteHeader != nil {
 			hooks.WriteHeader(p.Peer, turn, frame)
@@ -244,6 +247,9 @@ func (p endpoint) WriteTrailer(frame *wire.Frame) {
 
 func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.Duration) error {
 	if err := feed.CheckClaims(frame.Claims); err != nil {
+		return err
+	}
+	if err := p.readClocks(now, frame, pingSent); err != nil {
 		return err
 	}
 	if frame.Offer != nil {

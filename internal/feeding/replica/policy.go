@@ -50,6 +50,8 @@ type Hooks struct {
 	AfterTick func(now time.Duration)
 	// CatalogChanged, if set, runs before the node takes in any row that came with or after the news. No copy's lock is held.
 	CatalogChanged func(recorded *catalog.Catalog)
+	// ClockMissed, if set, runs when the node finds that its clock has missed some time; see clocks.go. No copy's lock is held.
+	ClockMissed func()
 
 	// TickEvery, if set, lets the node tick less often than usual.
 	TickEvery time.Duration
@@ -57,6 +59,8 @@ type Hooks struct {
 	CheckedRows int
 	// NoteDeliveries has the feeds to other sites list what they send; see feed.Options.Noted.
 	NoteDeliveries bool
+	// MakesMarks says that proofs of freshness begin at this node, so its clock is the reference; see clocks.go.
+	MakesMarks bool
 	// RowsOnlyInMemory says that the node saves no rows as it runs, and so must watch for signs that it has their last copy; see lastcopy.go.
 	RowsOnlyInMemory bool
 }

@@ -44,6 +44,7 @@ func (n *Node) NewReader() *Reader {
 
 // Lookup calls found for each key in turn, with a row that is good only during
 // that call. A row that does not exist has a nil value, and still a version.
+// now must include the jump that freeze.Detector.ForCaller gives for this lookup.
 // If the error is not nil it is a *NotReady, and what was found must not be served.
 func (r *Reader) Lookup(now func() time.Duration, id row.Table, keys []row.Key, found func(i int, r row.Row)) error {
 	r.expiry = NoExpiry

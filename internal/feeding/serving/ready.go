@@ -126,14 +126,14 @@ func (c *Copy) Started() time.Duration { return c.started }
 
 // Describe is part of replica.Policy.
 func (c *Copy) Describe(now time.Duration, status *replica.CopyStatus) {
-	status.NotReady = c.ready(now)
+	status.NotReady = c.ready(now + c.Node.Freezes().ForReadiness())
 }
 
 // Ready returns nil if the copy may answer now, and otherwise a *NotReady.
 func (c *Copy) Ready(now time.Duration) error {
 	c.RLock()
 	defer c.RUnlock()
-	return c.ready(now)
+	return c.ready(now + c.Node.Freezes().ForReadiness())
 }
 
 func (c *Copy) ready(now time.Duration) error {

@@ -22,6 +22,10 @@ func Now() time.Duration {
 	return time.Duration(reading.Nano())
 }
 
+// Wall returns the time since 1970. It can be wrong, and can be set, so no proof rests on it.
+// It can only show that the other clock may have stood still; see package freeze.
+func Wall() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
 // Sleep waits for d, and reports false if ctx ended first.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	select {

@@ -97,6 +97,9 @@ func (g *Gate) Enter(ctx context.Context) context.Context {
 	return &Call{Context: ctx, gate: g, arrived: g.read.Load()}
 }
 
+// Requeue is for a call that has waited for something other than a core. It counts as having arrived now.
+func (c *Call) Requeue() { c.arrived = c.gate.read.Load() }
+
 // Begin comes before the work of an answer, and returns a buffer for it of the given
 // length. Whoever sends the answer, or gives up on it, puts back c.Buffer.
 func (c *Call) Begin(rows, bytes int) ([]byte, error) {

@@ -7,6 +7,9 @@ import (
 	"net/http"
 	"sync"
 
+	"google.golang.org/grpc/peer"
+
+	"github.com/larkfeed/freshet/internal/feeding/freeze"
 	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
@@ -23,11 +26,19 @@ type connection struct {
 	ration *trust.Ration
 	// abandon ends the wait for a branch to take it.
 	abandon context.CancelFunc
+	// clock is for CallerClock.
+	clock freeze.Clock
 
 	mu     sync.Mutex
 	slot   admission.Slot[*connection]
 	proven bool
 	closed bool
+}
+
+// CallerClock returns what the node remembers of the clock of a gRPC call's caller. That lasts as long as the connection.
+func CallerClock(call context.Context) *freeze.Clock {
+	from, _ := peer.FromContext(call)
+	return &from.AuthInfo.(caller).connection.clock
 }
 
 // connections holds a port's connections to their limits.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 // Replica returns the options that origin nodes and relays have in common, for a new incarnation of one.
@@ -21,5 +22,6 @@ func (c *Config) Replica(role replica.Role, site string, node Node) replica.Opti
 		TopK:       c.Feeds.TopK,
 		Delta:      c.Feeds.Delta,
 		FeedMemory: c.Feeds.Memory,
+		Wall:       clock.Wall,
 	}
 }

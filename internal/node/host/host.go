@@ -25,6 +25,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/background"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -185,6 +186,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 				Groups:     groups,
 				Target:     cluster.Target.AsDuration(),
 				Bound:      cluster.Bound.AsDuration(),
+				Wall:       clock.Wall,
 				Log:        h.options.Log,
 			},
 			Relays: func(p partition.ID) []string { return holders[p].Names() },

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -20,7 +21,7 @@ import (
 // Lookup answers a batch, whole or not at all.
 func (s *Service) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
 	start := clock.Now()
-	response, err := s.lookup(ctx, request)
+	response, err := s.lookup(ctx, start, request)
 	if err == nil {
 		s.rows.Load().Pacer.LookedUp(start)
 	}
@@ -28,8 +29,12 @@ func (s *Service) Lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 	return response, err
 }
 
-func (s *Service) lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
-	held, table, err := s.find(request.Table)
+func (s *Service) lookup(ctx context.Context, arrived time.Duration, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	callClock, err := s.clockFor(ctx, arrived, request.CallerTimeUs)
+	if err != nil {
+		return nil, err
+	}
+	held, table, err := s.find(callClock, request.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -39,6 +44,7 @@ func (s *Service) lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 	}
 	b := held.batches.Get().(*batch)
 	defer held.batches.Put(b)
+	b.clock = callClock
 	if outside, ok := b.fill(held, table, request.Ids); !ok {
 		return nil, status.Errorf(codes.FailedPrecondition, "ids: %d is in partition %d, outside shard %s of host %s: ask a host that holds it",
 			outside, partition.Of(table.Key(outside), len(held.copies)), s.shard, s.name)
@@ -54,21 +60,21 @@ func (s *Service) lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 	if err != nil {
 		return nil, s.Refuse(err)
 	}
-	response.GoodFor = goodFor(b.reader.Expiry())
+	response.GoodFor = callClock.goodFor(b.reader.Expiry())
 	response.Checksum = b.sum.OfLookup(request, response)
 	return response, nil
 }
 
 // goodFor returns the time that is left until an answer's expiry, or nil if it has none.
-func goodFor(expiry time.Duration) *durationpb.Duration {
+func (c callClock) goodFor(expiry time.Duration) *durationpb.Duration {
 	if expiry == serving.NoExpiry {
 		return nil
 	}
-	return durationpb.New(expiry - clock.Now())
+	return durationpb.New(expiry - c.now())
 }
 
 // find returns the shard and the named table, or a gRPC error.
-func (s *Service) find(name string) (*shardRows, row.Table, error) {
+func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table, error) {
 	held := s.rows.Load()
 	if held == nil {
 		return nil, 0, s.Refuse(s.waiting())
@@ -80,7 +86,7 @@ func (s *Service) find(name string) (*shardRows, row.Table, error) {
 		return held, table, nil
 	}
 	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
-	if err := held.Node.Ready(); err != nil {
+	if err := cmp.Or(held.Node.Ready(), held.Node.Replica.Ready(callClock.now())); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
 	known := held.Node.Replica.Catalog()
@@ -126,6 +132,7 @@ func (s *Service) readyPartitions() (ready []uint32) {
 // batch is what one lookup works with. Batches are used again.
 type batch struct {
 	reader *serving.Reader
+	clock  callClock
 	keys   []row.Key
 	sum    answer.Sum
 }
@@ -150,7 +157,7 @@ func (b *batch) readRows(ctx context.Context, table row.Table, response *freshet
 	if err != nil {
 		return err
 	}
-	return b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
+	return b.reader.Lookup(b.clock.now, table, b.keys, func(i int, r row.Row) {
 		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
 		into := response.Values[i*width:][:width]
 		clear(into[copy(into, r.Value):])
@@ -163,7 +170,7 @@ func (b *batch) readRows(ctx context.Context, table row.Table, response *freshet
 func (b *batch) readLayers(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
 	layers, size := make([][]byte, len(response.Versions)), 0
 	response.Lengths = make([]uint32, len(layers))
-	if err := b.reader.Lookup(clock.Now, table, b.keys, func(i int, r row.Row) {
+	if err := b.reader.Lookup(b.clock.now, table, b.keys, func(i int, r row.Row) {
 		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
 		layers[i], response.Lengths[i] = r.Value, uint32(len(r.Value))
 		size += len(r.Value)

@@ -46,7 +46,11 @@ func parseCursor(token []byte, holds []partition.ID) (cursor, error) {
 
 // Scan answers with one page of one partition.
 func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*freshetv1.ScanResponse, error) {
-	held, table, err := s.find(request.Table)
+	callClock, err := s.clockFor(ctx, clock.Now(), request.CallerTimeUs)
+	if err != nil {
+		return nil, err
+	}
+	held, table, err := s.find(callClock, request.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +75,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		}
 		page.Values = page.Values[:0]
 	}
-	next, more, expiry, err := held.copies[at.partition].Scan(clock.Now, table, max(at.key, first), last, limit, func(r row.Row) {
+	next, more, expiry, err := held.copies[at.partition].Scan(callClock.now, table, max(at.key, first), last, limit, func(r row.Row) {
 		if r.Deleted() {
 			return
 		}
@@ -94,7 +98,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	case slices.Contains(held.holds, at.partition+1):
 		page.NextPageToken = cursor{partition: at.partition + 1}.token()
 	}
-	page.GoodFor = goodFor(expiry)
+	page.GoodFor = callClock.goodFor(expiry)
 	page.Checksum = sum.OfScan(request, page)
 	return page, nil
 }

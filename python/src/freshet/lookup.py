@@ -218,7 +218,8 @@ class Lookup:
         node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
         try:
             ids = self._rows.ids[request.positions].tolist()
-            call = node.lookup(LookupRequest(table=self._rows.table.name, ids=ids))
+            message = LookupRequest(table=self._rows.table.name, ids=ids, caller_time_us=time.time_ns() // 1000)
+            call = node.lookup(message)
         except ValueError:
             self.failures.append(FreshetError(f"the connection to host {host.node.address} was closed"))
             self._unreachable.add(host)

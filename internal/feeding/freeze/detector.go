@@ -1,0 +1,220 @@
+// Package freeze finds out that a node's own clock has stood still.
+//
+// Every proof of freshness is a time on the node's boot clock. A hypervisor can stop a machine together with
+// that clock. An hour later the node wakes, and its proofs look an hour younger than they are.
+// Only another clock can show that, and there are two kinds.
+//
+// A sender's boot clock is never stepped. If it has advanced by an hour more than ours, we have lost
+// that hour. The node then makes all its proofs an hour older, before it takes any more from that sender (senders.go).
+//
+// A wall clock, be it the node's own, a receiver's or a caller's, may just be wrong. So its jump is only a suspicion:
+// the node adds the jump to the age of its proofs, until it has a mark that the origin made after the jump was seen (jump.go).
+// That mark has come past a comparison of boot clocks at every hop, so any lost time has been counted by then.
+// Marks come about twice a second anyway, so a suspicion causes no traffic. The jump of a caller's or a
+// receiver's clock counts only in the answers to that caller or receiver.
+//
+// journal/frozen-clocks.md has the other designs, and what this one leaves open.
+package freeze
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+)
+
+const (
+	// ProofTimeout is how long a jump may wait for its mark before the node takes it seriously: it
+	// then refuses the lookups that were waiting, and its readiness counts the jump too.
+	ProofTimeout = 3 * time.Second
+	// maxJump is far above any bound. It keeps sums of times from overflowing.
+	maxJump = 365 * 24 * time.Hour
+	// maxMicros does the same for a clock's reading. It is in the year 2112.
+	maxMicros = 1 << 52
+	// Clocks may disagree by one part in toleranceParts of the staleness target, and at least by minTolerance.
+	// That fits within the margin by which a frontier.Gate shuts early.
+	toleranceParts = 1000
+	minTolerance   = 100 * time.Millisecond
+)
+
+// Micros turns a reading that has come over the network into a duration.
+func Micros(micros int64) time.Duration {
+	return time.Duration(min(max(micros, 0), maxMicros)) * time.Microsecond
+}
+
+// Options is fixed for the life of a detector.
+type Options struct {
+	// Target is the staleness target.
+	Target time.Duration
+	// Wall reads the node's wall clock, as the time since 1970.
+	Wall func() time.Duration
+	// AgeProofs makes all of the node's proofs older. It must not call Tick, Epoch or ObserveSender.
+	AgeProofs func(by time.Duration)
+}
+
+// Detector watches one node's clock. It is safe for concurrent use.
+// Tick, Epoch and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
+type Detector struct {
+	options   Options
+	tolerance time.Duration
+	own       Clock
+
+	// lost is all the time that the node's clock is known to have missed, and corrections is how often that has grown.
+	lost        duration
+	corrections atomic.Uint64
+	// markedAt is the time of the newest mark that the node has had, for any partition.
+	markedAt duration
+	// usualOffset is the offset of a wall clock that is right; see Clock. It is the median of the node's own and its senders'.
+	usualOffset duration
+	// ownJump is what the node's wall clock showed at the last tick, and senderJump what a sender's shows; see senders.go.
+	ownJump, senderJump duration
+	// overdueJump is the larger of those that have lasted for ProofTimeout.
+	overdueJump duration
+
+	mu      sync.Mutex
+	senders map[string]*sender
+	lostBy  [Host]time.Duration
+	// senderJumpAt is when senderJump was first seen.
+	senderJumpAt time.Duration
+}
+
+type duration struct{ nanos atomic.Int64 }
+
+func (d *duration) load() time.Duration   { return time.Duration(d.nanos.Load()) }
+func (d *duration) store(v time.Duration) { d.nanos.Store(int64(v)) }
+
+// New returns a detector. It judges no clock before the first call of Tick or Epoch.
+func New(options Options) *Detector {
+	d := &Detector{options: options, tolerance: max(options.Target/toleranceParts, minTolerance), senders: map[string]*sender{}}
+	d.markedAt.store(frontier.Never)
+	d.usualOffset.store(Micros(maxMicros))
+	return d
+}
+
+// Tolerance returns by how much clocks may disagree without showing a jump.
+func (d *Detector) Tolerance() time.Duration { return d.tolerance }
+
+// Tick reads the node's wall clock, and does what depends on time passing.
+func (d *Detector) Tick(now time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.tick(now)
+}
+
+func (d *Detector) tick(now time.Duration) {
+	d.believeUncontradicted(now)
+	jump := d.readOwn(now)
+	d.ownJump.store(jump.By)
+	d.usualOffset.store(d.medianOffset(now))
+
+	var overdue time.Duration
+	for _, jump := range []Jump{jump, {By: d.senderJump.load(), SeenAt: d.senderJumpAt}} {
+		if jump.Overdue(now) {
+			overdue = max(overdue, jump.By)
+		}
+	}
+	d.overdueJump.store(overdue)
+}
+
+// readOwn returns the jump of the node's own wall clock. A slow clock that is stepped to agree with the others has none.
+func (d *Detector) readOwn(now time.Duration) Jump {
+	reading := d.options.Wall()
+	jump := d.Observe(&d.own, now, reading)
+	ahead := reading - now - d.lost.load() - d.usualOffset.load()
+	if ahead <= d.tolerance {
+		return Jump{}
+	}
+	jump.By = min(jump.By, ahead)
+	return jump
+}
+
+// Marked says that the node has a mark which the origin made at some time.
+func (d *Detector) Marked(asOf time.Duration) {
+	// Two partitions may race here. The earlier time may then win, until the next mark.
+	if d.senderJump.load() == 0 && asOf > d.markedAt.load() {
+		d.markedAt.store(asOf)
+	}
+}
+
+// Settled reports whether the node has a mark from after it saw a jump. Any lost time has been counted by then.
+func (d *Detector) Settled(jump Jump) bool { return d.markedAt.load() > jump.SeenAt }
+
+// ForReadiness returns what to add to the age of the node's proofs when it says whether it is ready.
+// A step of a wall clock does not show here, unless the origin is out of reach.
+func (d *Detector) ForReadiness() time.Duration { return d.overdueJump.load() }
+
+// ForCaller returns what to add to the age of the node's proofs in an answer to a caller or a receiver,
+// given a reading of its wall clock that has just arrived. A reading of zero is none.
+func (d *Detector) ForCaller(clock *Clock, now, reading time.Duration) Jump {
+	var theirs Jump
+	if reading != 0 {
+		theirs = d.Observe(clock, now, reading)
+	} else {
+		theirs = d.readOwn(now) // the lookup may come before the first tick after a freeze
+	}
+	ours := Jump{By: max(d.ownJump.load(), d.senderJump.load()), SeenAt: now}
+	if theirs.By >= ours.By {
+		return theirs
+	}
+	if d.overdueJump.load() > 0 {
+		ours.SeenAt = now - ProofTimeout
+	}
+	return ours
+}
+
+// Epoch is the time between two corrections of a node's proofs. A connection belongs to the epoch in which it opened.
+// Marks are dated by its pings, which may be from before a freeze, so it must not be used in a later one.
+type Epoch struct {
+	number uint64
+	// lostBy is the time that the node's clock is known to have missed, by the tier whose clock showed it.
+	lostBy [Host]time.Duration
+}
+
+// Tier is a peer's place on the way from the origin to the hosts.
+type Tier uint8
+
+// The tiers. The middle two are of relays.
+const (
+	Origin Tier = iota
+	OtherRegion
+	OwnRegion
+	Host
+)
+
+// LostFor returns the lost time to add to the boot clock that a peer is shown. The peer may have been frozen
+// together with this node, and finds out that way. It is told only what earlier tiers have shown,
+// or a correction could go round a ring of relays for ever.
+func (e Epoch) LostFor(peer Tier) (lost time.Duration) {
+	for _, shown := range e.lostBy[:peer] {
+		lost += shown
+	}
+	return lost
+}
+
+// Epoch returns the present one.
+func (d *Detector) Epoch(now time.Duration) Epoch {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.tick(now)
+	return Epoch{number: d.corrections.Load(), lostBy: d.lostBy}
+}
+
+// Ended reports whether the node has corrected its proofs since an epoch, or is doing so.
+func (d *Detector) Ended(epoch Epoch) bool { return d.corrections.Load() != epoch.number }
+
+// correct counts some time as lost. Lookups go on meanwhile, so it counts as a jump until every proof has been aged.
+func (d *Detector) correct(lost time.Duration, shownBy Tier) {
+	lost = min(lost, maxJump)
+	d.senderJump.store(lost)
+	d.corrections.Add(1)
+	d.options.AgeProofs(lost)
+	d.lost.store(d.lost.load() + lost)
+	d.lostBy[shownBy] += lost
+	for _, s := range d.senders {
+		if s.showsJump {
+			s.measured = false // it was first measured after the freeze, by a clock that was behind
+		}
+	}
+	d.clearSenderJump()
+}

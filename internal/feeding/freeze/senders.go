@@ -1,0 +1,167 @@
+package freeze
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
+)
+
+const (
+	// contradictionTimeout is how long the other senders have to connect, and show that one's wall clock is merely wrong.
+	contradictionTimeout = 10 * time.Second
+	// No proof is of use after so many staleness targets.
+	rememberedTargets = 6
+	// Beyond so many senders, those that have been silent for that long are forgotten. A silent one may only be frozen.
+	manySenders = 256
+)
+
+// Reading is a sender's clocks, as they were when it sent a ping.
+type Reading struct {
+	Name        string
+	Incarnation uint64
+	Tier        Tier
+	// Upstream says that the sender is nearer to the origin than this node is. A sibling is not.
+	Upstream   bool
+	Boot, Wall time.Duration
+	// The clocks were read between these two times of this node's. After may be frontier.Never.
+	After, Before time.Duration
+}
+
+// sender is what a node remembers of a sender's clocks. It outlives their connections, which a freeze breaks.
+type sender struct {
+	incarnation uint64
+	upstream    bool
+	heardAt     time.Duration
+	wall        Clock
+	// showsJump says that its wall clock is among those behind Detector.senderJump.
+	showsJump bool
+
+	// Once measured, the offset of its boot clock lay between low and high at measuredAt.
+	measured   bool
+	low, high  time.Duration
+	measuredAt time.Duration
+	// behind says that its readings have been below that range since behindAt.
+	behind   bool
+	behindAt time.Duration
+}
+
+// ObserveSender takes a reading that came over a connection of some epoch. Call it before taking the marks that came with it.
+// If it shows that the node has lost time, the node's proofs are aged, and the epoch ends.
+func (d *Detector) ObserveSender(epoch Epoch, reading Reading) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.Ended(epoch) {
+		return
+	}
+	now := reading.Before
+	s := d.senders[reading.Name]
+	if s == nil {
+		if len(d.senders) >= manySenders {
+			maps.DeleteFunc(d.senders, func(_ string, other *sender) bool { return d.longAgo(now, other.heardAt) })
+		}
+		s = new(sender)
+		d.senders[reading.Name] = s
+	}
+	jump := d.Observe(&s.wall, now, reading.Wall)
+	s.heardAt = now
+	if !s.measured || s.incarnation != reading.Incarnation {
+		d.meet(s, reading, jump)
+	}
+	d.compareBootClocks(s, reading)
+}
+
+// meet takes the first reading of a process. Its boot clock shows nothing yet, so its wall clock must stand in:
+// all of a node's senders may have restarted while it was frozen.
+//
+// If that clock shows a jump, marks settle nothing for now, since they have not come past a comparison of boot clocks.
+// The jump is dropped once another upstream sender shows none, and otherwise believed.
+func (d *Detector) meet(s *sender, reading Reading, jump Jump) {
+	now := reading.Before
+	if jump.By > 0 && d.knowsUpstream() {
+		if d.senderJump.load() == 0 {
+			d.senderJumpAt = now
+		}
+		d.senderJump.store(max(d.senderJump.load(), jump.By))
+		s.showsJump = true
+	}
+	s.incarnation = reading.Incarnation
+	s.measured = false
+}
+
+func (d *Detector) knowsUpstream() bool {
+	for _, s := range d.senders {
+		if s.upstream {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *Detector) believeUncontradicted(now time.Duration) {
+	if jump := d.senderJump.load(); jump > 0 && now-d.senderJumpAt >= contradictionTimeout {
+		d.correct(jump, OtherRegion) // it is no measurement, so it stays in this region
+	}
+}
+
+func (d *Detector) clearSenderJump() {
+	d.senderJump.store(0)
+	for _, s := range d.senders {
+		s.showsJump = false
+	}
+}
+
+// compareBootClocks narrows the range of a sender's offset, or finds that the offset has left it.
+// A delay only widens what a reading allows, so neither a slow network nor a paused process passes for lost time.
+func (d *Detector) compareBootClocks(s *sender, reading Reading) {
+	now := reading.Before
+	drift := frontier.Drift(now - s.measuredAt)
+	wasLow, wasHigh := s.low-drift, s.high+drift
+	low := reading.Boot - now - d.lost.load()
+	if s.measured && low > wasHigh+d.tolerance {
+		d.correct(low-wasHigh, reading.Tier)
+		return
+	}
+	if reading.After == frontier.Never {
+		return
+	}
+	high := reading.Boot - reading.After - d.lost.load()
+	switch {
+	case !s.measured:
+	case high >= wasLow-d.tolerance:
+		low, high = max(low, wasLow), min(high, wasHigh)
+	case !s.behind:
+		// It is the sender that has lost time. A relay adds that back when it finds out, which must
+		// not look like a loss of ours. So the old range stays for a while.
+		s.behind = true
+		s.behindAt = now
+		return
+	case !d.longAgo(now, s.behindAt):
+		return
+	}
+	s.behind = false
+	s.measured = true
+	s.upstream = reading.Upstream
+	s.low, s.high, s.measuredAt = low, high, now
+
+	if s.upstream && !s.showsJump && reading.After >= d.senderJumpAt {
+		d.clearSenderJump()
+	}
+}
+
+func (d *Detector) longAgo(now, then time.Duration) bool {
+	return now-then > rememberedTargets*d.options.Target
+}
+
+// medianOffset outvotes one wall clock that is wrong. Of two it takes the slower, by which other clocks show the larger jumps.
+func (d *Detector) medianOffset(now time.Duration) time.Duration {
+	offsets := append(make([]time.Duration, 0, 16), d.own.accepted.load())
+	for _, s := range d.senders {
+		if !d.longAgo(now, s.heardAt) {
+			offsets = append(offsets, s.wall.accepted.load())
+		}
+	}
+	slices.Sort(offsets)
+	return offsets[(len(offsets)-1)/2]
+}

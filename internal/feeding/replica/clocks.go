@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/freeze"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+)
+
+// Nodes compare clocks, to find out if one has been frozen; see package freeze. A connection's first frame says
+// what the sender's clocks read when it opened. Each ping is the time since then, so it is a reading of both.
+// After a step of its wall clock, the sender says what that would have read.
+
+// ErrFrozen is how Receive ends a connection whose pings may be from before a freeze.
+var ErrFrozen = errors.New("this machine was frozen with its clock after the connection opened, so it must connect again")
+
+// peerClocks is a connection's part in that.
+type peerClocks struct {
+	epoch freeze.Epoch
+	// sentWall is the last wall time of the connection's opening that was sent, or zero. Only Next uses it.
+	sentWall time.Duration
+	remote   atomic.Pointer[wire.Clocks]
+	// receiver follows the remote's wall clock, for the marks that it is sent.
+	receiver freeze.Clock
+}
+
+// Freezes returns the node's detector.
+func (n *Node) Freezes() *freeze.Detector { return n.freezes }
+
+func (n *Node) readWall() time.Duration {
+	if n.options.Wall == nil {
+		return 0
+	}
+	return n.options.Wall()
+}
+
+// ageProofs is for a node whose clock has missed some time.
+func (n *Node) ageProofs(lost time.Duration) {
+	n.options.Log.Warn("another node's clock shows that this machine was frozen, so its rows now count as that much older", "for", lost.Round(time.Millisecond))
+	for c := range n.Copies {
+		c.Lock()
+		c.Partition.Timeline.Age(lost)
+		c.Unlock()
+	}
+	if n.hooks.ClockMissed != nil {
+		n.hooks.ClockMissed()
+	}
+}
+
+func (p *Peer) tier() freeze.Tier {
+	switch {
+	case p.Remote.Role == Host:
+		return freeze.Host
+	case p.Remote.Role == Origin:
+		return freeze.Origin
+	case p.Local():
+		return freeze.OwnRegion
+	default:
+		return freeze.OtherRegion
+	}
+}
+
+func (p *Peer) writeClocks(frame *wire.Frame) {
+	if frame.Ping == 0 || p.node.options.Wall == nil {
+		return
+	}
+	wall := p.node.options.Wall() - mux.SinceOpening(frame.Ping)
+	if (wall - p.clocks.sentWall).Abs() <= p.node.freezes.Tolerance() {
+		return
+	}
+	p.clocks.sentWall = wall
+	boot := p.SentAt(0) + p.clocks.epoch.LostFor(p.tier())
+	frame.Clocks = &wire.Clocks{BootUs: boot.Microseconds(), WallUs: wall.Microseconds()}
+}
+
+// readClocks comes before the frame's messages. After an error the connection must be closed.
+func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Duration) error {
+	if frame.Clocks != nil {
+		p.clocks.remote.Store(frame.Clocks)
+	}
+	opened := p.clocks.remote.Load()
+	if opened != nil && frame.Ping != 0 && p.sendsMarks() {
+		since := mux.SinceOpening(frame.Ping)
+		p.node.freezes.ObserveSender(p.clocks.epoch, freeze.Reading{
+			Name: p.Remote.Name, Incarnation: p.Remote.Incarnation,
+			Tier: p.tier(), Upstream: p.direction == Upstream || !p.Local(),
+			Boot: freeze.Micros(opened.BootUs) + since, Wall: freeze.Micros(opened.WallUs) + since,
+			After: pingSent, Before: now,
+		})
+	}
+	if p.predatesFreeze() {
+		return ErrFrozen
+	}
+	return nil
+}
+
+// sendsMarks reports whether the node trusts the peer for its proofs of freshness. No other peer's clock may age those.
+func (p *Peer) sendsMarks() bool {
+	if p.direction == Alongside && p.Remote.Role == Relay {
+		return p.Local() || p.subscribed.Load()
+	}
+	return p.direction == Upstream
+}
+
+// predatesFreeze reports whether the node has corrected its proofs since the connection opened.
+func (p *Peer) predatesFreeze() bool { return p.node.freezes.Ended(p.clocks.epoch) }
+
+// clockJump returns what to add to the ages of the marks that the session sends now. If the receiver's clock
+// has jumped, this node may have been frozen, and its marks would be older than they look.
+// Once that is settled, the marks are sent again with their true ages.
+//
+// An origin node adds nothing. Its marks are what settles a jump, and there is no clock above it to compare with.
+func (out *Outbound) clockJump(turn mux.Turn) time.Duration {
+	peer := out.Peer
+	opened := peer.clocks.remote.Load()
+	if opened == nil || peer.node.hooks.MakesMarks {
+		return 0
+	}
+	reading := freeze.Micros(opened.WallUs) + mux.SinceOpening(turn.Ping)
+	jump := peer.node.freezes.ForCaller(&peer.clocks.receiver, turn.PingArrived, reading)
+	if out.agedMarks && jump.By == 0 {
+		out.Sender.RepeatMarks()
+	}
+	out.agedMarks = jump.By > 0
+	return jump.By
+}

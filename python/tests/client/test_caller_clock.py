@@ -1,0 +1,22 @@
+import time
+
+import numpy as np
+
+import freshet.lookup
+from freshet.v1.lookup_pb2 import LookupRequest
+
+
+def test_a_lookup_carries_the_callers_clock_and_is_answered_though_that_is_wrong(reader, eventually, monkeypatch):
+    ids = np.arange(100)
+    eventually(lambda: reader.lookup("users", ids).answered.all())
+    sent = []
+
+    def record(**fields):
+        sent.append(LookupRequest(**fields))
+        return sent[-1]
+
+    in_an_hour = time.time_ns() + 3600 * 10**9
+    monkeypatch.setattr(freshet.lookup, "LookupRequest", record)
+    monkeypatch.setattr(time, "time_ns", lambda: in_an_hour)
+    assert reader.lookup("users", ids).answered.all()
+    assert {request.caller_time_us for request in sent} == {in_an_hour // 1000}
