@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/grid"
-	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
 // precisions has the grid that `precision: auto` settles on for the reference workload. The benchmarks
