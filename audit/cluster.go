@@ -51,7 +51,7 @@ type layout struct {
 	feeds           string // Its other fields.
 	disks           bool   // Each node has an ext4 of its own, and can lose power.
 	python          bool   // A Python Publisher writes too, and each region has a Python Reader.
-	careless        bool   // A further writer gives no stamps, and sends malformed batches.
+	careless        bool   // A further writer sends malformed batches, and some without a stamp or an expiry.
 	ballast         int    // The rows of a further table. See ballast.go.
 	sparse          int    // Further tables of a few rows, which begin empty and in no file. See sparse.go.
 	odd             bool   // Some weights and importances are extreme.

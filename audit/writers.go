@@ -207,12 +207,14 @@ func (r *run) trainUntilFenced(ctx context.Context, end func(), p *client.Publis
 func (r *run) trainByHand(ctx context.Context, writer string) {
 	random := r.stream(writer)
 	conns := map[*node]*grpc.ClientConn{}
-	anyNode := func() freshetv1.PublishServiceClient {
+	clients := map[*node]*plainClient{}
+	anyNode := func() *plainClient {
 		n := pick(random, r.origins())
 		if conns[n] == nil {
 			conns[n] = r.dial(n, "trainer", "origin")
+			clients[n] = &plainClient{PublishServiceClient: freshetv1.NewPublishServiceClient(conns[n])}
 		}
-		return freshetv1.NewPublishServiceClient(conns[n])
+		return clients[n]
 	}
 	defer func() {
 		for _, conn := range conns {
@@ -222,8 +224,7 @@ func (r *run) trainByHand(ctx context.Context, writer string) {
 	publish := func(request *freshetv1.PublishRequest) ([]uint64, error) {
 		call, cancel := context.WithTimeout(ctx, pick(random, []time.Duration{3, 300, 1000, 1000})*time.Millisecond)
 		defer cancel()
-		response, err := anyNode().Publish(call, request)
-		return response.GetVersions(), err
+		return anyNode().publish(call, request.Rows, request.Stamp)
 	}
 	type epoch struct {
 		real             uint64
@@ -283,19 +284,30 @@ func (r *run) trainByHand(ctx context.Context, writer string) {
 	}
 }
 
-// trainCarelessly sends publishes without a stamp to any origin node, each once, so none may land twice.
-// One in five is malformed in its last row. Those are left out of the record, so no row of them may ever be seen.
+// trainCarelessly sends publishes to any origin node, each once, without waiting for the one before. One in five is malformed
+// in its last row, and others lack their stamp or expiry. Those are left out of the record, so no row of them may ever be seen.
 func (r *run) trainCarelessly(ctx context.Context) {
 	random := r.stream("careless")
-	var nodes []freshetv1.PublishServiceClient
+	var nodes []*plainClient
 	for _, n := range r.origins() {
 		conn := r.dial(n, "trainer", "origin")
 		defer conn.Close()
-		nodes = append(nodes, freshetv1.NewPublishServiceClient(conn))
+		nodes = append(nodes, &plainClient{PublishServiceClient: freshetv1.NewPublishServiceClient(conn)})
 	}
+	const writer = "careless"
+	var opened *freshetv1.OpenWriterResponse
+	for opened == nil {
+		if !sleep(ctx, 100*time.Millisecond) {
+			return
+		}
+		call, cancel := context.WithTimeout(ctx, 2*time.Second)
+		opened, _ = pick(random, nodes).OpenWriter(call, &freshetv1.OpenWriterRequest{Writer: writer})
+		cancel()
+	}
+	epoch := r.opened(writer)
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for count := 0; sleep(ctx, 30*time.Millisecond); count++ {
+	for sequence := 1; sleep(ctx, 30*time.Millisecond); sequence++ {
 		t, drawn := r.model.tables[exactTable], r.model.draw(random, exactTable, 2+random.IntN(20))
 		if len(drawn) < 2 {
 			continue
@@ -306,6 +318,8 @@ func (r *run) trainCarelessly(ctx context.Context) {
 			rows.Values = client.Grid{}.Encode(rows.Values, t.encoding(), rows.Ids[i], r.model.train(random, row))
 		}
 		var b *Batch
+		stamp := &freshetv1.Stamp{Writer: writer, Epoch: opened.Epoch, Sequence: uint64(sequence)}
+		expires := true
 		switch random.IntN(15) {
 		case 0:
 			rows.Values = rows.Values[:len(rows.Values)-1]
@@ -315,17 +329,27 @@ func (r *run) trainCarelessly(ctx context.Context) {
 			for i := len(rows.Values) - len(rows.Values)/len(rows.Ids); i < len(rows.Values); i++ {
 				rows.Values[i] = 0xff
 			}
+		case 3:
+			stamp = nil
+		case 4:
+			expires = false
 		default:
-			b = &Batch{Writer: fmt.Sprint("unstamped ", count, " at ", r.now()), Impatient: true}
+			b = &Batch{Writer: writer, Epoch: epoch, Sequence: sequence, Impatient: true}
 			r.note(b, c, rows.Values)
 		}
 		node, patience := pick(random, nodes), pick(random, []time.Duration{3, 1000, 10000})*time.Millisecond
 		calls.Go(func() {
 			call, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			response, err := node.Publish(call, &freshetv1.PublishRequest{Rows: rows})
+			var versions []uint64
+			var err error
+			if expires {
+				versions, err = node.publish(call, rows, stamp)
+			} else {
+				_, err = node.Publish(call, &freshetv1.PublishRequest{Rows: rows, Stamp: stamp})
+			}
 			if b != nil {
-				r.finish(b, response.GetVersions(), err)
+				r.finish(b, versions, err)
 			} else if err == nil {
 				r.await("a malformed publish is refused", "P15", 0, func() string { return "it was acknowledged" })
 			}

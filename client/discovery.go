@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -336,7 +335,7 @@ func (d *discovery) ofOneCluster(all []*freshetv1.DescribeResponse) ([]*freshetv
 		d.cluster.Store(&all[i].ClusterId)
 	}
 	ours := slices.DeleteFunc(slices.Clone(all), func(relay *freshetv1.DescribeResponse) bool {
-		return !clusterid.ID(d.clusterID()).Matches(cmp.Or(clusterid.ID(relay.ClusterId), clusterid.Legacy))
+		return !clusterid.ID(d.clusterID()).Matches(clusterid.ID(relay.ClusterId))
 	})
 	if len(ours) == 0 {
 		return nil, fmt.Errorf("no relay belongs to %s, with which this reader began: if the cluster was made anew, make a new reader",

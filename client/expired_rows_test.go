@@ -14,8 +14,15 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
+
+// summed gives a stand-in's answer its checksum.
+func summed(request *freshetv1.LookupRequest, response *freshetv1.LookupResponse) *freshetv1.LookupResponse {
+	response.Checksum = answer.SumLookup(request, response)
+	return response
+}
 
 // timedHost has its first answer take some time, and be good for some time. Later ones are prompt, and good for long.
 type timedHost struct {
@@ -30,9 +37,9 @@ func (h *timedHost) Lookup(_ context.Context, request *freshetv1.LookupRequest) 
 		time.Sleep(h.takes)
 		goodFor = h.goodFor
 	}
-	return &freshetv1.LookupResponse{
+	return summed(request, &freshetv1.LookupResponse{
 		Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count), GoodFor: durationpb.New(goodFor),
-	}, nil
+	}), nil
 }
 
 // readerOfShards has one shard on each of the hosts.
@@ -95,13 +102,13 @@ func script(answers ...*freshetv1.LookupResponse) *scriptedHost {
 	return h
 }
 
-func (h *scriptedHost) Lookup(ctx context.Context, _ *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+func (h *scriptedHost) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
 	if len(h.answers) == 0 {
 		h.once.Do(func() { close(h.spent) })
 	}
 	select {
 	case answer := <-h.answers:
-		return answer, nil
+		return summed(request, answer), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -153,9 +160,9 @@ func (hostAtTheBound) Lookup(_ context.Context, request *freshetv1.LookupRequest
 	if slices.ContainsFunc(request.Ids, inPartitionZero) {
 		goodFor = time.Nanosecond
 	}
-	return &freshetv1.LookupResponse{
+	return summed(request, &freshetv1.LookupResponse{
 		Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count), GoodFor: durationpb.New(goodFor),
-	}, nil
+	}), nil
 }
 
 func TestAPartitionAtTheBoundTakesNoOthersRowsWithIt(t *testing.T) {

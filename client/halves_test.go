@@ -37,7 +37,7 @@ func (h partlyReadyHost) Lookup(_ context.Context, request *freshetv1.LookupRequ
 		}
 	}
 	count := len(request.Ids)
-	return &freshetv1.LookupResponse{Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count)}, nil
+	return summed(request, &freshetv1.LookupResponse{Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count)}), nil
 }
 
 func TestALookupGetsEveryRowThatSomeHostCanAnswerFor(t *testing.T) {

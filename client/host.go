@@ -215,10 +215,10 @@ func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, tab
 }
 
 // checkRegion refuses a host that has been moved. It knows nothing of what it served in its old region,
-// and the new one may be further behind. A host of an earlier release names no region.
+// and the new one may be further behind.
 // Under TLS its certificate must bear the region out.
 func checkRegion(answered *peer.Peer, got, want string) error {
-	if got != "" && got != want {
+	if got != want {
 		return fmt.Errorf("it is now a host of region %q, not %q, and may have older rows than before: use a host of %[2]q", got, want)
 	}
 	return trust.CheckRegion(answered, want)

@@ -35,8 +35,6 @@ type InitResult struct {
 // Init begins a new cluster on origin nodes that are all running on empty folders, and
 // returns once its groups have been founded. It waits for the nodes to start until ctx ends.
 // If they already belong to a cluster it changes nothing. It is safe to interrupt and to repeat.
-//
-// If the origin runs a release that needs no Init, the error is [errors.ErrUnsupported].
 func Init(ctx context.Context, origins []string, how InitOptions, options ...grpc.DialOption) (InitResult, error) {
 	cluster, err := describeOrigin(ctx, origins, options, describeWhenUp)
 	if err != nil {
@@ -98,8 +96,6 @@ func askToInit(ctx context.Context, cluster *freshetv1.DescribeResponse, how Ini
 			round.founding = round.founding || o.answer.Founding
 		case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 			round.delay = errors.Join(round.delay, fmt.Errorf("%s: %s", cluster.Origins[i].Name, problem.Message()))
-		case codes.Unimplemented:
-			round.refusal = fmt.Errorf("%s runs a release that begins a cluster by itself: %w", cluster.Origins[i].Name, errors.ErrUnsupported)
 		default:
 			round.refusal = errors.New(problem.Message())
 		}

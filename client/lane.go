@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,9 +11,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
@@ -39,6 +42,11 @@ type part struct {
 	rows     *freshetv1.Rows
 	sequence uint64
 	release  func() bool // stops watching ctx
+	lane     *lane
+
+	// These are times on clock.Now, under the lane's lock. Until inDoubtUntil, a copy that was sent may join
+	// a log; see in_doubt.go. earlierCopiesExpire is the same without the newest copy, which went at sentAt.
+	inDoubtUntil, earlierCopiesExpire, sentAt time.Duration
 
 	done   chan struct{} // closed once answer or err is set
 	answer *freshetv1.PublishToGroupResponse
@@ -53,19 +61,6 @@ func (p *part) finish(answer *freshetv1.PublishToGroupResponse, err error) {
 	close(p.done)
 }
 
-func (p *part) wait() (*freshetv1.PublishToGroupResponse, error) {
-	select {
-	case <-p.done:
-	case <-p.ctx.Done():
-	}
-	select {
-	case <-p.done:
-		return p.answer, p.err
-	default:
-		return nil, p.abandoned()
-	}
-}
-
 func (p *part) abandoned() error {
 	return fmt.Errorf("the origin has not acknowledged the rows (`freshet status` may say why): %w", p.ctx.Err())
 }
@@ -77,6 +72,8 @@ type lane struct {
 	epoch  uint64
 	// stampSum is the checksum of a stamp with no sequence.
 	stampSum uint64
+	// leaderClock is set by run.
+	leaderClock *leader.Clock
 
 	mu sync.Mutex
 	// parts are unacknowledged, by rising sequence. The first sent of them are
@@ -91,12 +88,17 @@ type lane struct {
 	// patience takes the place of lanePatience if it is longer. It is twice the last wait,
 	// so a large part on a slow path gets through in the end.
 	patience time.Duration
+	// roundTrip is how long the last answer took, with its wait behind the parts before it.
+	roundTrip time.Duration
+	// failedInDoubtUntil is the latest inDoubtUntil of the parts that have left with an error.
+	failedInDoubtUntil time.Duration
 }
 
 // push queues a part once there is room, or else finishes it with an error.
 func (l *lane) push(p *part) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	p.lane = l
 	switch {
 	case !l.await(p.ctx, func() bool { return l.closed || l.hasRoom() }):
 		p.finish(nil, p.abandoned())
@@ -138,12 +140,22 @@ func (l *lane) change(edit func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	edit()
-	for i := len(l.parts) - 1; i >= l.sent; i-- {
-		if p := l.parts[i]; p.ctx.Err() != nil {
+	l.dropUnwanted()
+	l.announce()
+}
+
+// dropUnwanted leaves the parts on the current stream, whose answers are still to come. It reports whether it dropped any.
+func (l *lane) dropUnwanted() bool {
+	before := len(l.parts)
+	for i := before - 1; i >= l.sent; i-- {
+		p := l.parts[i]
+		if p.ctx.Err() != nil {
 			l.remove(i, nil, p.abandoned())
+		} else if l.closed {
+			l.remove(i, nil, errClosed)
 		}
 	}
-	l.announce()
+	return len(l.parts) < before
 }
 
 func (l *lane) announce() {
@@ -152,7 +164,12 @@ func (l *lane) announce() {
 }
 
 func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error) {
-	l.parts[i].finish(answer, err)
+	p := l.parts[i]
+	if err == nil || errors.Is(err, ErrFenced) {
+		p.inDoubtUntil = 0 // any other copy is a repeat, or is fenced too
+	}
+	l.failedInDoubtUntil = max(l.failedInDoubtUntil, p.inDoubtUntil)
+	p.finish(answer, err)
 	l.parts = slices.Delete(l.parts, i, i+1)
 	if i < l.sent {
 		l.sent--
@@ -161,6 +178,7 @@ func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error
 
 // run sends parts until ctx ends.
 func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
+	l.leaderClock = leaders.Clock(l.group)
 	for ctx.Err() == nil {
 		if err := leaders.DoPublish(ctx, l.group, l.stream); err != nil && ctx.Err() == nil {
 			l.failAll(publishError(err)) // they would be refused alike, and perhaps before there is a stream to put them on
@@ -235,15 +253,25 @@ func (l *lane) awaitStall(ctx context.Context) {
 func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.await(ctx, func() bool { return l.sent < len(l.parts) }) {
+	hasUnsent := func() bool {
+		if l.dropUnwanted() {
+			l.announce()
+		}
+		return l.sent < len(l.parts)
+	}
+	if !l.await(ctx, hasUnsent) {
 		return nil
 	}
 	p := l.parts[l.sent]
 	request := &freshetv1.PublishToGroupRequest{
-		Group:  uint32(l.group),
-		Rows:   p.rows,
-		PassOn: true,
-		Stamp:  l.stamp(p),
+		Group:   uint32(l.group),
+		Rows:    p.rows,
+		PassOn:  true,
+		Stamp:   l.stamp(p),
+		Expires: l.leaderClock.Before(l.beginCopy(p)),
+	}
+	if request.Expires.Clock == 0 {
+		p.lastCopyRefused() // it serves only to get a reading
 	}
 	if l.sent > 0 {
 		// If a change of leader lost that part, this one must not land and shut it out.
@@ -271,6 +299,7 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 	}
 	sequence := answer.GetSequence()
 	if err != nil {
+		l.hearExpiry(stream.Trailer())
 		err = retryIfBroken(err)
 		if leader.Transient(err) {
 			return err
@@ -279,27 +308,40 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 			sequence, _ = strconv.ParseUint(text, 10, 64)
 		}
 	}
+	unnamedRefusal := err != nil && sequence == 0
 	l.change(func() {
 		switch {
 		case l.sent == 0 && err != nil: // the stream itself was refused
-		case l.sent == 0, sequence != 0 && sequence != l.parts[0].sequence:
+		case l.sent == 0, !unnamedRefusal && sequence != l.parts[0].sequence:
 			err = errOutOfStep
 		case status.Code(err) == codes.DataLoss:
 			// It was damaged on its way and goes again, unless our own copy is damaged too.
+			l.parts[0].lastCopyRefused()
 			if !batch.Intact(l.parts[0].rows) || !batch.StampIntact(l.stamp(l.parts[0])) {
 				l.remove(0, nil, errOwnCopyDamaged)
 			}
 			err = errRestart
 		case err != nil:
 			// The part has its refusal. The rest go on a new stream.
+			l.parts[0].lastCopyRefused()
 			l.remove(0, nil, publishError(err))
 			err = errRestart
 		default:
+			l.leaderClock.Hear(answer.Now)
+			l.roundTrip = clock.Now() - l.parts[0].sentAt
 			l.remove(0, answer, nil)
 			l.patience, l.owedSince = 2*time.Since(l.owedSince), time.Now()
 		}
 	})
 	return err
+}
+
+// hearExpiry takes the time from a leader that found a request expired, or meant for another leader.
+func (l *lane) hearExpiry(trailer metadata.MD) {
+	tooSlow := l.leaderClock.HearRefusal(trailer)
+	if tooSlow {
+		l.change(func() { l.patience = max(l.patience, 2*time.Since(l.owedSince)) })
+	}
 }
 
 // retryIfBroken makes transient the codes with which gRPC reports a damaged stream. A stamped retry is always safe.

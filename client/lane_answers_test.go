@@ -27,6 +27,7 @@ type faultyOrigin struct {
 	breakWith error  // ends the first stream
 	refuse    uint64 // a sequence that is always refused
 	flip      uint64 // bits of each version that flip on the way back, on the first stream
+	unsummed  bool   // those answers have lost their checksums too
 	streams   atomic.Int32
 }
 
@@ -54,7 +55,7 @@ func (o *faultyOrigin) PublishToGroup(stream freshetv1.PublishService_PublishToG
 			return status.Error(codes.InvalidArgument, "refused")
 		default:
 			answer := &freshetv1.PublishToGroupResponse{Version: 100 + sequence, Sequence: sequence}
-			if o.flip != 0 { // otherwise it is of an earlier release
+			if !first || !o.unsummed {
 				answer.Checksum = batch.AcknowledgementChecksum(answer)
 			}
 			if first {
@@ -116,7 +117,7 @@ func TestEachPartGetsItsOwnAnswer(t *testing.T) {
 }
 
 func TestAVersionThatFlipsInAnAcknowledgementIsNoticed(t *testing.T) {
-	for _, p := range sendThree(t, &faultyOrigin{flip: 1 << 20}) {
+	for _, p := range append(sendThree(t, &faultyOrigin{flip: 1 << 20}), sendThree(t, &faultyOrigin{flip: 1 << 20, unsummed: true})...) {
 		if answer, err := p.wait(); answer.GetVersion() != 100+p.sequence {
 			t.Errorf("part %d was acknowledged at version %d (%v)", p.sequence, answer.GetVersion(), err)
 		}

@@ -68,8 +68,12 @@ func (b Batch) checksum() uint64 {
 // Publisher is a trainer's connection to the origin. It is safe for concurrent use.
 //
 // It retries through failures and changes of leader, and each batch takes effect
-// at most once. Batches take effect in the order in which they were submitted:
-// one that was given up on may have been published, but never over a later one.
+// at most once. Batches take effect in the order in which they were submitted.
+//
+// A batch that has returned an error may have been published, but never over a publish
+// of any writer that begins after that return. If its context is cancelled while the origin does
+// not answer, the error therefore waits until the requests that were sent have expired: for up to
+// 10 seconds, or longer on a path that has proved slower. It never waits beyond the context's deadline.
 type Publisher struct {
 	origin *Origin
 	lanes  []*lane // by group
@@ -100,8 +104,15 @@ func NewPublisher(ctx context.Context, origins []string, writer string, options 
 	return p, nil
 }
 
-// Close gives up on all batches that are still unacknowledged.
+// Close gives up on all batches that are still unacknowledged. It returns once those
+// that were sent have been answered or have expired, so none lands over a later publish.
 func (p *Publisher) Close() error {
+	for _, l := range p.lanes {
+		l.stopSending()
+	}
+	for _, l := range p.lanes {
+		l.settle()
+	}
 	p.stop()
 	p.active.Wait()
 	return p.origin.Close()

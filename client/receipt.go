@@ -18,7 +18,8 @@ type Receipt struct {
 
 // Wait returns a version for each of the batch's IDs and then each of its
 // Deletes. A row with a version is on the disks of two origin nodes. After an
-// error some versions are zero, and those rows may or may not be published.
+// error some versions are zero, and those rows may or may not be published,
+// but never over a publish that begins after Wait has returned.
 //
 // In a table whose precision is not exact, a row that already had the bytes
 // sent keeps its older version, and that is the one returned.

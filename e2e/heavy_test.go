@@ -125,7 +125,7 @@ func TestAnOverloadedOriginPushesBackAndLosesNothing(t *testing.T) {
 				if i%2 == 0 {
 					_, err = publishers[i/2].Publish(c.ctx, rows)
 				} else {
-					err = publishPlainly(c.ctx, connection, rows, &refusals)
+					err = publishPlainly(c.ctx, connection, fmt.Sprint("plain-", i), rows, &refusals)
 				}
 				if err != nil {
 					t.Error(err)
@@ -150,10 +150,17 @@ func TestAnOverloadedOriginPushesBackAndLosesNothing(t *testing.T) {
 	}
 }
 
-func publishPlainly(ctx context.Context, connection *grpc.ClientConn, b client.Batch, refusals *atomic.Int64) error {
-	request := &freshetv1.PublishRequest{Rows: &freshetv1.Rows{Table: b.Table, Ids: b.IDs, Values: b.Values}}
+func publishPlainly(ctx context.Context, connection *grpc.ClientConn, writer string, b client.Batch, refusals *atomic.Int64) error {
+	node := freshetv1.NewPublishServiceClient(connection)
+	var request *freshetv1.PublishRequest
 	for {
-		_, err := freshetv1.NewPublishServiceClient(connection).Publish(ctx, request)
+		var err error
+		if request == nil {
+			request, err = firstRequest(ctx, node, writer, &freshetv1.Rows{Table: b.Table, Ids: b.IDs, Values: b.Values})
+		}
+		if err == nil {
+			_, err = node.Publish(ctx, request)
+		}
 		if err == nil || ctx.Err() != nil {
 			return err
 		}

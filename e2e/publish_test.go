@@ -67,8 +67,9 @@ func TestAnyNodeTakesStampedPublishes(t *testing.T) {
 	publish := func(sequence uint64, fill byte, want codes.Code) []uint64 {
 		t.Helper()
 		answer, err := node.Publish(c.ctx, &freshetv1.PublishRequest{
-			Rows:  &freshetv1.Rows{Table: "users", Ids: ids, Values: bytes.Repeat([]byte{fill}, 16*len(ids))},
-			Stamp: &freshetv1.Stamp{Writer: "python", Epoch: opened.Epoch, Sequence: sequence},
+			Rows:    &freshetv1.Rows{Table: "users", Ids: ids, Values: bytes.Repeat([]byte{fill}, 16*len(ids))},
+			Stamp:   &freshetv1.Stamp{Writer: "python", Epoch: opened.Epoch, Sequence: sequence},
+			Expires: anHourAfter(opened.Now),
 		})
 		if status.Code(err) != want {
 			t.Fatalf("sequence %d: got %v, want %v", sequence, err, want)

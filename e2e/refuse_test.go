@@ -38,7 +38,9 @@ func TestBadPublishesChangeNothing(t *testing.T) {
 		"appears twice": {Table: "users", Ids: []uint64{5}, Values: good, Deletes: []uint64{5}},
 		"over":          {Table: "tower", Ids: []uint64{5}, Values: make([]byte, 64<<20+4)},
 	} {
-		_, err := origin.Publish(c.ctx, &freshetv1.PublishRequest{Rows: rows})
+		request, err := firstRequest(c.ctx, origin, "by-hand", rows)
+		c.must(err)
+		_, err = origin.Publish(c.ctx, request)
 		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an invalid argument that says %s", err, want)
 		}

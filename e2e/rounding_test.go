@@ -148,9 +148,10 @@ func TestRoundingFollowsTheConfigurationAndUnchangedRowsStayHome(t *testing.T) {
 	if again := publish(batch); !slices.Equal(again, versions) {
 		t.Error("unchanged rows got new versions after a failover")
 	}
-	answer, err := freshetv1.NewPublishServiceClient(c.dial(survivor.Address)).Publish(c.ctx, &freshetv1.PublishRequest{
-		Rows: &freshetv1.Rows{Table: "items", Ids: batch.IDs, Values: fp16OnGrid(batch.Weights, step)},
-	})
+	node := freshetv1.NewPublishServiceClient(c.dial(survivor.Address))
+	request, err := firstRequest(c.ctx, node, "by-hand", &freshetv1.Rows{Table: "items", Ids: batch.IDs, Values: fp16OnGrid(batch.Weights, step)})
+	c.must(err)
+	answer, err := node.Publish(c.ctx, request)
 	if !slices.Equal(answer.GetVersions(), versions) {
 		t.Errorf("Publish gave unchanged rows new versions, or failed: %v", err)
 	}

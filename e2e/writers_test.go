@@ -47,8 +47,9 @@ func TestAFloodOfWriterNamesFencesNoTrainer(t *testing.T) {
 				return err
 			}
 			_, err = service.Publish(c.ctx, &freshetv1.PublishRequest{
-				Rows:  &freshetv1.Rows{Table: "users", Deletes: []uint64{7}},
-				Stamp: &freshetv1.Stamp{Writer: name, Epoch: opened.Epoch, Sequence: 1},
+				Rows:    &freshetv1.Rows{Table: "users", Deletes: []uint64{7}},
+				Stamp:   &freshetv1.Stamp{Writer: name, Epoch: opened.Epoch, Sequence: 1},
+				Expires: anHourAfter(opened.Now),
 			})
 			return err
 		})

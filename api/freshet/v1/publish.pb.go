@@ -67,8 +67,10 @@ func (x *OpenWriterRequest) GetWriter() string {
 }
 
 type OpenWriterResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The node's clock as it answered, for PublishRequest.expires.
+	Now           *ClockReading `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +110,13 @@ func (x *OpenWriterResponse) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *OpenWriterResponse) GetNow() *ClockReading {
+	if x != nil {
+		return x.Now
+	}
+	return nil
 }
 
 // Stamp makes a publish safe to retry. A repeat gets the original's version and
@@ -290,8 +299,11 @@ func (x *Rows) GetChecksum() uint64 {
 type PublishRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  *Rows                  `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	// Without a stamp a retry is a new publish, and nothing is fenced.
-	Stamp         *Stamp `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Required.
+	Stamp *Stamp `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Required. As in PublishToGroupRequest, but on the clock of the node that is called:
+	// take the last `now` that it gave, and add the milliseconds from then until you will give up.
+	Expires       *ClockReading `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,13 +352,22 @@ func (x *PublishRequest) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *PublishRequest) GetExpires() *ClockReading {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A version for each of ids, then for each of deletes. A row that was left
 	// unchanged (see PublishToGroupResponse) has the version that it had before.
 	Versions []uint64 `protobuf:"fixed64,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	// The XXH3 of versions, as little-endian words. A node of an earlier release leaves it 0.
-	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The XXH3 of versions, as little-endian words.
+	Checksum uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The node's clock as it answered, for the next request's expiry.
+	Now           *ClockReading `protobuf:"bytes,3,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,18 +416,27 @@ func (x *PublishResponse) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *PublishResponse) GetNow() *ClockReading {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
 type PublishToGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// Without rows, the request moves the writer to stamp.epoch in this group.
 	// With no stamp either it only takes a version. One of group 0 can serve as an
 	// epoch, and an epoch above that group's versions fails with INVALID_ARGUMENT.
-	Rows  *Rows  `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows *Rows `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// Required with rows.
 	Stamp *Stamp `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// For pipelining: publish only if this earlier sequence has been published,
 	// and otherwise fail with ABORTED.
 	After uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
-	// If set, the leader puts the request in its log only if this is a reading of its own clock that has yet to pass.
+	// Required if any row is written or deleted.
+	// The leader puts the request in its log only if this is a reading of its own clock that has yet to pass.
 	// Otherwise it fails with ABORTED, and the trailer freshet-clock has the clock's id, a space, and its milliseconds.
 	// So once the time has passed, the request can never land over a publish that begins afterwards.
 	Expires *ClockReading `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
@@ -498,12 +528,12 @@ type PublishToGroupResponse struct {
 	Unchanged []uint32 `protobuf:"varint,2,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// For each of unchanged, the older version that the row keeps.
 	UnchangedVersions []uint64 `protobuf:"fixed64,3,rep,packed,name=unchanged_versions,json=unchangedVersions,proto3" json:"unchanged_versions,omitempty"`
-	// The request's stamp.sequence. A node of an earlier release leaves it 0.
+	// The request's stamp.sequence.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The leader's clock as it answered. A node of an earlier release gives none, and ignores expires.
+	// The leader's clock as it answered.
 	Now *ClockReading `protobuf:"bytes,5,opt,name=now,proto3" json:"now,omitempty"`
 	// Take the XXH3 of these little-endian words: version, sequence, each of unchanged and each of unchanged_versions. Add now.clock
-	// and now.milliseconds, modulo 2^64. If that differs, send the request again. A node of an earlier release leaves it 0.
+	// and now.milliseconds, modulo 2^64. If that differs, send the request again.
 	Checksum      uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -896,9 +926,10 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x18freshet/v1/publish.proto\x12\n" +
 	"freshet.v1\x1a\x1afreshet/v1/directory.proto\"+\n" +
 	"\x11OpenWriterRequest\x12\x16\n" +
-	"\x06writer\x18\x01 \x01(\tR\x06writer\"*\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\"V\n" +
 	"\x12OpenWriterResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"m\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
+	"\x03now\x18\x02 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"m\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -913,13 +944,15 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"importance\x18\x05 \x03(\x02R\n" +
 	"importance\x12\x12\n" +
 	"\x04bulk\x18\x06 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bchecksum\x18\a \x01(\x06R\bchecksum\"_\n" +
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\"\x93\x01\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
-	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\"I\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x122\n" +
+	"\aexpires\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\"u\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xdf\x01\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12*\n" +
+	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xdf\x01\n" +
 	"\x15PublishToGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
@@ -1010,33 +1043,36 @@ var file_freshet_v1_publish_proto_goTypes = []any{
 	(*Grid)(nil),                   // 17: freshet.v1.Grid
 }
 var file_freshet_v1_publish_proto_depIdxs = []int32{
-	3,  // 0: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
-	2,  // 1: freshet.v1.PublishRequest.stamp:type_name -> freshet.v1.Stamp
-	3,  // 2: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
-	2,  // 3: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
-	8,  // 4: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
-	8,  // 5: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
-	13, // 6: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
-	14, // 7: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
-	15, // 8: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
-	16, // 9: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	17, // 10: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
-	17, // 11: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
-	0,  // 12: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
-	4,  // 13: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
-	6,  // 14: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
-	9,  // 15: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
-	11, // 16: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
-	1,  // 17: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
-	5,  // 18: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
-	7,  // 19: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
-	10, // 20: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
-	12, // 21: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 0: freshet.v1.OpenWriterResponse.now:type_name -> freshet.v1.ClockReading
+	3,  // 1: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
+	2,  // 2: freshet.v1.PublishRequest.stamp:type_name -> freshet.v1.Stamp
+	8,  // 3: freshet.v1.PublishRequest.expires:type_name -> freshet.v1.ClockReading
+	8,  // 4: freshet.v1.PublishResponse.now:type_name -> freshet.v1.ClockReading
+	3,  // 5: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
+	2,  // 6: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
+	8,  // 7: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
+	8,  // 8: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
+	13, // 9: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
+	14, // 10: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
+	15, // 11: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
+	16, // 12: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	17, // 13: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
+	17, // 14: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
+	0,  // 15: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
+	4,  // 16: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
+	6,  // 17: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
+	9,  // 18: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
+	11, // 19: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
+	1,  // 20: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
+	5,  // 21: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
+	7,  // 22: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
+	10, // 23: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
+	12, // 24: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_publish_proto_init() }

@@ -35,7 +35,10 @@ const (
 // A request that breaks a rule fails with INVALID_ARGUMENT and changes nothing.
 // A writer that has been replaced gets FAILED_PRECONDITION. An overloaded node
 // answers slowly, and then with RESOURCE_EXHAUSTED. After that, UNAVAILABLE or a
-// timeout the rows may or may not be published: send the same request again.
+// timeout the rows may or may not be published: send the same rows and stamp again.
+//
+// A request with rows needs a stamp, so that a repeat changes nothing, and an
+// expiry, so that it cannot land after its sender has given up on it.
 type PublishServiceClient interface {
 	// OpenWriter starts a new epoch for a writer. Once it has answered, nothing
 	// from an earlier epoch of that writer can be published.
@@ -138,7 +141,10 @@ func (c *publishServiceClient) Read(ctx context.Context, in *ReadRequest, opts .
 // A request that breaks a rule fails with INVALID_ARGUMENT and changes nothing.
 // A writer that has been replaced gets FAILED_PRECONDITION. An overloaded node
 // answers slowly, and then with RESOURCE_EXHAUSTED. After that, UNAVAILABLE or a
-// timeout the rows may or may not be published: send the same request again.
+// timeout the rows may or may not be published: send the same rows and stamp again.
+//
+// A request with rows needs a stamp, so that a repeat changes nothing, and an
+// expiry, so that it cannot land after its sender has given up on it.
 type PublishServiceServer interface {
 	// OpenWriter starts a new epoch for a writer. Once it has answered, nothing
 	// from an earlier epoch of that writer can be published.

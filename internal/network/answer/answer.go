@@ -112,31 +112,33 @@ func (s *Sum) addColumns(ids, versions []uint64, found []bool, lengths []uint32,
 }
 
 // CheckLookup returns ErrDamaged unless an answer is the one that a host made for that very request.
-// Like the other checks it passes an answer with no checksum, which is from an earlier release.
 func CheckLookup(request *freshetv1.LookupRequest, answer *freshetv1.LookupResponse) error {
 	var s Sum
-	return damagedUnless(answer.Checksum == 0 ||
-		s.addColumns(request.Ids, answer.Versions, answer.Found, answer.Lengths, answer.Values) && s.OfLookup(request, answer) == answer.Checksum)
+	return damagedUnless(s.addColumns(request.Ids, answer.Versions, answer.Found, answer.Lengths, answer.Values) && s.OfLookup(request, answer) == answer.Checksum)
+}
+
+// SumLookup returns the checksum of a whole answer. A host sums each row as it reads it, so this is for stand-ins of one.
+func SumLookup(request *freshetv1.LookupRequest, answer *freshetv1.LookupResponse) uint64 {
+	var s Sum
+	s.addColumns(request.Ids, answer.Versions, answer.Found, answer.Lengths, answer.Values)
+	return s.OfLookup(request, answer)
 }
 
 // CheckScan is CheckLookup for a page of a scan.
 func CheckScan(request *freshetv1.ScanRequest, page *freshetv1.ScanResponse) error {
 	var s Sum
-	return damagedUnless(page.Checksum == 0 ||
-		s.addColumns(page.Ids, page.Versions, nil, page.Lengths, page.Values) && s.OfScan(request, page) == page.Checksum)
+	return damagedUnless(s.addColumns(page.Ids, page.Versions, nil, page.Lengths, page.Values) && s.OfScan(request, page) == page.Checksum)
 }
 
 // CheckList is CheckLookup for a page of a listing.
 func CheckList(request *freshetv1.ListRequest, page *freshetv1.ListResponse) error {
 	var s Sum
-	return damagedUnless(page.Checksum == 0 ||
-		s.addColumns(page.Ids, page.Versions, nil, nil, page.Values) && s.OfList(request, page) == page.Checksum)
+	return damagedUnless(s.addColumns(page.Ids, page.Versions, nil, nil, page.Values) && s.OfList(request, page) == page.Checksum)
 }
 
 // CheckRead is CheckLookup for a read.
 func CheckRead(request *freshetv1.ReadRequest, answer *freshetv1.ReadResponse) error {
-	return damagedUnless(answer.Checksum == 0 ||
-		len(answer.Versions) == len(request.Ids) && len(answer.Values) == len(request.Ids) && SumRead(request, answer) == answer.Checksum)
+	return damagedUnless(len(answer.Versions) == len(request.Ids) && len(answer.Values) == len(request.Ids) && SumRead(request, answer) == answer.Checksum)
 }
 
 // SumRead returns the checksum of an answer that has a row for each id. It is for one that

@@ -1,16 +1,14 @@
 package leader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -22,32 +20,41 @@ import (
 // SequenceTrailer names the trailer in which a PublishToGroup stream that fails gives the refused request's sequence.
 const SequenceTrailer = "freshet-sequence"
 
-// Publish sends one request to its group's leader, and returns its answer. Rows without a
-// stamp are not sent again once they may have been taken: the repeat could land over a newer value.
-func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (acknowledgement *freshetv1.PublishToGroupResponse, err error) {
-	repeatable := request.Rows == nil || request.Stamp.GetWriter() != ""
-	var unknown error
+// Publish sends one request to its group's leader, again if need be, and returns its answer.
+// A request with rows needs [Finder.PublishBefore].
+func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (*freshetv1.PublishToGroupResponse, error) {
+	return f.PublishBefore(ctx, 0, request)
+}
+
+// PublishBefore is Publish for rows, which no leader takes after a deadline on clock.Now.
+func (f *Finder) PublishBefore(ctx context.Context, deadline time.Duration, request *freshetv1.PublishToGroupRequest) (*freshetv1.PublishToGroupResponse, error) {
+	leaderClock := f.Clock(int(request.Group))
 	request.PassOn = true
-	err = f.DoPublish(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) error {
+	var acknowledgement *freshetv1.PublishToGroupResponse
+	err := f.DoPublish(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) error {
 		stream, err := freshetv1.NewPublishServiceClient(leader).PublishToGroup(ctx)
 		if err != nil {
 			return err
 		}
+		if request.Rows != nil {
+			request.Expires = leaderClock.Before(deadline)
+		}
 		if err := stream.Send(request); err != nil && !errors.Is(err, io.EOF) { // after EOF, Recv has the cause
 			return err
 		}
-		acknowledgement, err = stream.Recv()
-		if err == nil && !batch.AcknowledgementIntact(acknowledgement) {
-			acknowledgement, err = nil, answer.ErrDamaged
+		received, err := stream.Recv()
+		if err != nil {
+			leaderClock.HearRefusal(stream.Trailer())
+			return err
 		}
-		if !repeatable && Transient(err) && status.Code(err) != codes.ResourceExhausted {
-			unknown = status.Errorf(codes.Unavailable, "group %d may or may not have published the rows (%s): "+
-				"give publishes a stamp, so that they can be retried", request.Group, status.Convert(err).Message())
-			return nil
+		if !batch.AcknowledgementIntact(received) {
+			return answer.ErrDamaged
 		}
-		return err
+		leaderClock.Hear(received.Now)
+		acknowledgement = received
+		return nil
 	})
-	return acknowledgement, cmp.Or(err, unknown)
+	return acknowledgement, err
 }
 
 // NewEpoch returns an epoch above all earlier ones. It is a version of group 0, so no two callers

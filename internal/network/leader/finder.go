@@ -38,6 +38,9 @@ var errNoLeader = errors.New("no origin node leads it: `freshet status` says why
 
 // Finder follows which node leads each group. It is safe for concurrent use.
 type Finder struct {
+	// clocks has a *Clock for each group that has been published to.
+	clocks sync.Map
+
 	dial     func(address string) (*grpc.ClientConn, error)
 	ctx      context.Context
 	stop     context.CancelFunc

@@ -246,7 +246,7 @@ func (d *directory) refresh(ctx context.Context, own clusterid.ID) {
 			continue
 		}
 		// A host that has no id yet believes any relay, as it did when it joined. Those that it was told of then may all be gone.
-		if own != clusterid.None && !own.Matches(cmp.Or(clusterid.ID(told.ClusterId), clusterid.Legacy)) {
+		if own != clusterid.None && !own.Matches(clusterid.ID(told.ClusterId)) {
 			continue
 		}
 		if !d.moves.areMissedBy(told) {

@@ -6,7 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
 // A client that is cut off cannot take a request back, but it can wait until that has expired.
@@ -15,10 +19,13 @@ import (
 // it has passed therefore comes later in this leader's log, or in a later term. No wall clock is
 // trusted, and the entry does not change, so members need not agree on anything new.
 
-// clockTrailer names the trailer in which a PublishToGroup stream that fails with errExpired gives the time.
-const clockTrailer = "freshet-clock"
-
-var errExpired = errors.New("expires: it has passed, or is of another clock: send the request again, with a time from the trailer " + clockTrailer)
+var (
+	errExpired = errors.New("expires: it has passed, or is of another clock: send the request again, with a time from the trailer " + leader.ClockTrailer)
+	errNoStamp = errors.New("stamp: it is missing, so a repeat could overwrite a newer value: " +
+		"call OpenWriter, and give each publish that writer and epoch, and a rising sequence (see docs/api.md)")
+	errNoExpiry = errors.New("expires: it is missing, so a late request could overwrite a newer value: " +
+		"upgrade your Freshet client, or add your timeout to the `now` of this node's last answer (see docs/api.md)")
+)
 
 // clockID tells this process's readings from those of other nodes, and of earlier starts. A client that has none sends 0.
 var clockID = rand.Uint64() | 1
@@ -27,7 +34,30 @@ func readingAt(now time.Duration) *freshetv1.ClockReading {
 	return &freshetv1.ClockReading{Clock: clockID, Milliseconds: uint64(now.Milliseconds())}
 }
 
-func trailerAt(now time.Duration) string { return fmt.Sprintf("%d %d", clockID, now.Milliseconds()) }
+// clockTrailer goes with errExpired.
+func clockTrailer() metadata.MD {
+	return metadata.Pairs(leader.ClockTrailer, fmt.Sprintf("%d %d", clockID, clock.Now().Milliseconds()))
+}
+
+// checkOrdered refuses rows that could land twice, or late. A batch of no rows only takes a sequence, and need not expire.
+func checkOrdered(rows *freshetv1.Rows, stamp *freshetv1.Stamp, expires *freshetv1.ClockReading) error {
+	if stamp.GetWriter() == "" {
+		return errNoStamp
+	}
+	if expires == nil && len(rows.Ids)+len(rows.Deletes) > 0 {
+		return errNoExpiry
+	}
+	return nil
+}
+
+// forwardDeadline returns until when, on this node's clock, the rows of a request may be passed on to their leaders.
+func forwardDeadline(expires *freshetv1.ClockReading, now time.Duration) time.Duration {
+	latest := uint64((now + forwardPatience).Milliseconds())
+	if expires != nil {
+		latest = min(latest, expires.Milliseconds)
+	}
+	return time.Duration(latest) * time.Millisecond
+}
 
 // checkExpiry passes a request that has none.
 func checkExpiry(expires *freshetv1.ClockReading, now time.Duration) error {

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
@@ -27,7 +29,7 @@ func (o *origin) OpenWriter(ctx context.Context, request *freshetv1.OpenWriterRe
 	if err != nil {
 		return nil, asStatus(err)
 	}
-	return &freshetv1.OpenWriterResponse{Epoch: epoch}, nil
+	return &freshetv1.OpenWriterResponse{Epoch: epoch, Now: readingAt(clock.Now())}, nil
 }
 
 // Publish is part of the PublishService.
@@ -37,7 +39,7 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	}
 	whole, err := o.batch(ctx, request.Rows)
 	if err == nil {
-		err = cmp.Or(whole.CheckSize(), whole.Check())
+		err = cmp.Or(whole.CheckSize(), whole.Check(), checkOrdered(request.Rows, request.Stamp, request.Expires))
 	}
 	if err != nil && !batch.Intact(request.Rows) {
 		return nil, asStatus(batch.ErrDamaged)
@@ -45,13 +47,19 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	if err != nil {
 		return nil, invalid(err)
 	}
+	now := clock.Now()
+	if err := checkExpiry(request.Expires, now); err != nil {
+		_ = grpc.SetTrailer(ctx, clockTrailer()) // it fails only if the caller has gone
+		return nil, asStatus(err)
+	}
+	deadline := forwardDeadline(request.Expires, now)
 	release, err := o.intake.forward(2 * (len(whole.Values) + 8*whole.Len()))
 	if err != nil {
 		return nil, asStatus(err)
 	}
 	defer release()
 
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	ctx, cancel := context.WithTimeout(ctx, deadline-now)
 	defer cancel()
 	var calls errgroup.Group
 	parts := whole.Split(o.shape, batch.MaxRows) // one part a group, since all carry the same sequence
@@ -62,7 +70,7 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	answers := make([]*freshetv1.PublishToGroupResponse, len(parts))
 	for i, part := range parts {
 		calls.Go(func() (err error) {
-			answers[i], err = o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{
+			answers[i], err = o.leaders.PublishBefore(ctx, deadline, &freshetv1.PublishToGroupRequest{
 				Group: uint32(part.Group), Rows: rows[i], Stamp: request.Stamp,
 			})
 			return err
@@ -89,7 +97,7 @@ func joinAnswers(whole batch.Batch, parts []batch.Part, answers []*freshetv1.Pub
 	if err != nil {
 		return nil, err
 	}
-	joined := &freshetv1.PublishResponse{Versions: versions, Checksum: batch.VersionsChecksum(versions)}
+	joined := &freshetv1.PublishResponse{Versions: versions, Checksum: batch.VersionsChecksum(versions), Now: readingAt(clock.Now())}
 	if again, err := join(); err != nil || !slices.Equal(again, versions) {
 		return nil, answer.ErrDamaged
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -34,7 +36,12 @@ func (s lossyStream) RecvMsg(message any) error {
 	return err
 }
 
-func TestAnUnstampedPublishIsNotPassedOnTwice(t *testing.T) {
+func groupOfItem(id uint64) uint32 {
+	rows := batch.Batch{Table: row.NewTable("items", row.FP16, 128), IDs: []uint64{id}}
+	return uint32(rows.Group(0, partition.Shape{Partitions: 24, Groups: 6}))
+}
+
+func TestAPublishThatIsPassedOnTwiceLandsOnce(t *testing.T) {
 	publisher, address := startOrigin(t)
 	older, newer := items(1, 1), items(1, 1)
 	newer.Values[0] = 1
@@ -51,10 +58,10 @@ func TestAnUnstampedPublishIsNotPassedOnTwice(t *testing.T) {
 		return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStreamInterceptor(intercept))
 	})
 	defer leaders.Close()
-	rows := batch.Batch{Table: row.NewTable("items", row.FP16, 128), IDs: older.IDs, Values: older.Values}
-	request := &freshetv1.PublishToGroupRequest{Group: uint32(rows.Group(0, partition.Shape{Partitions: 24, Groups: 6})), Rows: rows.ToRows("items")}
-	if _, err := leaders.Publish(t.Context(), request); status.Code(err) != codes.Unavailable {
-		t.Errorf("got %v, want the caller to be told that the outcome is unknown", err)
+	whole := firstRequest(t, publishService(t, address), older)
+	request := &freshetv1.PublishToGroupRequest{Group: groupOfItem(older.IDs[0]), Rows: whole.Rows, Stamp: whole.Stamp}
+	if _, err := leaders.PublishBefore(t.Context(), clock.Now()+time.Minute, request); err != nil {
+		t.Error(err)
 	}
 
 	origin, err := client.DialOrigin(t.Context(), []string{address})
@@ -69,13 +76,8 @@ func TestAnUnstampedPublishIsNotPassedOnTwice(t *testing.T) {
 
 func TestBothKindsOfAcknowledgementHaveAChecksum(t *testing.T) {
 	_, address := startOrigin(t)
-	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer connection.Close()
-	service, some := freshetv1.NewPublishServiceClient(connection), items(1, 20)
-	whole, err := service.Publish(t.Context(), &freshetv1.PublishRequest{Rows: &freshetv1.Rows{Table: some.Table, Ids: some.IDs, Values: some.Values}})
+	service := publishService(t, address)
+	whole, err := service.Publish(t.Context(), firstRequest(t, service, items(1, 20)))
 	if err != nil || whole.Checksum != batch.VersionsChecksum(whole.Versions) {
 		t.Errorf("Publish answered %v, %v", whole, err)
 	}

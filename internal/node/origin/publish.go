@@ -64,7 +64,7 @@ func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupSe
 			o.metrics.refused.WithLabelValues(status.Code(err).String()).Inc()
 			stream.SetTrailer(metadata.Pairs(leader.SequenceTrailer, strconv.FormatUint(result.sequence, 10)))
 			if errors.Is(result.err, errExpired) {
-				stream.SetTrailer(metadata.Pairs(clockTrailer, trailerAt(clock.Now())))
+				stream.SetTrailer(clockTrailer())
 			}
 			return err
 		}
@@ -192,6 +192,9 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 			return nil, err
 		}
 		return sealIf(entry, func(inside []byte) bool { return ledger.HasStamp(inside, stampOf(request)) })
+	}
+	if err := checkOrdered(request.Rows, request.Stamp, request.Expires); err != nil {
+		return nil, err
 	}
 	b, err := o.batch(ctx, request.Rows)
 	if err != nil {

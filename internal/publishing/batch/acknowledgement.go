@@ -19,9 +19,9 @@ func AcknowledgementChecksum(answer *freshetv1.PublishToGroupResponse) uint64 {
 	return hashWords(append(words, answer.UnchangedVersions...)) + answer.Now.GetClock() + answer.Now.GetMilliseconds()
 }
 
-// AcknowledgementIntact reports whether a leader's answer passes its checksum, or has none.
+// AcknowledgementIntact reports whether a leader's answer passes its checksum.
 func AcknowledgementIntact(answer *freshetv1.PublishToGroupResponse) bool {
-	return answer.Checksum == 0 || answer.Checksum == AcknowledgementChecksum(answer)
+	return answer.Checksum == AcknowledgementChecksum(answer)
 }
 
 // VersionsChecksum returns the checksum of a PublishResponse with those versions.

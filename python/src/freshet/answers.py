@@ -1,4 +1,4 @@
-"""Checks answers against their checksums, as the .proto files define them. One of an earlier release has none."""
+"""Checks answers against their checksums, as the .proto files define them. One without a checksum fails."""
 
 import numpy as np
 import xxhash
@@ -18,8 +18,6 @@ def lookup_intact(
     answer: LookupResponse,
 ) -> bool:
     """Whether the columns that were taken out of an answer pass its checksum. Values has a row for each id."""
-    if not answer.checksum:
-        return True
     good_for = (answer.good_for.seconds * 10**9 + answer.good_for.nanos) % 2**64
     heads = np.empty((len(ids), 3), "<u8")
     heads[:, 0], heads[:, 1], heads[:, 2] = ids, versions, found * (1 + values.shape[1])
@@ -27,8 +25,6 @@ def lookup_intact(
 
 
 def read_intact(request: ReadRequest, answer: ReadResponse) -> bool:
-    if not answer.checksum:
-        return True
     if not len(request.ids) == len(answer.versions) == len(answer.values):
         return False
     sizes = [1 + len(value) if value else 0 for value in answer.values]
@@ -37,8 +33,6 @@ def read_intact(request: ReadRequest, answer: ReadResponse) -> bool:
 
 
 def acknowledgement_intact(answer: PublishToGroupResponse) -> bool:
-    if not answer.checksum:
-        return True
     words = np.array([answer.version, answer.sequence, *answer.unchanged, *answer.unchanged_versions], "<u8")
     checksum = xxhash.xxh3_64_intdigest(words.tobytes()) + answer.now.clock + answer.now.milliseconds
     return answer.checksum == checksum % 2**64

@@ -1,4 +1,9 @@
-"""Carries one writer's requests to one group, in order and many at a time."""
+"""Carries one writer's requests to one group, in order and many at a time.
+
+A request that has been sent may lie in a buffer, or in a paused node, for any length of time. So each one expires, on
+the leader's own clock, and a part's error is held back until every copy of it has been answered or has expired. By then
+it is in the leader's log or never will be. No copy outlives the part's deadline, so a timeout costs no further wait.
+"""
 
 import contextlib
 import math
@@ -34,11 +39,14 @@ class Answer:
     def __init__(self) -> None:
         self._outcome: PublishToGroupResponse | Exception | None = None
         self._waiters: list[queue.SimpleQueue[None]] = []
+        self._held_until = -math.inf
 
     def set_result(self, response: PublishToGroupResponse) -> None:
         self._set(response)
 
-    def set_exception(self, error: Exception) -> None:
+    def set_exception(self, error: Exception, held_until: float = -math.inf) -> None:
+        """result raises the error no sooner than held_until."""
+        self._held_until = held_until
         self._set(error)
 
     def _set(self, outcome: PublishToGroupResponse | Exception) -> None:
@@ -49,6 +57,7 @@ class Answer:
     def result(self, timeout: float | None = None) -> PublishToGroupResponse:
         outcome = self._wait(timeout)
         if isinstance(outcome, Exception):
+            time.sleep(max(self._held_until - time.monotonic(), 0))
             raise outcome
         return outcome
 
@@ -81,8 +90,10 @@ class Part:
         self.sequence = 0
         #: Whether it has ever been on a stream. Some node may then still have it, even if that stream has ended.
         self.was_sent = False
-        #: By when every copy that was sent has expired, if it can be withdrawn.
+        #: By when every copy that was sent has expired.
         self.expired_at = -math.inf
+        #: The same without the newest copy, and when that was sent.
+        self.earlier_expired_at = self.sent_at = -math.inf
         self.answer = Answer()
 
     def unwanted(self) -> Exception | None:
@@ -131,6 +142,9 @@ class Lane:
         self._patience = _PATIENCE
         self._owed_since = math.inf  # when the current stream began to owe its next answer
         self._reading, self._read_at = ClockReading(), time.monotonic()  # the leader's clock, and when that came
+        self._round_trip = 0.0  # how long the last answer took, with its wait behind the parts before it
+        self._failed_expired_at = -math.inf  # the latest expired_at of the parts that have left with an error
+        self._sending = True  # until stop_sending
         self._closed = False
         self._thread = threading.Thread(target=self._run, name=f"freshet-lane-{group}", daemon=True)
         self._thread.start()
@@ -172,6 +186,20 @@ class Lane:
             expired_at = max((part.expired_at for part in in_doubt()), default=-math.inf)
             return self._changed.wait_for(lambda: not in_doubt(), seconds_until(expired_at))
 
+    def stop_sending(self) -> None:
+        """The parts that are on the current stream may still get their answers."""
+        with self._changed:
+            self._sending = False
+
+    def settle_all(self) -> None:
+        """Follows stop_sending. Waits until every request that was sent has been answered or has expired."""
+        with self._changed:
+            while not self._closed:
+                expired_at = max([self._failed_expired_at, *(part.expired_at for part in self._parts)])
+                if time.monotonic() >= expired_at:
+                    return
+                self._changed.wait(seconds_until(expired_at))
+
     def close(self) -> None:
         """Gives up on all parts. The leaders must have been closed."""
         with self._changed:
@@ -196,7 +224,14 @@ class Lane:
             if reason := part.unwanted():
                 at = self._parts.index(part)
                 self._parts[at : at + 1] = [_Cancellation(part)] if part.was_sent and part.withdrawn else []
-                part.answer.set_exception(reason)
+                if part.withdrawn:  # settle waits for its cancellation
+                    part.answer.set_exception(reason)
+                else:
+                    self._fail(part, reason)
+
+    def _fail(self, part: Part, error: Exception) -> None:
+        self._failed_expired_at = max(self._failed_expired_at, part.expired_at)
+        part.answer.set_exception(error, part.expired_at)
 
     def _run(self) -> None:
         while True:
@@ -243,7 +278,7 @@ class Lane:
         with self._changed:
             while self._stream == stream:
                 self._drop_expired()
-                if self._sent < len(self._parts):
+                if self._sending and self._sent < len(self._parts):
                     # A copy, because the sender of a stream that has ended may still be reading the last one.
                     request = PublishToGroupRequest()
                     request.CopyFrom(self._parts[self._sent].request)
@@ -260,8 +295,11 @@ class Lane:
 
     def _set_expiry(self, part: Part, request: PublishToGroupRequest) -> None:
         """The leader's clock was at least at the reading when that came, so it is past the expiry by expired_at."""
-        if part.withdrawn and not isinstance(part, _Cancellation):
-            part.expired_at = max(part.expired_at, time.monotonic() + self._patience)
+        part.earlier_expired_at = part.expired_at
+        part.sent_at = time.monotonic()
+        if request.HasField("rows") and not isinstance(part, _Cancellation):
+            life = max(self._patience, 2 * self._round_trip)
+            part.expired_at = max(part.expired_at, min(part.sent_at + life, part.deadline))
             request.expires.CopyFrom(self._reading)
             request.expires.milliseconds += int(1000 * _SLOWEST_CLOCK * (part.expired_at - self._read_at))
 
@@ -279,11 +317,13 @@ class Lane:
     def _acknowledge(self, answer: PublishToGroupResponse) -> bool:
         """Gives an answer to the oldest part. Reports False if it is not that part's, because another was lost."""
         with self._changed:
-            if not self._sent or not self._is_oldest(answer.sequence):
+            if not self._sent or answer.sequence != self._parts[0].sequence:
                 return False
-            self._parts.pop(0).answer.set_result(answer)
+            part = self._parts.pop(0)
+            part.answer.set_result(answer)
             self._sent -= 1
             now = time.monotonic()
+            self._round_trip = now - part.sent_at
             self._reading, self._read_at = answer.now, now
             self._patience = max(_PATIENCE, 2 * (now - self._owed_since))
             self._owed_since = now if self._sent else math.inf
@@ -294,17 +334,19 @@ class Lane:
         """Fails the oldest part, unless the refusal names another. A stream can be refused before any is on it."""
         named = [int(entry.value) for entry in error.trailing_metadata() or () if entry.key == "freshet-sequence"]
         with self._changed:
-            if self._parts and all(map(self._is_oldest, named)):
-                request = self._parts[0].request
+            if self._parts and all(sequence in (0, self._parts[0].sequence) for sequence in named):  # 0: unreadable
+                part = self._parts[0]
+                request = part.request
+                if self._sent:
+                    part.expired_at = part.earlier_expired_at
                 if error.code() == grpc.StatusCode.DATA_LOSS and intact(request.rows) and stamp_intact(request.stamp):
                     return  # It was damaged on its way, and goes again.
-                self._parts.pop(0).answer.set_exception(_refusal(error))
+                refusal = _refusal(error)
+                if isinstance(refusal, FencedError):
+                    part.expired_at = -math.inf  # Any other copy is fenced too.
+                self._fail(self._parts.pop(0), refusal)
                 self._sent = max(self._sent - 1, 0)
                 self._changed.notify_all()
-
-    def _is_oldest(self, sequence: int) -> bool:
-        """An origin of an earlier release gives no sequence, and then there is only the order to go by."""
-        return sequence in (0, self._parts[0].sequence)
 
 
 def _refusal(error: grpc.RpcError) -> FreshetError:

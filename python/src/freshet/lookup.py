@@ -252,7 +252,7 @@ class Lookup:
             answer = call.result()
             if host.is_silent():
                 host.refusal = None
-            if answer.region not in ("", host.region):  # it may have older rows than it served before it was moved
+            if answer.region != host.region:  # it may have older rows than it served before it was moved
                 raise FreshetError(f"host {answer.host} is now in region {answer.region!r}, not {host.region!r}")
             if answer.HasField("good_for"):
                 request.good_for = answer.good_for.seconds + answer.good_for.nanos / 1e9

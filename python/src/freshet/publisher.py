@@ -50,9 +50,13 @@ class Receipt:
         """Returns each row's version, once all are on the disks of two origin nodes.
 
         In a table whose precision is not exact, a row that already had the bytes sent keeps its older version,
-        and that is the one returned. After an error any of the rows may or may not be published.
+        and that is the one returned. After an error any of the rows may or may not be published, but never over a
+        publish that begins after the error was raised.
         """
         self._owner.check("Receipt")
+        for pending, _ in self._parts:  # If one part has failed, the others may still be on their way.
+            with contextlib.suppress(FreshetError, TimeoutError):
+                _wait(pending, self._deadline)
         versions = np.zeros(self._rows, np.uint64)
         for pending, rows in self._parts:
             answer = _wait(pending, self._deadline)
@@ -71,8 +75,8 @@ class Publisher:
     replaces, and trainers that work side by side different names.
 
     It retries through failures and changes of leader, for timeout seconds in each call or without end for None.
-    Each batch takes effect at most once, and batches take effect in the order in which they were submitted: one
-    that was given up on may have been published, but never over a later one.
+    Each batch takes effect at most once, and batches take effect in the order in which they were submitted.
+    One that has raised an error may have been published, but never over a publish of any writer that begins later.
     """
 
     def __init__(
@@ -103,8 +107,19 @@ class Publisher:
         self.close()
 
     def close(self) -> None:
-        """Gives up on all batches that are still unacknowledged. In a forked child it does nothing."""
-        if not self._owner.is_elsewhere():
+        """Gives up on all batches that are still unacknowledged. In a forked child it does nothing.
+
+        It returns once those that were sent have been answered or have expired, so none lands over a later publish.
+        While the origin does not answer that takes up to 10 seconds, or longer on a path that has proved slower.
+        """
+        if self._owner.is_elsewhere():
+            return
+        try:
+            for lane in self._lanes:
+                lane.stop_sending()
+            for lane in self._lanes:
+                lane.settle_all()
+        finally:
             close_or_abandon(self._close)
 
     def _close(self) -> None:

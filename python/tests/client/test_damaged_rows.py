@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -10,6 +11,7 @@ from types import SimpleNamespace
 import grpc
 import numpy as np
 import pytest
+import xxhash
 
 from freshet.batch import Batch, intact
 from freshet.credentials import Credentials
@@ -34,7 +36,9 @@ def lane_to_origin():
                 request.rows.ids[0] ^= 1
             if not intact(request.rows):
                 context.abort(grpc.StatusCode.DATA_LOSS, "damaged")
-            yield PublishToGroupResponse(version=request.rows.ids[0]).SerializeToString()
+            version, sequence = request.rows.ids[0], request.stamp.sequence
+            checksum = xxhash.xxh3_64_intdigest(struct.pack("<2Q", version, sequence))
+            yield PublishToGroupResponse(version=version, sequence=sequence, checksum=checksum).SerializeToString()
 
     methods = {
         "WatchLeaders": grpc.unary_stream_rpc_method_handler(watch),

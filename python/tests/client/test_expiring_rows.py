@@ -24,15 +24,13 @@ def serve(lookup):
     return server, Host(Node(address, "host", None), "europe")
 
 
-def test_a_lookup_that_waits_until_its_deadline_keeps_a_healthy_hosts_rows(reader):
+def test_a_lookup_that_waits_until_its_deadline_keeps_a_healthy_hosts_rows(reader, answer_of_zeros):
     table, ids = reader.table("users"), np.arange(20, dtype=np.uint64)
     calls, over = itertools.count(1), threading.Event()
 
     def near_the_bound(request, _):
-        count, call = len(request.ids), next(calls)
-        answer = LookupResponse(versions=[call] * count, found=[True] * count, values=bytes(count * table.width))
-        answer.good_for.seconds = 2 if call == 1 else 3600
-        return answer
+        call = next(calls)
+        return answer_of_zeros(request, table, version=call, good_for_ns=(2 if call == 1 else 3600) * 10**9)
 
     servers, hosts = zip(serve(near_the_bound), serve(lambda *_: over.wait()), strict=True)
     rows, routes = Rows(table, ids), Routes({"users": table}, [hosts[:1], hosts[1:]], np.arange(2, dtype=np.uint16))
@@ -45,14 +43,12 @@ def test_a_lookup_that_waits_until_its_deadline_keeps_a_healthy_hosts_rows(reade
     assert (rows.versions[rows.answered] == 2).all()
 
 
-def test_a_partition_at_the_bound_takes_no_others_rows_with_it(reader):
+def test_a_partition_at_the_bound_takes_no_others_rows_with_it(reader, answer_of_zeros):
     table, ids = reader.table("users"), np.arange(40, dtype=np.uint64)
 
     def at_the_bound(request, _):
-        count, partitions = len(request.ids), table.partitions(np.array(request.ids, np.uint64), 4)
-        answer = LookupResponse(versions=[1] * count, found=[True] * count, values=bytes(count * table.width))
-        answer.good_for.FromNanoseconds(1 if 0 in partitions else 3600 * 10**9)
-        return answer
+        partitions = table.partitions(np.array(request.ids, np.uint64), 4)
+        return answer_of_zeros(request, table, good_for_ns=1 if 0 in partitions else 3600 * 10**9)
 
     server, host = serve(at_the_bound)
     rows, routes = Rows(table, ids), Routes({"users": table}, [(host,)], np.zeros(4, np.uint16))

@@ -20,6 +20,11 @@ def flip_found(answer):
     answer.found[0] ^= True
 
 
+def lose_checksum(answer):
+    answer.checksum = 0
+    (flip_value if isinstance(answer, LookupResponse) else flip_read_value)(answer)
+
+
 def flip_read_value(answer):
     answer.values[0] = bytes([answer.values[0][0] ^ 1]) + answer.values[0][1:]
 
@@ -43,7 +48,7 @@ def damage_next(monkeypatch, kind, flip):
     return left
 
 
-@pytest.mark.parametrize("flip", [flip_value, flip_version, flip_found])
+@pytest.mark.parametrize("flip", [flip_value, flip_version, flip_found, lose_checksum])
 @pytest.mark.parametrize("table", ["users", "tower"])
 def test_a_lookup_asks_again_for_an_answer_that_is_damaged(publisher, reader, eventually, monkeypatch, table, flip):
     weights = np.arange(8, dtype=np.float32).reshape(1, 8)
@@ -57,9 +62,10 @@ def test_a_lookup_asks_again_for_an_answer_that_is_damaged(publisher, reader, ev
     assert np.array_equal(rows.weights(), weights)
 
 
-def test_a_read_asks_again_for_an_answer_that_is_damaged(publisher, monkeypatch):
+@pytest.mark.parametrize("flip", [flip_read_value, lose_checksum])
+def test_a_read_asks_again_for_an_answer_that_is_damaged(publisher, monkeypatch, flip):
     weights = np.arange(8, dtype=np.float32)
     publisher.publish("items", [7], weights.reshape(1, 8))
-    left = damage_next(monkeypatch, ReadResponse, flip_read_value)
+    left = damage_next(monkeypatch, ReadResponse, flip)
     assert np.array_equal(publisher._read(publisher.table("items"), 7, lambda: True), weights)
     assert not left

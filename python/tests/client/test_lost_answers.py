@@ -19,7 +19,7 @@ from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
 
 
 @contextlib.contextmanager
-def lane_to_origin(lost, refused=None, flip=0):
+def lane_to_origin(lost, refused=None, flip=0, unsummed=False):
     """The origin gives each request the version 100 + its sequence. It loses one answer of the first stream."""
     streams = itertools.count()
 
@@ -35,12 +35,13 @@ def lane_to_origin(lost, refused=None, flip=0):
             if sequence == refused:
                 context.set_trailing_metadata([("freshet-sequence", str(sequence))])
                 context.abort(grpc.StatusCode.INVALID_ARGUMENT, "refused")
-            if flip:
-                checksum = xxhash.xxh3_64_intdigest(struct.pack("<2Q", 100 + sequence, sequence))
-                version = (100 + sequence) ^ (flip if first else 0)
-                yield PublishToGroupResponse(version=version, sequence=sequence, checksum=checksum).SerializeToString()
-            elif not (first and sequence == lost):
-                yield PublishToGroupResponse(version=100 + sequence, sequence=sequence).SerializeToString()
+            answer = PublishToGroupResponse(version=100 + sequence, sequence=sequence)
+            if not (first and unsummed):
+                answer.checksum = xxhash.xxh3_64_intdigest(struct.pack("<2Q", answer.version, sequence))
+            if first:
+                answer.version ^= flip
+            if not (first and sequence == lost):
+                yield answer.SerializeToString()
 
     methods = {
         "WatchLeaders": grpc.unary_stream_rpc_method_handler(watch),
@@ -70,9 +71,10 @@ def test_each_part_gets_its_own_answer(monkeypatch, lost, refused):
                 assert part.answer.result(30).version == 100 + part.sequence
 
 
-def test_a_version_that_flips_in_an_acknowledgement_is_noticed():
+@pytest.mark.parametrize("unsummed", [False, True])
+def test_a_version_that_flips_in_an_acknowledgement_is_noticed(unsummed):
     parts = [Part(PublishToGroupRequest(rows=Rows(table="users")), 0, math.inf) for _ in range(3)]
-    with lane_to_origin(None, flip=1 << 20) as lane:
+    with lane_to_origin(None, flip=1 << 20, unsummed=unsummed) as lane:
         for part in parts:
             lane.push(part)
         assert [part.answer.result(30).version for part in parts] == [101, 102, 103]

@@ -18,15 +18,14 @@ from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
 PARTITIONS = 4
 
 
-def serve(table, ready):
+def serve(table, ready, answer):
     def lookup(request, context):
-        count = len(request.ids)
         if not np.isin(table.partitions(np.array(request.ids, np.uint64), PARTITIONS), ready).all():
             refusal = Status(code=grpc.StatusCode.UNAVAILABLE.value[0], message="stale")
             refusal.details.add().Pack(NotReady(host="host", reason="stale", ready_partitions=ready))
             context.set_trailing_metadata([("grpc-status-details-bin", refusal.SerializeToString())])
             context.abort(grpc.StatusCode.UNAVAILABLE, "stale")
-        return LookupResponse(versions=[1] * count, found=[True] * count, values=bytes(count * table.width))
+        return answer(request, table)
 
     method = grpc.unary_unary_rpc_method_handler(lookup, LookupRequest.FromString, LookupResponse.SerializeToString)
     service = grpc.method_handlers_generic_handler("freshet.v1.LookupService", {"Lookup": method})
@@ -37,9 +36,9 @@ def serve(table, ready):
 
 
 @pytest.mark.parametrize("ready", [[[0, 2], [1, 3]], [[0, 1], [1, 2]], [[3]]])
-def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready):
+def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready, answer_of_zeros):
     table, ids = reader.table("users"), np.arange(100, dtype=np.uint64)
-    servers, hosts = zip(*(serve(table, each) for each in ready), strict=True)
+    servers, hosts = zip(*(serve(table, each, answer_of_zeros) for each in ready), strict=True)
     rows = Rows(table, ids)
     routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
     Lookup(rows, routes, Patience(0.02)).run(time.monotonic() + 60)
@@ -49,9 +48,12 @@ def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready):
     assert (rows.answered == np.isin(table.partitions(ids, PARTITIONS), np.concatenate(ready))).all()
 
 
-def test_false_listings_do_not_crowd_out_a_host_that_has_answered(reader):
+def test_false_listings_do_not_crowd_out_a_host_that_has_answered(reader, answer_of_zeros):
     table = reader.table("users")
-    (server, honest), (refuser, false) = serve(table, list(range(PARTITIONS))), serve(table, [])
+    (server, honest), (refuser, false) = (
+        serve(table, list(range(PARTITIONS)), answer_of_zeros),
+        serve(table, [], answer_of_zeros),
+    )
 
     def answered(*hosts):
         for host in hosts:
@@ -69,9 +71,12 @@ def test_false_listings_do_not_crowd_out_a_host_that_has_answered(reader):
     assert all(outcomes)
 
 
-def test_a_new_reader_gets_past_dead_relays_and_two_dead_hosts(reader):
+def test_a_new_reader_gets_past_dead_relays_and_two_dead_hosts(reader, answer_of_zeros):
     table = reader.table("users")
-    (server, alive), (refuser, false) = serve(table, list(range(PARTITIONS))), serve(table, [])
+    (server, alive), (refuser, false) = (
+        serve(table, list(range(PARTITIONS)), answer_of_zeros),
+        serve(table, [], answer_of_zeros),
+    )
     dead = [Host(false.node, "europe", ready=True, is_relay=number < 2) for number in range(4)]
     alive.ready = False  # so that it is asked last
     rows = Rows(table, np.arange(1, dtype=np.uint64))
@@ -84,12 +89,12 @@ def test_a_new_reader_gets_past_dead_relays_and_two_dead_hosts(reader):
 
 
 @pytest.fixture
-def among(reader):
+def among(answer_of_zeros, reader):
     """Returns how to start a host that no relay calls ready, and how to tell whether hosts give all of 100 rows."""
     table, started = reader.table("users"), []
 
     def start(ready):
-        started.append(serve(table, ready))
+        started.append(serve(table, ready, answer_of_zeros))
         return started[-1][1]
 
     def answered(*hosts):
@@ -104,7 +109,7 @@ def among(reader):
         server.stop(None).wait()
 
 
-def test_dead_hosts_do_not_use_up_the_tries_while_none_is_wholly_ready(among):
+def test_dead_hosts_do_not_use_up_the_tries_while_none_is_wholly_ready(among, answer_of_zeros):
     start, answered = among
     alive = start(list(range(PARTITIONS)))
     with contextlib.closing(Node("127.0.0.1:1", "host", None)) as nobody:
@@ -113,7 +118,7 @@ def test_dead_hosts_do_not_use_up_the_tries_while_none_is_wholly_ready(among):
             assert all(answered(*dead, alive) for _ in range(5))
 
 
-def test_refusing_hosts_do_not_use_up_the_tries_while_none_is_wholly_ready(among):
+def test_refusing_hosts_do_not_use_up_the_tries_while_none_is_wholly_ready(among, answer_of_zeros):
     start, answered = among
     refuser = start([])
     hosts = [Host(refuser.node, "europe") for _ in range(8)] + [start([p]) for p in range(PARTITIONS)]
@@ -122,7 +127,7 @@ def test_refusing_hosts_do_not_use_up_the_tries_while_none_is_wholly_ready(among
 
 
 @pytest.mark.parametrize("silent", [False, True])
-def test_a_host_that_has_refused_or_was_dead_is_asked_again_in_turn(among, silent):
+def test_a_host_that_has_refused_or_was_dead_is_asked_again_in_turn(among, silent, answer_of_zeros):
     start, answered = among
     refuser = start([])
     hosts = [Host(refuser.node, "europe") for _ in range(8)] + [start(list(range(PARTITIONS)))]

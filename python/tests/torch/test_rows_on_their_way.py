@@ -67,7 +67,7 @@ def leave(cluster, monkeypatch):
             assert holding.wait(60)
             raise ArithmeticError
         if not cut_off:  # so that only the cancellation can keep it out
-            held[0].ClearField("expires")
+            held[0].expires.milliseconds += 3_600_000
         return deliver
 
     monkeypatch.setattr(Node, "publish_to_group", hold)

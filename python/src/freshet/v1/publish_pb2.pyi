@@ -14,10 +14,12 @@ class OpenWriterRequest(_message.Message):
     def __init__(self, writer: _Optional[str] = ...) -> None: ...
 
 class OpenWriterResponse(_message.Message):
-    __slots__ = ("epoch",)
+    __slots__ = ("epoch", "now")
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    NOW_FIELD_NUMBER: _ClassVar[int]
     epoch: int
-    def __init__(self, epoch: _Optional[int] = ...) -> None: ...
+    now: ClockReading
+    def __init__(self, epoch: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class Stamp(_message.Message):
     __slots__ = ("writer", "epoch", "sequence", "checksum")
@@ -50,20 +52,24 @@ class Rows(_message.Message):
     def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class PublishRequest(_message.Message):
-    __slots__ = ("rows", "stamp")
+    __slots__ = ("rows", "stamp", "expires")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_FIELD_NUMBER: _ClassVar[int]
     rows: Rows
     stamp: Stamp
-    def __init__(self, rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ...) -> None: ...
+    expires: ClockReading
+    def __init__(self, rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class PublishResponse(_message.Message):
-    __slots__ = ("versions", "checksum")
+    __slots__ = ("versions", "checksum", "now")
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    NOW_FIELD_NUMBER: _ClassVar[int]
     versions: _containers.RepeatedScalarFieldContainer[int]
     checksum: int
-    def __init__(self, versions: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ...) -> None: ...
+    now: ClockReading
+    def __init__(self, versions: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class PublishToGroupRequest(_message.Message):
     __slots__ = ("group", "rows", "stamp", "after", "expires", "pass_on")

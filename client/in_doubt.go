@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// A request that has been sent may lie in a buffer, or in a paused node, for any length of time. If the caller were told
+// that it had failed, and then had another writer publish the same rows, the old request could still land over those.
+//
+// So every request expires, on the leader's own clock, and a part's error is held back until every copy of it
+// has been answered or has expired. By then it is in the leader's log or never will be, so it can land only ahead of a later publish.
+// No copy outlives the caller's deadline, so a deadline costs no wait. A cancellation waits only while the origin does not answer.
+
+// beginCopy notes that a part is about to be sent, and returns when that copy must expire. The lock is held.
+func (l *lane) beginCopy(p *part) time.Duration {
+	now := clock.Now()
+	life := max(lanePatience, l.patience, 2*l.roundTrip)
+	if deadline, limited := p.ctx.Deadline(); limited {
+		life = min(life, time.Until(deadline))
+	}
+	p.sentAt = now
+	p.earlierCopiesExpire = p.inDoubtUntil
+	p.inDoubtUntil = max(p.inDoubtUntil, now+life)
+	return now + life
+}
+
+// lastCopyRefused notes that the newest copy of a part cannot land. The lane's lock is held.
+func (p *part) lastCopyRefused() { p.inDoubtUntil = p.earlierCopiesExpire }
+
+// wait returns the part's answer, or else its error once no copy of it can join a log.
+func (p *part) wait() (*freshetv1.PublishToGroupResponse, error) {
+	select {
+	case <-p.done:
+		if p.err == nil {
+			return p.answer, nil
+		}
+	case <-p.ctx.Done(): // the lane checks this under its lock, and so sends no further copy
+	}
+	l := p.lane
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.awaitTime(func() time.Duration { return p.inDoubtUntil })
+	if p.answer == nil && p.err == nil {
+		return nil, p.abandoned()
+	}
+	return p.answer, p.err
+}
+
+// stopSending gives up on the parts that are not on the current stream. The others may still get their answers.
+func (l *lane) stopSending() {
+	l.change(func() { l.closed = true })
+}
+
+// settle follows stopSending. It returns once nothing that the lane has sent can join a log.
+func (l *lane) settle() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.awaitTime(func() time.Duration {
+		latest := l.failedInDoubtUntil
+		for _, p := range l.parts {
+			latest = max(latest, p.inDoubtUntil)
+		}
+		return latest
+	})
+}
+
+// awaitTime releases the lock until a time on clock.Now, which a change may bring forward.
+func (l *lane) awaitTime(until func() time.Duration) {
+	for end := until(); clock.Now() < end; end = until() {
+		ctx, cancel := context.WithTimeout(context.Background(), end-clock.Now())
+		l.await(ctx, func() bool { return until() != end })
+		cancel()
+	}
+}

@@ -1,0 +1,71 @@
+package leader
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// ClockTrailer names the trailer in which a node that refuses an expired request gives its clock's id, a space, and its milliseconds.
+const ClockTrailer = "freshet-clock"
+
+// slowestClock is the least that a leader's clock advances in a second of this machine's.
+const slowestClock = 0.99
+
+// Clock is what a caller knows of the monotonic clock of one group's leader. It is safe for concurrent use.
+//
+// The leader's clock was at least at the last reading when that arrived here. If the reading 5,000 ms
+// arrived 2 s ago, then in another 8 s the clock will have passed 5,000 + 0.99 * 10,000 ms.
+// A reading that was slow to arrive only makes requests expire sooner. No wall clock is read.
+type Clock struct {
+	mu      sync.Mutex
+	reading *freshetv1.ClockReading
+	heardAt time.Duration
+}
+
+// Clock returns what is known of the clock of a group's leader.
+func (f *Finder) Clock(group int) *Clock {
+	known, _ := f.clocks.LoadOrStore(group, new(Clock))
+	return known.(*Clock)
+}
+
+// Hear takes the reading in an answer that has just arrived.
+func (c *Clock) Hear(reading *freshetv1.ClockReading) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reading = reading
+	c.heardAt = clock.Now()
+}
+
+// HearRefusal takes the reading in a failed call's trailer, if it has one. It reports whether that
+// is of the clock already known, which means that the request was too slow, and not that the leader is new.
+func (c *Clock) HearRefusal(trailer metadata.MD) (tooSlow bool) {
+	texts := trailer.Get(ClockTrailer)
+	if len(texts) == 0 {
+		return false
+	}
+	reading := &freshetv1.ClockReading{}
+	if _, err := fmt.Sscan(texts[0], &reading.Clock, &reading.Milliseconds); err != nil {
+		return false
+	}
+	tooSlow = c.Before(0).Clock == reading.Clock
+	c.Hear(reading)
+	return tooSlow
+}
+
+// Before returns an expiry that the leader's clock will have passed by a deadline on [clock.Now].
+// Until a reading has been heard it is of no clock, and any leader refuses it.
+func (c *Clock) Before(deadline time.Duration) *freshetv1.ClockReading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	elapsed := max(deadline-c.heardAt, 0)
+	return &freshetv1.ClockReading{
+		Clock:        c.reading.GetClock(),
+		Milliseconds: c.reading.GetMilliseconds() + uint64(slowestClock*float64(elapsed.Milliseconds())),
+	}
+}
