@@ -42,6 +42,8 @@ type Plan struct {
 	// Cuttable runs the regions' links through this process, for SetCut.
 	Cuttable bool
 	TLS      bool
+	// Addresses gives some nodes theirs, by name. The others get free ones.
+	Addresses map[string]string
 	// NoInit leaves `freshet init` to the caller.
 	NoInit bool
 	// Settings is the configuration apart from its origin, regions and links.

@@ -45,6 +45,13 @@ func (p Plan) relayShards() []partition.Shard {
 	return shards
 }
 
+func (p Plan) addressOf(node string) (string, error) {
+	if address, given := p.Addresses[node]; given {
+		return address, nil
+	}
+	return FreeAddress()
+}
+
 // newNode makes a process with the next name of its kind, such as europe-relay-3. It is never nil.
 func (c *Cluster) newNode(role trust.Role, region string, arguments ...string) (*Process, error) {
 	kind := string(role)
@@ -53,7 +60,7 @@ func (c *Cluster) newNode(role trust.Role, region string, arguments ...string) (
 	}
 	c.numbers[kind]++
 	name := fmt.Sprintf("%s-%d", kind, c.numbers[kind])
-	address, err := FreeAddress()
+	address, err := c.plan.addressOf(name)
 	data := filepath.Join(c.plan.Folder, name)
 	credentials := c.Credentials(role, name)
 	if role == trust.Host {

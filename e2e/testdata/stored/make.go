@@ -1,0 +1,271 @@
+// Command make runs a small cluster, and packs what it leaves on disk. make.sh builds it inside an old commit, with that commit's client.
+package main
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+)
+
+var (
+	program   = flag.String("freshet", "", "the old command")
+	output    = flag.String("output", "", "the zip file to write")
+	firstPort = flag.Int("port", 0, "the first of six ports")
+	oldest    = flag.Bool("oldest", false, "do without `freshet init`, rounded tables and relays that serve")
+	rescues   = flag.Bool("rescues", false, "lose publishes twice, and bring them back by an override and a salvage")
+)
+
+const configText = `cluster: e2e
+partitions: 6
+groups: 3
+tables:
+  - {name: users, format: fp32, dimension: 4}
+  - {name: items, format: fp16, dimension: 16, precision: 0.0078125}
+  - {name: words, format: bf16, dimension: 5}
+  - {name: ads, format: int8, dimension: 8}
+  - {name: tower, format: fp32, dense: true}
+origin:
+  site: training
+  nodes:
+    - {name: origin-1, address: "%s"}
+    - {name: origin-2, address: "%s"}
+    - {name: origin-3, address: "%s"}
+regions:
+  - name: europe
+    relays:
+      - {name: europe-relay-1, address: "%s", shard: 0/1}
+      - {name: europe-relay-2, address: "%s", shard: 0/1}
+links:
+  - {from: training, to: europe, budget: 1Gbps}
+`
+
+var (
+	names     = []string{"origin-1", "origin-2", "origin-3", "europe-relay-1", "europe-relay-2", "europe-host-1"}
+	origins   = names[:3]
+	host      = names[5]
+	addresses = map[string]string{}
+	running   = map[string]*exec.Cmd{}
+	random    = rand.New(rand.NewPCG(1, 2))
+	ctx       = context.Background()
+	// rows has the last acknowledged state of each row, by table and id.
+	rows = map[string]map[uint64]client.PublishedRow{}
+)
+
+func main() {
+	flag.Parse()
+	for i, name := range names {
+		addresses[name] = fmt.Sprint("127.0.0.1:", *firstPort+i)
+	}
+	config := fmt.Sprintf(configText, addresses[names[0]], addresses[names[1]], addresses[names[2]], addresses[names[3]], addresses[names[4]])
+	if *oldest {
+		config = strings.ReplaceAll(config, ", precision: 0.0078125", "")
+		config = strings.ReplaceAll(config, ", shard: 0/1", "")
+	}
+	must(os.WriteFile("freshet.yaml", []byte(config), 0o600))
+	start(names...)
+	if !*oldest {
+		await(func() error { return command("init") })
+	}
+
+	// A clean stop puts the first half into checkpoints. The second stays in logs, since the nodes are then killed.
+	train(0)
+	train(1)
+	if *rescues {
+		loseAndRescue(2)
+	}
+	stop(syscall.SIGTERM, names...)
+	start(names...)
+	train(3)
+	if *rescues {
+		loseAndRescue(4)
+	}
+	train(5)
+	must(command("export", "export"))
+	if *rescues {
+		readVersions() // an override gives every row a new one
+	}
+	time.Sleep(15 * time.Second) // for the relays' logs
+	stop(syscall.SIGTERM, host, "europe-relay-2")
+	if *oldest {
+		stop(syscall.SIGTERM, "europe-relay-1") // it keeps no log, and would lose its last rows
+	} else {
+		stop(syscall.SIGKILL, "europe-relay-1")
+	}
+	stop(syscall.SIGKILL, origins...)
+
+	expected, err := json.Marshal(map[string]any{"Addresses": addresses, "Rows": rows})
+	must(err)
+	must(os.WriteFile("expected.json", expected, 0o600))
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	must(archive.AddFS(os.DirFS(".")))
+	must(archive.Close())
+	must(os.WriteFile(*output, packed.Bytes(), 0o644))
+}
+
+// train adds, changes, deletes and revives rows of every table, and waits until the host has them.
+func train(round uint64) {
+	publisher, err := client.NewPublisher(ctx, []string{addresses["origin-1"]}, "trainer")
+	must(err)
+	defer publisher.Close()
+	for _, table := range publisher.Tables() {
+		batch := client.Batch{Table: table.Name}
+		if table.Dimension == 0 {
+			batch.IDs = []uint64{round}
+			batch.Values = client.Encode(nil, table.Format, weights(100+int(round)))
+			if round == 3 {
+				batch.Deletes = []uint64{1}
+			}
+		}
+		for id := 5 * round; table.Dimension != 0 && id < 5*round+20; id++ {
+			if (id+round)%7 == 0 {
+				batch.Deletes = append(batch.Deletes, id)
+			} else {
+				batch.IDs = append(batch.IDs, id)
+				batch.Values = client.Encode(batch.Values, table.Format, weights(table.Dimension))
+			}
+		}
+		publish(publisher, batch)
+	}
+	await(checkHost)
+}
+
+// weights lie on the grid of the rounded table, so they are published as they are.
+func weights(count int) (drawn []float32) {
+	for range count {
+		drawn = append(drawn, 1+float32(random.IntN(32))/128)
+	}
+	return drawn
+}
+
+func publish(publisher *client.Publisher, batch client.Batch) {
+	versions, err := publisher.Publish(ctx, batch)
+	must(err)
+	if rows[batch.Table] == nil {
+		rows[batch.Table] = map[uint64]client.PublishedRow{}
+	}
+	width := len(batch.Values) / len(batch.IDs)
+	for i, id := range batch.IDs {
+		rows[batch.Table][id] = client.PublishedRow{Version: versions[i], Value: batch.Values[i*width:][:width]}
+	}
+	for i, id := range batch.Deletes {
+		rows[batch.Table][id] = client.PublishedRow{Version: versions[len(batch.IDs)+i]}
+	}
+}
+
+func checkHost() error {
+	connection, err := client.DialHost(ctx, addresses[host])
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	for table, byID := range rows {
+		for id, want := range byID {
+			got, err := connection.Lookup(ctx, table, []uint64{id})
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(got.Value(0), want.Value) {
+				return fmt.Errorf("the host lacks row %d of %s", id, table)
+			}
+		}
+	}
+	return nil
+}
+
+// loseAndRescue restores the origin from a backup that lacks a round, and follows docs/recovery.md of that commit.
+func loseAndRescue(round uint64) {
+	stop(syscall.SIGTERM, origins...)
+	shell("mkdir backup && cp -r origin-? backup")
+	start(origins...)
+	train(round)
+	stop(syscall.SIGKILL, origins...)
+	shell("rm -r origin-? && mv backup/* . && rmdir backup")
+	start(origins...)
+	time.Sleep(15 * time.Second) // for the relays to report
+	await(func() error { return command("override", "--accept-data-loss") })
+	await(func() error { return command("verify") })
+	folders, _ := filepath.Glob("europe-*/set-aside-*")
+	must(command("salvage", "salvaged", "--partial", "--data", strings.Join(folders, ",")))
+	must(command("import", "salvaged"))
+	must(command("redelete", "salvaged"))
+	shell("rm -r salvaged europe-*/set-aside-*")
+	await(checkHost)
+}
+
+func readVersions() {
+	origin, err := client.DialOrigin(ctx, []string{addresses["origin-1"]})
+	must(err)
+	defer origin.Close()
+	for table, byID := range rows {
+		for id, want := range byID {
+			got, err := origin.Read(ctx, table, []uint64{id})
+			must(err)
+			if want.Value != nil {
+				byID[id] = client.PublishedRow{Version: got[0].Version, Value: want.Value}
+			}
+		}
+	}
+}
+
+func start(nodes ...string) {
+	for _, name := range nodes {
+		arguments := []string{"relay", "--config", "freshet.yaml"}
+		if name == host {
+			arguments = []string{"host", "--region", "europe", "--shard", "0/1", "--relay", addresses["europe-relay-1"], "--listen", addresses[host]}
+		} else if strings.HasPrefix(name, "origin") {
+			arguments[0] = "origin"
+		}
+		node := exec.Command(*program, append(arguments, "--name", name, "--data", name, "--log-level", "error")...)
+		node.Stderr = os.Stderr
+		node.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		must(node.Start())
+		running[name] = node
+	}
+}
+
+func stop(signal syscall.Signal, nodes ...string) {
+	for _, name := range nodes {
+		must(running[name].Process.Signal(signal))
+	}
+	for _, name := range nodes {
+		_ = running[name].Wait() // it fails if it was killed
+	}
+}
+
+func command(arguments ...string) error {
+	printed, err := exec.Command(*program, append(arguments, "--config", "freshet.yaml")...).CombinedOutput()
+	log.Printf("%s: %s", arguments[0], printed)
+	return err
+}
+
+func shell(line string) { must(exec.Command("sh", "-c", line).Run()) }
+
+func await(check func() error) {
+	deadline := time.Now().Add(2 * time.Minute)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			must(err)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func must(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}

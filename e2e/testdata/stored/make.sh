@@ -1,0 +1,22 @@
+#!/bin/sh
+# Makes one of the archives that stored_test.go opens, with an old commit's own command and client. It needs the git history.
+# Never make an archive again to get a test to pass: users have folders like these. Add one for each version that is shipped.
+#
+#   ./make.sh 5d53c00  5d53c00          -port 9951 -oldest
+#   ./make.sh a173961  a173961          -port 9961
+#   ./make.sh 8be687e0 8be687e0         -port 9971
+#   ./make.sh 8be687e0 8be687e0-rescued -port 9981 -rescues
+set -eu
+commit=$1 name=$2
+shift 2
+here=$(cd "$(dirname "$0")" && pwd)
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+
+git -C "$here/../../.." archive "$commit" | tar -x -C "$scratch"
+cd "$scratch"
+mkdir cmd/make cluster
+cp "$here/make.go" cmd/make
+go build -o bin/ ./cmd/freshet ./cmd/make
+cd cluster
+../bin/make -freshet "$scratch/bin/freshet" -output "$here/$name.zip" "$@"
