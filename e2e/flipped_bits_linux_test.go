@@ -54,6 +54,7 @@ func lowestSetBit(id uint64) (bit int) {
 }
 
 func TestAFlippedBitInAHostsIndexHidesNoRow(t *testing.T) {
+	t.Parallel()
 	for name, bit := range map[string]int{"slot": 0, "another slot": 1, "key": lowestSetBit(7)} {
 		t.Run(name, func(t *testing.T) {
 			c, trainer := startWithUsers(t)

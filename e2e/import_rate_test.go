@@ -8,6 +8,7 @@ import (
 
 // Each salvage has the origin publish over 2,000 bytes, though no row that it serves changes.
 func TestAnImportKeepsToItsRateWithRowsThatItCountsAsUnchanged(t *testing.T) {
+	t.Parallel()
 	var added []uint64
 	for i := range uint64(500) {
 		added = append(added, 1000+i)

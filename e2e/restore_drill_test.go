@@ -87,6 +87,7 @@ func (c cluster) drillOn(plan local.Plan, backups map[*local.Process]string, ren
 
 // The bound is short, so that the drill's relays come to import. To them it is a restore after the loss of every machine.
 func TestARestoreDrillServesItsOwnRowsAndMeetsNoLiveNode(t *testing.T) {
+	t.Parallel()
 	for _, regions := range [][]string{{"europe"}, {"asia", "europe"}} {
 		renameRelays := len(regions) > 1
 		t.Run(fmt.Sprintf("renamed=%t", renameRelays), func(t *testing.T) {

@@ -55,6 +55,7 @@ func (c cluster) strandAPublish(cables []*tcpCable, beforeTheCut func()) (_ *tra
 // A leader dies with a publish in its log that no other node has. The operator then fences that trainer and rolls the
 // model back. There is no override. The dead node's folder comes back after its seat has gone to another member.
 func TestAFencedTrainersLastPublishDoesNotComeBackWithAnOldLeadersFolder(t *testing.T) {
+	t.Parallel()
 	for _, way := range []string{"control: it keeps its seat", "its volume was not mounted", "it was replaced"} {
 		t.Run(way, func(t *testing.T) {
 			plan := smallest()

@@ -38,6 +38,7 @@ func TestSalvagesOfOneHistoryAreImportedInAnyOrder(t *testing.T) {
 
 // The lost history added rows and then dropped their table, which leaves no tombstones. The restored origin never had them.
 func TestAnOlderSalvageBringsBackNoRowOfATableThatANewerCopyHadDropped(t *testing.T) {
+	t.Parallel()
 	for _, newerCopy := range []string{"salvage", "disk"} {
 		t.Run(newerCopy, func(t *testing.T) {
 			c := start(t, smallest())
