@@ -3,23 +3,27 @@
 # packages are pinned in python/requirements and installed into .venv/.
 
 GENERATED = $(shell find . -name '*.pb.go' | sort)
-# These packages run whole clusters in real time. On two cores they would starve each other.
-# They build the commands themselves, so a cached result says nothing of the code as it is now.
-CLUSTERS = e2e lab/serving lab/slice lab/stage
-# The race detector makes a cluster's work five times dearer, and on a small machine its leases lapse.
-CLUSTER_RACE ?= $(shell test $$(go run tools/cores.go) -lt 4 && echo false || echo true)
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
 PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup publish)
-# Each file of Python tests has clusters of its own, so files run side by side: one for every two cores, and at most four.
-PYTEST_JOBS ?= $(shell cores=$$(go run tools/cores.go); echo $$((cores < 4 ? 0 : cores < 8 ? cores / 2 : 4)))
-PYTEST = PATH="$(CURDIR)/bin:$$PATH" .venv/bin/pytest --numprocesses $(PYTEST_JOBS) --dist loadfile
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
+# lanes/suites.go says what each suite runs. docs/testing.md describes them.
+GO_SUITES = unit simulation purego e2e lab
+SUITES = $(GO_SUITES) alerts safetensors python $(WITH)
+NEEDS_unit = system-packages
+NEEDS_e2e = system-packages
+NEEDS_lab = system-packages
+NEEDS_alerts = bin/promtool
+NEEDS_browser = chromium
+NEEDS_safetensors = .venv/.test
+NEEDS_python = build .venv/.test
+NEEDS_torch = build .venv/.torch
+
 .PHONY: help build test mutants audit verify generate format pin
-.PHONY: test-go test-alerts test-safetensors test-browser test-python test-torch
-.PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python
+.PHONY: test-go test-alerts test-safetensors test-browser test-python test-torch system-packages chromium
+.PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python verify-torch
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-16s %s\n", $$1, $$2}' Makefile
@@ -27,41 +31,20 @@ help: ## List the targets
 build: ## Build the commands into bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
-test: test-go test-alerts test-safetensors test-python ## Run every test that needs no browser or PyTorch
+test: $(foreach suite,$(SUITES),$(NEEDS_$(suite))) ## Run the tests. WITH='browser torch' adds those suites; SUITES=, LANE= and RUN= pick some
+	PATH="$(CURDIR)/bin:$$PATH" go run ./lanes $(SUITES) $(if $(LANE),--lane $(LANE)) $(if $(RUN),--run '$(value RUN)') $(FLAGS)
 
-# Each simulation is one goroutine, so the race detector would only slow it.
-test-go: ## Run the tests that need only Go, most of them with the race detector
-	go test -race -timeout 30m $$(go list ./... | grep -vE '/(internal/simulation|internal/publishing/precision|$(subst $() ,|,$(CLUSTERS)))$$')
-	go test -race=$(CLUSTER_RACE) -count 1 -timeout 60m -p 1 $(addprefix ./,$(CLUSTERS))
-	go test -timeout 20m ./internal/simulation ./internal/publishing/precision
-	go test -tags purego ./internal/feeding/coding/... ./internal/model/weight
+test-go: ## Run the tests that need only Go
+	@$(MAKE) --no-print-directory test SUITES='$(GO_SUITES)'
+
+test-alerts test-safetensors test-browser test-python test-torch: test-%:
+	@$(MAKE) --no-print-directory test SUITES=$*
 
 mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=NAME picks some, JOBS=N runs N at once
 	go run ./mutants $(if $(JOBS),--jobs $(JOBS)) $(ONLY)
 
 audit: .venv/.test ## Check the promises from outside while nodes fail; needs Linux and root. ONLY=A,B picks scenarios, FLAGS='--seed 7', CHECKOUT=FOLDER
 	audit/run $(or $(CHECKOUT),.) $(or $(ONLY),all) $(FLAGS)
-
-test-alerts: bin/promtool ## Test the alert rules with promtool, and with a Prometheus that watches a cluster fail
-	bin/promtool check config --syntax-only deploy/prometheus/prometheus.yaml
-	bin/promtool check rules deploy/prometheus/alerts.yaml
-	bin/promtool test rules deploy/prometheus/alerts_test.yaml
-	go test -count 1 -tags alerts -run TestAlerts ./e2e
-
-test-safetensors: .venv/.test ## Test import and export with the real safetensors library
-	go test -count 1 -tags safetensors -run TestTheRealSafetensors ./e2e
-
-test-browser: ## Test the status page in Chromium, and leave pictures in out/screenshots
-	tools/get-chromium
-	go test -count 1 -tags browser -run TestBrowser ./e2e
-
-test-python: build .venv/.test ## Run only the Python client's tests
-	$(PYTEST) python/tests/client
-
-test-torch: build .venv/.torch ## Check and test the Python code that needs PyTorch and TorchRec, which take 6 GB
-	$(MYPY) python/src python/examples
-	OMP_NUM_THREADS=1 $(PYTEST) python/tests/torch
-	go test -count 1 -tags torch -run TestTheReadmesPython ./e2e
 
 verify: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python ## Check format, lint, modules, generated code and other platforms
 
@@ -112,6 +95,16 @@ verify-python: .venv/.test
 	$(PROTOC) --python_out out/python --pyi_out out/python
 	@diff -r -x '__*' out/python/freshet/v1 python/src/freshet/v1 || { echo "run 'make generate'"; exit 1; }
 
+verify-torch: .venv/.torch ## Check the types of the Python code that needs PyTorch and TorchRec, which take 6 GB
+	$(MYPY) --cache-dir out/mypy-torch python/src python/examples
+
+system-packages:
+	@tools/get-packages
+
+# Only one apt-get can run at a time.
+chromium: system-packages
+	@tools/get-chromium
+
 bin/.tools: tools/go.mod tools/go.sum
 	GOBIN=$(CURDIR)/bin go -C tools install tool
 	@touch $@
@@ -119,7 +112,7 @@ bin/.tools: tools/go.mod tools/go.sum
 bin/promtool:
 	tools/get-prometheus
 
-.venv/bin/uv:
+.venv/bin/uv: | system-packages
 	python3 -m venv .venv
 	.venv/bin/pip install --quiet uv==0.14.0
 

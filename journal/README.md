@@ -125,6 +125,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Bugs in the operator's tools](bugs-in-the-tools.md)
 - [Bugs found by the lab](bugs-found-by-the-lab.md)
 - [The tests on two cores](tests-on-two-cores.md)
+- [CI in lanes](ci-lanes.md)
 - [Planted bugs, and what survived](planted-bugs.md)
 - [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
 - [A node that was frozen with its clock](frozen-clocks.md)
