@@ -114,13 +114,14 @@ type node struct {
 	shard          shard // The zero shard on origin nodes and dedicated relays.
 	host           int   // Its place in Record.Hosts, if it serves.
 
-	listed   atomic.Bool // In the configuration.
-	retired  atomic.Bool
-	upgraded atomic.Bool
-	mayExit  atomic.Bool // The documents say that it exits with an error now.
-	busy     sync.Mutex  // Held by the fault that is using the node.
-	process  atomic.Pointer[process]
-	backups  []string
+	listed       atomic.Bool // In the configuration.
+	retired      atomic.Bool
+	upgraded     atomic.Bool
+	folderHarmed atomic.Bool // At some time its folder was spoiled, or could not be written.
+	mayExit      atomic.Bool // The documents say that it exits with an error now.
+	busy         sync.Mutex  // Held by the fault that is using the node.
+	process      atomic.Pointer[process]
+	backups      []string
 }
 
 // A process is one life of a node.

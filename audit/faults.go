@@ -194,6 +194,7 @@ func (r *run) hangDisk(n *node) (end func()) {
 // failDisk makes a running node's writes and fsyncs fail. An origin node may then exit. At the end the node is restarted on what had been synced.
 func (r *run) failDisk(n *node) (end func()) {
 	r.fault("failed-disk", n)
+	n.folderHarmed.Store(true)
 	n.mayExit.Store(n.role == "origin")
 	r.shutDisk(n)
 	return r.ending("failed disk", n, func() {
@@ -207,6 +208,7 @@ func (r *run) failDisk(n *node) (end func()) {
 // fill takes all the room that is left on a node's disk. An origin node may then exit, and is started again at the end.
 func (r *run) fill(n *node) (end func()) {
 	r.fault("full-disk", n)
+	n.folderHarmed.Store(true)
 	n.mayExit.Store(n.role == "origin")
 	filler := get(os.Create(filepath.Join(r.disk(n), "filler")))
 	defer filler.Close()
@@ -242,11 +244,13 @@ func (r *run) backUp(nodes ...*node) {
 
 func (r *run) restore(n *node, backup string) {
 	r.fault("old-folder", filepath.Base(backup))
+	n.folderHarmed.Store(true)
 	shell("rm -rf %s; cp -a %s %[1]s; sync -f %[1]s", r.folder(n), backup)
 }
 
 func (r *run) empty(n *node) {
 	r.fault("empty-folder", n)
+	n.folderHarmed.Store(true)
 	shell("rm -rf %s; sync -f %s", r.folder(n), r.disk(n))
 }
 
@@ -279,6 +283,7 @@ func (r *run) damage(n *node, random *rand.Rand) {
 	}
 	shell("sync -f %s", r.disk(n))
 	r.fault("damaged-folder", n, done)
+	n.folderHarmed.Store(true)
 }
 
 // spoil leaves a node that is not running with an old, empty or damaged folder.

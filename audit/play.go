@@ -44,6 +44,7 @@ type run struct {
 	answered     sync.Map     // By region, when the Reader's last whole answer was asked for.
 	dropping     atomic.Bool  // The stepped table is not to be written.
 	buried       atomic.Int64 // How much of the graveyard has been deleted.
+	onBackup     atomic.Bool  // The origin has lost publishes, and the operator has yet to deal with that.
 	newRelays    int
 	originDisk   sync.Mutex // Held from the loss of an origin node's disk until it has rejoined.
 
@@ -135,6 +136,7 @@ func (r *run) begin() {
 	}
 	r.readers.Go(r.sweepOrigin)
 	r.readers.Go(r.watchStatus)
+	r.readers.Go(r.resumeWhenAsked)
 	r.load()
 	if !r.await("the first load", "P20", time.Minute, r.differences) || !r.awaitReady("P24", time.Minute, r.find(anySite)...) {
 		fatal("the cluster did not begin: %s", r.record.Waits[len(r.record.Waits)-1].Missing)

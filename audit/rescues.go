@@ -117,6 +117,7 @@ func (r *run) interrupt(args []string) (done bool) {
 
 // overridden notes that rows may have new versions from now on. The trainers must have stopped.
 func (r *run) overridden() {
+	r.onBackup.Store(false)
 	end := r.now()
 	r.update(func(record *Record) { record.Overrides = append(record.Overrides, end) })
 }

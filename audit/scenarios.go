@@ -628,6 +628,7 @@ func firstLink(r *run) {
 func (r *run) lost(since moment) {
 	loss := Span{since, r.now()}
 	r.update(func(record *Record) { record.Losses = append(record.Losses, loss) })
+	r.onBackup.Store(true)
 }
 
 // acceptLoss runs freshet override, and then restarts the trainers, as docs/origin.md says.
@@ -638,6 +639,7 @@ func (r *run) acceptLoss() {
 	r.stopWriters()
 	end := r.now()
 	r.update(func(record *Record) { record.Overrides = append(record.Overrides, end) })
+	r.onBackup.Store(false)
 	r.startWriters()
 }
 
@@ -675,6 +677,7 @@ func restoreOrigin(r *run) {
 		for _, n := range origins {
 			r.restore(n, newer[n])
 		}
+		r.onBackup.Store(false)
 		start()
 		mend()
 		time.Sleep(10 * second)
@@ -736,6 +739,9 @@ func restoreRelays(r *run) {
 	}
 	served := r.servedRows(hosts[1:]...)
 	start()
+	// The origin waits, since its relays are empty. The operator wrongly vouches for it, which leaves the hosts to show the loss.
+	r.awaitWarning("P34", 30*second, "origin_unchecked", true)
+	r.succeed("P34", "resume")
 	time.Sleep(between(r.random, 0.5, 4))
 	r.kill(hosts[0])()
 	r.awaitWarning("P34", 30*second, "origin_behind", true)

@@ -36,6 +36,7 @@ func (r *run) mix(n *node, random *rand.Rand) {
 	}))
 	shell("sync -f %s", r.disk(n))
 	r.fault("mixed-folder", n, filepath.Base(backup), taken)
+	n.folderHarmed.Store(true)
 }
 
 // oneDiskAtATime does something to the disk of a node of some roles. At the origin it keeps to one lost disk at a time.
@@ -62,6 +63,7 @@ func mixedFolders(r *run) {
 	}
 	vanished := func(r *run, random *rand.Rand, n *node) {
 		r.fault("vanished-folder", n)
+		n.folderHarmed.Store(true)
 		n.mayExit.Store(n.role == "origin")
 		r.whilePaused(n, func() { shell("rm -rf %s%s", r.folder(n), pick(random, []string{"", "/*"})) })
 		time.Sleep(second + moments(random, 15))
@@ -85,6 +87,7 @@ func (r *run) whilePaused(n *node, do func()) {
 // starve has a node's calls for a new descriptor fail for a part of the time. An origin node may then exit, and is started again at the end.
 func (r *run) starve(n *node, starved, fed time.Duration) (end func()) {
 	r.fault("no-descriptors", n, starved, "without,", fed, "with")
+	n.folderHarmed.Store(true)
 	n.mayExit.Store(n.role == "origin")
 	ctx, cancel := context.WithCancel(context.Background())
 	var done sync.WaitGroup
@@ -137,6 +140,7 @@ func (r *run) forbid(n *node, random *rand.Rand) (end func()) {
 		taken = append(taken, ".")
 	}
 	r.fault("forbidden-files", n, mode, taken)
+	n.folderHarmed.Store(true)
 	return r.ending("forbidden files", n, func() {
 		r.end(unix.SIGKILL, n)
 		n.mayExit.Store(false)

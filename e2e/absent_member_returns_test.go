@@ -122,12 +122,12 @@ func TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders(t *testing.T
 	c.publishUsers(trainer, 1, []uint64{0}, nil)
 	c.SetCut("europe", c.Origins, true)
 	backups := c.moveAway(c.Origins...)
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	for id := range uint64(500) {
 		c.publishUsers(trainer, 2, []uint64{id}, nil)
 	}
 	newer := c.moveAway(c.Origins...)
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	c.awaitWhole()
 
 	returned := c.Origins[2]
@@ -241,7 +241,7 @@ func TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows(t *testing.T) {
 			newer := c.moveAway(c.Origins...)
 
 			c.SetCut("europe", c.Origins, true) // or it would stop the publishes
-			c.rollBackDisks(backups, c.Origins...)
+			c.restartOn(backups, c.Origins...)
 			for range 250 { // enough for three rounds of checkpoints
 				_, err := trainer.publisher.Publish(c.ctx, client.Batch{Table: "tower", IDs: []uint64{0}, Values: make([]byte, 1<<20)})
 				c.must(err)

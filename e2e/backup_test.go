@@ -24,9 +24,10 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 	c.expectNothingToMend() // by its end, the region's frontier has passed those rows
 
 	// Publishing takes the origin's versions past the region's, and a restart has it forget all but its disk.
-	// It takes those publishes only because the region is out of its reach.
+	// It takes those publishes only because the region is out of its reach, and the operator vouches for it.
 	c.SetCut("europe", c.Origins, true)
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.resume()
 	trainer.publisher = c.publisher("restarted")
 	c.publishUsers(trainer, 3, later, nil)
 	c.SetCut("europe", c.Origins, false)
@@ -82,7 +83,7 @@ func TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks(t *testing.T) {
 	c.expectNothingToMend()
 
 	// The relays start empty, so the origin meets nobody who is ahead of it.
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.publishUsers(newTrainer(c.publisher("restarted")), 3, hundredUsers(2000), nil)
 	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)
 	if output, err := c.command("verify"); err == nil {
@@ -115,7 +116,8 @@ func TestALossIsSeenWhateverTheClockSaid(t *testing.T) {
 
 	c.SetCut("europe", c.Origins, true)
 	c.must(clock.Set(0))
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
+	c.resume()
 	restarted := newTrainer(c.publisher("restarted"))
 	c.publishUsers(restarted, 2, hundredUsers(2000), nil)
 	c.must(clock.Set(2 * time.Hour))
@@ -161,7 +163,7 @@ func TestAHostKeepsTheLastCopyWhileARestoredOriginIsIdle(t *testing.T) {
 	c.awaitEqual(trainer)
 	c.expectNothingToMend()
 
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)
 	c.awaitEqualOn(trainer, c.Hosts)
 }

@@ -171,6 +171,7 @@ func TestRowsFromBeforeTheCatalogKeepTheirShapeThroughAnUpgrade(t *testing.T) {
 		folders[node] = filepath.Join(foldersWithoutIDs, node.Name)
 	}
 	c.restartOn(folders, c.Processes()...)
+	c.resume() // relays load no file that lacks an id, so they can witness nothing
 	rows := c.awaitUsers(c.Hosts[0], []uint64{5})
 	if want := client.Encode(nil, client.FP32, []float32{5, 1, 2, 3}); !slices.Equal(rows.Value(0), want) {
 		t.Errorf("user 5 is %x, want %x", rows.Value(0), want)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ func losePowerWhileEachRegionLacksARelay(t *testing.T, meanwhile ...func(cluster
 	c.train(trainer)
 	c.Relays["europe"][0].Kill()
 	c.Relays["asia"][0].Kill()
+	c.awaitSuspended(2)
 	for _, node := range c.Origins {
 		node.Kill()
 	}
@@ -25,6 +27,19 @@ func losePowerWhileEachRegionLacksARelay(t *testing.T, meanwhile ...func(cluster
 	}
 	c.startAll(c.Origins...)
 	return c, trainer
+}
+
+// awaitSuspended waits until every group has recorded that it does not feed so many relays.
+func (c cluster) awaitSuspended(relays float64) {
+	c.t.Helper()
+	for group := range c.status().Groups {
+		c.await(func() error {
+			if got := c.metric(c.Origins[0], fmt.Sprintf(`freshet_group_suspended_relays{group="%d"}`, group)); got != relays {
+				return fmt.Errorf("group %d has suspended %v relays", group, got)
+			}
+			return nil
+		})
+	}
 }
 
 func TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay(t *testing.T) {
@@ -39,8 +54,9 @@ func TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay(t *testing
 // The relays that are left have lost their folders too, so none can speak for the time before the start.
 func TestStatusSaysThatARestartedOriginWaitsForARegion(t *testing.T) {
 	c, trainer := losePowerWhileEachRegionLacksARelay(t, func(c cluster) { c.restartOn(nil, c.Relays["europe"][1], c.Relays["asia"][1]) })
-	c.awaitStatus("Start or replace the missing relays of any one region")
-	c.must(c.Relays["asia"][0].Start())
+	c.awaitStatus("empty or damaged folders of asia-relay-2, europe-relay-2.*freshet resume")
+	c.expectNoAcknowledgement(trainer.publisher)
+	c.resume()
 	c.train(trainer)
 }
 
@@ -55,7 +71,7 @@ func TestOneRelayKeepsARestoredOriginFromAcknowledging(t *testing.T) {
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.awaitEqualOn(trainer, c.Relays["europe"])
 	c.stopAll(c.Relays["europe"]...)
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	c.startAll(c.Relays["europe"][0], c.Relays["asia"][0], c.Relays["asia"][1])
 	c.awaitStatus(`europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	for range 3 {

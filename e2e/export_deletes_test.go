@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -29,7 +28,7 @@ func (c cluster) rescueFromExport(backups map[*local.Process]string, exported st
 	if output, err := c.salvageLossCommand(rescued, append(folders, exported), "--partial").CombinedOutput(); err != nil {
 		c.t.Fatalf("%v: %s", err, output)
 	}
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.mustCommand("import", rescued, "--doubtful", "take")
 	output := c.mustCommand("redelete", rescued, "--doubtful", "take")
 

@@ -310,6 +310,7 @@ func TestAClusterFromBeforeIDsIsUpgradedWithoutInit(t *testing.T) {
 		}
 	}
 	c.restartOn(folders, c.Processes()...)
+	c.resume() // relays load no file that lacks an id, so they can witness nothing
 	checkRows()
 	c.await(func() error {
 		id := c.id()

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -36,7 +35,7 @@ func TestAnImportKeepsToItsRateWithRowsThatItCountsAsUnchanged(t *testing.T) {
 			if output, err := c.salvage(rescued, host.Data); err != nil {
 				t.Fatalf("%v: %s", err, output)
 			}
-			c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+			c.resumeOnBackupsAndEmptyRelays(backups)
 			c.mustCommand("import", rescued, "--dry-run") // waits for the leaders
 
 			began := time.Now()

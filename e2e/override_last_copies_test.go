@@ -203,10 +203,10 @@ func TestRowsThatCannotBeMergedStayAsideForSalvage(t *testing.T) {
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.SetCut("europe", c.Origins, true)
 	backups := c.moveAway(c.Origins...)
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 	newer := c.moveAway(c.Origins...)
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	restarted := newTrainer(c.publisher("restarted"))
 	c.publishUsers(restarted, 3, hundredUsers(0), nil)
 

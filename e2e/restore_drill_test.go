@@ -1,16 +1,19 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // A backup has the live cluster's id, and the addresses of its relays. No file or flag of the drill names any of those.
@@ -40,6 +43,7 @@ func TestARestoreDrillKeepsAwayFromTheLiveCluster(t *testing.T) {
 	}
 	drill.restartOn(folders, drill.Origins...)
 	drill.startAll(drill.Relays["europe"][0])
+	drill.resume()
 	host, err := drill.AddHost("europe", shard)
 	drill.must(err)
 
@@ -82,6 +86,7 @@ func (c cluster) drillOn(plan local.Plan, backups map[*local.Process]string, ren
 	for _, region := range plan.Regions {
 		drill.startAll(drill.Relays[region]...)
 	}
+	drill.resume()
 	return drill
 }
 
@@ -142,6 +147,7 @@ func TestARestoredOriginAdmitsNewRelaysOnceAnOldOneHasCalled(t *testing.T) {
 	}
 	c.must(c.RemoveRelays(old...))
 	c.restartOn(backups, c.Origins...)
+	c.resume()
 	c.awaitTrouble(c.Origins, "turns away relays on empty folders")
 
 	old[0].SetFlag("--config", own)
@@ -151,9 +157,6 @@ func TestARestoredOriginAdmitsNewRelaysOnceAnOldOneHasCalled(t *testing.T) {
 
 // The folder of a host has the live relays' addresses too.
 func TestADrillsHostOnACopyOfALiveFolderKeepsAwayFromTheLiveCluster(t *testing.T) {
-	if knownbug.StillFails(t, "has joined the live relay") {
-		return
-	}
 	plan := smallest()
 	plan.TLS = false
 	live := start(t, plan)
@@ -169,6 +172,41 @@ func TestADrillsHostOnACopyOfALiveFolderKeepsAwayFromTheLiveCluster(t *testing.T
 			t.Fatalf("the drill's %s has joined the live relay %s", host.Name, relay.Name)
 		}
 	}
+}
+
+func TestARelaysFolderIsRefusedUnderOtherAddressesUntilItIsAdopted(t *testing.T) {
+	plan := smallest()
+	plan.TLS, plan.Copies = false, 0
+	live := start(t, plan)
+	live.publishUsers(newTrainer(live.publisher("trainer")), 1, hundredUsers(0), nil)
+	original := live.Relays["europe"][0]
+	live.await(func() error {
+		_, err := os.Stat(filepath.Join(original.Data, "addresses"))
+		return err
+	})
+	folders := live.moveAway(live.Processes()...)
+	moved := live.drillOn(plan, folders, false)
+	relay := moved.Relays["europe"][0]
+	relay.Kill()
+	moved.must(os.RemoveAll(relay.Data))
+	moved.must(restore(relay.Data, folders[original]))
+	arguments := []string{"relay", "--config", moved.ConfigPath, "--name", relay.Name, "--data", relay.Data}
+	output, err := exec.CommandContext(moved.ctx, binary, arguments...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "--adopt") {
+		t.Fatalf("the relay says (%v): %s", err, output)
+	}
+	adopted := exec.CommandContext(moved.ctx, binary, append(arguments, "--adopt")...)
+	moved.must(adopted.Start())
+	moved.await(func() error {
+		_, err := moved.fetch(relay, "/livez")
+		return err
+	})
+	moved.must(errors.Join(adopted.Process.Signal(syscall.SIGTERM), adopted.Wait()))
+	moved.startAll(relay)
+	moved.await(func() error {
+		_, err := moved.fetch(relay, "/livez")
+		return err
+	})
 }
 
 // The drill's file has a region that the backup lacks. Its relays are in the catalog as soon as it is recorded, and yet are no old ones.

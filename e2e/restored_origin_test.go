@@ -18,17 +18,13 @@ import (
 // backUpOrigin restarts the origin, and returns copies of its folders.
 func (c cluster) backUpOrigin() map[*local.Process]string {
 	backups := c.moveAway(c.Origins...)
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	c.awaitWhole()
 	return backups
 }
 
 // The origin is started on old volumes by mistake, and says so. The operator follows the first remedy of docs/recovery.md.
 func TestAnOriginThatKnowsItIsBehindAcknowledgesNothingThatItsRemedyLoses(t *testing.T) {
-	bothWaysBack(t, publishOnOldVolumes)
-}
-
-func publishOnOldVolumes(t *testing.T, goBack wayBack) {
 	c := start(t, smallest())
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(2000)
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
@@ -37,7 +33,7 @@ func publishOnOldVolumes(t *testing.T, goBack wayBack) {
 	c.awaitEqual(trainer)
 
 	newer := c.moveAway(c.Origins...)
-	goBack(c, backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 	ctx, cancel := context.WithTimeout(c.ctx, 10*time.Second)
 	defer cancel()
@@ -51,7 +47,7 @@ func publishOnOldVolumes(t *testing.T, goBack wayBack) {
 		return
 	}
 
-	goBack(c, newer, c.Origins...)
+	c.restartOn(newer, c.Origins...)
 	c.awaitWhole()
 	c.awaitStatus("All is well")
 	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
@@ -161,7 +157,7 @@ func onlyTheHostIsAhead(t *testing.T) (c cluster, ids []uint64, served []uint64)
 	c.awaitEqual(trainer)
 	c.expectNothingToMend() // by its end, the region's frontier has passed those rows
 	served = c.awaitUsers(c.Hosts[0], ids).Versions
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)
 	return c, ids, served
 }

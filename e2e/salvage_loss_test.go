@@ -81,7 +81,7 @@ func TestImportingAPartialSalvageKeepsThePartitionsThatItLacks(t *testing.T) {
 
 	c.stopAll(c.Hosts[0])
 	c.Hosts[1].Kill()
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitWhole()
 	lacking := func() (ids []uint64) {
 		rows, err := c.origin().Read(c.ctx, "users", inBackup)
@@ -212,7 +212,7 @@ func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
 	c.awaitEqual(trainer)
 	c.expectNothingToMend()
 	c.SetCut("europe", c.Origins, true)
-	c.rollBackDisks(backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	c.publishUsers(newTrainer(c.publisher("restarted")), 3, onOrigin, nil)
 	c.SetCut("europe", c.Origins, false)
 	c.awaitWhole()
@@ -429,7 +429,7 @@ func TestRedeleteTakesARowThatOnlyAnExportKnowsToBeDeleted(t *testing.T) {
 	if output, err := c.salvage(rescued, exported, host.Data); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.mustCommand("import", rescued, "--doubtful", "keep")
 	c.mustCommand("redelete", rescued)
 	if got := c.model(); !maps.EqualFunc(got, want, func(a, b state) bool { return string(a.value) == string(b.value) }) {
@@ -445,7 +445,7 @@ func TestASalvageRefusesAnExportOfARestoredOrigin(t *testing.T) {
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.awaitEqual(trainer)
 	c.stopAll(host)
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.publishUsers(newTrainer(c.publisher("restarted")), 2, hundredUsers(1000), nil)
 	exported := t.TempDir()
 	c.mustCommand("export", exported)

@@ -135,7 +135,7 @@ func TestAHostsFolderRemembersEnoughForItToRefuse(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	host.Kill()
 
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitUsers(c.Relays["europe"][0], ids)
 	c.must(host.Start())
 	c.awaitStatus(`europe-host-1: refuses lookups, because this node has seen publishes that the origin has lost`)
@@ -149,22 +149,8 @@ func TestAHostsFolderRemembersEnoughForItToRefuse(t *testing.T) {
 	witness.awaitOrigins(host)
 }
 
-// A wayBack puts nodes back on older folders.
-type wayBack func(c cluster, folders map[*local.Process]string, nodes ...*local.Process)
-
-// bothWaysBack runs a test with each. An origin that sees its folders to be copies waits for every relay, which hides what else it waits for.
-func bothWaysBack(t *testing.T, test func(*testing.T, wayBack)) {
-	t.Parallel()
-	t.Run("copied", func(t *testing.T) { test(t, cluster.restartOn) })
-	t.Run("rolled back", func(t *testing.T) { test(t, cluster.rollBackDisks) })
-}
-
 // The trainer runs across the restore, and the relays take longer to come back than the election does.
 func TestARestoredOriginWaitsForRelaysThatAreSlowToConnect(t *testing.T) {
-	bothWaysBack(t, restoreBeforeRelaysConnect)
-}
-
-func restoreBeforeRelaysConnect(t *testing.T, goBack wayBack) {
 	plan := smallest()
 	plan.Cuttable = true
 	c := start(t, plan)
@@ -173,14 +159,14 @@ func restoreBeforeRelaysConnect(t *testing.T, goBack wayBack) {
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.awaitEqual(trainer)
 	c.SetCut("europe", c.Origins, true)
-	goBack(c, backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	defer time.AfterFunc(4*time.Second, func() { c.SetCut("europe", c.Origins, false) }).Stop()
 	c.expectNoAcknowledgement(trainer.publisher)
 	c.awaitStatus(`holds publishes that the origin has lost`)
 }
 
-// restoreOutOfReach restores the origin, and keeps every region away from it for some tries at a publish. Two take longer than it waits by the clock.
-func restoreOutOfReach(t *testing.T, goBack wayBack, tries int, regions ...string) {
+// restoreOutOfReach restores the origin, and keeps every region away from it for some tries at a publish.
+func restoreOutOfReach(t *testing.T, tries int, regions ...string) {
 	plan := smallest()
 	plan.Regions, plan.Copies, plan.Cuttable = regions, 0, true
 	c := start(t, plan)
@@ -191,7 +177,7 @@ func restoreOutOfReach(t *testing.T, goBack wayBack, tries int, regions ...strin
 	for _, region := range regions {
 		c.SetCut(region, c.Origins, true)
 	}
-	goBack(c, backups, c.Origins...)
+	c.restartOn(backups, c.Origins...)
 	for range tries {
 		c.expectNoAcknowledgement(trainer.publisher)
 	}
@@ -201,14 +187,14 @@ func restoreOutOfReach(t *testing.T, goBack wayBack, tries int, regions ...strin
 }
 
 func TestARestoredOriginWaitsForTheWordOfARegion(t *testing.T) {
-	bothWaysBack(t, func(t *testing.T, goBack wayBack) { restoreOutOfReach(t, goBack, 3, "asia", "europe") })
+	restoreOutOfReach(t, 3, "asia", "europe")
 }
 
 func TestARestoredOriginWaitsForTheWordOfItsOnlyRegion(t *testing.T) {
-	restoreOutOfReach(t, cluster.restartOn, 20, "europe")
+	restoreOutOfReach(t, 20, "europe")
 }
 
-func TestARestartedOriginWaitsForNoParticularRegion(t *testing.T) {
+func TestARestartedOriginGoesOnWithoutARegionOnlyOnTheOperatorsWord(t *testing.T) {
 	plan := smallest()
 	plan.Regions, plan.Copies, plan.Cuttable = []string{"asia", "europe"}, 0, true
 	c := start(t, plan)
@@ -216,6 +202,11 @@ func TestARestartedOriginWaitsForNoParticularRegion(t *testing.T) {
 	c.SetCut("asia", c.Origins, true)
 	c.stopAll(c.Origins...)
 	c.startAll(c.Origins...)
+	c.awaitStatus(`has not heard from asia-relay-1, asia-relay-2: start`)
+	c.expectNoAcknowledgement(trainer.publisher)
+	if output := c.resume(); !strings.Contains(output, "group 2: goes on without the word of asia-relay-1, asia-relay-2") {
+		t.Errorf("resume says: %s", output)
+	}
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 
 	// Nodes that restart one at a time need no region at all.

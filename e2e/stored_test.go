@@ -33,6 +33,7 @@ var storedArchives = []string{"5d53c00", "a173961", "8be687e0", "8be687e0-rescue
 
 // storedCluster is an unpacked archive.
 type storedCluster struct {
+	commit    string
 	folder    string
 	Addresses map[string]string
 	// Rows has what was last acknowledged of each row, by table and id. A deleted row has no value.
@@ -48,7 +49,7 @@ func eachStoredCluster(t *testing.T, test func(*testing.T, storedCluster)) {
 				t.Fatal(err)
 			}
 			defer archive.Close()
-			stored := storedCluster{folder: t.TempDir()}
+			stored := storedCluster{commit: name, folder: t.TempDir()}
 			expected, err := fs.ReadFile(archive, "expected.json")
 			if err := errors.Join(err, json.Unmarshal(expected, &stored), os.CopyFS(stored.folder, archive)); err != nil {
 				t.Fatal(err)
@@ -152,6 +153,9 @@ func (s storedCluster) startOnFolders(t *testing.T) cluster {
 		folders[node] = filepath.Join(s.folder, node.Name)
 	}
 	c.restartOn(folders, c.Processes()...)
+	if s.commit == "5d53c00" {
+		c.resume() // relays load no file that lacks an id, so they can witness nothing
+	}
 	return c
 }
 

@@ -80,7 +80,7 @@ func TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport(t *t
 	early := c.moveAway(host)[host]
 	c.startAll(host)
 	backups := c.backUpOrigin()
-	restore := func() { c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...) }
+	restore := func() { c.resumeOnBackupsAndEmptyRelays(backups) }
 	c.publishUsers(trainer, 2, added, nil)
 	c.awaitEqual(trainer)
 	c.stopAll(host)

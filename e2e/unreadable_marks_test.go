@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -32,7 +31,7 @@ func TestAHostThatCannotReadHowFarItHadGotDoesNotGoBackward(t *testing.T) {
 	c.must(os.Rename(known, known+"-whole"))
 	c.must(os.Symlink(t.TempDir(), known)) // not even root can read a folder as a file
 
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitUsers(c.Relays["europe"][0], ids)
 	c.must(host.Start())
 	expectRefusal := func() {

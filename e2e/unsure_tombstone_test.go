@@ -34,7 +34,7 @@ func TestAFencedTrainersLastDeleteDoesNotKeepAnOlderSalvagesRowsOutUnasked(t *te
 			t.Fatalf("%v: %s", err, output)
 		}
 	}
-	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitWhole()
 	c.publisher("trainer") // the fence
 

@@ -148,6 +148,7 @@ func TestAnUpgradedClusterServesNoRowOfAnotherClustersFolder(t *testing.T) {
 		folders[node] = filepath.Join(foldersWithoutIDs, node.Name)
 	}
 	c.restartOn(folders, c.Processes()...)
+	c.resume() // relays load no file that lacks an id, so they can witness nothing
 	c.awaitUsers(host, []uint64{0})
 	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(1000), nil)
 	c.await(func() error {

@@ -131,6 +131,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A node that was frozen with its clock](frozen-clocks.md)
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
 - [Flipping bits at random](random-flips.md)
+- [Witnessing a cold start, and doing without a dead relay](witnessing-a-cold-start.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
 - [The region's simulations on many seeds](many-seeds.md)

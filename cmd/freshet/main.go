@@ -34,6 +34,7 @@ type commandLine struct {
 	Salvage  salvageCommand  `cmd:"" group:"Tools:" help:"Write a snapshot from the folders of stopped nodes, if the origin's data is gone."`
 	Redelete redeleteCommand `cmd:"" group:"Tools:" help:"Make again the deletes that a salvage knows of and the origin has lost."`
 	Drop     dropCommand     `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`
+	Resume   resumeCommand   `cmd:"" group:"Tools:" help:"Have a restarted origin go on without the relays that it waits for."`
 	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
 	Override overrideCommand `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`
 	Certs    certsCommand    `cmd:"" group:"Tools:" help:"Make or renew the certificates of a cluster's nodes and clients."`

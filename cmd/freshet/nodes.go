@@ -33,12 +33,19 @@ func (c *originCommand) Run(ctx context.Context) error {
 	return origin.Run(ctx, origin.Options{ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Security: c.security(log), Log: log})
 }
 
-type relayCommand struct{ listedNodeFlags }
+type relayCommand struct {
+	listedNodeFlags
+	// Adopt keeps a relay's rows when every node of the cluster has a new address, and so saves a first load. It is off by default because
+	// a restore drill on a copied folder looks the same, and would join the live cluster. See journal/witnessing-a-cold-start.md.
+	Adopt bool `help:"Use --data though it was last used with other addresses for every node. Only if nothing runs at those any more."`
+}
 
 func (c *relayCommand) Run(ctx context.Context) error {
 	log := c.logger()
 	outliveHangups()
-	return relay.Run(ctx, relay.Options{ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Security: c.security(log), Log: log})
+	return relay.Run(ctx, relay.Options{
+		ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Adopt: c.Adopt, Security: c.security(log), Log: log,
+	})
 }
 
 type hostCommand struct {

@@ -75,6 +75,14 @@ groups:
           summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
           runbook: docs/runbook.md#freshetnoleader
 
+      - alert: FreshetColdStartWaiting
+        expr: count by (site) (freshet_group_unwitnessed == 1 and freshet_group_leading == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The origin has restarted, and waits for a relay or for `freshet resume`. Nothing is published, and every region is ageing."
+          runbook: docs/runbook.md#freshetcoldstartwaiting
+
       - alert: FreshetMemberWaiting
         expr: count by (instance) (freshet_group_waiting == 1)
         for: 15m

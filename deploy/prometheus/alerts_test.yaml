@@ -140,6 +140,22 @@ tests:
               summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
               runbook: docs/runbook.md#freshetnoleader
 
+  - name: a restarted member comes to lead, waits for a relay, and is resumed
+    interval: 1m
+    input_series:
+      - {series: 'freshet_group_leading{site="training", instance="o1", group="0"}', values: 0 0 1 1 1}
+      - {series: 'freshet_group_unwitnessed{site="training", instance="o1", group="0"}', values: 1 1 1 1 0}
+    alert_rule_test:
+      - {alertname: FreshetColdStartWaiting, eval_time: 1m}
+      - alertname: FreshetColdStartWaiting
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training}
+            exp_annotations:
+              summary: "The origin has restarted, and waits for a relay or for `freshet resume`. Nothing is published, and every region is ageing."
+              runbook: docs/runbook.md#freshetcoldstartwaiting
+      - {alertname: FreshetColdStartWaiting, eval_time: 4m}
+
   - name: members wait, and differ
     interval: 1m
     input_series:

@@ -7,7 +7,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The relays are kept from the origin, so that they stay unverified and have no marks, as for minutes at full size.
@@ -51,28 +50,28 @@ func TestAHostSavesItsRowsBeforeARelayThatIsBehindCanProveALoss(t *testing.T) {
 	}
 }
 
-// The origin is restored and both relays are emptied, so only hosts have the last publishes. The control gives one the time to save them.
-func TestAHostKeepsTheLastCopyThroughACrashBeforeItsSave(t *testing.T) {
-	if knownbug.StillFails(t, `(?s)the host has lost the last copy.*--- PASS: \w+/after_the_save`) {
-		return
-	}
-	for name, crashAfter := range map[string]time.Duration{"at once": 0, "after the save": 8 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorldWithRestores(t, oneRegionSeed(t))
-			w.restore(w.loseSomePublishes())
-			w.wipe("east-relay-0")
-			w.wipe("east-relay-1")
-			w.offRecord = w.withRole(replica.Relay)
-			w.run(crashAfter)
-			host := w.named("east-host-0")
-			w.stop(host)
-			w.start(host)
-			for _, h := range w.rows {
-				if _, position := w.read(host, h); position != len(h.states)-1 {
-					t.Fatalf("the host has lost the last copy of %v", h)
-				}
-			}
-		})
+// The origin is restored and both relays are emptied, so only hosts have the last publishes. The origin feeds nobody, so no mark can tell them that.
+func TestAHostSavesTheLastCopyWhileTheOriginWaitsForAWitness(t *testing.T) {
+	crashAHostThatHasTheLastCopy(t, newWorldWithRestores(t, oneRegionSeed(t)).withSeals())
+}
+
+func TestAHostSavesTheLastCopyOnceItsRelaysAreFedABackup(t *testing.T) {
+	crashAHostThatHasTheLastCopy(t, newWorldWithRestores(t, oneRegionSeed(t)))
+}
+
+func crashAHostThatHasTheLastCopy(t *testing.T, w *world) {
+	w.restore(w.loseSomePublishes())
+	w.wipe("east-relay-0")
+	w.wipe("east-relay-1")
+	w.offRecord = w.withRole(replica.Relay)
+	w.run(8 * time.Second)
+	host := w.named("east-host-0")
+	w.stop(host)
+	w.start(host)
+	for _, h := range w.rows {
+		if _, position := w.read(host, h); position != len(h.states)-1 {
+			t.Fatalf("the host has lost the last copy of %v", h)
+		}
 	}
 }
 

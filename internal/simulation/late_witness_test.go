@@ -7,7 +7,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	terms "github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // serveWhatABackupLacks has a host serve a publish, before any folder has its mark. It returns a backup from before that.
@@ -82,6 +81,7 @@ func TestASealThatWasPassedOnKeepsARestartedRelayWaitingOnlyIfItIsTrue(t *testin
 			w := newWorldWithRestores(t, oneRegionSeed(t)).withSeals()
 			relay := w.named("east-relay-0")
 			before, _ := relay.replica.Seals()
+			relay.paused = true // so that its folder gets none of the rows
 			backup := w.serveWhatABackupLacks()
 			seals := before[0]
 			seals.PassedOn = w.leader.lineage.SealFor(relay.Identity, 0)
@@ -114,11 +114,8 @@ func TestASealThatWasPassedOnKeepsARestartedRelayWaitingOnlyIfItIsTrue(t *testin
 	}
 }
 
-// A relay whose disk is full goes on without it, so no folder knows of the publish.
+// A relay whose disk is full goes on without it, so no folder knows of the publish. But none passes for a witness either.
 func TestNoHostGoesBackwardAfterRelaysWithFullDisksServedALostPublish(t *testing.T) {
-	if knownbug.StillFails(t, `(?s)east-\w+-\d went back from version.*--- PASS: \w+/with_room`) {
-		return
-	}
 	for name, capacity := range map[string]int64{"with room": 1 << 30, "full": 0} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorldWithRestores(t, oneRegionSeed(t)).withSeals()
@@ -139,9 +136,6 @@ func TestNoHostGoesBackwardAfterRelaysWithFullDisksServedALostPublish(t *testing
 
 // A plain host leaves it to its relays to note a version before it is served. Here they lose their folders as well as their power.
 func TestNoHostGoesBackwardAfterItLostPowerAndItsRelaysTheirFolders(t *testing.T) {
-	if knownbug.StillFails(t, `(?s)east-host-0 went back from version.*--- PASS: \w+/two_seconds_later`) {
-		return
-	}
 	for name, lasts := range map[string]time.Duration{"two seconds later": 2 * time.Second, "at once": 0} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorldWithRestores(t, oneRegionSeed(t)).withSeals()
@@ -160,15 +154,11 @@ func TestNoHostGoesBackwardAfterItLostPowerAndItsRelaysTheirFolders(t *testing.T
 	}
 }
 
-// The only copy that knows is a host's, and the relays start empty. While that host is out of reach, they have all that
-// they would have if nothing were lost, as in TestNoHostGoesBackwardAfterEveryCopyThatKnewIsGone.
+// The only copy that knows is a host's, and the relays start empty. They cannot witness the cold start, so nobody is fed.
 func TestNoRelayGoesBackwardWhileTheOnlyHostThatKnowsIsOutOfReach(t *testing.T) {
-	if knownbug.StillFails(t, `(?s)east-\w+-\d went back from version.*--- PASS: \w+/in_reach`) {
-		return
-	}
 	for name, paused := range map[string]bool{"in reach": false, "out of reach": true} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorldWithRestores(t, oneRegionSeed(t))
+			w := newWorldWithRestores(t, oneRegionSeed(t)).withSeals()
 			w.restore(w.loseSomePublishes())
 			w.named("east-host-0").paused = paused
 			for _, name := range []string{"east-relay-0", "east-relay-1", "east-host-1"} {

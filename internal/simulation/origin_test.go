@@ -40,6 +40,8 @@ type entry struct {
 	noteFor  partition.ID
 	witness  *lineage.Witness
 	key      *lineage.Key
+	// transitions is not nil in an entry for the register, which may have a version too.
+	transitions []lineage.Transition
 }
 
 // member is one origin node's place in the log.
@@ -49,6 +51,8 @@ type member struct {
 	isolated  bool
 	nextAudit time.Duration
 	lineage   *lineage.Refusals
+	// leads is what lineage was last told.
+	leads bool
 }
 
 func (n *node) following() bool { return n.running() && !n.isolated }
@@ -139,6 +143,10 @@ func (w *world) applyLog(n *node, end int) {
 			n.lineage.Record(*e.witness)
 			continue
 		}
+		if e.transitions != nil && e.version == 0 {
+			n.register(e.transitions)
+			continue
+		}
 		if e.override {
 			n.lineage.Forget()
 		}
@@ -154,12 +162,15 @@ func (w *world) applyLog(n *node, end int) {
 			}
 			n.exporter.Copy(partition.ID(p)).Commit(w.clock(n), e.version, writes)
 		}
+		if e.transitions != nil {
+			n.register(e.transitions)
+		}
 	}
 }
 
 // publish commits the next state of each of some rows.
 func (w *world) publish(rows []*history) {
-	if w.leader == nil {
+	if w.leader == nil || w.cold {
 		return
 	}
 	w.issue(w.version.Next(w.wallClock))

@@ -31,6 +31,7 @@ func (w *world) override(lost int) {
 		survivor = w.backedUp // what was published onto the backup changed no row
 	}
 	w.endRestore()
+	w.cold = false
 	for _, h := range w.rows {
 		h.states = append(h.states, state{version: w.version, value: h.states[h.at(survivor)].value, published: w.now})
 	}

@@ -22,15 +22,17 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // restoring is the part of a world in which the origin can go back to a backup.
 type restoring struct {
 	// restores says that relays and hosts keep what they need for that, and that origin nodes go by package lineage.
 	restores bool
-	// seals says that the origin seals its versions, as it does once it has a key.
+	// seals says that the origin seals its versions, as it does once it has a key, and has cold starts.
+	// Without that, a world shows what holds even if the operator answers each restore with a false `freshet resume`.
 	seals bool
+	// cold says that no member has been witnessed since the last cold start.
+	cold bool
 	// newer is the origin that the backup has replaced, until the operator has chosen. backedUp is the backup's last version.
 	newer    *origin
 	backedUp row.Version
@@ -67,7 +69,7 @@ func (w *world) backUp() origin {
 // restartOriginOn replaces the origin's log, and restarts its nodes with nothing else.
 func (w *world) restartOriginOn(from origin) {
 	from.leader, from.wallClock = nil, w.wallClock
-	w.origin = from
+	w.origin, w.cold = from, w.seals
 	for _, n := range w.withRole(replica.Origin) {
 		w.stop(n)
 		n.disk, n.images = disk.NewMemory(), nil
@@ -108,7 +110,7 @@ func (w *world) reviewClaims(n *node) {
 		w.fatalf("%s finds that it is behind %v, though it has lost nothing", n.Name, n.lineage.Ahead(now))
 	}
 	for _, p := range partition.All(partitions) {
-		n.exporter.Copy(p).SetWitnesses(now, doubts, halted)
+		n.exporter.Copy(p).SetWitnesses(now, doubts, halted || n.lineage.Unwitnessed() != nil)
 	}
 	n.lineage.SetFeeding(w.seals && n == w.leader)
 	if w.seals && n == w.leader && n.lineage.WantsKey() {
@@ -118,6 +120,9 @@ func (w *world) reviewClaims(n *node) {
 		if n == w.leader {
 			w.log = append(w.log, entry{witness: &witness})
 		}
+	}
+	if w.seals {
+		w.followRelays(n)
 	}
 }
 
@@ -298,6 +303,9 @@ func (w *world) restoreAmidFaults() {
 	}
 	w.run(bound, w.train, w.maybeFault)
 	w.heal()
+	if w.cold {
+		w.mustResume() // a relay may have lost its folder
+	}
 	w.run(target, w.train)
 	w.converge()
 	w.serveAllEverywhere()
@@ -500,16 +508,11 @@ func TestALyingHostKeepsNoRestartedNodeWaitingWhileARelayIsRestored(t *testing.T
 	}
 }
 
-// No design can pass this. After the restore, every disk and every process is exactly as it would be if the
-// backup were the origin's newest state and the region had never been fed since. In that world the region must become
-// ready. Nothing tells the two apart, so it does in this one, and goes backward. The control leaves one folder that knows.
+// Nothing is left that could show the loss. But nor can anything show that there was none, so the origin waits for the operator.
 func TestNoHostGoesBackwardAfterEveryCopyThatKnewIsGone(t *testing.T) {
-	if knownbug.StillFails(t, `(?s)east-\w+-\d (went back from version|served .* stale).*--- PASS: \w+/one_folder_is_left`) {
-		return
-	}
 	for name, kept := range map[string]string{"one folder is left": "east-relay-1", "none is": ""} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorldWithRestores(t, oneRegionSeed(t))
+			w := newWorldWithRestores(t, oneRegionSeed(t)).withSeals()
 			w.restore(w.loseSomePublishes())
 			for _, n := range w.withRole(replica.Relay, replica.Host) {
 				w.stop(n)
@@ -520,6 +523,9 @@ func TestNoHostGoesBackwardAfterEveryCopyThatKnewIsGone(t *testing.T) {
 				}
 			}
 			w.run(3 * bound)
+			w.override(0)
+			w.converge()
+			w.serveAllEverywhere()
 		})
 	}
 }

@@ -11,6 +11,10 @@ import (
 // withSeals has the origin put a key in its log, and seal from then on.
 func (w *world) withSeals() *world {
 	w.seals = true
+	w.restartOriginOn(w.backUp())
+	for w.cold {
+		w.run(step)
+	}
 	w.run(time.Second, w.train)
 	w.converge()
 	return w
@@ -18,9 +22,15 @@ func (w *world) withSeals() *world {
 
 // saveSealsAhead does what packages link and regional do for a relay whose disk takes no time.
 func (w *world) saveSealsAhead(to *end, frame []byte) {
-	if n := to.node; w.restores && n.Role == replica.Relay && to.peer.KeepSealsAhead(w.clock(n), frame) {
+	n := to.node
+	if !w.restores || to.peer.Remote.Role != replica.Origin {
+		return
+	}
+	if kept, _ := to.peer.KeepSealsAhead(w.clock(n), frame); kept {
 		seals, _ := n.replica.Seals()
-		_ = n.cache.SaveSeals(seals) // the disk may be full
+		if err := n.cache.SaveSeals(seals); err != nil {
+			w.fatalf("%s: %v", n.Name, err)
+		}
 	}
 }
 

@@ -165,6 +165,8 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A host's hint could move a Python reader to another cluster](hint-chooses-the-cluster.md)
 - [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (open)
 - [A host that was moved to another region took its clients backward](host-moved-to-another-region.md)
+- [A plain host that crashes before it has saved loses the last copy](host-crashes-before-its-save.md) (outside the fault model)
+- [A host that was moved to another region took its clients backward](host-moved-to-another-region.md) (open)
 - [A host stayed for long with relays that had been replaced](host-stays-with-replaced-relays.md)
 - [A plain host served callers of another site, outside the budget](hosts-refuse-no-other-site.md)
 - [A mirror's flush succeeded after an override had lost its rows](idle-mirror-misses-a-fence.md)
@@ -219,7 +221,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [An older tombstone hid a delete that a lost origin knew of only from an import](older-tombstone-hides-an-imported-delete.md)
 - [The loss of one whole group stranded the other groups' newest rows](one-group-lost.md)
 - [One member could vouch for two that were restored from a backup](one-member-vouches-for-two.md)
-- [A restored origin acknowledges publishes while the only region that knows better is out of reach](only-witness-out-of-reach.md) (open)
+- [A restored origin acknowledges publishes while the only region that knows better is out of reach](only-witness-out-of-reach.md)
 - [Two optimizers that train copies of the weights let half an update out](optimizers-that-train-copies.md)
 - [The rows of a damaged member's log could be removed beside two restored members](orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](overdue-layer-takes-every-turn.md)
@@ -258,8 +260,8 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A mirror can crash a trainer that calls `resize_` on a weight outside a step](resized-during-a-read.md) (open)
 - [After a second return to old disks, `--doubtful take` put a backup's values over newer ones](restamped-rows-in-doubt.md)
 - [A backup that was started beside the live cluster joined it](restore-drill-joins-the-live-cluster.md)
-- [A drill's relay or host on a copy of a live folder joins the live cluster](drill-on-a-regions-folders.md) (open)
-- [Hosts go backward if the origin is restored and every copy that knew better is gone](restore-that-nobody-knows-of.md) (open)
+- [A drill's relay or host on a copy of a live folder joins the live cluster](drill-on-a-regions-folders.md)
+- [Hosts go backward if the origin is restored and every copy that knew better is gone](restore-that-nobody-knows-of.md)
 - [A restored origin acknowledged publishes before its relays had connected](restored-origin-waited-by-the-clock.md)
 - [A retired table stopped the import of a whole salvage](retired-table-stops-a-salvage.md)
 - [A member mixed two futures of one term](two-futures-of-one-term.md)
@@ -269,7 +271,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [No override helped a lone voter that had heard of a lost era](lone-voter-in-an-earlier-era.md)
 - [The old process of a relay that had moved took a full link over its budget](moved-relays-floor.md)
 - [No room is left for a moved relay's old process that is refused in its greeting](old-process-refused-in-its-greeting.md) (open)
-- [A loss goes unseen if the origin's running machines are rolled back](rolled-back-while-running.md) (open)
+- [A loss goes unseen if the origin's running machines are rolled back](rolled-back-while-running.md) (outside the fault model)
 - [A rolling restart of the origin left no member that could feed a region](rolling-restart-withholds-every-member.md)
 - [A lookup that waited until its deadline lost a healthy host's rows](rows-expire-at-the-deadline.md)
 - [A relay's rows could be newer than its saved catalog](rows-saved-before-their-catalog.md)
@@ -285,7 +287,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [In a new cluster, a second salvage brought back rows that the first knew to be deleted](second-salvage-into-a-new-cluster.md)
 - [A second salvage could not be judged against the first](second-salvage.md)
 - [Rows that a mirror sent landed after it was left in a long outage](sent-row-lands-late.md)
-- [Hosts go backward if the origin loses what they served just before they crashed](served-before-it-is-noted.md) (open)
+- [Hosts go backward if the origin loses what they served just before they crashed](served-before-it-is-noted.md)
 - [The steps of a recovery deleted a host's last copies before it had finished setting them aside](set-aside-folder-deleted-too-soon.md)
 - [A stolen relay could have a node set its rows aside without end](set-aside-without-end.md)
 - [One Ctrl-C in a loop with two optimizers published half an update](signal-in-the-mirrors-hook.md)

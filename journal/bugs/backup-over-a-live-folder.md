@@ -7,7 +7,7 @@ With its only region down, the origin acknowledged a publish after 10 s, and lac
 
 **Cause.** Only the file `ORIGINAL` spoke for a folder. It stayed valid if the backup lacked it, or was under a minute old.
 
-**Fix.** No tool can set the time of a file's last change. A folder is a copy too if, since it was marked, `IDENTITY` has changed, or a file of the log has been changed and dated back ([`disk/original.go`](../../internal/storage/disk/original.go)).
+**Fix.** No tool can set the time of a file's last change. A folder is a copy too if, since it was marked, `IDENTITY` has changed, or a file of the log has been changed and dated back (`disk/original.go`).
 The first shows a tool that writes every file, and the second one that skips equal files. The node looks before it opens its log, and marks the folder as a copy at once.
 
 **Test.** `TestABackupThatIsWrittenOverAMarkedFolderShows`. The case was run again, with all files and with the log alone, and through a second restart.

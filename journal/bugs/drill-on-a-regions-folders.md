@@ -1,6 +1,6 @@
 # A drill's relay or host on a copy of a live folder joins the live cluster
 
-**Open.** Any fix breaks another promise. This is what remains of [a wider bug](restore-drill-joins-the-live-cluster.md), which gave live readers a drill's value.
+**Fixed;** see the outcome below. When it was open, this file said: Any fix breaks another promise. This is what remains of [a wider bug](restore-drill-joins-the-live-cluster.md), which gave live readers a drill's value.
 
 **How it shows.** A host of a restore drill is started on a copy of a live host's folder. Its `--relay` has no catalog yet, so it asks the relays that its folder remembers, and joins them.
 A copy of a relay's folder has the catalog, and so the same addresses. That case has not been run.
@@ -13,3 +13,5 @@ That one must join: a host [restarts even if its `--relay` addresses are gone](.
 **Meanwhile,** start a drill's relays and hosts on empty folders, or keep it where it cannot reach the live nodes.
 
 **Test.** `TestADrillsHostOnACopyOfALiveFolderKeepsAwayFromTheLiveCluster` is expected to fail.
+
+**Outcome.** The argument above missed that the drill's `--relay` differs from the one that the folder was used with. A host now forgets its relays then, and a relay refuses the folder: [witnessing a cold start](../witnessing-a-cold-start.md). The test passes.

@@ -1,6 +1,6 @@
 # A plain host that crashes before it has saved loses the last copy
 
-**Open.** Three fixes have narrowed it, and none closes it: [saving on proof](26-host-keeps-last-copy.md), [on suspicion](said-to-hold-before-it-saved.md), and [beside another partition's loss](silent-partitions-unsaved.md).
+**Outside the fault model.** When it was open, this file said: Three fixes have narrowed it, and none closes it: [saving on proof](26-host-keeps-last-copy.md), [on suspicion](said-to-hold-before-it-saved.md), and [beside another partition's loss](silent-partitions-unsaved.md).
 
 **How it shows.** The origin is restored from a backup, and the relays lose their folders too, so that only plain hosts have some acknowledged publishes. Each of those hosts crashes before it has had a sign of the loss,
 in the 3 s that it then waits for marks, or during its save. The rows are gone. That takes the loss of both origin disks that had them, which is more than promise 1 allows for.
@@ -15,3 +15,5 @@ That was not tried: it is more than a relay does, and would have every host writ
 **Test.** `TestAHostKeepsTheLastCopyThroughACrashBeforeItsSave` is marked as expected to fail. Its control crashes the host 8 s later, and passes.
 
 **Found by** the authors of those fixes.
+
+**Outcome.** Every disk that had the rows is gone, and then the last memory. docs/guarantees.md lists that in its fault model. The test keeps its control, also with an origin that feeds nobody, and the case that asks the impossible is deleted.

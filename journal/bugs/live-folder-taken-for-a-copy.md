@@ -7,7 +7,7 @@ It took a clock that had been put back to before `IDENTITY` was written, or a ki
 
 **Cause.** A file counted as written over if its last change was later than the mark's date. The two came from a wall clock at different times. And the new format went into `IDENTITY` before the mark was renewed.
 
-**Fix.** The mark lists those files' times of change, and a folder is a copy if it has one that is not listed ([`disk/original.go`](../../internal/storage/disk/original.go)). So a restore also shows if the clock was put back before it.
+**Fix.** The mark lists those files' times of change, and a folder is a copy if it has one that is not listed (`disk/original.go`). So a restore also shows if the clock was put back before it.
 An earlier release's mark lists none, and goes by its date, except for an `IDENTITY` of format 2. A node renews its mark at every start on its own folder.
 
 **Tests.** `TestAStepOfTheClockChangesNoVerdictOnAFolder`, `TestAFolderIsNoCopyIfItsNodeDiesJustAfterRaisingItsFormat`. Both cases were run again.

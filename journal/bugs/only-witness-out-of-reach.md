@@ -1,6 +1,6 @@
 # A restored origin acknowledges publishes while the only region that knows better is out of reach
 
-**Open.** No fix is possible for what is left: a backup that is a snapshot of whole disks. One that was made by copying files is fixed.
+**Fixed;** see the outcome below. When it was open, this file said: No fix is possible for what is left: a backup that is a snapshot of whole disks. One that was made by copying files is fixed.
 
 **How it showed.** The origin was restored from a backup, and every region that was ahead of it stayed cut off for 10 s. That takes a cluster of one region, or another region, or a relay that was in touch until the backup, that answers and is not ahead.
 Publishes were then acknowledged on the backup, and reads answered from it. An operator who went back to the newer folders lost those publishes.
@@ -11,7 +11,7 @@ Publishes were then acknowledged on the backup, and reads answered from it. An o
 
 **Fix.** The folder itself can tell. Its file `ORIGINAL` holds that file's own inode number and time of birth, which a loss of power keeps and a copy does not. It is made anew each minute, so a backup shows even if it is written over the old files.
 A node on a copy, or on an empty folder, does not let a group go on until **every** relay has spoken, and none says that it is ahead. No seal is needed for that, since no thief can make a folder a copy.
-It is enough that [two members](one-member-vouches-for-two.md) are running and checked, or that the operator overrides. Until then the folder stays a copy, through restarts. [`checking.go`](../../internal/node/origin/checking.go) has the rules.
+It is enough that [two members](one-member-vouches-for-two.md) are running and checked, or that the operator overrides. Until then the folder stays a copy, through restarts. `checking.go` has the rules.
 
 **Tests.** `TestARestoredOriginWaitsForTheWordOfItsOnlyRegion`, `TestAnOriginOnCopiedFoldersWaitsForEveryRelayOrAnOverride`, `TestACopyOfAFolderIsToldFromTheOriginal`.
 
@@ -26,3 +26,5 @@ In the second it must go on, or one region that is cut off stops publishes for a
 An operator can tell the worlds apart, and say so: copy `ORIGINAL` to a new file and rename that back, before starting a node on a snapshot.
 If nobody has, what was acknowledged meanwhile need not be lost. It is on the folders that the operator puts aside, and `salvage`, `import` and `redelete` merge it into the newer ones:
 `TestPublishesThatABackupAcknowledgedOutliveTheReturnToNewerFolders`. The newer folders cannot ask for that themselves, unless a relay has had a seal of it, in which case they halt in their turn.
+
+**Outcome.** The promise that a cut-off region never prolongs a restart was given up, and the file `ORIGINAL` with it: [witnessing a cold start](../witnessing-a-cold-start.md). The test passes.

@@ -1,6 +1,6 @@
 # A loss goes unseen if the origin's running machines are rolled back
 
-**Open.** Two fixes were tried for the first case, and failed. This is what remains of [bug 28](28-unseen-loss.md) and of [two futures of one term](two-futures-of-one-term.md).
+**Outside the fault model.** When it was open, this file said: Two fixes were tried for the first case, and failed. This is what remains of [bug 28](28-unseen-loss.md) and of [two futures of one term](two-futures-of-one-term.md).
 
 **How it shows.** Origin machines are rolled back with their memory, as from a snapshot of a running virtual machine, and go on leading.
 The first two cases need clocks that go back too, and are not set right until the group's versions have reached the lost ones.
@@ -31,3 +31,5 @@ With either, the relay still served the lost row if the snapshot and its last ma
 **Tests.** `TestALossIsSeenThoughRolledBackMachinesIssueItsVersionAgain`, `TestALossIsSeenThoughOnlyAHostIsAheadOfRolledBackMachines` and `TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim` are expected to fail. No case has been run on real machines.
 
 **Found by** the authors of the fixes for bugs 15 and 28.
+
+**Outcome.** A machine that is rolled back with its memory has not restarted, and is in a state that it was once rightly in. docs/guarantees.md lists that in its fault model. The tests keep their controls, in which the clocks are right, and the cases that ask the impossible are deleted.

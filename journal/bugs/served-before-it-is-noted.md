@@ -1,6 +1,6 @@
 # Hosts go backward if the origin loses what they served just before they crashed
 
-**Open.** It is fixed where the relays' disks are well, their connections to the origin are not new, and the relays come back on those disks. Three cases are left. This is one of the windows that [bug 24](24-backward-after-restore.md) left.
+**Fixed;** see the outcome below. When it was open, this file said: It is fixed where the relays' disks are well, their connections to the origin are not new, and the relays come back on those disks. Three cases are left. This is one of the windows that [bug 24](24-backward-after-restore.md) left.
 
 **How it showed.** A region serves a publish, and all its nodes crash within a second or two. The origin is restored from a backup that lacks that publish, and nothing else that the region's folders have noted.
 No other region has it. The nodes start on their own folders, are fed the backup, and serve older versions than before.
@@ -46,3 +46,5 @@ No message or file has changed. An origin from before there were seals gives no 
 In `failing-disks` only a relay whose disk failed as it started exited. `upgrade` and `change-relays` reported hangs and no convergence, and `change-relays` failed lookups. Builds took their cores for a part of both runs. Neither was repeated, so the cause is not shown.
 
 A second tester found nothing against the sealing of rows while repeated claims wait, by reading it and by 15 runs of the test of a killed region. Its own test fails without it.
+
+**Outcome.** All three cases are closed by [witnessing a cold start](../witnessing-a-cold-start.md). A leader feeds no connection that it cannot seal for. Rows from the origin wait for any disk, and a full one gives up its seals. Relays that are missing or emptied hold the origin up. The three tests pass.

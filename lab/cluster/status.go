@@ -27,6 +27,14 @@ func (c *Cluster) Status(ctx context.Context) (*freshetv1.StatusResponse, error)
 	return client.Status(ctx, c.Addresses(scenario.Origin, scenario.TrainingSite), From(c.Operator), c.As.Monitor)
 }
 
+// Resume does what `freshet resume` does.
+func (c *Cluster) Resume(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	_, err := client.Resume(ctx, c.Addresses(scenario.Origin, scenario.TrainingSite), From(c.Operator), c.As.Operator)
+	return err
+}
+
 // await polls the status until a test of it returns nil. If the context ends
 // first, the error says what was last amiss.
 func (c *Cluster) await(ctx context.Context, test func(*freshetv1.StatusResponse) error) error {

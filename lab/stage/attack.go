@@ -66,6 +66,9 @@ func (a *attack) run(ctx context.Context) error {
 }
 
 func (a *attack) harm(node *cluster.Node) (network.Undo, error) {
+	if a.Do.Destroys() || a.Do == scenario.FullDisk {
+		a.harmedFolders.Store(node.Name, true)
+	}
 	switch a.Do {
 	case scenario.Isolate, scenario.Unplug:
 		return a.network.Isolate(node.Machine, a.others(node))

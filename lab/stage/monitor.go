@@ -48,6 +48,7 @@ func (s *stage) monitor(ctx context.Context) {
 		latest := snapshot{usage: map[scenario.Role][]process.Usage{}}
 		if s.cluster != nil {
 			latest.status, _ = s.cluster.Status(ctx) // faults make it fail, and the charts show the gap
+			s.resumeIfAsked(ctx, latest.status)
 		}
 		latest.at = s.now()
 		latest.labCPU = process.OwnCPU()

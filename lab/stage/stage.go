@@ -84,10 +84,11 @@ type stage struct {
 	start   time.Time
 	running atomic.Bool // start is set
 
-	snapshots  []snapshot                      // written only by monitor, and read once it has returned
-	imports    map[*cluster.Node][]importCount // likewise, by watchImports
-	tombstones report.Figures
-	coresBusy  float64 // the share of their time, or zero if that is unknown
+	snapshots     []snapshot                      // written only by monitor, and read once it has returned
+	imports       map[*cluster.Node][]importCount // likewise, by watchImports
+	tombstones    report.Figures
+	coresBusy     float64  // the share of their time, or zero if that is unknown
+	harmedFolders sync.Map // has the name of each node whose folder a fault has destroyed or filled
 
 	mutex      sync.Mutex
 	notes      []string

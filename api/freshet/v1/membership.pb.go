@@ -129,6 +129,158 @@ func (x *InitResponse) GetFounding() bool {
 	return false
 }
 
+type ResumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answer or fail in the same way, but change nothing.
+	DryRun        bool `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ResumeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type ResumeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every group that this node leads, whether or not it was waiting.
+	Groups        []*ResumedGroup `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeResponse) Reset() {
+	*x = ResumeResponse{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeResponse) ProtoMessage() {}
+
+func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
+func (*ResumeResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ResumeResponse) GetGroups() []*ResumedGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type ResumedGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The relays that it was waiting for.
+	Without []string `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"`
+	// The relays that were back after an absence, and that it now feeds with no other relay as a witness.
+	Readmitted    []string `protobuf:"bytes,3,rep,name=readmitted,proto3" json:"readmitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumedGroup) Reset() {
+	*x = ResumedGroup{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumedGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumedGroup) ProtoMessage() {}
+
+func (x *ResumedGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumedGroup.ProtoReflect.Descriptor instead.
+func (*ResumedGroup) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ResumedGroup) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ResumedGroup) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *ResumedGroup) GetReadmitted() []string {
+	if x != nil {
+		return x.Readmitted
+	}
+	return nil
+}
+
 type ReplaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Dead  string                 `protobuf:"bytes,1,opt,name=dead,proto3" json:"dead,omitempty"`
@@ -140,7 +292,7 @@ type ReplaceRequest struct {
 
 func (x *ReplaceRequest) Reset() {
 	*x = ReplaceRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[2]
+	mi := &file_freshet_v1_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +304,7 @@ func (x *ReplaceRequest) String() string {
 func (*ReplaceRequest) ProtoMessage() {}
 
 func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[2]
+	mi := &file_freshet_v1_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +317,7 @@ func (x *ReplaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRequest.ProtoReflect.Descriptor instead.
 func (*ReplaceRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplaceRequest) GetDead() string {
@@ -191,7 +343,7 @@ type ReplaceResponse struct {
 
 func (x *ReplaceResponse) Reset() {
 	*x = ReplaceResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[3]
+	mi := &file_freshet_v1_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +355,7 @@ func (x *ReplaceResponse) String() string {
 func (*ReplaceResponse) ProtoMessage() {}
 
 func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[3]
+	mi := &file_freshet_v1_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +368,7 @@ func (x *ReplaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceResponse.ProtoReflect.Descriptor instead.
 func (*ReplaceResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplaceResponse) GetGroups() []*GroupReplacement {
@@ -238,7 +390,7 @@ type GroupReplacement struct {
 
 func (x *GroupReplacement) Reset() {
 	*x = GroupReplacement{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[4]
+	mi := &file_freshet_v1_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +402,7 @@ func (x *GroupReplacement) String() string {
 func (*GroupReplacement) ProtoMessage() {}
 
 func (x *GroupReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[4]
+	mi := &file_freshet_v1_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +415,7 @@ func (x *GroupReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReplacement.ProtoReflect.Descriptor instead.
 func (*GroupReplacement) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GroupReplacement) GetGroup() uint32 {
@@ -299,7 +451,7 @@ type PlanOverrideRequest struct {
 
 func (x *PlanOverrideRequest) Reset() {
 	*x = PlanOverrideRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[5]
+	mi := &file_freshet_v1_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +463,7 @@ func (x *PlanOverrideRequest) String() string {
 func (*PlanOverrideRequest) ProtoMessage() {}
 
 func (x *PlanOverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[5]
+	mi := &file_freshet_v1_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +476,7 @@ func (x *PlanOverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanOverrideRequest.ProtoReflect.Descriptor instead.
 func (*PlanOverrideRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanOverrideRequest) GetGroups() []uint32 {
@@ -351,7 +503,7 @@ type PlanOverrideResponse struct {
 
 func (x *PlanOverrideResponse) Reset() {
 	*x = PlanOverrideResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[6]
+	mi := &file_freshet_v1_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +515,7 @@ func (x *PlanOverrideResponse) String() string {
 func (*PlanOverrideResponse) ProtoMessage() {}
 
 func (x *PlanOverrideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[6]
+	mi := &file_freshet_v1_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +528,7 @@ func (x *PlanOverrideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanOverrideResponse.ProtoReflect.Descriptor instead.
 func (*PlanOverrideResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanOverrideResponse) GetPlans() map[uint32]*OverridePlan {
@@ -404,7 +556,7 @@ type OverridePlan struct {
 
 func (x *OverridePlan) Reset() {
 	*x = OverridePlan{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[7]
+	mi := &file_freshet_v1_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +568,7 @@ func (x *OverridePlan) String() string {
 func (*OverridePlan) ProtoMessage() {}
 
 func (x *OverridePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[7]
+	mi := &file_freshet_v1_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +581,7 @@ func (x *OverridePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverridePlan.ProtoReflect.Descriptor instead.
 func (*OverridePlan) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OverridePlan) GetAction() string {
@@ -481,7 +633,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	mi := &file_freshet_v1_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +645,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	mi := &file_freshet_v1_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +658,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OverrideRequest) GetAcceptDataLoss() bool {
@@ -540,7 +692,7 @@ type OverrideResponse struct {
 
 func (x *OverrideResponse) Reset() {
 	*x = OverrideResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[9]
+	mi := &file_freshet_v1_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +704,7 @@ func (x *OverrideResponse) String() string {
 func (*OverrideResponse) ProtoMessage() {}
 
 func (x *OverrideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[9]
+	mi := &file_freshet_v1_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +717,7 @@ func (x *OverrideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideResponse.ProtoReflect.Descriptor instead.
 func (*OverrideResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OverrideResponse) GetOutcomes() map[uint32]string {
@@ -587,7 +739,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[10]
+	mi := &file_freshet_v1_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +751,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[10]
+	mi := &file_freshet_v1_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +764,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcceptLossRequest) GetAcceptDataLoss() bool {
@@ -639,7 +791,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[11]
+	mi := &file_freshet_v1_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +803,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[11]
+	mi := &file_freshet_v1_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +816,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptLossResponse) GetOutcomes() map[uint32]string {
@@ -686,7 +838,17 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1a\n" +
-	"\bfounding\x18\x03 \x01(\bR\bfounding\"B\n" +
+	"\bfounding\x18\x03 \x01(\bR\bfounding\"(\n" +
+	"\rResumeRequest\x12\x17\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"B\n" +
+	"\x0eResumeResponse\x120\n" +
+	"\x06groups\x18\x01 \x03(\v2\x18.freshet.v1.ResumedGroupR\x06groups\"^\n" +
+	"\fResumedGroup\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\x12\x1e\n" +
+	"\n" +
+	"readmitted\x18\x03 \x03(\tR\n" +
+	"readmitted\"B\n" +
 	"\x0eReplaceRequest\x12\x12\n" +
 	"\x04dead\x18\x01 \x01(\tR\x04dead\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessor\"G\n" +
@@ -728,14 +890,15 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2,.freshet.v1.AcceptLossResponse.OutcomesEntryR\boutcomes\x1a;\n" +
 	"\rOutcomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xf9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xba\x03\n" +
 	"\x11MembershipService\x129\n" +
 	"\x04Init\x12\x17.freshet.v1.InitRequest\x1a\x18.freshet.v1.InitResponse\x12B\n" +
 	"\aReplace\x12\x1a.freshet.v1.ReplaceRequest\x1a\x1b.freshet.v1.ReplaceResponse\x12Q\n" +
 	"\fPlanOverride\x12\x1f.freshet.v1.PlanOverrideRequest\x1a .freshet.v1.PlanOverrideResponse\x12E\n" +
 	"\bOverride\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponse\x12K\n" +
 	"\n" +
-	"AcceptLoss\x12\x1d.freshet.v1.AcceptLossRequest\x1a\x1e.freshet.v1.AcceptLossResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
+	"AcceptLoss\x12\x1d.freshet.v1.AcceptLossRequest\x1a\x1e.freshet.v1.AcceptLossResponse\x12?\n" +
+	"\x06Resume\x12\x19.freshet.v1.ResumeRequest\x1a\x1a.freshet.v1.ResumeResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
 var (
 	file_freshet_v1_membership_proto_rawDescOnce sync.Once
@@ -749,45 +912,51 @@ func file_freshet_v1_membership_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_membership_proto_rawDescData
 }
 
-var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_freshet_v1_membership_proto_goTypes = []any{
 	(*InitRequest)(nil),          // 0: freshet.v1.InitRequest
 	(*InitResponse)(nil),         // 1: freshet.v1.InitResponse
-	(*ReplaceRequest)(nil),       // 2: freshet.v1.ReplaceRequest
-	(*ReplaceResponse)(nil),      // 3: freshet.v1.ReplaceResponse
-	(*GroupReplacement)(nil),     // 4: freshet.v1.GroupReplacement
-	(*PlanOverrideRequest)(nil),  // 5: freshet.v1.PlanOverrideRequest
-	(*PlanOverrideResponse)(nil), // 6: freshet.v1.PlanOverrideResponse
-	(*OverridePlan)(nil),         // 7: freshet.v1.OverridePlan
-	(*OverrideRequest)(nil),      // 8: freshet.v1.OverrideRequest
-	(*OverrideResponse)(nil),     // 9: freshet.v1.OverrideResponse
-	(*AcceptLossRequest)(nil),    // 10: freshet.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 11: freshet.v1.AcceptLossResponse
-	nil,                          // 12: freshet.v1.PlanOverrideResponse.PlansEntry
-	nil,                          // 13: freshet.v1.OverrideResponse.OutcomesEntry
-	nil,                          // 14: freshet.v1.AcceptLossResponse.OutcomesEntry
+	(*ResumeRequest)(nil),        // 2: freshet.v1.ResumeRequest
+	(*ResumeResponse)(nil),       // 3: freshet.v1.ResumeResponse
+	(*ResumedGroup)(nil),         // 4: freshet.v1.ResumedGroup
+	(*ReplaceRequest)(nil),       // 5: freshet.v1.ReplaceRequest
+	(*ReplaceResponse)(nil),      // 6: freshet.v1.ReplaceResponse
+	(*GroupReplacement)(nil),     // 7: freshet.v1.GroupReplacement
+	(*PlanOverrideRequest)(nil),  // 8: freshet.v1.PlanOverrideRequest
+	(*PlanOverrideResponse)(nil), // 9: freshet.v1.PlanOverrideResponse
+	(*OverridePlan)(nil),         // 10: freshet.v1.OverridePlan
+	(*OverrideRequest)(nil),      // 11: freshet.v1.OverrideRequest
+	(*OverrideResponse)(nil),     // 12: freshet.v1.OverrideResponse
+	(*AcceptLossRequest)(nil),    // 13: freshet.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 14: freshet.v1.AcceptLossResponse
+	nil,                          // 15: freshet.v1.PlanOverrideResponse.PlansEntry
+	nil,                          // 16: freshet.v1.OverrideResponse.OutcomesEntry
+	nil,                          // 17: freshet.v1.AcceptLossResponse.OutcomesEntry
 }
 var file_freshet_v1_membership_proto_depIdxs = []int32{
-	4,  // 0: freshet.v1.ReplaceResponse.groups:type_name -> freshet.v1.GroupReplacement
-	12, // 1: freshet.v1.PlanOverrideResponse.plans:type_name -> freshet.v1.PlanOverrideResponse.PlansEntry
-	13, // 2: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
-	14, // 3: freshet.v1.AcceptLossResponse.outcomes:type_name -> freshet.v1.AcceptLossResponse.OutcomesEntry
-	7,  // 4: freshet.v1.PlanOverrideResponse.PlansEntry.value:type_name -> freshet.v1.OverridePlan
-	0,  // 5: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
-	2,  // 6: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
-	5,  // 7: freshet.v1.MembershipService.PlanOverride:input_type -> freshet.v1.PlanOverrideRequest
-	8,  // 8: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
-	10, // 9: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.AcceptLossRequest
-	1,  // 10: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
-	3,  // 11: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
-	6,  // 12: freshet.v1.MembershipService.PlanOverride:output_type -> freshet.v1.PlanOverrideResponse
-	9,  // 13: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
-	11, // 14: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.AcceptLossResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	4,  // 0: freshet.v1.ResumeResponse.groups:type_name -> freshet.v1.ResumedGroup
+	7,  // 1: freshet.v1.ReplaceResponse.groups:type_name -> freshet.v1.GroupReplacement
+	15, // 2: freshet.v1.PlanOverrideResponse.plans:type_name -> freshet.v1.PlanOverrideResponse.PlansEntry
+	16, // 3: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
+	17, // 4: freshet.v1.AcceptLossResponse.outcomes:type_name -> freshet.v1.AcceptLossResponse.OutcomesEntry
+	10, // 5: freshet.v1.PlanOverrideResponse.PlansEntry.value:type_name -> freshet.v1.OverridePlan
+	0,  // 6: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
+	5,  // 7: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
+	8,  // 8: freshet.v1.MembershipService.PlanOverride:input_type -> freshet.v1.PlanOverrideRequest
+	11, // 9: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
+	13, // 10: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.AcceptLossRequest
+	2,  // 11: freshet.v1.MembershipService.Resume:input_type -> freshet.v1.ResumeRequest
+	1,  // 12: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
+	6,  // 13: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
+	9,  // 14: freshet.v1.MembershipService.PlanOverride:output_type -> freshet.v1.PlanOverrideResponse
+	12, // 15: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
+	14, // 16: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.AcceptLossResponse
+	3,  // 17: freshet.v1.MembershipService.Resume:output_type -> freshet.v1.ResumeResponse
+	12, // [12:18] is the sub-list for method output_type
+	6,  // [6:12] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_membership_proto_init() }
@@ -801,7 +970,7 @@ func file_freshet_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_membership_proto_rawDesc), len(file_freshet_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

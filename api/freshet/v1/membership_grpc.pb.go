@@ -24,6 +24,7 @@ const (
 	MembershipService_PlanOverride_FullMethodName = "/freshet.v1.MembershipService/PlanOverride"
 	MembershipService_Override_FullMethodName     = "/freshet.v1.MembershipService/Override"
 	MembershipService_AcceptLoss_FullMethodName   = "/freshet.v1.MembershipService/AcceptLoss"
+	MembershipService_Resume_FullMethodName       = "/freshet.v1.MembershipService/Resume"
 )
 
 // MembershipServiceClient is the client API for MembershipService service.
@@ -52,6 +53,9 @@ type MembershipServiceClient interface {
 	// region no rows because it holds publishes which they have lost, as after a
 	// restore from a backup. The group's rows then replace the region's.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
+	// Resume has the groups that this node leads stop waiting for relays after a cold start. The caller
+	// vouches that the origin is on its newest disks. FAILED_PRECONDITION says that a relay shows otherwise.
+	Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error)
 }
 
 type membershipServiceClient struct {
@@ -112,6 +116,16 @@ func (c *membershipServiceClient) AcceptLoss(ctx context.Context, in *AcceptLoss
 	return out, nil
 }
 
+func (c *membershipServiceClient) Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResumeResponse)
+	err := c.cc.Invoke(ctx, MembershipService_Resume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServiceServer is the server API for MembershipService service.
 // All implementations must embed UnimplementedMembershipServiceServer
 // for forward compatibility.
@@ -138,6 +152,9 @@ type MembershipServiceServer interface {
 	// region no rows because it holds publishes which they have lost, as after a
 	// restore from a backup. The group's rows then replace the region's.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
+	// Resume has the groups that this node leads stop waiting for relays after a cold start. The caller
+	// vouches that the origin is on its newest disks. FAILED_PRECONDITION says that a relay shows otherwise.
+	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
 	mustEmbedUnimplementedMembershipServiceServer()
 }
 
@@ -162,6 +179,9 @@ func (UnimplementedMembershipServiceServer) Override(context.Context, *OverrideR
 }
 func (UnimplementedMembershipServiceServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedMembershipServiceServer) Resume(context.Context, *ResumeRequest) (*ResumeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resume not implemented")
 }
 func (UnimplementedMembershipServiceServer) mustEmbedUnimplementedMembershipServiceServer() {}
 func (UnimplementedMembershipServiceServer) testEmbeddedByValue()                           {}
@@ -274,6 +294,24 @@ func _MembershipService_AcceptLoss_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MembershipService_Resume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResumeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServiceServer).Resume(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipService_Resume_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServiceServer).Resume(ctx, req.(*ResumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // MembershipService_ServiceDesc is the grpc.ServiceDesc for MembershipService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -300,6 +338,10 @@ var MembershipService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptLoss",
 			Handler:    _MembershipService_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "Resume",
+			Handler:    _MembershipService_Resume_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -19,7 +19,20 @@ func (c *Copy) Admit(now time.Duration, peer *replica.Peer, request *wire.Subscr
 	if peer.Remote.Role != replica.Relay || !slices.Contains(c.node.options.Regions, peer.Remote.Site) {
 		return false
 	}
-	return !c.isBehind(now, peer, request, theirs) && !c.withholdsFrom(peer.Remote.Site) && !c.withheld
+	if c.isBehind(now, peer, request, theirs) || c.withholdsFrom(peer.Remote.Site) || c.withheld {
+		return false
+	}
+	return c.sealsFor(peer)
+}
+
+// sealsFor reports whether rows for a relay would go with their seals. On a new connection they would not, until
+// the relay's first claims have been judged. It could then serve a version that its folder does not know of.
+func (c *Copy) sealsFor(peer *replica.Peer) bool {
+	if c.node.options.Seal == nil {
+		return true
+	}
+	newest := c.node.sealsFor(peer)
+	return newest != nil && newest(c.ID.Group(c.Options.Shape().Groups)) != history.Seal{}
 }
 
 // Subscription is a relay's request to be fed, as Options.Admit sees it.

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // WitnessesToHalt is how many relays must be ahead of a group, with no proof, before it stops for everybody.
@@ -35,11 +36,37 @@ type testimonies struct {
 }
 
 type testifier struct {
-	byGroup [][]history.Thrice[Testimony]
+	byGroup     [][]history.Thrice[Testimony]
+	hasVersions bool
+	// listed is what Options.Listed last said. The claims of a relay that is not listed count for nothing.
+	listed bool
 	// firstHeard is when the connection's first claims came.
 	firstHeard time.Duration
 	// lacked is the claims whose rows the relay is about to be told to set aside.
 	lacked []*wire.Claim
+	// wanted says that the relay is about to be asked for its claims. open is the question that it has yet
+	// to answer, if any, and answered the last that it did, at answeredAt.
+	wanted     bool
+	open       *question
+	answered   question
+	answeredAt time.Duration
+}
+
+// question is a request for a relay's present claims.
+type question struct {
+	at time.Duration
+	// seals are the last that were sent with it or before it. The relay saves those before it answers.
+	seals map[int]history.Seal
+}
+
+// Testifier is what a connected relay has shown of its folder, for one group.
+type Testifier struct {
+	// HasSeal says that it has one of the group's seals straight from the origin, and HasVersions that it has rows or marks of any group.
+	HasSeal, HasVersions bool
+	// AskedAt and AnsweredAt are those of the last question that it has answered, or zero; see [Node.AskForClaims].
+	AskedAt, AnsweredAt time.Duration
+	// Saved is a version of which its folder had the seal by then.
+	Saved row.Version
 }
 
 func (n *Node) claimHooks() replica.PeerHooks {
@@ -60,6 +87,7 @@ func (n *Node) claimHooks() replica.PeerHooks {
 			}
 			t.mu.Unlock()
 			peer.WriteSeals(turn, frame, n.sealsFor(peer))
+			n.writeQuestion(turn.Now, peer, frame)
 		},
 		WriteTrailer: func(peer *replica.Peer, frame *wire.Frame) { peer.SealRows(frame, n.sealsFor(peer)) },
 	}
@@ -69,20 +97,27 @@ func (n *Node) claimHooks() replica.PeerHooks {
 func (n *Node) sealsFor(peer *replica.Peer) replica.NewestSeals {
 	n.testimonies.mu.Lock()
 	relay := n.testimonies.byPeer[peer]
+	listed := relay != nil && relay.listed
+	var firstHeard time.Duration
+	if listed {
+		firstHeard = relay.firstHeard
+	}
 	n.testimonies.mu.Unlock()
-	if relay == nil || n.options.Seal == nil || peer.Removed() {
+	if !listed || n.options.Seal == nil || peer.Removed() {
 		return nil
 	}
-	return func(group int) history.Seal { return n.options.Seal(group, peer.Remote, relay.firstHeard) }
+	return func(group int) history.Seal { return n.options.Seal(group, peer.Remote, firstHeard) }
 }
 
 func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
-	if frame.Claims == nil || peer.Remote.Role != replica.Relay || !slices.Contains(n.options.Regions, peer.Remote.Site) {
+	if peer.Remote.Role != replica.Relay || !slices.Contains(n.options.Regions, peer.Remote.Site) {
 		return
 	}
-	if listed := n.options.Listed; listed != nil && !listed(peer.Remote.Name, peer.Remote.Site) {
+	if frame.Claims == nil {
+		n.listIfUnlisted(now, peer)
 		return
 	}
+	listed := n.isListed(peer)
 	// A relay names a few terms for each group. Judging more would only cost the groups time.
 	const mostPerGroup = 64
 	relay := &testifier{byGroup: make([][]history.Thrice[Testimony], n.options.Shape().Groups), firstHeard: now}
@@ -97,11 +132,35 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	n.testimonies.mu.Lock()
 	defer n.testimonies.mu.Unlock()
 	if earlier := n.testimonies.byPeer[peer]; earlier != nil {
-		relay.firstHeard = earlier.firstHeard
+		earlier.byGroup = relay.byGroup
+		relay = earlier
+	}
+	relay.listed = listed
+	relay.hasVersions = len(frame.Claims.Claims) > 0
+	if frame.AnswersForClaims && relay.open != nil {
+		relay.answered, relay.answeredAt, relay.open = *relay.open, now, nil
 	}
 	if !peer.Closed() {
 		n.testimonies.byPeer[peer] = relay
 	}
+}
+
+func (n *Node) isListed(peer *replica.Peer) bool {
+	return n.options.Listed == nil || n.options.Listed(peer.Remote.Name, peer.Remote.Site)
+}
+
+// listIfUnlisted lets the claims of a relay count that has come to be listed since it made them. It may have no reason to repeat them.
+func (n *Node) listIfUnlisted(now time.Duration, peer *replica.Peer) {
+	n.testimonies.mu.Lock()
+	relay := n.testimonies.byPeer[peer]
+	unlisted := relay != nil && !relay.listed
+	n.testimonies.mu.Unlock()
+	if !unlisted || !n.isListed(peer) {
+		return
+	}
+	n.testimonies.mu.Lock()
+	defer n.testimonies.mu.Unlock()
+	relay.listed, relay.firstHeard = true, now
 }
 
 // eachTestifier calls do for each connected relay that has made its claims, by its newest connection.
@@ -110,7 +169,7 @@ func (n *Node) eachTestifier(do func(name string, relay *testifier)) {
 	n.testimonies.mu.Lock()
 	defer n.testimonies.mu.Unlock()
 	for _, peer := range peers {
-		if relay := n.testimonies.byPeer[peer]; relay != nil && !seen[peer.Remote.Name] && !peer.Removed() {
+		if relay := n.testimonies.byPeer[peer]; relay != nil && relay.listed && !seen[peer.Remote.Name] && !peer.Removed() {
 			seen[peer.Remote.Name] = true
 			do(peer.Remote.Name, relay)
 		}
@@ -127,11 +186,41 @@ func (n *Node) Testimonies(group int) (all []Testimony) {
 	return all
 }
 
-// Testifiers names the connected relays that have made their claims.
-func (n *Node) Testifiers() map[string]bool {
-	names := map[string]bool{}
-	n.eachTestifier(func(name string, _ *testifier) { names[name] = true })
-	return names
+// Testifiers returns the connected relays that have made their claims, by name.
+func (n *Node) Testifiers(group int) map[string]Testifier {
+	all := map[string]Testifier{}
+	isDirectSeal := func(kept history.Thrice[Testimony]) bool { return kept.Get().Kind == wire.Claim_KIND_SEALED }
+	n.eachTestifier(func(name string, relay *testifier) {
+		all[name] = Testifier{
+			HasSeal:     slices.ContainsFunc(relay.byGroup[group], isDirectSeal),
+			HasVersions: relay.hasVersions,
+			AskedAt:     relay.answered.at,
+			AnsweredAt:  relay.answeredAt,
+			Saved:       relay.answered.seals[group].Version,
+		}
+	})
+	return all
+}
+
+// AskForClaims has each of those relays list its claims again, unless it was asked since some time, or has yet to answer.
+func (n *Node) AskForClaims(since time.Duration) {
+	n.eachTestifier(func(_ string, relay *testifier) {
+		if relay.open == nil && relay.answered.at < since {
+			relay.wanted = true
+		}
+	})
+}
+
+func (n *Node) writeQuestion(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
+	if frame.Ping == 0 {
+		return
+	}
+	n.testimonies.mu.Lock()
+	defer n.testimonies.mu.Unlock()
+	if relay := n.testimonies.byPeer[peer]; relay != nil && relay.wanted {
+		relay.wanted, relay.open = false, &question{at: now, seals: peer.SealsSent()}
+		frame.AsksForClaims = true
+	}
 }
 
 // AskToSetAside tells a relay that a group lacks rows which it holds. The message may be lost.
@@ -152,6 +241,13 @@ func (c *Copy) SetWitnesses(now time.Duration, witnesses []replica.Doubt, halted
 	c.witnesses, c.halted = witnesses, halted
 	c.SetDoubts(now, witnesses)
 	c.EndOutboundIf(func(out *replica.Outbound) bool { return c.withholdsFrom(out.Peer.Remote.Site) })
+}
+
+// EndFeedTo ends the copy's session with a relay, if it has one.
+func (c *Copy) EndFeedTo(relay string) {
+	c.Lock()
+	defer c.Unlock()
+	c.EndOutboundIf(func(out *replica.Outbound) bool { return out.Peer.Remote.Name == relay })
 }
 
 // withholdsFrom reports whether the copy may not vouch for a region's copies.

@@ -16,7 +16,7 @@ import (
 
 // A relay tells every origin node how far its copies have got, whether or not that node leads or feeds it.
 // So the origin finds out that it is behind before it feeds anybody, and even while a group has no leader;
-// see package lineage. Claims are sent on each new connection, and then only when they may be news.
+// see package lineage. Claims are sent on each new connection, and then when they may be news, or are asked for.
 
 const (
 	// listClaimsEvery is how often a relay looks at its copies' claims.
@@ -42,6 +42,10 @@ type claimant struct {
 	// latest is for new connections.
 	latest *wire.Claims
 	sent   map[*replica.Peer]claimsSent
+	// begun counts the lists that have been begun, and finished is the number of latest.
+	// asked has, for each origin node that awaits an answer, the first list that was begun after its question.
+	begun, finished uint64
+	asked           map[*replica.Peer]uint64
 }
 
 // claimsSent is the news as of a connection's last claims, those claims, and when they left.
@@ -58,10 +62,31 @@ func differOnlyInVersions(a, b *wire.Claims) bool {
 	return a.KeepsSeals == b.KeepsSeals && slices.EqualFunc(a.Claims, b.Claims, alike) && slices.EqualFunc(terms(a), terms(b), sameTerm)
 }
 
+// beginList reports whether it is time for a new list.
+func (c *claimant) beginList(now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.latest != nil && now < c.nextList {
+		return false
+	}
+	c.begun++
+	c.nextList = now + listClaimsEvery
+	return true
+}
+
+// hearQuestion has the claims listed again at the next tick, for an origin node that has asked.
+func (c *claimant) hearQuestion(now time.Duration, peer *replica.Peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !peer.Closed() {
+		c.asked[peer], c.nextList = c.begun+1, now
+	}
+}
+
 // listClaims gives each group, kind and term its highest claim. It takes each copy's lock.
 func (n *Node) listClaims(now time.Duration) {
 	c := &n.claimant
-	if c.latest != nil && now < c.nextList {
+	if !c.beginList(now) {
 		return
 	}
 	type key struct {
@@ -92,7 +117,7 @@ func (n *Node) listClaims(now time.Duration) {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.latest, c.nextList = listed, now+listClaimsEvery
+	c.latest, c.finished = listed, c.begun
 	due := !routine || !c.routine || now-c.newsAt >= repeatClaimsAfter
 	if c.news == nil || due && !proto.Equal(listed, c.news) {
 		c.news, c.newsAt = listed, now
@@ -121,11 +146,13 @@ func (n *Node) listSeals() (listed []*wire.Claim, complete bool) {
 func (n *Node) claimHooks() replica.PeerHooks {
 	c := &n.claimant
 	c.sent = map[*replica.Peer]claimsSent{}
+	c.asked = map[*replica.Peer]uint64{}
 	return replica.PeerHooks{
 		Disconnected: func(peer *replica.Peer) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			delete(c.sent, peer)
+			delete(c.asked, peer)
 		},
 		WriteHeader: func(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 			peer.WriteSeals(turn, frame, n.SealsToPassOn(peer))
@@ -135,6 +162,12 @@ func (n *Node) claimHooks() replica.PeerHooks {
 			rest := min(framesPerClaims*peer.FrameWait(turn.Now), longestClaimsRest)
 			c.mu.Lock()
 			defer c.mu.Unlock()
+			if list, asked := c.asked[peer]; asked && c.finished >= list {
+				delete(c.asked, peer)
+				frame.Claims, frame.AnswersForClaims = c.latest, true
+				c.sent[peer] = claimsSent{c.news, c.latest, turn.Now}
+				return
+			}
 			last := c.sent[peer]
 			if last.news == c.news || peer.Closed() {
 				return
@@ -147,6 +180,9 @@ func (n *Node) claimHooks() replica.PeerHooks {
 		ReadHeader: func(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
 			n.KeepSeals(now, peer, frame.Claims)
 			if peer.Remote.Role == replica.Origin {
+				if frame.AsksForClaims {
+					c.hearQuestion(now, peer)
+				}
 				for _, lacked := range frame.Claims.GetClaims() {
 					n.setAside(lacked)
 				}

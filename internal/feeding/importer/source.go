@@ -67,6 +67,9 @@ func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer
 // chooseImport keeps one session with another site, if this relay is the region's importer.
 func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	offers := func(peer *replica.Peer) bool {
+		if peer.Remote.Role == replica.Origin && c.Node.SealsStuck() {
+			return false // as if cut off from the origin
+		}
 		return !peer.Local() && peer.Offered().Feeds.Has(c.ID) && c.mayImportFrom(peer) && !c.passesOver(now, peer)
 	}
 	current := c.RemoteInbound()

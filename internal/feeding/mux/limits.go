@@ -3,9 +3,11 @@ package mux
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -85,24 +87,34 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 	return nil
 }
 
+// restingOnSeals are the fields that a relay may act on only once its seals are saved: any
+// that can hold a version, and the question whose answer says that they are.
+var restingOnSeals = []protowire.Number{frameField("messages"), frameField("part"), frameField("asks_for_claims")}
+
+func frameField(name protoreflect.Name) protowire.Number {
+	return new(wire.Frame).ProtoReflect().Descriptor().Fields().ByName(name).Number()
+}
+
 // ClaimsIn decodes only the claims of a frame. It returns nil if there are none, or if Receive would refuse them.
-func (c *Conn) ClaimsIn(encoded []byte) *wire.Claims {
+// It also reports whether the frame has any field of restingOnSeals.
+func (c *Conn) ClaimsIn(encoded []byte) (_ *wire.Claims, restsOnSeals bool) {
 	var fields []byte
 	for rest := encoded; len(rest) > 0; {
 		field, _, length := protowire.ConsumeField(rest)
 		if length < 0 || field == claimsField && len(fields)+length > c.options.MaxReport {
-			return nil
+			return nil, restsOnSeals
 		}
 		if field == claimsField {
 			fields = append(fields, rest[:length]...)
 		}
+		restsOnSeals = restsOnSeals || slices.Contains(restingOnSeals, field)
 		rest = rest[length:]
 	}
 	var frame wire.Frame
 	if len(fields) == 0 || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(fields, &frame) != nil {
-		return nil
+		return nil, restsOnSeals
 	}
-	return frame.Claims
+	return frame.Claims, restsOnSeals
 }
 
 // outboxOverflows reports whether more messages wait than several times what the sessions of a sound peer can need.

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
@@ -20,8 +22,8 @@ import (
 // Invariant: a relay that says it keeps seals has one for every row and mark. So no frame has those without their
 // seal, and a relay whose folder has versions from before there were seals does not say so, until it has had a later seal.
 //
-// So a relay whose folder has a frame's seals before the frame is received serves and passes on no version that
-// a crash could make it forget; see [Peer.KeepSealsAhead].
+// Invariant: a relay takes no row or mark from the origin until its folder has the seal; see [Peer.KeepSealsAhead].
+// So every version that a region has had is known to the folder of the relay that imported it, which a cold start of the origin asks.
 
 const (
 	// Of news that no row or mark brings, a sender tells at once. It then rests for sealRest, or for long
@@ -43,6 +45,7 @@ type sealing struct {
 	heard map[int]heardSeal
 	// incomplete says that the folder had versions and no seals, and that no origin node has sent one since.
 	incomplete bool
+	stuck      atomic.Bool
 }
 
 type heardSeal struct {
@@ -141,16 +144,24 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 	}
 }
 
-// KeepSealsAhead takes only the seals of a frame, and reports whether it has any. If so, a relay's driver
-// saves [Node.Seals] before it calls Receive with this frame or a later one. It must not run beside Receive.
-func (p *Peer) KeepSealsAhead(now time.Duration, frame []byte) bool {
-	claims := p.ClaimsIn(frame)
+// KeepSealsAhead takes only the seals of a frame from an origin node. If it kept any, a relay's driver saves [Node.Seals].
+// If mustWait is set, the driver calls Receive only once every such save so far has succeeded: a row's seal
+// may have come in an earlier frame. Other frames need not wait, so a relay with a broken disk stays in touch.
+// It must not run beside Receive.
+func (p *Peer) KeepSealsAhead(now time.Duration, frame []byte) (kept, mustWait bool) {
+	claims, mustWait := p.ClaimsIn(frame)
 	if len(claims.GetSeals()) == 0 || feed.CheckClaims(claims) != nil {
-		return false
+		return false, mustWait
 	}
 	p.node.KeepSeals(now, p, claims)
-	return true
+	return true, mustWait
 }
+
+// SetSealsStuck says whether the node's driver cannot save its seals for now, and reports whether that is news.
+func (n *Node) SetSealsStuck(stuck bool) (changed bool) { return n.sealing.stuck.Swap(stuck) != stuck }
+
+// SealsStuck reports whether rows from the origin would only wait for the disk, so that another relay had better import them.
+func (n *Node) SealsStuck() bool { return n.sealing.stuck.Load() }
 
 // SealsToPassOn returns this relay's newest seals, or nil unless the peer is a relay that it feeds.
 func (n *Node) SealsToPassOn(to *Peer) NewestSeals {
@@ -177,6 +188,9 @@ type sealsSent struct {
 	byGroup   map[int]history.Seal
 	restUntil time.Duration
 }
+
+// SealsSent returns the last seal of each group that the peer has been sent. Call it only while a frame is being written.
+func (p *Peer) SealsSent() map[int]history.Seal { return maps.Clone(p.sealsSent.byGroup) }
 
 // WriteSeals adds to a frame's header the seals that the peer has not had, unless the connection is resting.
 func (p *Peer) WriteSeals(turn mux.Turn, frame *wire.Frame, newest NewestSeals) {

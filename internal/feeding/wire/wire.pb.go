@@ -134,6 +134,10 @@ type Frame struct {
 	// The other way: the groups and terms of which the relay should set its rows aside.
 	// To a relay from any sender: newer seals.
 	Claims *Claims `protobuf:"bytes,160,opt,name=claims,proto3" json:"claims,omitempty"`
+	// From an origin node: the relay is to save the seals that it has been sent so far, and then list its claims anew.
+	AsksForClaims bool `protobuf:"varint,161,opt,name=asks_for_claims,json=asksForClaims,proto3" json:"asks_for_claims,omitempty"`
+	// From a relay: `claims` is its answer to that.
+	AnswersForClaims bool `protobuf:"varint,162,opt,name=answers_for_claims,json=answersForClaims,proto3" json:"answers_for_claims,omitempty"`
 	// The next bytes of an encoded Frame with one message, which was too long for a thin connection; see mux/parts.go.
 	// Only for a node whose hello says that it joins parts.
 	Part []byte `protobuf:"bytes,170,opt,name=part,proto3" json:"part,omitempty"`
@@ -313,6 +317,20 @@ func (x *Frame) GetClaims() *Claims {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *Frame) GetAsksForClaims() bool {
+	if x != nil {
+		return x.AsksForClaims
+	}
+	return false
+}
+
+func (x *Frame) GetAnswersForClaims() bool {
+	if x != nil {
+		return x.AnswersForClaims
+	}
+	return false
 }
 
 func (x *Frame) GetPart() []byte {
@@ -3696,7 +3714,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\xe6\x06\n" +
+	"wire.proto\x12\ffreshet.wire\"\xbe\a\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -3721,7 +3739,9 @@ const file_wire_proto_rawDesc = "" +
 	"forwarding\x18\x8c\x01 \x01(\v2\x18.freshet.wire.ForwardingR\n" +
 	"forwarding\x123\n" +
 	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\x12-\n" +
-	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\x12\x13\n" +
+	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\x12'\n" +
+	"\x0fasks_for_claims\x18\xa1\x01 \x01(\bR\rasksForClaims\x12-\n" +
+	"\x12answers_for_claims\x18\xa2\x01 \x01(\bR\x10answersForClaims\x12\x13\n" +
 	"\x04part\x18\xaa\x01 \x01(\fR\x04part\x12\x1c\n" +
 	"\tlast_part\x18\xab\x01 \x01(\bR\blastPart\x12,\n" +
 	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\":\n" +

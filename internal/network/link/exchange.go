@@ -71,8 +71,8 @@ type Exchange struct {
 	LacksCatalog     func() bool
 	WithholdsCatalog func(relay replica.Identity) bool
 
-	// SaveSeals, if set before Run, asks for the node's seals to be saved. It returns a channel that will soon be
-	// closed, or nil. A frame that brings seals waits for that, and so do those behind it; see sealed.go.
+	// SaveSeals, if set before Run, asks for the node's seals to be saved. It returns a channel that is
+	// closed once they are. Rows from the origin wait for that; see sealed.go.
 	SaveSeals func() <-chan struct{}
 
 	// NoteRefused, if set before Run, is told of a caller that fails its greeting, or gives way to one of its name at another address.

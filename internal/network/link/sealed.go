@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"time"
 
@@ -9,18 +10,20 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
-// A relay saves a frame's seals before it takes in the frame's rows; see replica/seals.go. One sync for each
+// A relay saves the origin's seals before it takes in the origin's rows; see replica/seals.go. One sync for each
 // frame would be far too slow. So while a frame waits, the connection is read on, and one save serves all that come meanwhile.
 
 const (
 	// mostHeld is about how many bytes of frames may wait on one connection. Each counts as heldOverhead more than it has.
 	mostHeld     = 4 << 20
 	heldOverhead = 128
+	// heldAfterEnd keeps a disk that hangs from holding on to a broken connection.
+	heldAfterEnd = 200 * time.Millisecond
 )
 
 // sealedPeer is a peer whose frames can bring seals. See [replica.Peer].
 type sealedPeer interface {
-	KeepSealsAhead(now time.Duration, frame []byte) bool
+	KeepSealsAhead(now time.Duration, frame []byte) (kept, mustWait bool)
 }
 
 var _ sealedPeer = (*replica.Peer)(nil)
@@ -28,14 +31,19 @@ var _ sealedPeer = (*replica.Peer)(nil)
 // holdForSeals returns a session's hold, or nil if its frames wait for nothing.
 func (x *Exchange) holdForSeals(from peer, remote replica.Identity) func(frame []byte) <-chan struct{} {
 	sealed, ok := from.(sealedPeer)
-	if !ok || x.SaveSeals == nil || remote.Role == replica.Host {
+	if !ok || x.SaveSeals == nil || remote.Role != replica.Origin {
 		return nil
 	}
+	var lastSave <-chan struct{}
 	return func(frame []byte) <-chan struct{} {
-		if !sealed.KeepSealsAhead(clock.Now(), frame) {
+		kept, mustWait := sealed.KeepSealsAhead(clock.Now(), frame)
+		if kept {
+			lastSave = x.SaveSeals()
+		}
+		if !mustWait {
 			return nil
 		}
-		return x.SaveSeals()
+		return lastSave
 	}
 }
 
@@ -57,7 +65,10 @@ func (f heldFrame) due() bool {
 // readHeldFrames is readFrames, but delivers each frame only once the channel that hold gave for it, if any, is closed.
 // Frames keep their order, and hold never runs beside deliver. It reads on only while it has nothing to deliver, so
 // a slow receiver still slows its sender. interrupt must make reads of the stream fail.
-func readHeldFrames(stream io.Reader, interrupt func(error), hold func(frame []byte) <-chan struct{}, deliver func(frame []byte) error) error {
+// Frames that still wait are dropped when ctx ends, or heldAfterEnd after the stream has.
+func readHeldFrames(
+	ctx context.Context, stream io.Reader, interrupt func(error), hold func(frame []byte) <-chan struct{}, deliver func(frame []byte) error,
+) error {
 	frames := make(chan []byte)
 	var ended error // set before frames is closed
 	go func() {
@@ -67,17 +78,21 @@ func readHeldFrames(stream io.Reader, interrupt func(error), hold func(frame []b
 			return nil
 		})
 	}()
+	abandon := func(err error) error {
+		interrupt(err)
+		for range frames { // the socket may not be closed under a read
+		}
+		return err
+	}
 	var queue []heldFrame
+	var overdue <-chan time.Time
 	for held, open := 0, true; open || len(queue) > 0; {
 		if len(queue) > 0 && queue[0].due() {
 			frame := queue[0].bytes
 			queue[0] = heldFrame{}
 			queue, held = queue[1:], held-len(frame)-heldOverhead
 			if err := deliver(frame); err != nil {
-				interrupt(err)
-				for range frames { // the socket may not be closed under a read
-				}
-				return err
+				return abandon(err)
 			}
 			continue
 		}
@@ -91,9 +106,15 @@ func readHeldFrames(stream io.Reader, interrupt func(error), hold func(frame []b
 		}
 		select {
 		case <-until:
+		case <-ctx.Done():
+			return abandon(context.Cause(ctx))
+		case <-overdue:
+			return ended
 		case frame, more := <-incoming:
-			if open = more; more {
+			if more {
 				queue, held = append(queue, heldFrame{frame, hold(frame)}), held+len(frame)+heldOverhead
+			} else {
+				open, overdue = false, time.After(heldAfterEnd)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -22,7 +23,7 @@ func newHeldStream(holds map[byte]chan struct{}) *heldStream {
 	from, to := io.Pipe()
 	s := &heldStream{PipeWriter: to, ended: make(chan error, 1)}
 	go func() {
-		s.ended <- readHeldFrames(from, func(err error) { from.CloseWithError(err) }, func(frame []byte) <-chan struct{} {
+		s.ended <- readHeldFrames(context.Background(), from, func(err error) { from.CloseWithError(err) }, func(frame []byte) <-chan struct{} {
 			s.seen = append(s.seen, frame[0])
 			return holds[frame[0]]
 		}, func(frame []byte) error {
@@ -85,6 +86,17 @@ func TestOnlySoManyFramesWaitForASave(t *testing.T) {
 		close(saved)
 		if err := <-s.ended; !errors.Is(err, errBadFrame) || len(s.delivered) != 2*fit+1 {
 			t.Errorf("it ended with %v after %d frames, want the bad one after %d", err, len(s.delivered), 2*fit+1)
+		}
+	})
+}
+
+func TestABrokenConnectionEndsThoughItsFramesWaitForADiskThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newHeldStream(map[byte]chan struct{}{'B': make(chan struct{})})
+		s.send("aBc")
+		_ = s.Close()
+		if err := <-s.ended; !errors.Is(err, io.EOF) || string(s.delivered) != "a" {
+			t.Errorf("it ended with %v, and delivered %q", err, s.delivered)
 		}
 	})
 }

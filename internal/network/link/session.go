@@ -159,7 +159,7 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		return err
 	}
 	if s.hold != nil {
-		return readHeldFrames(s.socket.stream(), s.socket.fail, s.hold, deliver)
+		return readHeldFrames(s.socket.ctx, s.socket.stream(), s.socket.fail, s.hold, deliver)
 	}
 	return readFrames(s.socket.stream(), deliver)
 }

@@ -30,7 +30,9 @@ import (
 const (
 	// relaysFile remembers the region's relays, an address a line, so that a
 	// host can restart while the one on its command line is down or gone.
-	relaysFile = "relays"
+	// It also has those that were on the command line, each after givenPrefix.
+	relaysFile  = "relays"
+	givenPrefix = "--relay="
 	// sitesFile remembers where the sites are, so that a host refuses callers of other sites while its relays are silent.
 	sitesFile = "sites"
 	// maxRemembered bounds what a relay that describes ever more addresses can make a host keep.
@@ -63,6 +65,8 @@ type directory struct {
 	relays, given, remembered []string
 	// saved says that the disk has the remembered ones.
 	saved bool
+	// redirected says that the folder was last used with none of the given relays; see recall.
+	redirected bool
 	// unanswered says that the last refresh found no relay.
 	unanswered bool
 	// wrong has, by address, the last answer of each node that turned out to be no relay of the region.
@@ -97,9 +101,8 @@ func newDirectory(options Options, folder disk.FS) *directory {
 	// Without the file there is only one relay to ask, which is how every host begins.
 	_ = checkpoint.Read(folder, relaysFile, d.region, func(r io.Reader) error {
 		text, err := io.ReadAll(r)
-		d.remembered = strings.Fields(string(text))
-		d.addRelays(d.remembered...)
-		d.saved = err == nil
+		d.recall(strings.Fields(string(text)))
+		d.saved = d.saved && err == nil
 		return err
 	})
 	_ = checkpoint.Read(folder, sitesFile, d.region, func(r io.Reader) error {
@@ -135,6 +138,31 @@ func (d *directory) rememberSites() {
 		return
 	}
 	d.savedSites = d.toldSites
+}
+
+// recall takes in the lines of relaysFile, unless they have none of the relays that the host is given now.
+//
+// Then either all the relays have moved, or the folder is a copy, and this host belongs to a restore drill. In the first case
+// the old addresses are of no use. In the second they would join it to the live cluster, whose id the drill shares.
+func (d *directory) recall(lines []string) {
+	var given, remembered []string
+	for _, line := range lines {
+		if address, wasGiven := strings.CutPrefix(line, givenPrefix); wasGiven {
+			given = append(given, address)
+		} else {
+			remembered = append(remembered, address)
+		}
+	}
+	isKnown := func(address string) bool {
+		return slices.Contains(given, address) || slices.Contains(remembered, address)
+	}
+	if !slices.ContainsFunc(d.given, isKnown) {
+		d.redirected = true
+		d.log.Warn("the data folder was last used with other relays, which will not be called: if --relay is mistaken, correct it")
+		return
+	}
+	d.remembered, d.saved = remembered, slices.Equal(given, d.given)
+	d.addRelays(remembered...)
 }
 
 func (d *directory) addRelays(addresses ...string) {
@@ -217,7 +245,11 @@ func (d *directory) rememberRelays(confirmed bool) {
 		return
 	}
 	err := checkpoint.Write(d.folder, relaysFile, d.region, func(w io.Writer) error {
-		_, err := io.WriteString(w, strings.Join(addresses, "\n"))
+		lines := slices.Clone(addresses)
+		for _, address := range d.given {
+			lines = append(lines, givenPrefix+address)
+		}
+		_, err := io.WriteString(w, strings.Join(lines, "\n"))
 		return err
 	})
 	if err != nil {

@@ -198,9 +198,10 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 			Cluster: cluster.Cluster, Role: "host", Node: fmt.Sprintf("%s, shard %s", h.options.Region, h.options.Shard),
 			Partitions: partitions, Groups: groups,
 		},
-		Saving: regional.SaveAtStop,
-		Port:   h.port,
-		Pacer:  pacer,
+		Saving:        regional.SaveAtStop,
+		Port:          h.port,
+		Pacer:         pacer,
+		ForgetCatalog: h.directory.redirected,
 	})
 	if err != nil {
 		return nil, err

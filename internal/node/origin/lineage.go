@@ -28,11 +28,7 @@ func (o *origin) admit(now time.Duration, s exporter.Subscription) bool {
 	return o.ledgers[s.Partition.Group(o.shape.Groups)].Refusals().Admit(now, s)
 }
 
-// sealFor gives none while a group is unchecked, or the relay could bear the log out with that.
 func (o *origin) sealFor(group int, relay replica.Identity, heard time.Duration) history.Seal {
-	if !o.checking.checked[group].Load() {
-		return history.Seal{}
-	}
 	return o.ledgers[group].Refusals().SealFor(relay, heard)
 }
 
@@ -47,39 +43,23 @@ func (o *origin) listsRelay(name, site string) bool {
 	return err == nil && region.Name == site
 }
 
-// hearRelaysWithin is how long a node that has started on an old folder gives the relays to say that they are ahead of it.
-// They may take 4 s to notice that their connections are dead, and on a thin link several more to make new ones.
-const hearRelaysWithin = 10 * time.Second
-
 // checkNotBehind refuses a change to a group's rows that would be lost if the operator went back
 // to newer folders, and a read that would lack acknowledged publishes. A rescue does not ask it.
 func (o *origin) checkNotBehind(number int) error {
-	now := clock.Now()
-	// A group that has gone on publishing since this node's start was not started on a backup with it.
-	if until := time.Duration(o.hearingUntil.Load()); now < until && !o.ledgers[number].Refusals().Publishing() {
-		return status.Errorf(codes.Unavailable, "%s has just started, and is waiting to hear how far the regions have got: try again", o.self.Name)
+	if o.seatless[number].Load() {
+		return nil // without a seat it can only name the leader
 	}
-	if err := o.ledgers[number].Refusals().Halted(now); err != nil {
+	l := o.ledgers[number]
+	if err := cmp.Or(l.Refusals().Halted(clock.Now()), l.Held()); err != nil {
 		return status.Errorf(codes.Unavailable, "group %d: %v", number, err)
 	}
-	return o.checkChecked(number)
+	return nil
 }
 
-// hearRelays ends the wait that follows a start as soon as every relay has made its claims, and the groups have looked at them.
-func (o *origin) hearRelays(ctx context.Context) {
-	relays := 0
-	for _, region := range o.watcher.Current().Regions {
-		relays += len(region.Relays)
-	}
-	for now := range clock.Ticks(ctx, group.TickEvery) {
-		if now >= time.Duration(o.hearingUntil.Load()) {
-			return
-		}
-		if len(o.replica.Testifiers()) >= relays {
-			o.hearingUntil.Store(min(o.hearingUntil.Load(), int64(now+2*group.TickEvery)))
-			return
-		}
-	}
+// awaitedRelays names the relays that hold a group up after a cold start.
+func (o *origin) awaitedRelays(number int) []string {
+	_, wait := o.ledgers[number].Refusals().ColdStart()
+	return wait.Relays()
 }
 
 // unsafeRegions returns why an override that keeps this node's log of a group must not go ahead yet, or nil.
@@ -123,12 +103,13 @@ func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int, led map[ui
 func drawTermID() uint64 { return rand.Uint64() ^ uint64(time.Now().UnixNano()) }
 
 func termEntry(afterRestart bool) []byte {
-	return ledger.TermEntry(ledger.TermID(drawTermID(), afterRestart))
+	return ledger.RegisteringTermEntry(ledger.TermID(drawTermID(), afterRestart))
 }
 
 func (o *origin) overrideEntry(group int) []byte {
-	o.checking.overridden[group].Store(true)
-	return o.ledgers[group].OverrideEntry(time.Now(), ledger.TermID(rand.Uint64(), true), o.ledgers[group].Refusals().LostEra())
+	l, term := o.ledgers[group], ledger.TermID(rand.Uint64(), true)
+	l.Refusals().ExpectOverride(term)
+	return l.OverrideEntry(time.Now(), term, l.Refusals().LostEra())
 }
 
 // AcceptLoss is part of the MembershipService.

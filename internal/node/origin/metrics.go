@@ -23,6 +23,11 @@ var groupGauges = []struct {
 	{groupGauge("applied_index", "The last entry handed to the ledger."), func(s group.Status) uint64 { return s.Applied }},
 }
 
+var (
+	unwitnessedGauge = groupGauge("unwitnessed", "1 while the group acknowledges and feeds nothing, after a cold start.")
+	suspendedGauge   = groupGauge("suspended_relays", "Absent relays that a cold start would not wait for.")
+)
+
 func groupGauge(name, help string) *prometheus.Desc {
 	return prometheus.NewDesc("freshet_group_"+name, help, []string{"group"}, nil)
 }
@@ -36,7 +41,7 @@ func oneIf(condition bool) uint64 {
 
 // metrics is a prometheus.Collector.
 type metrics struct {
-	groups  *groups
+	origin  *origin
 	rows    prometheus.Counter
 	refused *prometheus.CounterVec
 	latency prometheus.Histogram
@@ -44,7 +49,7 @@ type metrics struct {
 
 func newMetrics(o *origin) *metrics {
 	return &metrics{
-		groups: &o.groups,
+		origin: o,
 		rows: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "freshet_published_rows_total", Help: "Writes and deletes that this node has acknowledged.",
 		}),
@@ -62,6 +67,8 @@ func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 	m.rows.Describe(out)
 	m.refused.Describe(out)
 	m.latency.Describe(out)
+	out <- unwitnessedGauge
+	out <- suspendedGauge
 	for _, gauge := range groupGauges {
 		out <- gauge.description
 	}
@@ -71,11 +78,18 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	m.rows.Collect(out)
 	m.refused.Collect(out)
 	m.latency.Collect(out)
-	for _, s := range m.groups.status() {
-		for _, gauge := range groupGauges {
-			if s.Seated {
-				out <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, float64(gauge.value(s)), strconv.Itoa(s.Group))
-			}
+	for _, s := range m.origin.groups.status() {
+		if !s.Seated {
+			continue
 		}
+		report := func(description *prometheus.Desc, value uint64) {
+			out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), strconv.Itoa(s.Group))
+		}
+		for _, gauge := range groupGauges {
+			report(gauge.description, gauge.value(s))
+		}
+		refusals := m.origin.ledgers[s.Group].Refusals()
+		report(unwitnessedGauge, oneIf(refusals.Unwitnessed() != nil))
+		report(suspendedGauge, uint64(refusals.CountSuspended()))
 	}
 }

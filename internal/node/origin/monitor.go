@@ -54,7 +54,9 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 		}
 		if s.Leading {
 			g.RelaysAhead = o.ledgers[s.Group].Refusals().Ahead(clock.Now())
-			g.AwaitsRegion, g.AwaitedRelays = o.awaitsRegion(s.Group), o.awaitedRelays(s.Group)
+			_, wait := o.ledgers[s.Group].Refusals().ColdStart()
+			g.AbsentRelays, g.EmptiedRelays, g.ContradictingRelays = wait.Absent, wait.Emptied, wait.Ahead
+			g.UnfedRelays = o.ledgers[s.Group].Refusals().Unfed(clock.Now())
 		}
 		if !s.Voting {
 			g.Waiting = cmp.Or(g.Waiting, "it is catching up as a learner")

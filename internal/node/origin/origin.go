@@ -22,7 +22,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
-	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/idcheck"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -36,7 +35,6 @@ import (
 	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
-	"github.com/larkfeed/freshet/internal/publishing/wal"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -90,10 +88,9 @@ type origin struct {
 	steering *steering
 	metrics  *metrics
 	checkup  *checkup
-	// hearingUntil is when a node that has started on a folder with data may take publishes; see hearRelays.
-	hearingUntil atomic.Int64
-	checking     checking
-	newcomers    newcomers
+	// seatless has group.Node.Seatless for each group.
+	seatless  []atomic.Bool
+	newcomers newcomers
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
 	// claimsChanged wakes the streams of WatchLeaders.
@@ -129,22 +126,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	o := newOrigin(watcher, self, credentials, options.Log)
 	defer o.replica.Close()
 	o.enrol(folder, id)
-	copied := id == clusterid.None || disk.IsCopy(folder, wal.SegmentPrefix)
-	if id == clusterid.None {
-		if err := disk.MarkCopy(folder); err != nil {
-			return fmt.Errorf("data folder %s: %w", folder, err)
-		}
-	} else if copied {
-		// The node's own writes will hide a backup that was written over its log. If the disk is full, no mark will do as well.
-		if disk.MarkCopy(folder) != nil {
-			_ = folder.Remove(disk.OriginalFile) // a disk that cannot do that takes no write either
-		}
-	}
 	if err := disk.RaiseFormat(folder); err != nil {
 		return fmt.Errorf("data folder %s: %w", folder, err)
-	}
-	if !copied {
-		_ = disk.MarkOriginal(folder) // an earlier release's mark shows less. On a full disk it stays, until markOriginal
 	}
 	o.asides = &asides{path: options.Data, folder: folder, owner: owner}
 	if err := o.asides.removeUnfinished(); err != nil {
@@ -159,10 +142,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	listener.Sites, listener.Charge = o.sites, o.exchange.Charge
 	if err := o.openGroups(folder, listener); err != nil {
 		return errors.Join(err, listener.Close())
-	}
-	o.setCopied(copied)
-	if id != clusterid.None {
-		o.hearingUntil.Store(int64(clock.Now() + hearRelaysWithin))
 	}
 	options.Log.Info("started", "address", listener.Address())
 	if options.opened != nil {
@@ -195,8 +174,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 	o.metrics = newMetrics(o)
 	watcher.Recorded = o.replica.Catalog
 	o.terms.Store(new(map[uint32]uint64))
-	o.checking.checked, o.checking.overridden = make([]atomic.Bool, o.shape.Groups), make([]atomic.Bool, o.shape.Groups)
-	o.checking.onCopies, o.checking.seatless = make([]atomic.Bool, o.shape.Groups), make([]atomic.Bool, o.shape.Groups)
+	o.seatless = make([]atomic.Bool, o.shape.Groups)
 	return o
 }
 
@@ -212,6 +190,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		o.ledgers = append(o.ledgers, ledger.New(o.replica, o.shape, number))
 		o.ledgers[number].SetSampler(o.steering.sampler)
 		o.ledgers[number].OfferKey(randomKey())
+		o.ledgers[number].Refusals().SetWitnessed(false)
 		machines[number] = o.ledgers[number]
 	}
 	o.groups.Transport = transport.New(transport.Options{
@@ -228,6 +207,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		TermEntry:       termEntry,
 		RenamingEntry:   func() []byte { return ledger.RenamingTermEntry(drawTermID()) },
 		IsAfterRestart:  ledger.IsAfterRestart,
+		CheckedChanged:  func(group int, checked bool) { o.ledgers[group].Refusals().SetWitnessed(checked) },
 		SetAside:        o.setAside,
 		Wall:            time.Now,
 		CacheBytes:      cacheBytes / int64(o.shape.Groups),
@@ -263,10 +243,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
 	tasks.Go(func() error { o.pollClaims(life); return nil })
-	tasks.Go(func() error { o.hearRelays(life); return nil })
-	settled := make(chan struct{})
-	tasks.Go(func() error { o.checkAgainstRegions(life, settled); return nil })
-	tasks.Go(func() error { o.markOriginal(life, o.asides.folder, settled); return nil })
+	tasks.Go(func() error { o.followRelays(life); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
 	tasks.Go(func() error { o.mergeAsides(life); return nil })

@@ -60,6 +60,14 @@ func (c *catalogCache) load() {
 	c.saved, c.savedLabel = c.node.SignedCatalog(), c.label()
 }
 
+// forget removes the saved catalog unread, so that no later start finds it either.
+func (c *catalogCache) forget() {
+	if err := c.folder.Remove(catalogFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.log.Warn("cannot remove the saved catalog", "error", err)
+	}
+	_ = c.folder.SyncFolder() // the checkpoints report a disk that fails
+}
+
 // keepSaved saves each change until ctx ends. It keeps trying on a full disk, which the checkpoints report.
 func (c *catalogCache) keepSaved(ctx context.Context) {
 	for running := true; running; {

@@ -34,7 +34,7 @@ func (n *Node) saveKnown() (err error) {
 	if known := n.Replica.Known(); len(n.Replica.Peers()) > 0 || !maps.Equal(known, n.recalled) {
 		err = n.Cache.SaveKnown(known)
 	}
-	return errors.Join(err, n.seals.save())
+	return errors.Join(err, n.seals.save(), n.saveAddresses())
 }
 
 // saveLostRows writes the rows that the origin may have lost; see replica/lostrows.go. It must not run beside another save.

@@ -44,6 +44,11 @@ type Options struct {
 	Port   *port.Port
 	// Pacer paces feeds and checkpoints. It is nil on a relay that does not serve, which has no lookups to spare.
 	Pacer *background.Pacer
+	// Addresses, on a relay, returns those of the origin nodes and relays in its file. Adopt takes a folder whatever it was last used with.
+	Addresses func() []string
+	Adopt     bool
+	// ForgetCatalog, on a host, says that the relays which the folder names must not be called.
+	ForgetCatalog bool
 }
 
 // Node is a relay or host, apart from its services and its choice of peers.
@@ -75,7 +80,13 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkAddresses(cache, options); err != nil {
+		return nil, errors.Join(err, cache.Close())
+	}
 	n := &Node{Replica: options.Replica, Cache: cache, catalog: catalog, options: options, log: log}
+	if err := n.saveAddresses(); err != nil {
+		log.Warn("cannot note that the data folder was adopted", "error", err)
+	}
 	n.SetHolds(options.Holds)
 	for _, p := range options.Holds {
 		n.Replica.Hold(clock.Now(), p)
@@ -86,7 +97,7 @@ func Open(options Options) (*Node, error) {
 	n.seals = newSealSaver(func() error {
 		seals, _ := n.Replica.Seals()
 		return cache.SaveSeals(seals)
-	}, log)
+	}, n.Replica.SetSealsStuck, log)
 	if options.Saving == SaveAlways {
 		n.Exchange.SaveSeals = n.seals.ask
 	}
@@ -99,7 +110,11 @@ func Open(options Options) (*Node, error) {
 		n.Replica.SetNotary(trust.Notary{Credentials: credentials, Cluster: n.Cluster.ID})
 	}
 	catalog.label = func() string { return options.Replica.Options().Self.Cluster + ", " + n.Cluster.ID().Describe() }
-	catalog.load()
+	if options.ForgetCatalog {
+		catalog.forget()
+	} else {
+		catalog.load()
+	}
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica.Node})
 	options.Port.Metrics.MustRegister(status.WrongFolderGauge(func() bool { return n.Cluster.Claim().Standing == clusterid.Foreign }))
 	registerMetrics(options.Port.Metrics, cache)

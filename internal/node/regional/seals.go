@@ -12,39 +12,30 @@ import (
 const (
 	// saveSealsEvery is the least time from the start of one save to that of the next.
 	saveSealsEvery = 20 * time.Millisecond
-	// sealPatience is the longest that a frame waits. After that none does, until a save has taken half as long at most.
-	sealPatience = 200 * time.Millisecond
-	// warnOfSealsEvery limits the log of a disk that is slow by turns.
-	warnOfSealsEvery = time.Minute
+	// sealsStuckAfter is how long a save may take before the relay leaves importing to its sibling. Frames still wait for it.
+	sealsStuckAfter = 2 * time.Second
+	// retrySealsEvery spaces out the saves of a disk that has failed.
+	retrySealsEvery = 250 * time.Millisecond
 )
 
-// sealSaver saves a relay's seals for the frames that wait to be taken in; see replica/seals.go.
-// A disk that is slow, full or hung may stop nothing, so then they do not wait, and a crash can lose their seals.
+// sealSaver saves a relay's seals for the frames from the origin that wait to be taken in; see replica/seals.go.
+// No frame stops waiting because the disk is slow or broken: a folder that had missed a version would pass for a witness.
 type sealSaver struct {
 	// write saves the seals that the node has when it is called. writing keeps it from running beside itself.
-	write    func() error
-	writing  sync.Mutex
+	write   func() error
+	writing sync.Mutex
+	// setStuck is replica.Node.SetSealsStuck.
+	setStuck func(stuck bool) (changed bool)
 	log      *slog.Logger
-	patience time.Duration
 	asked    chan struct{}
 
 	mu sync.Mutex
-	// next is released by the next save to begin. It is nil until a frame waits for that.
-	next *sealRound
-	// unreliable says that no frame should wait.
-	unreliable  bool
-	nextWarning time.Duration
+	// next is closed once the next save to begin has succeeded. It is nil until a frame waits for that.
+	next chan struct{}
 }
 
-// sealRound is the frames that wait for one save.
-type sealRound struct {
-	released chan struct{}
-	release  func()
-	overdue  *time.Timer
-}
-
-func newSealSaver(write func() error, log *slog.Logger) *sealSaver {
-	return &sealSaver{write: write, log: log, patience: sealPatience, asked: make(chan struct{}, 1)}
+func newSealSaver(write func() error, setStuck func(bool) bool, log *slog.Logger) *sealSaver {
+	return &sealSaver{write: write, setStuck: setStuck, log: log, asked: make(chan struct{}, 1)}
 }
 
 func (s *sealSaver) save() error {
@@ -53,39 +44,18 @@ func (s *sealSaver) save() error {
 	return s.write()
 }
 
-// ask is link.Exchange.SaveSeals. The channel is closed once a save that begins after this call has ended, or the patience has.
+// ask is link.Exchange.SaveSeals. The channel is closed once a save that begins after this call has succeeded.
 func (s *sealSaver) ask() <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	select {
-	case s.asked <- struct{}{}:
-	default:
-	}
-	if s.unreliable {
-		return nil
-	}
 	if s.next == nil {
-		released := make(chan struct{})
-		release := sync.OnceFunc(func() { close(released) })
-		s.next = &sealRound{released, release, time.AfterFunc(s.patience, func() {
-			s.giveUp("it is slow")
-			release()
-		})}
+		s.next = make(chan struct{})
+		s.asked <- struct{}{}
 	}
-	return s.next.released
+	return s.next
 }
 
-func (s *sealSaver) giveUp(reason any) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unreliable = true
-	if now := clock.Now(); now >= s.nextWarning {
-		s.nextWarning = now + warnOfSealsEvery
-		s.log.Warn("taking in rows before the data folder has noted them: if this is logged often, check the disk", "reason", reason)
-	}
-}
-
-// run saves whenever it has been asked, until ctx ends. Frames that wait then are released by their patience.
+// run saves whenever it has been asked, until ctx ends.
 func (s *sealSaver) run(ctx context.Context) {
 	for {
 		select {
@@ -93,34 +63,44 @@ func (s *sealSaver) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		began := clock.Now()
-		clock.Sleep(ctx, max(0, began+s.saveForWaiting()-clock.Now()))
+		s.mu.Lock()
+		waiting := s.next
+		s.next = nil
+		s.mu.Unlock()
+
+		rested := time.After(saveSealsEvery)
+		for s.saveWatched() != nil {
+			if !clock.Sleep(ctx, retrySealsEvery) {
+				return
+			}
+		}
+		close(waiting)
+		<-rested
 	}
 }
 
-// saveForWaiting returns how long after its start the next save may begin.
-func (s *sealSaver) saveForWaiting() (gap time.Duration) {
-	s.mu.Lock()
-	round := s.next
-	s.next = nil
-	s.mu.Unlock()
-
-	began := clock.Now()
+// saveWatched saves once, and tells the node whether its disk keeps up.
+func (s *sealSaver) saveWatched() error {
+	reported := make(chan struct{})
+	overdue := time.AfterFunc(sealsStuckAfter, func() {
+		s.reportStuck("the disk is slow, or hangs")
+		close(reported)
+	})
 	err := s.save()
-	if err != nil {
-		s.giveUp(err)
+	switch {
+	case !overdue.Stop():
+		<-reported
+		s.ask() // only a quicker save ends that, and an idle trainer would cause none
+	case err != nil:
+		s.reportStuck(err)
+	case s.setStuck(false):
+		s.log.Info("the data folder keeps up again")
 	}
-	if round != nil {
-		round.overdue.Stop()
-		round.release()
+	return err
+}
+
+func (s *sealSaver) reportStuck(reason any) {
+	if s.setStuck(true) {
+		s.log.Warn("taking no rows from the origin until the data folder can note them: check the disk", "reason", reason)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err == nil && clock.Now()-began <= s.patience/2 {
-		s.unreliable = false
-	}
-	if s.unreliable {
-		return saveKnownEvery
-	}
-	return saveSealsEvery
 }

@@ -1,17 +1,34 @@
 package regional
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// steppedSaver returns a saver each of whose saves lasts until it is given its result.
-func steppedSaver() (*sealSaver, chan<- error) {
-	results := make(chan error)
-	return newSealSaver(func() error { return <-results }, slog.New(slog.DiscardHandler)), results
+// steppedSaver runs a saver each of whose saves lasts until it is given its result.
+func steppedSaver(t *testing.T) (_ *sealSaver, results chan error, stuck *atomic.Bool) {
+	results, stuck = make(chan error), new(atomic.Bool)
+	write := func() error {
+		select {
+		case err := <-results:
+			return err
+		case <-t.Context().Done():
+			return context.Canceled
+		}
+	}
+	s := newSealSaver(write, func(now bool) bool { return stuck.Swap(now) != now }, slog.New(slog.DiscardHandler))
+	ended := make(chan struct{})
+	go func() {
+		s.run(t.Context())
+		close(ended)
+	}()
+	t.Cleanup(func() { <-ended })
+	return s, results, stuck
 }
 
 func released(frame <-chan struct{}) bool {
@@ -26,10 +43,8 @@ func released(frame <-chan struct{}) bool {
 
 func TestAFrameWaitsForASaveThatBeganAfterItCame(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, results := steppedSaver()
-		s.patience = time.Hour
+		s, results, _ := steppedSaver(t)
 		early := s.ask()
-		go s.saveForWaiting()
 		if released(early) {
 			t.Error("a frame did not wait for its save")
 		}
@@ -38,38 +53,33 @@ func TestAFrameWaitsForASaveThatBeganAfterItCame(t *testing.T) {
 		if !released(early) || released(late) {
 			t.Error("a save must release the frames from before it began, and no other")
 		}
-		go s.saveForWaiting()
-		if results <- nil; !released(late) {
+		results <- nil
+		if !released(late) {
 			t.Error("the next save did not release the later frame")
 		}
 	})
 }
 
-func TestNoFrameWaitsForADiskThatHangsOrFailsUntilItIsWell(t *testing.T) {
+func TestAFrameWaitsForADiskThatHangsOrFailsWhileTheRelayStopsImporting(t *testing.T) {
 	for name, fails := range map[string]bool{"hangs": false, "fails": true} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s, results := steppedSaver()
-				s.patience = time.Hour
+				s, results, stuck := steppedSaver(t)
 				frame := s.ask()
-				go s.saveForWaiting()
 				if fails {
-					results <- errors.New("the disk is full")
+					results <- errors.New("the file system is read-only")
 				} else {
-					time.Sleep(s.patience)
+					time.Sleep(time.Hour)
 				}
-				if !released(frame) || s.ask() != nil {
-					t.Error("frames still wait")
-				}
-				if fails {
-					go s.saveForWaiting()
+				if released(frame) || !stuck.Load() {
+					t.Errorf("released is %v, and stuck is %v", released(frame), stuck.Load())
 				}
 				results <- nil
-				synctest.Wait()
-				go s.saveForWaiting()
-				results <- nil
-				if synctest.Wait(); s.ask() == nil {
-					t.Error("frames do not wait, though the disk is well again")
+				if !fails {
+					results <- nil // the save that hung does not show that the disk keeps up
+				}
+				if !released(frame) || stuck.Load() {
+					t.Errorf("the disk is well again, but released is %v, and stuck is %v", released(frame), stuck.Load())
 				}
 			})
 		})

@@ -47,7 +47,9 @@ var (
 type Options struct {
 	ConfigPath, Name, Data string
 	// Listen is the address to bind, if not the one in the configuration.
-	Listen   string
+	Listen string
+	// Adopt takes a data folder that was last used with none of the addresses in the configuration.
+	Adopt    bool
 	Security port.Security
 	Log      *slog.Logger
 }
@@ -93,7 +95,9 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	r.node, err = regional.Open(r.nodeOptions(folder, listener, options.Log))
+	nodeOptions := r.nodeOptions(folder, listener, options.Log)
+	nodeOptions.Addresses, nodeOptions.Adopt = r.addresses, options.Adopt
+	r.node, err = regional.Open(nodeOptions)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -105,6 +109,18 @@ func Run(ctx context.Context, options Options) error {
 	defer r.others.close()
 	options.Log.Info("started", "region", r.region, "address", listener.Address(), "serves", r.self.Serves)
 	return errors.Join(r.serve(ctx, listener, options.Log), r.node.Close())
+}
+
+// addresses returns those of the origin nodes and the relays in the relay's file.
+func (r *relay) addresses() []string {
+	cluster := r.watcher.Current()
+	addresses := config.Addresses(cluster.Origin.Nodes)
+	for _, region := range cluster.Regions {
+		for _, listed := range region.Relays {
+			addresses = append(addresses, listed.Address)
+		}
+	}
+	return addresses
 }
 
 // listen opens the relay's port, with a lookup service on it if the relay serves.

@@ -55,7 +55,7 @@ const (
 )
 
 // diskWatch finds out whether a relay's disk is slow, by timing a small write now and then.
-// Rows stop waiting for a relay's disk once it is slow, so that costs the relay no job. It is reported, since it lengthens the next restart.
+// Rows from the origin wait for such a disk, and the next restart is longer.
 type diskWatch struct {
 	folder disk.FS
 	every  time.Duration
@@ -122,6 +122,6 @@ func (w *diskWatch) trouble(now time.Duration) error {
 	} else if !w.slow {
 		return nil
 	}
-	return fmt.Errorf("its disk is slow, and took %v for a small write: rows still get through, but a restart will fetch more of them; check or replace the disk",
+	return fmt.Errorf("its disk is slow, and took %v for a small write: rows from the origin wait for it, and a restart will fetch more of them; check or replace the disk",
 		took.Round(100*time.Millisecond))
 }

@@ -16,10 +16,9 @@ import (
 )
 
 var (
-	noCluster       = problem{"no_cluster", critical}
-	originBehind    = problem{"origin_behind", critical}
-	originUnchecked = problem{"origin_unchecked", critical}
-	otherCluster    = problem{"other_cluster", critical}
+	noCluster    = problem{"no_cluster", critical}
+	originBehind = problem{"origin_behind", critical}
+	otherCluster = problem{"other_cluster", critical}
 )
 
 func idOf(origin *report.ReportResponse) clusterid.ID {
@@ -127,24 +126,6 @@ func (m *merger) warnOfRelaysAhead() {
 		m.warn(originBehind, relay, "%s, in groups %s, and is not fed. "+
 			"Once a relay has proved that, nothing is published. Until then, stop the trainers. If the origin is on old folders, restart it on the newest. If those are gone, "+
 			"`freshet override --accept-data-loss` goes on from the origin's rows, and has the regions set theirs aside for `freshet salvage`", finding, strings.Join(numbers, ", "))
-	}
-}
-
-func (m *merger) warnOfUncheckedGroups() {
-	for _, origin := range m.origins {
-		for _, group := range origin.Groups {
-			if len(group.AwaitedRelays) > 0 {
-				m.warn(originUnchecked, m.cluster.Origin.Site, "publishes and exports are refused. The origin has started on copies of its folders, which may be a backup, "+
-					"and has not heard from %s that they lack nothing. Start, connect or replace those, or restart the origin on its own folders. "+
-					"If these are the newest that are left, `freshet override --accept-data-loss` goes on without them", strings.Join(group.AwaitedRelays, ", "))
-				return
-			}
-		}
-		if slices.ContainsFunc(origin.Groups, (*report.Group).GetAwaitsRegion) {
-			m.warn(originUnchecked, m.cluster.Origin.Site, "publishes and exports are refused. The origin has restarted, and only a region can show "+
-				"that it is not on a backup, but each has a relay that has not connected since. Start or replace the missing relays of any one region")
-			return
-		}
 	}
 }
 

@@ -16,14 +16,24 @@ func (n *Node) Checked(group int) bool { return n.groups[group].checked }
 // SetChecked says that the node's machine has been held against copies outside the group. It does nothing unless the node has a member.
 func (n *Node) SetChecked(group int) {
 	if g := n.groups[group]; g.member != nil && g.busy == "" {
-		g.checked = true
+		g.setChecked(true)
+	}
+}
+
+func (g *group) setChecked(checked bool) {
+	changed := g.checked != checked
+	g.checked = checked
+	if tell := g.node.options.CheckedChanged; changed && tell != nil {
+		tell(g.number, checked)
 	}
 }
 
 // learnChecked needs a member too. Without a log to compare, every answer seems to be of this node's history,
 // and the node would carry the word over to whichever history it joins later.
 func (g *group) learnChecked(h heard) {
-	g.checked = g.checked || g.member != nil && g.busy == "" && h.ID != 0 && !h.Unchecked && !h.differs && h.recent(h.at)
+	if g.member != nil && g.busy == "" && h.ID != 0 && !h.Unchecked && !h.differs && h.recent(h.at) {
+		g.setChecked(true)
+	}
 }
 
 // recent reports whether an answer was given lately. One that has only been read lately may have waited out a pause of this node.
@@ -48,29 +58,12 @@ func (g *group) noteRestart(now time.Duration, from string, q *question) {
 	if m == nil || number < 0 || !g.known.Seats[number].Voter || !m.admitted && m.last.Index <= founding.Index {
 		return // founders are silent at first, too
 	}
-	g.checked = g.checked && slices.ContainsFunc(g.known.Seats[:], func(s seat) bool {
+	another := slices.ContainsFunc(g.known.Seats[:], func(s seat) bool {
 		return s.Voter && s.Node != from && g.stillSeated(now, s.Node) && !g.answers[s.Node].Unchecked
 	})
-}
-
-// SetCopied says whether this node's folder is a copy, which may lack what the node has acknowledged.
-func (n *Node) SetCopied(copied bool) { n.copied = copied }
-
-// Originals tells what is known of the voters' folders. A publish is on two of them, so enough says that at most one may be a copy.
-// someCopy says that one is.
-func (n *Node) Originals(now time.Duration, group int) (enough, someCopy bool) {
-	g, unsure := n.groups[group], 0
-	for _, s := range g.known.Seats {
-		own := s.Node == g.name()
-		switch {
-		case !s.Voter:
-		case own && n.copied, !own && g.up(now, s.Node) && g.answers[s.Node].Copied:
-			unsure, someCopy = unsure+1, true
-		case !own && !g.stillSeated(now, s.Node):
-			unsure++
-		}
+	if !another {
+		g.setChecked(false)
 	}
-	return g.known.voters() > 0 && unsure < 2, someCopy
 }
 
 // Seatless reports whether the group is known to have no seat for this node.

@@ -96,19 +96,6 @@ func TestAGroupStaysCheckedThroughRestartsOfOneMemberAtATime(t *testing.T) {
 	})
 }
 
-func TestOneCopyAmongTheVotersLeavesEnoughOriginalsAndTwoDoNot(t *testing.T) {
-	playChecked(t, func(w *world, _ *rescues) {
-		for copies, m := range w.machines {
-			w.run(2 * time.Second)
-			own := w.machines[2].process
-			if enough, some := own.node.Originals(own.clock(), 0); enough != (copies < 2) || some != (copies > 0) {
-				w.violate("with %d copies, enough is %v and someCopy is %v", copies, enough, some)
-			}
-			m.process.node.SetCopied(true)
-		}
-	})
-}
-
 // An answer waits in a paused member's socket. By the time it is read, its sender and the third member may be on a backup.
 func TestAMemberThatWakesTakesNoOldAnswerForNew(t *testing.T) {
 	playChecked(t, func(w *world, r *rescues) {

@@ -80,8 +80,6 @@ type answer struct {
 	Reach int
 	// Unchecked is the opposite of Node.Checked.
 	Unchecked bool `json:",omitempty"`
-	// Copied is what Node.SetCopied was last told.
-	Copied bool `json:",omitempty"`
 	// Unfit says that the node should not lead this group if another can.
 	Unfit bool `json:",omitempty"`
 	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.

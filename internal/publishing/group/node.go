@@ -35,8 +35,6 @@ type Node struct {
 	depositions int
 	// err is final. Once it is set, nothing is sent, written or applied.
 	err error
-	// copied is for SetCopied.
-	copied bool
 }
 
 type queuedWrite struct {

@@ -90,6 +90,8 @@ type Options struct {
 	IsAfterRestart func(entry []byte) bool
 	// SetAside has the machine apply the entries, and durably saves its rows. It is called on the machine's lane, and Drop follows.
 	SetAside func(now time.Duration, aside Aside) error
+	// CheckedChanged, if set, is called as soon as Node.Checked changes for a group. It must not call the node.
+	CheckedChanged func(group int, checked bool)
 	// Wall reads the wall clock. No promise rests on it.
 	Wall func() time.Time
 }

@@ -105,7 +105,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 
 func (g *group) standing(now time.Duration) *answer {
 	a := &answer{Run: g.node.start, Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
-	a.Unchecked, a.Copied = !g.checked, g.node.copied
+	a.Unchecked = !g.checked
 	a.Unfit = g.unfit()
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last

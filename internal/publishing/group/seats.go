@@ -37,7 +37,7 @@ func (g *group) seekSeat() (waiting string) {
 		return "no origin node holds any of the group's data: mount the volumes of its members, and restart them"
 	case fresh && len(missing) == 0:
 		g.log.Info("founding the group", "members", r.describe())
-		g.checked = true
+		g.setChecked(true)
 		g.onMachine(g.machine.Reset, nil)
 		g.seat(bootstrap{ID: r.Seats[number].ID, Base: founding, Roster: r})
 		return g.member.seekAdmission()

@@ -186,6 +186,8 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return l.override(body)
 	case kindWitness:
 		return 0, l.applyWitness(now, body)
+	case kindRegister:
+		return 0, l.applyRegister(now, body)
 	case kindKey:
 		return 0, l.applyKey(body)
 	case kindSources:
@@ -339,6 +341,7 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 // SetLeading is part of group.Machine.
 func (l *Ledger) SetLeading(leading bool) {
 	l.leading = leading
+	l.refusals.SetLeading(leading)
 	l.refusals.SetFeeding(leading && !l.Withheld())
 	for _, held := range l.copies {
 		held.SetLeading(leading)

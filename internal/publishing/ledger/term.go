@@ -14,6 +14,10 @@ const kindTerm = 15
 // TermEntry returns the entry with which a leader names its term. The id must be random.
 func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{kindTerm}, id) }
 
+// RegisteringTermEntry is TermEntry with one more byte, which says that the leader keeps a register of relays. A log
+// whose first version follows such an entry knows every relay that it has fed, so the others may start on empty folders.
+func RegisteringTermEntry(id uint64) []byte { return append(TermEntry(id), 1) }
+
 // TermID makes a random number into an id, which is never zero. It is even for a term that is after
 // a restart, in the sense of group.Options.TermEntry. An earlier release made only odd ones.
 func TermID(random uint64, afterRestart bool) uint64 {
@@ -46,8 +50,11 @@ func IsAfterRestart(entry []byte) bool {
 }
 
 func (l *Ledger) nameTerm(body []byte) error {
-	if len(body) != 8 {
+	if len(body) != 8 && len(body) != 9 {
 		return errMalformed
+	}
+	if keepsRegister := len(body) == 9; keepsRegister && l.version == 0 {
+		l.refusals.Register(nil)
 	}
 	l.setHistory(l.history, binary.LittleEndian.Uint64(body))
 	l.refusals.EndTerm()

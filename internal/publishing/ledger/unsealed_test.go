@@ -15,7 +15,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // sealedRegion is a leader whose log has a key, and two relays. One of them imports, and feeds the other.
@@ -211,12 +210,8 @@ func TestRowsComeWithTheirSealJustAfterARelayHasRepeatedItsClaims(t *testing.T) 
 	}
 }
 
-// A leader feeds a new connection at once, and seals only once it has judged the relay's first claims.
-// A relay that has only reconnected serves those rows, and its folder has no seal to keep; see journal/bugs/served-before-it-is-noted.md.
+// A leader seals for a new connection only once it has judged the relay's first claims, so it may feed it no sooner.
 func TestRowsComeWithTheirSealJustAfterARelayHasReconnected(t *testing.T) {
-	if knownbug.StillFails(t, "has a row that its seals do not cover") {
-		return
-	}
 	s := newSealedRegion(t, math.Inf(1))
 	s.pass(2 * time.Second)
 	for _, ends := range s.links[1:] {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
@@ -14,6 +15,13 @@ const kindWitness = 16
 // kindKey is followed by a lineage.Key. It takes no version either.
 const kindKey = 41
 
+// kindRegister is followed by a list of lineage.Transition, as JSON. It takes a version if it recalls a relay.
+const kindRegister = 60
+
+// Held returns why the group must acknowledge nothing and feed nobody, or nil. It may be called at any time.
+// Marks travel only in feeds, so a group that is held vouches for no copy either.
+func (l *Ledger) Held() error { return l.refusals.Unwitnessed() }
+
 // OfferKey gives the ledger a random key, to put in the log if it leads one that has none. Call it before the group is opened.
 func (l *Ledger) OfferKey(key lineage.Key) { l.offeredKey = &key }
 
@@ -22,6 +30,31 @@ func (l *Ledger) applyKey(body []byte) error {
 		return errMalformed
 	}
 	l.refusals.AddKey(lineage.Key(body))
+	return nil
+}
+
+func (l *Ledger) applyRegister(now time.Duration, body []byte) error {
+	var transitions []lineage.Transition
+	if json.Unmarshal(body, &transitions) != nil {
+		return errMalformed
+	}
+	if lineage.TakesVersion(transitions) {
+		if !l.issue(l.version + 1) {
+			return group.ErrNotLeader
+		}
+		for i := range l.copies {
+			l.commit(now, i, l.version)
+		}
+	}
+	l.refusals.Register(transitions)
+	// A relay may have connected while its suspension was on its way. It must have no later version from here.
+	for _, t := range transitions {
+		if t.To == lineage.Suspended {
+			for _, held := range l.copies {
+				held.EndFeedTo(t.Relay)
+			}
+		}
+	}
 	return nil
 }
 
@@ -41,6 +74,7 @@ func (l *Ledger) applyWitness(now time.Duration, body []byte) error {
 // reviewClaims must come before each mark, so that none reaches a region that a claim already at hand would keep it from.
 func (l *Ledger) reviewClaims(now time.Duration) {
 	doubts, halted := l.refusals.Review(now, l.node.Testimonies(l.group))
+	halted = halted || l.Held() != nil
 	if slices.Equal(doubts, l.doubts) && halted == l.halted {
 		return
 	}
@@ -61,6 +95,10 @@ func (l *Ledger) takeWitnesses(now time.Duration) (entries [][]byte) {
 	for _, witness := range l.refusals.Unrecorded() {
 		text, _ := json.Marshal(witness) // it has only strings and numbers
 		entries, l.witnessesAt = append(entries, append([]byte{kindWitness}, text...)), now+recordWitnessesEvery
+	}
+	if transitions, due := l.refusals.DueTransitions(); due && l.Held() == nil {
+		text, _ := json.Marshal(transitions) // it has only strings and numbers
+		entries, l.witnessesAt = append(entries, append([]byte{kindRegister}, text...)), now+recordWitnessesEvery
 	}
 	return entries
 }

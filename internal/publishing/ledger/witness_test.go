@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
@@ -173,41 +171,5 @@ func TestAMemberThatMayFeedNobodySendsNoSeal(t *testing.T) {
 	}
 	if f.SetWithheld(true); f.seal(0).Version != 0 {
 		t.Error("a leader whose rows are in doubt seals them")
-	}
-}
-
-func TestARelayThatMissedTheLogsLastTenSecondsDoesNotBearItOut(t *testing.T) {
-	f := newSealingLeader(t)
-	old := f.seal(wire.Claim_KIND_SEALED)
-	for second := range 10 {
-		f.Refusals().Issue(f.history, f.version+row.Version(second+1)*row.PerSecond)
-	}
-	if f.hearOfSeals(time.Second, "relay", old); f.Refusals().Borne(f.node.Testimonies(0)) {
-		t.Error("it bears the log out")
-	}
-}
-
-func TestARelayWhoseHostIsAheadDoesNotBearTheLogOut(t *testing.T) {
-	f := newSealingLeader(t)
-	seal := f.seal(wire.Claim_KIND_SEALED)
-	f.hearOfSeals(time.Second, "relay", seal, &wire.Claim{Kind: wire.Claim_KIND_HOSTS, Term: seal.Term, Version: seal.Version + 1})
-	if f.Refusals().Borne(f.node.Testimonies(0)) {
-		t.Error("it bears the log out")
-	}
-}
-
-func TestOnlyARelayThatWasInTouchAtTheLogsEndBearsItOut(t *testing.T) {
-	f := newSealingLeader(t)
-	old := f.seal(wire.Claim_KIND_SEALED)
-	for second := range 100 {
-		f.Refusals().Issue(f.history, f.version+row.Version(second+1)*row.PerSecond)
-	}
-	recent, forged := f.seal(wire.Claim_KIND_SEALED), f.seal(wire.Claim_KIND_SEALED)
-	forged.Mac++
-	for i, seal := range []*wire.Claim{old, forged, recent} {
-		f.hearOfSeals(time.Second, fmt.Sprint("relay-", i), seal)
-		if borne := f.Refusals().Borne(f.node.Testimonies(0)); borne != (seal == recent) {
-			t.Errorf("with seal %d, borne is %v", i, borne)
-		}
 	}
 }

@@ -8,7 +8,7 @@
 // log. Until then the region is merely ahead, which is also how it looks to a leader that has been
 // deposed. This package tells those two apart, and remembers whom the leader has refused, for the operator.
 //
-// What the group does about a loss is in witness.go.
+// What the group does about a loss is in witness.go, and how it makes sure that there was none in coldstart.go.
 package lineage
 
 import (
@@ -40,6 +40,10 @@ type Refusals struct {
 	past     past
 	witnessing
 	sealing
+	start coldStart
+	// register is nil until the log has had an entry for it, even an empty one.
+	register  register
+	registrar registrar
 	// sum covers the past's position, and the keys.
 	sum history.Sum
 }
@@ -79,7 +83,7 @@ func (l *Refusals) Admit(now time.Duration, s exporter.Subscription) bool {
 	case !l.sound(): // the copies share the terms, so Diverged may be wrong too
 	case !proved && theirs <= own:
 		delete(l.refusals, who)
-		return true
+		return l.register[s.Relay].State.MayBeFed()
 	case earlier != nil:
 		earlier.last, earlier.proved = now, proved
 	case l.refusals[who] != nil || len(l.refusals) < maxRefusals:

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"maps"
 	"slices"
 	"sort"
 
@@ -78,6 +79,8 @@ type Saved struct {
 	// Runs has the first and the last version of each run, each less the number before it.
 	Runs []uint64 `json:",omitempty"`
 	Keys []Key    `json:",omitempty"`
+	// Register is nil if the log has had no entry for it.
+	Register map[string]Registration `json:",omitzero"`
 }
 
 // Issue follows each version that the log issues. It must come before any copy takes that version.
@@ -88,13 +91,9 @@ func (l *Refusals) Issue(terms history.History, version row.Version) {
 	l.past.addToRuns(version)
 	l.past.termEnded = false
 	l.past.live = l.past.live || l.confirmed.Get() != 0
-}
-
-// Publishing reports whether the group has been seen to issue a new version since this member was loaded.
-func (l *Refusals) Publishing() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.past.live
+	if l.start.overrideTerm != 0 && l.past.position.Term().ID == l.start.overrideTerm {
+		l.start.state, l.start.overrideTerm = Witnessed, 0
+	}
 }
 
 // EndTerm follows the entry with which a new leader names its term.
@@ -109,6 +108,7 @@ func (l *Refusals) Save() Saved {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	saved := Saved{Witnesses: slices.Clone(l.recorded), Keys: slices.Clone(l.keys), Runs: make([]uint64, 0, 2*len(l.past.runs))}
+	saved.Register = maps.Clone(l.register)
 	var previous row.Version
 	for i := range l.past.runs {
 		r := l.past.run(i)
@@ -121,9 +121,11 @@ func (l *Refusals) Save() Saved {
 // Load begins again, with a log that is at some position.
 func (l *Refusals) Load(position history.Position, saved Saved) {
 	l.Forget()
+	l.SetLeading(false)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.past, l.sealing, l.sum, l.recorded = past{}, sealing{}, 0, saved.Witnesses
+	l.register, l.registrar = maps.Clone(saved.Register), registrar{}
 	l.replace(position, saved.Keys)
 	var previous row.Version
 	for rest := saved.Runs; len(rest) >= 2; rest = rest[2:] {

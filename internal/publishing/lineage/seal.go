@@ -19,9 +19,6 @@ import (
 const (
 	// maxKeys bounds the record. A member of an earlier release skips a key, and makes another if it leads once upgraded.
 	maxKeys = 8
-	// recentRuns is how far a seal may trail the log, in seconds of publishing, if its relay was in touch to the end.
-	// On a thin link seals trail further, and the group then waits for a whole region.
-	recentRuns = 4
 )
 
 // Key must be random, and belongs to one group.
@@ -88,26 +85,16 @@ func (l *Refusals) SetFeeding(feeding bool) {
 func (l *Refusals) SealFor(relay replica.Identity, heard time.Duration) history.Seal {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	ahead := func(t exporter.Testimony) bool { return t.Relay == relay.Name && t.Kind != wire.Claim_KIND_HOSTS }
+	ahead := func(t exporter.Testimony) bool { return t.Relay == relay.Name && l.suggestsLoss(t) }
 	inRegion := func(w Witness) bool { return w.Region == relay.Site }
-	if !l.feeding || l.past.damaged || l.reviewed <= heard || slices.ContainsFunc(l.uncovered, ahead) {
+	if !l.feeding || l.past.damaged || l.start.state != Witnessed {
+		return history.Seal{}
+	}
+	if l.reviewed <= heard || slices.ContainsFunc(l.uncovered, ahead) {
 		return history.Seal{}
 	}
 	if witnesses := l.witnesses(); halting(witnesses) != nil || slices.ContainsFunc(witnesses, inRegion) {
 		return history.Seal{}
 	}
 	return l.newest.Get()
-}
-
-// Borne reports whether some relay bears the log out: it was in touch with the group at about the log's end, and was told of nothing later.
-// A relay that was down by then, or has lost its folder, could not have heard of what a backup lacks.
-// Its word does not stand against any claim that the log lacks, even a host's: a lie costs only the wait for a whole region.
-func (l *Refusals) Borne(claimed []exporter.Testimony) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return !slices.ContainsFunc(claimed, l.lacks) && slices.ContainsFunc(claimed, func(t exporter.Testimony) bool {
-		runs := l.past.runs
-		recent := len(runs) == 0 && t.Version == l.past.position.Highest || len(runs) > 0 && t.Version >= l.past.run(max(0, len(runs)-recentRuns)).first
-		return isSeal(t) && recent && t.Heard < min(l.confirmed.Get(), l.reviewed) && l.isSealed(t)
-	}) && l.sound()
 }

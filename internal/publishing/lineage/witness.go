@@ -162,32 +162,6 @@ func (l *Refusals) Review(now time.Duration, claimed []exporter.Testimony) (doub
 	return doubts, halting(witnesses) != nil
 }
 
-// Contradicted reports whether any relay says that it is ahead of the log, however little its word counts.
-func (l *Refusals) Contradicted() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.recorded)+len(l.found) > 0 || slices.ContainsFunc(l.uncovered, l.suggestsLoss)
-}
-
-// Suspects names the relays that are no witnesses, but have rows that a confirmed log lacks.
-func (l *Refusals) Suspects() (relays []string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, t := range l.uncovered {
-		if t.Heard < l.confirmed.Get() && l.suggestsLoss(t) && !l.showsLoss(t) && !slices.Contains(relays, t.Relay) {
-			relays = append(relays, t.Relay)
-		}
-	}
-	return relays
-}
-
-// ReviewedAfter reports whether the claims that had arrived by some moment have been judged.
-func (l *Refusals) ReviewedAfter(moment time.Duration) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.reviewed > moment
-}
-
 // Unrecorded returns the witnesses that a leader should put in the log.
 func (l *Refusals) Unrecorded() []Witness {
 	l.mu.Lock()

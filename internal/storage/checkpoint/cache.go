@@ -51,8 +51,9 @@ type Cache struct {
 	signed bool
 
 	// known and seals are what the files of those names hold. Only their loads and saves use them.
-	known map[partition.ID]history.Claim
-	seals map[int]history.Seals
+	known     map[partition.ID]history.Claim
+	seals     map[int]history.Seals
+	addresses map[string]bool
 
 	mu     sync.Mutex // guards the fields below, and each file's failure
 	files  []*file    // by partition; nil where none is held

@@ -19,6 +19,7 @@ import (
 //
 //   - the file "known", with the newest mark of each partition, by which a restarted copy refuses to go backward;
 //   - on a relay the file "seals", with which it can prove to the origin how far that had got;
+//   - on a relay the file "addresses", by which it tells that the folder was copied to a restore drill;
 //   - folders "set-aside-N", with the rows that an override has replaced. Each is a data folder of its
 //     own, which `freshet salvage` reads like any other. Only the operator deletes one,
 //     after renaming it: what is set aside from then on goes to a new folder.
@@ -26,6 +27,7 @@ import (
 const (
 	knownFile      = "known"
 	sealsFile      = "seals"
+	addressesFile  = "addresses"
 	setAsidePrefix = "set-aside-"
 	// maxSetAside limits those folders. A sender's word that there was an override is enough to make one, and it may lie.
 	maxSetAside = 8
@@ -51,9 +53,37 @@ func (c *Cache) SaveKnown(known map[partition.ID]history.Claim) error {
 	return saveMap(c, knownFile, &c.known, known)
 }
 
-// SaveSeals is SaveKnown for each group's seals.
+// SaveSeals is SaveKnown for each group's seals. If it succeeds, the folder has those seals or none at all.
+//
+// Older ones would pass for all that the relay has had, and could bear a backup out. A folder with none
+// is taken for emptied, and shows nothing. So a full disk, on which a file can still be removed, stops no rows.
 func (c *Cache) SaveSeals(seals map[int]history.Seals) error {
-	return saveMap(c, sealsFile, &c.seals, seals)
+	err := saveMap(c, sealsFile, &c.seals, seals)
+	if err == nil {
+		return nil
+	}
+	c.seals = nil
+	if removal := c.folder.Remove(sealsFile); removal != nil && !errors.Is(removal, fs.ErrNotExist) {
+		return err
+	}
+	return c.folder.SyncFolder()
+}
+
+// LoadAddresses returns what SaveAddresses last wrote, or nil.
+func (c *Cache) LoadAddresses() map[string]bool {
+	if err := loadMap(c, addressesFile, &c.addresses); err != nil {
+		c.log.Warn("cannot read a file; it will be made anew", "file", addressesFile, "error", err)
+	}
+	return c.addresses
+}
+
+// SaveAddresses is SaveKnown for the addresses in the node's configuration.
+func (c *Cache) SaveAddresses(addresses []string) error {
+	set := map[string]bool{}
+	for _, address := range addresses {
+		set[address] = true
+	}
+	return saveMap(c, addressesFile, &c.addresses, set)
 }
 
 func loadMap[K, V comparable](c *Cache, file string, saved *map[K]V) error {

@@ -864,10 +864,12 @@ type Group struct {
 	Follows string `protobuf:"bytes,30,opt,name=follows,proto3" json:"follows,omitempty"`
 	// The relays that this leader does not feed, because they hold publishes that it has lost.
 	RelaysAhead []string `protobuf:"bytes,40,rep,name=relays_ahead,json=relaysAhead,proto3" json:"relays_ahead,omitempty"`
-	// This leader takes no publish, because its group has restarted whole and every region has a relay that has not spoken since.
-	AwaitsRegion bool `protobuf:"varint,41,opt,name=awaits_region,json=awaitsRegion,proto3" json:"awaits_region,omitempty"`
-	// It takes none because it has started on a copy of its folder, and these relays have not spoken since.
-	AwaitedRelays []string `protobuf:"bytes,42,rep,name=awaited_relays,json=awaitedRelays,proto3" json:"awaited_relays,omitempty"`
+	// The relays that hold this leader up after a cold start; see lineage.Wait.
+	AbsentRelays        []string `protobuf:"bytes,60,rep,name=absent_relays,json=absentRelays,proto3" json:"absent_relays,omitempty"`
+	EmptiedRelays       []string `protobuf:"bytes,61,rep,name=emptied_relays,json=emptiedRelays,proto3" json:"emptied_relays,omitempty"`
+	ContradictingRelays []string `protobuf:"bytes,62,rep,name=contradicting_relays,json=contradictingRelays,proto3" json:"contradicting_relays,omitempty"`
+	// The relays that have come back, and that it cannot feed until another has witnessed that.
+	UnfedRelays []string `protobuf:"bytes,63,rep,name=unfed_relays,json=unfedRelays,proto3" json:"unfed_relays,omitempty"`
 	// For each folder in which the node has set rows of the group aside: where it is, and what to do.
 	SetAside []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The node is no member, and reports the group only for those folders. It also says so in waiting, for an earlier release.
@@ -976,16 +978,30 @@ func (x *Group) GetRelaysAhead() []string {
 	return nil
 }
 
-func (x *Group) GetAwaitsRegion() bool {
+func (x *Group) GetAbsentRelays() []string {
 	if x != nil {
-		return x.AwaitsRegion
+		return x.AbsentRelays
 	}
-	return false
+	return nil
 }
 
-func (x *Group) GetAwaitedRelays() []string {
+func (x *Group) GetEmptiedRelays() []string {
 	if x != nil {
-		return x.AwaitedRelays
+		return x.EmptiedRelays
+	}
+	return nil
+}
+
+func (x *Group) GetContradictingRelays() []string {
+	if x != nil {
+		return x.ContradictingRelays
+	}
+	return nil
+}
+
+func (x *Group) GetUnfedRelays() []string {
+	if x != nil {
+		return x.UnfedRelays
 	}
 	return nil
 }
@@ -1799,7 +1815,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xa3\x03\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xf9\x03\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1813,8 +1829,10 @@ const file_report_proto_rawDesc = "" +
 	"divergence\x12\x18\n" +
 	"\afollows\x18\x1e \x01(\tR\afollows\x12!\n" +
 	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\x12#\n" +
-	"\rawaits_region\x18) \x01(\bR\fawaitsRegion\x12%\n" +
-	"\x0eawaited_relays\x18* \x03(\tR\rawaitedRelays\x12\x1b\n" +
+	"\rabsent_relays\x18< \x03(\tR\fabsentRelays\x12%\n" +
+	"\x0eemptied_relays\x18= \x03(\tR\remptiedRelays\x121\n" +
+	"\x14contradicting_relays\x18> \x03(\tR\x13contradictingRelays\x12!\n" +
+	"\funfed_relays\x18? \x03(\tR\vunfedRelays\x12\x1b\n" +
 	"\tset_aside\x18\t \x03(\tR\bsetAside\x12\x1a\n" +
 	"\bseatless\x18+ \x01(\bR\bseatless\"\xf3\x01\n" +
 	"\x06Sender\x12\x12\n" +

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+// Resume tells an origin that waits for relays after a cold start that it is on its newest disks, and may go on without them.
+// It returns what each group has done, even with an error. Calling it again is safe, and so is calling it when nothing waits.
+//
+// It first waits until every group has a leader, and resumes none if a relay has versions that any of them lacks.
+// If the origin is on a backup, and no relay in reach shows that, hosts may go backward: use [Override] then.
+func Resume(ctx context.Context, origins []string, options ...grpc.DialOption) ([]*freshetv1.ResumedGroup, error) {
+	cluster, err := describeOrigin(ctx, origins, options, describeWhenUp)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := resumeAtLeaders(ctx, cluster, &freshetv1.ResumeRequest{DryRun: true}, options); err != nil {
+		return nil, err
+	}
+	groups, err := resumeAtLeaders(ctx, cluster, &freshetv1.ResumeRequest{}, options)
+	return slices.DeleteFunc(groups, func(g *freshetv1.ResumedGroup) bool { return g == nil }), err
+}
+
+// resumeAtLeaders repeats a request until each group's leader has answered. A group that has not is nil.
+func resumeAtLeaders(
+	ctx context.Context, cluster *freshetv1.DescribeResponse, request *freshetv1.ResumeRequest, options []grpc.DialOption,
+) ([]*freshetv1.ResumedGroup, error) {
+	groups := make([]*freshetv1.ResumedGroup, cluster.Groups)
+	for {
+		answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.ResumeResponse, error) {
+			return freshetv1.NewMembershipServiceClient(node).Resume(ctx, request)
+		})
+		for _, answer := range answers {
+			for _, g := range answer.GetGroups() {
+				if g.Group < cluster.Groups && groups[g.Group] == nil {
+					groups[g.Group] = g
+				}
+			}
+		}
+		unanswered := slices.Index(groups, nil)
+		if err != nil || unanswered < 0 {
+			return groups, err
+		}
+		select {
+		case <-ctx.Done():
+			return groups, fmt.Errorf("group %d has no leader (`freshet status` says why): %w", unanswered, ctx.Err())
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/tool/local"
+)
+
+// resume is the operator's word that the origin is on its newest disks. Many tests give it falsely, to show what still holds then.
+func (c cluster) resume() string {
+	c.t.Helper()
+	return c.mustCommand("resume")
+}
+
+// resumeOnBackupsAndEmptyRelays leaves the origin running on a backup that no relay knows to be one.
+func (c cluster) resumeOnBackupsAndEmptyRelays(backups map[*local.Process]string) {
+	c.t.Helper()
+	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.resume()
+}
+
+// Asia has forgotten the lost publish, and Europe, which has not, is cut off.
+func TestAnUnwitnessedOriginFeedsNobodyAndSaysWhatItWaitsFor(t *testing.T) {
+	plan := smallest()
+	plan.Regions, plan.Copies, plan.Cuttable = []string{"asia", "europe"}, 0, true
+	c := start(t, plan)
+	trainer, ids, asia := newTrainer(c.publisher("trainer")), hundredUsers(0), c.Relays["asia"]
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids, nil)
+	c.awaitEqual(trainer)
+	c.SetCut("europe", c.Origins, true)
+	c.SetCut("europe", asia, true)
+	c.restartOn(backups, slices.Concat(c.Origins, asia)...)
+	c.awaitStatus(`has not heard from europe-relay-1, europe-relay-2.*folders of asia-relay-1, asia-relay-2.*freshet resume`)
+
+	ctx, cancel := context.WithTimeout(c.ctx, 15*time.Second)
+	defer cancel()
+	_, err := trainer.publisher.Publish(ctx, client.Batch{Table: "users", Deletes: []uint64{5000}})
+	if err == nil {
+		t.Errorf("the publisher's error is %v", err)
+	}
+	for _, relay := range asia {
+		if rows, err := c.lookUpOnce(relay, "users", ids); err == nil {
+			t.Errorf("%s serves version %d", relay.Name, rows.Versions[0])
+		}
+	}
+
+	c.SetCut("europe", c.Origins, false)
+	c.awaitStatus(`europe-relay-\d: holds publishes that the origin has lost`)
+	if output, err := c.command("resume"); err == nil || !strings.Contains(output, "not on its newest disks") {
+		t.Errorf("resume says (%v): %s", err, output)
+	}
+}
+
+// The model is loaded, and the origin restarted, before any relay has run.
+func TestRelaysThatHaveNeverRunWitnessANewCluster(t *testing.T) {
+	plan := smallest()
+	plan.Copies, plan.NoInit = 0, true
+	c := start(t, plan)
+	for _, relay := range c.Relays["europe"] {
+		relay.Kill()
+	}
+	c.mustCommand("init")
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.stopAll(c.Origins...)
+	c.startAll(c.Processes()...)
+	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
+	c.awaitEqual(trainer)
+}

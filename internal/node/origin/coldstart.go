@@ -1,0 +1,87 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
+)
+
+// Package group notices a cold start, and tells the other members when it is over; see group/checked.go.
+// Package lineage decides when that is; see lineage/coldstart.go. This file joins the two.
+
+// followRelays runs for the node's life, since a group has a cold start whenever its other two members restart.
+func (o *origin) followRelays(ctx context.Context) {
+	for now := range clock.Ticks(ctx, group.TickEvery) {
+		regions := o.listedRelays()
+		for number, l := range o.ledgers {
+			relays := lineage.Relays{Regions: regions, Connected: o.replica.Testifiers(number)}
+			if since := l.Refusals().Advance(now, relays); since != 0 {
+				o.replica.AskForClaims(since)
+			}
+		}
+		o.groups.do(func(node *group.Node, _ time.Duration) {
+			for number := range o.ledgers {
+				o.announceIfWitnessed(node, number)
+				o.seatless[number].Store(node.Seatless(number))
+			}
+		})
+	}
+}
+
+// listedRelays returns the region of each relay. It goes by the file as well as the catalog, which a restore may have taken back.
+func (o *origin) listedRelays() map[string]string {
+	regions := map[string]string{}
+	file := o.watcher.Current()
+	for _, region := range slices.Concat(file.Regions, file.WithAllRelays(o.replica.Catalog()).Regions) {
+		for _, relay := range region.Relays {
+			regions[relay.Name] = region.Name
+		}
+	}
+	return regions
+}
+
+func (o *origin) announceIfWitnessed(node *group.Node, number int) {
+	refusals := o.ledgers[number].Refusals()
+	if state, _ := refusals.ColdStart(); state != lineage.Witnessed || node.Checked(number) {
+		return
+	}
+	node.SetChecked(number)
+	if node.Checked(number) {
+		o.log.Info("the cold start is over", "group", number)
+	} else {
+		refusals.SetWitnessed(false) // the member has just given up the log that was witnessed
+	}
+}
+
+// Resume is part of the MembershipService.
+func (o *origin) Resume(_ context.Context, request *freshetv1.ResumeRequest) (*freshetv1.ResumeResponse, error) {
+	response := &freshetv1.ResumeResponse{}
+	for number, l := range o.ledgers {
+		without, err := l.Refusals().Resume(request.DryRun)
+		if errors.Is(err, lineage.ErrNotLeading) {
+			continue
+		}
+		if err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "group %d: %v", number, err)
+		}
+		resumed := &freshetv1.ResumedGroup{Group: uint32(number), Without: without}
+		response.Groups = append(response.Groups, resumed)
+		if request.DryRun {
+			continue
+		}
+		resumed.Readmitted = l.Refusals().Readmit()
+		if len(without)+len(resumed.Readmitted) > 0 {
+			o.log.Warn("resumed on an operator's word", "group", number, "without", without, "readmitted", resumed.Readmitted)
+		}
+	}
+	return response, nil
+}
