@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// coresForLanes is the least on which lanes run side by side. Below it, the smallest would have too few for one cluster.
-const coresForLanes = 24
+// coresForLanes is the least on which lanes run side by side. Below it, the small lanes would have too few for their tests.
+const coresForLanes = 32
 
 // A queue is the jobs of one lane, longest first, and the cores that they run on.
 type queue struct {
