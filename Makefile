@@ -5,7 +5,7 @@
 GENERATED = $(shell find . -name '*.pb.go' | sort)
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
-PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup publish)
+PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup publish table)
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 
@@ -45,6 +45,10 @@ mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=N
 
 audit: .venv/.test ## Check the promises from outside while nodes fail; needs Linux and root. ONLY=A,B picks scenarios, FLAGS='--seed 7', CHECKOUT=FOLDER
 	audit/run $(or $(CHECKOUT),.) $(or $(ONLY),all) $(FLAGS)
+
+.PHONY: test-gpu
+test-gpu: build .venv/.torch ## Test the PyTorch mirror on an NVIDIA GPU, which CI does not have
+	PATH="$(CURDIR)/bin:$$PATH" .venv/bin/pytest python/tests/gpu
 
 verify: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python ## Check format, lint, modules, generated code and other platforms
 
@@ -96,7 +100,7 @@ verify-python: .venv/.test
 	@diff -r -x '__*' out/python/freshet/v1 python/src/freshet/v1 || { echo "run 'make generate'"; exit 1; }
 
 verify-torch: .venv/.torch ## Check the types of the Python code that needs PyTorch and TorchRec, which take 6 GB
-	$(MYPY) --cache-dir out/mypy-torch python/src python/examples
+	$(MYPY) --cache-dir out/mypy-torch python/src python/examples python/bench/torch_step.py
 
 system-packages:
 	@tools/get-packages

@@ -91,6 +91,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 **Python**
 
 - [The Python client is NumPy and threads](the-python-client.md)
+- [The trainer copies its own weights, at safe moments](copying-at-safe-moments.md)
 - [Finding the rows that a training step moved](mirroring-a-model.md)
 - [What freshness is worth to a small recommender](an-online-recommender.md)
 - [Rounding real gradients](rounding-real-gradients.md)

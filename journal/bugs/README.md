@@ -156,7 +156,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A second override went back to a history that the first had given up, if that had a leader](given-up-history-has-a-leader.md)
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](guessed-folder-outlived-an-override.md)
 - [An edit of a tower by hand, outside any step, was published half done](half-a-hand-edit.md)
-- [An embedding's row that is edited by hand can be published half done](half-a-row-by-hand.md) (open)
+- [An embedding's row that is edited by hand can be published half done](half-a-row-by-hand.md)
 - [A tower could still be published between its two optimizers](half-an-update-still.md)
 - [`flush` and `close` said that a signal had come when none had](handler-called-in-the-ordinary-way.md)
 - [A signal's handler that flushed inside a move to shared memory hung for good](handler-inside-a-move.md)
@@ -257,7 +257,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A rescued row came back over a later publish that had left the row unchanged](rescue-over-unchanged-row.md)
 - [A row that a restored origin had rescued overwrote a newer one, with nothing in doubt](rescued-row-passes-for-a-later-write.md)
 - [After TorchRec's `reshard`, steps succeeded while no table was published](reshard-stops-publishing.md)
-- [A mirror can crash a trainer that calls `resize_` on a weight outside a step](resized-during-a-read.md) (open)
+- [A mirror can crash a trainer that calls `resize_` on a weight outside a step](resized-during-a-read.md)
 - [After a second return to old disks, `--doubtful take` put a backup's values over newer ones](restamped-rows-in-doubt.md)
 - [A backup that was started beside the live cluster joined it](restore-drill-joins-the-live-cluster.md)
 - [A drill's relay or host on a copy of a live folder joins the live cluster](drill-on-a-regions-folders.md)
@@ -310,7 +310,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [Three more surprises in the PyTorch adapters](traces-and-resized-buffers.md)
 - [TorchRec's tracker kept every lookup once its mirror was closed](tracker-grows-after-close.md)
 - [A lookup spent its four tries on dead or refusing hosts, while another served the rows](tries-spent-on-hosts-that-cannot-answer.md)
-- [Two finished edits between two optimizers let half an update out](two-edits-between-two-optimizers.md) (open)
+- [Two finished edits between two optimizers let half an update out](two-edits-between-two-optimizers.md)
 - [Two relays under one name can take a host backward](two-relays-under-one-name.md)
 - [A monitor that read no metrics held a megabyte for each connection](unread-metrics.md)
 - [A relay deleted a checkpoint that it merely could not read](unreadable-checkpoint.md)
@@ -325,5 +325,5 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A session was ended as stuck while its layer waited its turn](waiting-layer-taken-for-stuck.md)
 - [`load_dense` checked only the number of weights that no digest described](weights-without-a-layout.md)
 - [A wide `networks` entry locked another site out of its own nodes](wide-network-locks-a-site-out.md)
-- [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md) (open)
+- [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md)
 - [The members' comparison left out the writers](writers-not-compared.md)

@@ -10,7 +10,7 @@
 
 **Cause.** PyTorch does not say which steps make one update. The mirror inferred it from their order, and from gradients being replaced.
 
-**Fix.** The mirror [keeps track](../../python/src/freshet/torch/updates.py) of which of a tower's parameters have had their step. An update is over when all have
+**Fix.** The mirror keeps track of which of a tower's parameters have had their step. An update is over when all have
 that some optimizer trains, or when one that has gets a new gradient or another step. A hook tells of a new gradient, however the old one was zeroed.
 Until then no [snapshot](half-a-hand-edit.md) is taken, and a trainer that is stopped publishes the one from the update's beginning, with a warning.
 

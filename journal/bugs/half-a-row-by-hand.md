@@ -1,6 +1,8 @@
 # An embedding's row that is edited by hand can be published half done
 
-**Open.** No fix is possible while edits that the mirror is not told of are published unasked.
+**Fixed** by [copying only at safe moments](../copying-at-safe-moments.md). The promise that made it impossible was given up: an edit by hand now waits for a safe moment, and so does an idle trainer's last step.
+
+**While it was open.** No fix is possible while edits that the mirror is not told of are published unasked.
 `test_a_row_that_is_edited_by_hand_in_two_moves_is_not_published_between_them` shows it.
 
 **Found by.** The author of the fix for [bug 5](05-load-dense.md). It is what [the fix for towers](half-a-hand-edit.md) leaves.

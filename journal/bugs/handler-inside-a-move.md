@@ -7,7 +7,7 @@
 **Cause.** The signal came while the trainer held PyTorch's lock for moves. The mirror's thread waited for that lock, and the handler for the thread.
 The thread would also have waited without end for a move that Ctrl-C had left on PyTorch's list, and failed under a PyTorch that has no such list.
 
-**Fix.** When the thread has to wait, it [looks at the threads that are in a move](../../python/src/freshet/torch/sharing.py). It reads at once if one of them has called a mirror from there, or if a listed move has no thread.
+**Fix.** When the thread has to wait, it looks at the threads that are in a move. It reads at once if one of them has called a mirror from there, or if a listed move has no thread.
 It takes no lock if PyTorch lacks the names. The same trainer then ended after 548 signals.
 
 **Tests.** `test_a_handler_can_flush_in_the_middle_of_a_move`, `test_a_move_that_ctrl_c_has_left_listed_is_not_waited_for`, `test_a_pytorch_without_that_lock_is_mirrored_too`. `test_a_move_that_is_under_way_is_waited_for` shows that the thread still waits.

@@ -7,7 +7,7 @@ Sending a model to another process makes the same move. Freed memory that stays 
 
 **Cause.** The move frees the old memory, though the mirror's thread holds the tensor and is reading it.
 
-**Fix.** The thread reads weights under [PyTorch's lock for such moves](../../python/src/freshet/torch/sharing.py), and only while theirs is not under way. A forked child gets a new lock. 150 tries then passed.
+**Fix.** The thread reads weights under PyTorch's lock for such moves, and only while theirs is not under way. A forked child gets a new lock. 150 tries then passed.
 
 **Tests.** `test_weights_are_not_moved_to_shared_memory_while_they_are_read`, `test_a_worker_that_is_forked_during_a_read_can_share_its_batches`.
 

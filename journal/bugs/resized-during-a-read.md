@@ -1,6 +1,8 @@
 # A mirror can crash a trainer that calls `resize_` on a weight outside a step
 
-**Open.** Two fixes were built, and both failed. `test_a_weight_that_is_resized_outside_a_step_is_not_freed_while_it_is_read` shows it.
+**Fixed** by [copying only at safe moments](../copying-at-safe-moments.md). The mirror's thread no longer reads the model. The old test paused that thread inside a read, so `test_no_other_thread_touches_the_model` and `test_a_weight_may_be_resized_or_shared_at_any_time` replace it.
+
+**While it was open.** Two fixes were built, and both failed. `test_a_weight_that_is_resized_outside_a_step_is_not_freed_while_it_is_read` shows it.
 
 **How it shows.** A trainer grew an embedding of 200,000 rows with `weight.resize_` while the mirror was comparing them. In the second try the process died of a segmentation fault in the mirror's thread.
 Inside `with mirror.step():`, 40 tries passed. Freed memory that stays mapped could be published instead, though no run showed that.

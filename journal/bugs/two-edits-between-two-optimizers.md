@@ -1,6 +1,8 @@
 # Two finished edits between two optimizers let half an update out
 
-**Open.** No fix is possible while updates by hand are published after one that an optimizer sat out.
+**Fixed** by [copying only at safe moments](../copying-at-safe-moments.md). A `mark` or a block between two listed optimizers is never a safe moment. Trainer A's next training forward pass ends its update. If it makes none, it gets an error.
+
+**While it was open.** No fix is possible while updates by hand are published after one that an optimizer sat out.
 `test_two_finished_edits_between_two_optimizers_publish_no_half_update` shows it.
 
 **Found by.** The author of [the fix for a tower that stood still](tower-frozen-by-an-open-update.md), which brings it.

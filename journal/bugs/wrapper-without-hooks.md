@@ -1,6 +1,8 @@
 # A wrapper that calls no hook can be published half way through its step
 
-**Open.** It is fixed for a wrapper that `attach` is given. `test_a_wrappers_step_that_attach_cannot_reach_is_not_published_half_way` shows what is left:
+**Fixed** by [copying only at safe moments](../copying-at-safe-moments.md). Nothing is read in or after an optimizer's hook, so no wrapper needs reaching, and `attach` replaces no `step`.
+
+**While it was open.** It is fixed for a wrapper that `attach` is given. `test_a_wrappers_step_that_attach_cannot_reach_is_not_published_half_way` shows what is left:
 a wrapper that `attach` is not given, and a `step` that was taken from the wrapper before `attach`, as by `step = wrapper.step`.
 
 **How it shows.** A wrapper skips `Optimizer.__init__`, as some versions of Lookahead do, so PyTorch puts no hooks around its step. It edits the weights before or after it steps its inner optimizer.
@@ -10,7 +12,7 @@ The mirror publishes an embedding's row as it is in the middle of that edit, and
 
 **Cause.** The mirror heard only of the inner step. The rest was, to the mirror, [an edit by hand](half-a-row-by-hand.md).
 
-**Fix.** `attach` replaces such a `step` on the wrapper's class, as PyTorch does for other optimizers, and also the function that an earlier scheduler has put on the instance ([`wrappers.py`](../../python/src/freshet/torch/wrappers.py)).
+**Fix.** `attach` replaces such a `step` on the wrapper's class, as PyTorch does for other optimizers, and also the function that an earlier scheduler has put on the instance (`wrappers.py`).
 The mirror's thread keeps away until the wrapper's step has ended, and towers are copied at its two ends. Which steps make an update, and which rows they moved, is still told by the optimizers inside.
 
 **Tests.** `test_a_wrapper_that_calls_no_hook_is_not_published_half_way_through_its_step`, and `python/tests/torch/test_wrappers.py`, which has schedulers, `GradScaler`, copies, compiled steps and TorchRec's wrappers.

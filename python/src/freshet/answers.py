@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 from freshet.arrays import Ids
 from freshet.v1.lookup_pb2 import LookupResponse
 from freshet.v1.publish_pb2 import PublishToGroupResponse, ReadRequest, ReadResponse
+from freshet.v1.table_pb2 import ListRequest, ListResponse
 
 
 def lookup_intact(
@@ -30,6 +31,16 @@ def read_intact(request: ReadRequest, answer: ReadResponse) -> bool:
     sizes = [1 + len(value) if value else 0 for value in answer.values]
     heads = np.array([request.ids, answer.versions, sizes], "<u8").T
     return answer.checksum == _checksum(request.table, heads.tobytes(), b"".join(answer.values))
+
+
+def listing_intact(request: ListRequest, page: ListResponse) -> bool:
+    """For a page without values."""
+    if len(page.ids) != len(page.versions):
+        return False
+    heads = np.ones((len(page.ids), 3), "<u8")
+    heads[:, 0], heads[:, 1] = np.array(page.ids, "<u8"), np.array(page.versions, "<u8")
+    words = (request.partition, getattr(request, "from"), page.next, page.as_of)
+    return page.checksum == _checksum(request.table, heads.tobytes(), b"", *words)
 
 
 def acknowledgement_intact(answer: PublishToGroupResponse) -> bool:

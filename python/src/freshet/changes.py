@@ -1,189 +1,170 @@
-"""Which rows of a table have changed since they were published."""
+"""Which of the rows that a trainer has copied differ from what was published. The mirror's thread runs all of this."""
 
 import functools
-from collections.abc import Hashable, Iterator
-from typing import NamedTuple, Protocol
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Protocol, TypeAlias
 
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from freshet.arrays import Positions, as_ids
+from freshet.arrays import Ids, Positions, as_ids
 from freshet.batch import Batch
-from freshet.formats import as_matrix
+from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.table import Table
 
-#: How many rows' marks are searched at a time.
-_BLOCK = 1 << 20
+#: About the most weights that are copied, compared or published at a time.
+CHUNK = 4 << 20
 #: Rows of more bytes than this are hashed one by one, and narrower ones all at once.
 _WIDE = 4096
 
-
-class Revision(NamedTuple):
-    """Where weights are stored, and how often they have been edited there."""
-
-    address: Hashable
-    edits: int
+Weights: TypeAlias = NDArray[np.float32]
 
 
-class Source(Protocol):
-    """The trainer's weights for one table, or for this process's shard of it."""
+class Copy(Protocol):
+    """Some rows of an embedding table, as they were at one safe moment. A row may be in it twice."""
 
-    first_id: int
-    dimension: int
+    @property
+    def size(self) -> int:
+        """The memory that it takes, counted in weights."""
 
-    def count_rows(self) -> int:
-        """Raises ValueError if the weights have changed in a way that cannot be followed."""
-
-    def read(self, rows: Positions) -> NDArray[np.float32]:
-        """Returns a copy of some rows."""
-
-    def revision(self) -> Revision:
-        """Differs after the weights were replaced, and after most edits. Those through weight.data leave no trace."""
-
-    def pin(self) -> None:
-        """Finds the weights in the model, for the methods above. Only the trainer calls it, in a step or the like."""
-
-    def needs_pinning(self) -> bool:
-        """Whether the model seems to have other weights than those. It may, only for a while, have stand-ins."""
+    def read(self) -> tuple[Positions, Weights]:
+        """Waits until the device has made the copy, and brings it to the host."""
 
 
 class Snapshot(Protocol):
-    """A dense table's weights at one moment."""
+    """A dense table's weights, as they were at one safe moment."""
 
-    def read(self) -> NDArray[np.float32]:
+    def read(self) -> Weights:
         """Returns them as a matrix of one row."""
 
-    def has_the_parameters(self) -> bool:
-        """Whether the model's parameters are still these. Its buffers may differ, since a forward pass moves some."""
 
-    def is_current(self) -> bool:
-        """Whether its buffers are too."""
+@dataclass(frozen=True)
+class HostCopy:
+    rows: Positions
+    weights: Weights
+
+    @property
+    def size(self) -> int:
+        return size_of_copy(*self.weights.shape)
+
+    def read(self) -> tuple[Positions, Weights]:
+        return self.rows, self.weights
 
 
-class DenseSource(Source, Protocol):
-    def snapshot(self) -> Snapshot:
-        """It is called for each update, so it leaves the weights on their device."""
+def size_of_copy(rows: int, dimension: int) -> int:
+    """A row's number takes the memory of two weights, and the objects around a copy that of a few hundred."""
+    return rows * (dimension + 2) + 512
+
+
+def newest_rows(copies: Sequence[Copy], table_rows: int) -> Iterator[HostCopy]:
+    """Yields each row once, from the last of the copies that has it."""
+    seen = np.zeros(table_rows, np.bool_)
+    for group in _groups(copies[::-1]):
+        parts = [copy.read() for copy in group]
+        rows = np.concatenate([rows for rows, _ in parts])
+        weights = np.concatenate([weights for _, weights in parts]) if len(parts) > 1 else parts[0][1]
+        distinct, first = np.unique(rows, return_index=True)
+        kept = first[~seen[distinct]]
+        seen[distinct] = True
+        if len(kept) == len(rows):
+            yield HostCopy(rows, weights)
+        elif len(kept):
+            yield HostCopy(rows[kept], weights[kept])
+
+
+def _groups(copies: Sequence[Copy]) -> Iterator[list[Copy]]:
+    group: list[Copy] = []
+    size = 0
+    for copy in copies:
+        if group and size + copy.size > CHUNK:
+            yield group
+            group, size = [], 0
+        group.append(copy)
+        size += copy.size
+    if group:
+        yield group
 
 
 class Changes:
-    """Finds the rows that differ from what was published, at 17 bytes a row.
+    """Finds the rows of a table, or of a shard, that differ from what was published. It takes 16 bytes a row.
 
     Each row has a fingerprint of the weights from which it was last published. Comparing with that is the only test
-    that misses nothing. Marks, which come from hooks, only say which rows to compare first.
+    that misses nothing, since PyTorch has many ways to change a weight that no hook sees.
     """
 
-    def __init__(self, table: Table, source: Source) -> None:
-        if not table.dense and table.dimension != source.dimension:
-            raise ValueError(
-                f"table {table.name!r} has dimension {table.dimension}, and its module {source.dimension}: "
-                "give each module a table of its own dimension"
-            )
+    def __init__(self, table: Table, first_id: int = 0) -> None:
         self.table = table
-        self.source = source
-        self.rows = source.count_rows()
-        self._marked = np.zeros(self.rows, np.bool_)
-        self._revision = source.revision()
-        # Fingerprints of each row as it was last queued, or zero if what the origin has is not known.
-        self._weights = np.zeros(self.rows, np.uint64)
-        self._values = np.zeros(self.rows, np.uint64)  # of the bytes that those weights were rounded to
-        self._sweep_at = 0  # the next row that sweep gives
+        self._first_id = first_id
+        # Of each row's weights as they were last seen, or zero for a row that has not been seen.
+        self._weights = np.zeros(0, np.uint64)
+        # Of the bytes that those weights were rounded to, or zero if the origin is not known to have the row.
+        self._values = np.zeros(0, np.uint64)
 
-    def mark(self, rows: Positions) -> None:
-        """Rows that the table has only just gained are left to follow_shape."""
-        self._marked[rows[(rows >= 0) & (rows < self.rows)]] = True
+    def grow(self, rows: int) -> None:
+        gained = rows - len(self._weights)
+        if gained > 0:
+            self._weights = np.pad(self._weights, (0, gained))
+            self._values = np.pad(self._values, (0, gained))
 
-    def mark_all(self) -> None:
-        self._marked.fill(True)
+    def ids(self, rows: Positions) -> Ids:
+        return as_ids(rows + self._first_id)
 
-    def suspect_all(self) -> None:
-        """Any row may have changed. Those that have will be found by comparing."""
-        self.mark_all()
+    def differs(self, rows: Positions, weights: Weights) -> bool:
+        """Whether any of the rows has moved since it was last seen."""
+        self.grow(int(rows.max()) + 1)
+        return bool((_fingerprints(weights) != self._weights[rows]).any())
 
-    def assume_published(self, most: int) -> None:
-        """Takes the weights as they are for what the cluster has."""
-        for rows in self.sweep(self.rows, most):
-            self._weights[rows] = _fingerprints(as_matrix(self.source.read(rows)))
+    def note_held(self, rows: Positions, weights: Weights, held: Sequence[bytes], grid: Grid) -> None:
+        """Given what the origin has of each row, takes those for published that publishing could not improve.
 
-    def follow_shape(self) -> None:
-        """Marks the rows that the table has gained. Call it between steps, and with no rows taken."""
-        rows = self.source.count_rows()
-        if rows < self.rows:
-            raise ValueError(
-                f"table {self.table.name!r} has shrunk from {self.rows} rows to {rows}: "
-                "delete the rows that it lost, and attach a new mirror"
-            )
-        if gained := rows - self.rows:
-            self._marked = np.pad(self._marked, (0, gained), constant_values=True)
-            self._weights, self._values = np.pad(self._weights, (0, gained)), np.pad(self._values, (0, gained))
-            self.rows = rows
+        A row that the origin lacks counts as seen, so it waits until it moves, or for a flush.
+        """
+        found = np.fromiter(map(bool, held), np.bool_, len(held))
+        self._weights[rows[~found]] = _fingerprints(weights[~found])
+        rows, weights = rows[found], weights[found]
+        ours = self._encode(rows, weights, grid)
+        theirs = np.frombuffer(b"".join(held), np.uint8).reshape(ours.shape)
+        good = (theirs == ours).all(axis=1)
+        if not grid.exact:  # They may have been imported exactly, or rounded to a finer grid.
+            their_error = np.abs(decode(self.table.format, theirs) - weights).max(axis=1)
+            our_error = np.abs(decode(self.table.format, ours) - weights).max(axis=1)
+            good |= their_error <= our_error
+        self._weights[rows[good]] = _fingerprints(weights[good])
+        self._values[rows[good]] = _fingerprints(theirs[good])
 
-    def notice_edits(self) -> None:
-        """Catches what changed weights between steps, such as loading a checkpoint."""
-        revision = self.source.revision()
-        if revision != self._revision:
-            self._revision = revision
-            self.suspect_all()
-
-    def edited_once(self) -> bool:
-        """Reports whether a step's own update is all that has happened since it began."""
-        return self.source.revision() == (self._revision.address, self._revision.edits + 1)
-
-    def accept_edits(self) -> None:
-        """Ends a step whose changes have all been marked."""
-        self._revision = self.source.revision()
-
-    def marked(self, most: int) -> Iterator[Positions]:
-        """Goes once through the table, so that no row waits behind others that keep changing."""
-        for start in range(0, self.rows, _BLOCK):
-            rows = start + np.flatnonzero(self._marked[start : start + _BLOCK].copy())  # a step may be marking
-            for at in range(0, len(rows), most):
-                yield rows[at : at + most]
-
-    def sweep(self, count: int, most: int) -> Iterator[Positions]:
-        """Gives the next count rows, marked or not, going round the table from where the last call stopped."""
-        left = min(count, self.rows)
-        while left:
-            rows = np.arange(self._sweep_at, min(self._sweep_at + min(left, most), self.rows))
-            self._sweep_at, left = (self._sweep_at + len(rows)) % self.rows, left - len(rows)
-            yield rows
-
-    def take(self, rows: Positions, snapshot: Snapshot | None = None) -> NDArray[np.float32]:
-        """Unmarks rows and copies them, from a snapshot or else the model. Call it between steps."""
-        self.source.count_rows()  # raises if they cannot be read as before
-        self._marked[rows] = False
-        return as_matrix(snapshot.read() if snapshot else self.source.read(rows))
-
-    def batch(
-        self, rows: Positions, weights: NDArray[np.float32], grid: Grid, *, bulk: bool = False, flushing: bool = False
-    ) -> Batch:
-        """Rounds those of the rows taken that have moved. The caller must publish them, or give them back.
+    def batch(self, rows: Positions, weights: Weights, grid: Grid, *, flushing: bool) -> Batch:
+        """Rounds those of the rows that have moved. The caller must publish them.
 
         On a grid, what counts is whether the trainer's own weights have moved. Whether they still round to what
         the cluster has is for the origin to say. An exact table is spared moves that are too small for its format,
         until a flush: someone else may have deleted or written the row.
         """
         fingerprints = _fingerprints(weights)
-        moved = fingerprints != self._weights[rows]
-        if not moved.all():
-            rows, weights, fingerprints = rows[moved], weights[moved], fingerprints[moved]
-        ids = as_ids(rows + self.source.first_id)
-        try:
-            values = grid.encode(self.table.format, ids, weights)
-        except ValueError as error:
-            raise ValueError(f"table {self.table.name!r}: {error}") from None
+        wanted = fingerprints != self._weights[rows]
+        if flushing:
+            wanted |= self._values[rows] == 0
+        if not wanted.all():
+            rows, weights, fingerprints = rows[wanted], weights[wanted], fingerprints[wanted]
+        values = self._encode(rows, weights, grid)
         rounded = _fingerprints(values)
         shows = rounded != self._values[rows]
         if grid.exact and not flushing and not shows.all():
-            rows, ids, values, fingerprints, rounded = (x[shows] for x in (rows, ids, values, fingerprints, rounded))
-        self._weights[rows], self._values[rows] = fingerprints, rounded
-        return Batch(self.table, ids, values, None, grid, bulk)
+            rows, values, fingerprints, rounded = (each[shows] for each in (rows, values, fingerprints, rounded))
+        # Rows that go out without having moved are a load, and say nothing of the pace of training.
+        before = self._weights[rows]
+        bulk = 2 * np.count_nonzero((before == 0) | (before == fingerprints)) > len(rows)
+        self._weights[rows] = fingerprints
+        self._values[rows] = rounded
+        return Batch(self.table, self.ids(rows), values, None, grid, bool(bulk))
 
-    def give_back(self, rows: Positions) -> None:
-        """Takes back rows that may or may not have been published."""
-        self._weights[rows] = self._values[rows] = 0
-        self._marked[rows] = True
+    def _encode(self, rows: Positions, weights: Weights, grid: Grid) -> NDArray[np.uint8]:
+        try:
+            return grid.encode(self.table.format, self.ids(rows), weights)
+        except ValueError as error:
+            raise ValueError(f"table {self.table.name!r}: {error}") from None
 
 
 def _fingerprints(matrix: NDArray[np.float32] | NDArray[np.uint8]) -> NDArray[np.uint64]:

@@ -1,92 +1,115 @@
 """Keeps a cluster's tables equal to a model that is being trained.
 
-A step only marks rows. A thread goes round the marks, copies rows out between two steps, so that it never sees
-half an update, and publishes those that differ from what it published before. While it is behind, marks merge.
+Only the trainer knows when its weights are whole. So they are read only by the trainer's own thread, at a safe moment:
+attach, flush, mark, the end of a `with mirror.step():` block, and those that torch/moments.py finds in an unchanged
+training loop. At each, the mirror copies what has changed, and hands the copies to the thread in sender.py.
 
-Marks make publishing prompt, and nothing rests on their being whole: PyTorch has many ways to change a weight that no
-hook sees. So a flush compares every row, and between flushes the thread sweeps slowly through all of them.
+A safe moment costs little, because it copies only:
 
-Dense layers must be whole, and only the trainer knows when they are. So the thread never publishes them from the model,
-but from snapshots that the trainer takes in its own calls: in attach, mark and flush, and around each update.
-While an update is open only a flush takes one, or a close that no exception has led to. A flush, a close or the end of
-a block that leaves any change out raises.
+  - each dense table;
+  - the rows that steps have marked, if the sender has room. Otherwise they stay marked, and marks merge;
+  - a small table whole, if any of its rows may have moved;
+  - at most once in `every` seconds, a share of the backlog: the rows that found no room, large tables in which any row
+    may have moved, and the next rows of a slow sweep.
+
+Marks make publishing prompt, and nothing rests on their being complete: a flush compares every row.
 """
 
-import asyncio
 import contextlib
-import dataclasses
 import itertools
 import logging
 import math
 import sys
-import threading
 import time
-import traceback
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import Protocol, Self, TypeAlias, cast
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager
+from typing import Protocol, Self
 
-import numpy as np
-from numpy.typing import NDArray
-
-from freshet.arrays import Positions
-from freshet.batch import Batch
-from freshet.changes import Changes, DenseSource, Snapshot
+from freshet.changes import CHUNK, Changes, Copy, Snapshot, size_of_copy
 from freshet.errors import FreshetError
-from freshet.interrupts import Condition, came_from_a_signal, in_signal_handler
+from freshet.interrupts import in_signal_handler
+from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
 from freshet.owner import Owner
 from freshet.publisher import Publisher
+from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
 from freshet.table import Table, find_table
 
-THREAD_NAME = "freshet-mirror"
-#: About the most weights copied between two steps, which bounds both the memory used and the next step's wait.
-_LOAD = 4 << 20
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
 _SWEEP_PERIOD = 20.0
 _SWEEP_RATE = 16 << 20
-#: How long dense layers must stay as an update left them. A trainer may go on to clip or normalise them.
-_STILL = 0.1
-#: After how long without a copy that counts as whole the user is told.
-_WARN_AFTER = 60.0
+#: How long attach, or a trainer that is catching up, waits for an origin that takes nothing.
+_STALL = 5.0
+#: Safe moments that are further apart than this are too few to work a backlog off in shares.
+_RARE = 5.0
 #: How long leaving waits for the origin to answer what has already been sent.
 _LINGER = 10.0
 #: More RuntimeErrors than this, while leaving, are not from the ends of a DataLoader's workers.
 _MOST_WORKERS = 256
 
-#: Is given each batch that the origin has acknowledged, and its rows' versions.
-OnPublished: TypeAlias = Callable[[Batch, NDArray[np.uint64]], None]
-_Load: TypeAlias = list[tuple[Changes, Positions]]
-_Copies: TypeAlias = list[tuple[Changes, Positions, NDArray[np.float32]]]
-#: The one row of a dense table.
-_LAYER = np.zeros(1, np.intp)
-
 _log = logging.getLogger("freshet")
 
 
-class _LeftOutError(FreshetError):
-    """A mirror has ended without a dense table's last changes."""
+class RowSource(Protocol):
+    """An embedding table in the trainer, or this process's shard of one, with marks on the rows that need copying."""
+
+    table: Table
+    first_id: int
+    rows: int
+    #: Whether it has the table's last row.
+    is_last_shard: bool
+
+    def look(self) -> None:
+        """Finds the weights in the model. Raises ValueError if they have changed in a way that cannot be followed."""
+
+    def mark_all(self) -> None: ...
+
+    def mark_next(self, rows: int) -> None:
+        """Marks some more rows, going round the table from call to call."""
+
+    def copy_whole(self, room: int) -> list[Copy]:
+        """Copies the table if all its rows are marked and it is small, and otherwise nothing."""
+
+    def copy_recent(self, room: int) -> list[Copy]:
+        """Copies the rows that steps have marked since the last call. Those without room join the backlog."""
+
+    def copy_backlog(self, room: int) -> list[Copy]:
+        """Copies other marked rows. It goes on where the last call ended, so no row waits behind busier ones."""
+
+    def has_backlog(self) -> bool: ...
 
 
-class _LeftOutAtExitError(_LeftOutError, SystemExit):
-    pass
+class TowerSource(Protocol):
+    """A module that travels as the one row of a dense table."""
+
+    table: Table
+    size: int
+    description: Description
+
+    def snapshot(self) -> Snapshot:
+        """Raises ValueError if the module has changed in a way that cannot be followed."""
 
 
-class _LeftOutAtInterruptError(_LeftOutError, KeyboardInterrupt):
-    pass
+class Device(Protocol):
+    def note_work(self) -> None:
+        """The trainer may have queued changes to weights, which the device has yet to make."""
+
+    def in_order(self) -> AbstractContextManager[None]:
+        """Copies that are made inside come after all such changes, and before any later ones."""
+
+    def is_recording(self) -> bool:
+        """Whether work is being captured in a graph, and not run."""
+
+    def finish_copies(self) -> None:
+        """Waits until the copies are made."""
 
 
-class Description(Protocol):
-    """Says how the weights of a dense table are laid out."""
+class Watchdog(Protocol):
+    def note_training(self) -> None:
+        """Raises ValueError if weights have kept changing since the last reset."""
 
-    def publish(
-        self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
-    ) -> None:
-        """Returns once the origin has it for these weights. Raises ValueError if the table has another for as many.
+    def reset(self) -> None: ...
 
-        towers has the number of weights of each of the mirror's dense tables.
-        """
-
-    def adopt(self, publisher: Publisher, towers: Mapping[Table, int], withdrawn: threading.Event) -> None:
-        """As publish, for the weights that the origin has, if they are those of the module as it was attached."""
+    def excuse(self, table: str) -> None: ...
 
 
 class Mirror:
@@ -99,64 +122,185 @@ class Mirror:
     def __init__(
         self,
         publisher: Publisher,
-        tables: Sequence[Changes],
-        layouts: Mapping[Changes, Description],
-        checkpoint_is_loading: Callable[[], bool],
-        *,
-        every: float,
-        dense_every: float,
-        initial: bool,
-        on_published: OnPublished | None = None,
+        embeddings: Sequence[RowSource],
+        towers: Sequence[TowerSource],
+        device: Device,
+        watchdog: Watchdog,
+        options: Options,
     ) -> None:
-        """layouts has an entry for each dense table. Nothing runs until _start."""
-        #: How many rows the origin has acknowledged.
-        self.published = 0
+        """Nothing runs, and the model is not touched, until _start."""
         self._owner = Owner()
-        self._publisher = publisher
-        self._tables = tables
-        self._layouts = layouts
-        self._checkpoint_is_loading = checkpoint_is_loading
-        self._every, self._dense_every = every, dense_every
-        self._on_published = on_published
-        self._loading = initial  # until the whole model has been published once
-        self._to_adopt = [] if initial else list(layouts.values())  # An earlier release may not have described them.
-        self._swept = dict.fromkeys(tables, time.monotonic())  # up to when each table has had its share of the sweep
-        self._compared = 0.0  # the seconds that the thread has spent on copying, comparing and rounding
-        self._closed = threading.Event()  # Once it is set, the publisher queues none of this mirror's rows.
-        self._changed = Condition()  # guards what follows
-        self._stepping = False
-        self._open_steps = 0  # how many `with mirror.step()` blocks the trainer is in
-        self._copying = False  # or waiting to, which holds back the next step
-        self._waiting = 0  # how many callers wait here. While the trainer does, it is loading no checkpoint.
-        self._torn = False  # an update was cut short for good
-        self._whole: dict[Changes, Snapshot] = {}  # each dense table's newest weights that are known to be whole
-        self._whole_at: dict[Changes, float] = {}  # when those came, until the user is told that they are old
-        self._pinned_at = time.monotonic()  # likewise, for the tensors that have embeddings' rows
-        self._ended: dict[Changes, Snapshot] = {}  # newer ones, as an update left them
-        self._flushes_asked = self._flushes_done = 0
-        self._complete = False  # it was closed with all rows published
-        self._failure: Exception | None = None
-        for changes in tables:
-            if initial:
-                changes.mark_all()
-            else:
-                changes.assume_published(_most_rows(changes))
-        self._take_as_whole()
-        self._thread = threading.Thread(target=self._run, name=THREAD_NAME, daemon=True)
+        self._device = device
+        self._watchdog = watchdog
+        self._options = options
+        self._embeddings: dict[RowSource, RowQueue] = {}
+        # Smallest first, so that large tables get the room that small ones leave.
+        for source in sorted(embeddings, key=lambda source: source.rows * source.table.dimension):
+            end = source.first_id + source.rows if source.is_last_shard else None
+            self._embeddings[source] = RowQueue(Changes(source.table, source.first_id), end)
+        self._towers = {tower: TowerQueue(Changes(tower.table), tower.description, tower.size) for tower in towers}
+        self._tables = {source.table.name: source.table for source in embeddings}
+        self._tables |= {tower.table.name: tower.table for tower in towers}
+        self._sender = Sender(publisher, list(self._embeddings.values()), list(self._towers.values()), options)
+        self._hooks = contextlib.ExitStack()
+        self._swept = dict.fromkeys(embeddings, time.monotonic())  # up to when each has had its share of the sweep
+        self._backlog_due = -math.inf
+        self._safe_at = time.monotonic()  # the last safe moment
+        self._open_blocks = 0  # how many `with mirror.step()` blocks the trainer is in
+        self._cut_short = False  # A block has raised since the last safe moment.
+        self._complete = False  # It was closed with all rows published.
+
+    @property
+    def published(self) -> int:
+        """How many rows the origin has acknowledged."""
+        return self._sender.published
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, _: object, failure: BaseException | None, __: object) -> None:
         """Waits until all is published, also for sys.exit and Ctrl-C. After an error the model may be bad: it stops."""
-        if self._owner.is_elsewhere() or self._closed.is_set():
+        if self._owner.is_elsewhere() or self._sender.closed.is_set():
             if failure is None:
                 self.close()
-        elif failure is None or _is_request_to_stop(failure):
+        elif failure is None or is_request_to_stop(failure):
             self._close_through_signals(failure)
         else:
             _log.warning("the block was left by %r, so the model's last changes are not published", failure)
             self._stop(_LINGER)
+
+    @contextlib.contextmanager
+    def step(self) -> Iterator[None]:
+        """Holds one whole update. Nothing is read inside the block, and its ordinary end is a safe moment."""
+        self._check()
+        if not self._open_blocks:
+            self._begin_block()
+        self._open_blocks += 1
+        try:
+            yield
+        except StopIteration:  # A pipeline has run out of batches, which it finds between two updates.
+            raise
+        except BaseException:
+            self._cut_short = True
+            raise
+        finally:
+            self._open_blocks -= 1
+            self._note_change()
+        if self._open_blocks or self._sender.closed.is_set() or self._device.is_recording():
+            return
+        self._cut_short = False
+        self._end_block()
+        if self._is_mid_update():
+            self._note_training()
+        else:
+            self._safe_moment()
+
+    def mark(self, table: str) -> None:
+        """Says that an edit of a table by hand is finished, so that it need not wait for the sweep or a flush.
+
+        In the middle of an update, the table still waits for the next safe moment.
+        """
+        self._owner.check("mirror")
+        known = find_table(self._tables, table)
+        embeddings = [source for source in self._embeddings if source.table == known]
+        for source in embeddings:
+            source.mark_all()
+        if self._sender.closed.is_set():
+            return
+        if self._is_mid_update() or in_signal_handler():
+            self._note_change()
+            self._note_training()
+            return
+        self._watchdog.excuse(table)
+        self._note_training()
+        with self._reading(embeddings):
+            self._copy_changes(embeddings, [tower for tower in self._towers if tower.table == known])
+            self._copy_share_of_backlog(embeddings)
+
+    def flush(self, timeout: float | None = 60) -> None:
+        """Returns once the model, as it is now, is on the disks of two origin nodes.
+
+        It compares every row, and the time that this takes does not count toward the timeout.
+        A signal's handler may run in the middle of an update. There it publishes the model as it was at the last safe
+        moment, and raises if the model has changed since.
+        """
+        self._owner.check("mirror")
+        if not self._flush(timeout, None):
+            raise left_out(None)
+
+    def close(self, timeout: float | None = 60) -> None:
+        """Flushes, and lets go of the model even if that fails. The publisher stays open.
+
+        A call after one that failed fails too. To outlast an outage, call flush until it succeeds, or give no timeout.
+        While an exception is being handled, it publishes what is known to be whole, and raises if that is not all.
+        """
+        self._owner.check("mirror")
+        if self._complete:
+            return
+        if self._sender.closed.is_set():
+            raise self._sender.failure or FreshetError(
+                "the mirror was stopped before all its rows were published: attach a new one"
+            )
+        try:
+            self._complete = self._flush(timeout, sys.exception() or why_the_program_ends())
+        finally:
+            self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
+        if not self._complete:
+            raise left_out(None)
+
+    # What an adapter adds.
+
+    def _install_hooks(self) -> None:
+        """Each hook goes on self._hooks, which takes them off again."""
+
+    def _begin_block(self) -> None:
+        pass
+
+    def _end_block(self) -> None:
+        """Marks the rows that the block may have changed."""
+
+    def _end_update(self) -> None:
+        """The whole model has been found at a safe moment."""
+        self._cut_short = False
+        self._watchdog.reset()
+        self._safe_at = time.monotonic()
+        backlog = any(source.has_backlog() for source in self._embeddings)
+        self._sender.uncopied_since = self._safe_at if backlog else None
+
+    def _is_mid_update(self) -> bool:
+        """Whether an update is known to have begun and not ended. If not, only the trainer's word shows that it has."""
+        return self._open_blocks > 0 or self._cut_short
+
+    # Starting and stopping.
+
+    def _start(self) -> None:
+        """Attach is a safe moment, and may be the last for a long time. So it hands the whole model over.
+
+        If the origin is away, later safe moments go on with that.
+        """
+        sender = self._sender
+        try:
+            self._install_hooks()
+            sender.thread.start()
+            copied = self._copy_everything(self._until_stalled())
+            compared = sender.ask_for_round()
+            if copied:
+                sender.wait((lambda: sender.surveyed) if self._options.initial else compared, self._until_stalled())
+        except BaseException as error:
+            # A failure to publish is raised by the next step or flush, however soon it comes.
+            if error is not sender.failure or not sender.surveyed:
+                self._stop(_LINGER)
+                raise
+        sender.end_attach()
+        self._swept = dict.fromkeys(self._embeddings, time.monotonic())
+
+    def _stop(self, linger: float) -> None:
+        self._hooks.close()
+        self._sender.stop(linger)
+
+    def _check(self) -> None:
+        self._owner.check("mirror")
+        self._sender.check()
 
     def _close_through_signals(self, request_to_stop: BaseException | None) -> None:
         """Gives up only at the second request to stop. A first that comes meanwhile is raised at the end.
@@ -172,7 +316,7 @@ class Mirror:
                     break
                 except BaseException as error:
                     stops += not isinstance(error, RuntimeError)
-                    if stops > 1 or tries > _MOST_WORKERS or self._failure:
+                    if stops > 1 or tries > _MOST_WORKERS or self._sender.failure:
                         _log.warning("%r has stopped the mirror, so the model's last changes are not published", error)
                         raise
                     _log.warning("still publishing the model's last changes, in spite of %r", error)
@@ -180,444 +324,164 @@ class Mirror:
         finally:
             self._stop(_LINGER)
         if not self._complete:
-            raise _left_out(request_to_stop) from request_to_stop
+            raise left_out(request_to_stop) from request_to_stop
         if raised and not request_to_stop:
             raise raised
 
-    def mark(self, table: str) -> None:
-        """Says that an edit by hand is finished, so that it need not wait for the next sweep, step or flush.
-
-        It does not say that an update is: a dense table that awaits an optimizer's step goes on waiting, until a
-        second edit of it is finished. That one counts as the next update.
-        """
-        self._owner.check("mirror")
-        known = find_table({changes.table.name: changes.table for changes in self._tables}, table)
-        with self._changed:
-            for changes in self._tables:
-                if changes.table == known:
-                    if known.dense and not (self._stepping or in_signal_handler()):
-                        self._note_mark(changes)
-                        if not self._is_mid_update(changes):
-                            self._set_whole(changes, _snapshot(changes))
-                    if not in_signal_handler():
-                        changes.source.pin()
-                    changes.suspect_all()
-
-    def flush(self, timeout: float | None = 60) -> None:
-        """Returns once the model, as it is now, is on the disks of two origin nodes.
-
-        It compares every row, and the time that this takes does not count toward the timeout.
-        In a signal's handler that has come in the middle of an update, it publishes what is whole, and then raises.
-        """
-        self._owner.check("mirror")
-        self._flush(timeout, None)
+    # Flushing.
 
     def _flush(self, timeout: float | None, leaving: BaseException | None) -> bool:
-        """Reports whether dense tables are published as they are. If they may be half updated, they are not."""
-        with self._changed:
-            interrupted, was_stepping = in_signal_handler(), self._stepping
-            self._torn |= leaving is not None and self._was_cut_short(leaving)
-            if not interrupted:
-                self._pin()
-            behind = self._fall_back() if self._torn or interrupted else []
-            left_out = bool(behind) or any(changes.source.needs_pinning() for changes in self._tables)
-            if not behind:
-                self._take_as_whole()
-            self._stepping = False  # if still set, a step has raised or is interrupted
-            self._flushes_asked += 1
-            start, compared, left = time.monotonic(), self._compared, timeout
-            try:
-                while not self._wait(self._flush_has_ended, left):
-                    assert timeout is not None
-                    left = timeout - (time.monotonic() - start) + (self._compared - compared)
-                    if left <= 0:
-                        raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
-            finally:
-                goes_on = self._step_goes_on() or (interrupted and was_stepping)
-                self._stepping = goes_on and not self._closed.is_set()
-            self._check()
-            if interrupted and left_out:
-                raise FreshetError(
-                    "a signal came in the middle of an update, so some tables were published as they were before it: "
-                    "have the handler set a flag, and flush or close between two updates"
-                )
-            return not behind
-
-    def _step_goes_on(self) -> bool:
-        """Whether the caller is in a step whose end the mirror is sure to hear."""
-        return self._open_steps > 0
-
-    def _was_cut_short(self, leaving: BaseException) -> bool:
-        """A signal or an error may come anywhere, and so also in an edit by hand."""
-        return self._stepping or self._is_mid_update() or not _is_a_chosen_exit(leaving)
-
-    def _fall_back(self) -> list[Snapshot]:
-        """Returns the last whole weights of the dense tables that have changed since."""
-        for changes, ended in list(self._ended.items()):
-            self._set_whole(changes, ended if ended.has_the_parameters() else self._whole[changes])
-        behind = [whole for whole in self._whole.values() if not whole.is_current()]
-        if behind:
-            _log.warning("an update may have been cut short, so dense tables keep the last whole weights that they had")
-        return behind
-
-    def _is_mid_update(self, changes: Changes | None = None) -> bool:
-        """Whether that dense table, or any for None, has had some of an update's steps, and not all."""
+        """Reports whether the origin has the model as it is. If that may be half updated, it is only compared."""
+        self._sender.check()
+        interrupted = in_signal_handler()
+        whole = leaving is None or (is_a_chosen_exit(leaving) and not self._is_mid_update())
+        seconds_left = _Countdown(timeout, self._sender)
+        with self._sender.flushing():
+            copied = interrupted or not whole or self._copy_everything(seconds_left)
+            if not copied or not self._sender.wait(self._sender.ask_for_round(confirm=True), seconds_left):
+                raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
+        if (whole and not interrupted) or self._is_all_published():
+            return True
+        _log.warning("an update may have been cut short, so tables keep the last whole weights that they had")
+        if interrupted:
+            raise FreshetError(
+                "a signal came before the last update was known to be whole, so some tables were published as they "
+                "were before it: have the handler set a flag, and flush or close between two updates"
+            )
         return False
 
-    def _between_updates(self) -> list[Changes]:
-        """A dense table whose update is open holds back no other: it may never be trained again."""
-        return [changes for changes in self._layouts if not self._is_mid_update(changes)]
+    def _is_all_published(self) -> bool:
+        """Compares the model with what was published, and publishes nothing. The sender must be idle."""
+        with self._reading(list(self._embeddings)):
+            for tower, tower_queue in self._towers.items():
+                if tower_queue.changes.differs(LAYER, tower.snapshot().read()):
+                    return False
+            for source, queue in self._embeddings.items():
+                source.mark_all()
+                while copies := source.copy_backlog(size_of_copy(1, source.table.dimension) + CHUNK):
+                    if any(queue.changes.differs(*copy.read()) for copy in copies):
+                        source.mark_all()
+                        return False
+        return True
 
-    def _note_mark(self, changes: Changes) -> None:
-        """The trainer has finished an edit of a dense table, outside any step."""
+    def _copy_everything(self, seconds_left: Callable[[], float]) -> bool:
+        """Reports whether the sender has taken every row in time."""
+        embeddings = list(self._embeddings)
+        with self._reading(embeddings):
+            for source in embeddings:
+                source.mark_all()
+            self._copy_changes(embeddings, list(self._towers))
+            copied = self._copy_whole_backlog(seconds_left)
+        self._device.finish_copies()  # Training may go on in a stream that the mirror has not heard of yet.
+        self._end_update()
+        return copied
 
-    def _pin(self) -> None:
-        self._pinned_at = time.monotonic()
-        for changes in self._tables:
-            changes.source.pin()
+    # Copying.
 
-    def _take_as_whole(self) -> None:
-        for changes in self._layouts:
-            self._set_whole(changes, _snapshot(changes))
+    def _note_change(self) -> None:
+        self._device.note_work()
+        if self._sender.uncopied_since is None:
+            self._sender.uncopied_since = time.monotonic()
 
-    def _set_whole(self, changes: Changes, snapshot: Snapshot) -> None:
-        self._ended.pop(changes, None)
-        self._whole[changes], self._whole_at[changes] = snapshot, time.monotonic()
-
-    def close(self, timeout: float | None = 60) -> None:
-        """Flushes, and lets go of the model even if that fails. The publisher stays open.
-
-        A call after one that failed fails too. To outlast an outage, call flush until it succeeds, or give no timeout.
-        While an exception is being handled, it publishes what is known to be whole, and raises if that is not all.
-        """
-        self._owner.check("mirror")
-        if self._complete:
+    def _note_training(self) -> None:
+        if self._open_blocks or self._owner.is_elsewhere():
             return
-        if self._closed.is_set():
-            raise self._failure or FreshetError(
-                "the mirror was stopped before all its rows were published: attach a new one, with initial=True"
-            )
         try:
-            self._complete = self._flush(timeout, sys.exception() or _why_the_program_ends())
-        finally:
-            self._stop(_LINGER if timeout is None else min(timeout, _LINGER))
-        if not self._complete:
-            raise _left_out(None)
+            self._watchdog.note_training()
+        except ValueError as error:
+            self._sender.fail(error)
+            raise
 
-    def _start(self) -> None:
-        self._thread.start()
-
-    def _stop(self, linger: float) -> None:
-        """No row is queued after this, so none lands over a later one of the same publisher.
-
-        Other writers are not ordered with it, so it waits linger seconds until the rows that are on their way have
-        landed or been cancelled, and after that until they have expired.
-        """
-        with self._changed:
-            self._closed.set()
-            self._stepping = False
-            self._changed.notify_all()
-        deadline = time.monotonic() + linger
-        if not self._publisher.withdraw(self._closed, linger):
-            _log.warning("the origin has not answered for some rows that were sent, and may yet publish them")
-        if self._thread.is_alive() and self._thread is not threading.current_thread():
-            self._thread.join(max(deadline - time.monotonic(), 0))
-
-    def _check(self) -> None:
-        if self._failure:
-            raise self._failure
-        if self._closed.is_set():
-            raise FreshetError("the mirror is closed: attach a new one")
-
-    def _flush_has_ended(self) -> bool:
-        return self._flushes_done == self._flushes_asked or self._failure is not None or self._closed.is_set()
-
-    def _wait(self, until: Callable[[], object], timeout: float | None = None) -> bool:
-        """Waits on the trainer's thread, with the lock held."""
-        self._waiting += 1
-        try:
-            self._changed.notify_all()
-            return bool(self._changed.wait_for(until, timeout))
-        finally:
-            self._waiting -= 1
-
-    def _begin_step(self, *, begins_update: bool = True) -> None:
-        """An update has several steps if several optimizers train the model."""
-        self._owner.check("mirror")
-        with self._changed:
-            if begins_update and not self._stepping:
-                for changes in self._between_updates():
-                    self._set_whole(changes, _snapshot(changes))
-            if self._copying:
-                self._wait(lambda: self._stepping or not self._copying)
-            self._check()
-            self._stepping = True
-        self._pin()
-        for changes in self._tables:
-            if not changes.table.dense:
-                changes.notice_edits()
-
-    def _end_step(self, *, ends_update: bool) -> None:
-        """The step's rows must have been marked."""
-        try:
-            for changes in self._tables:
-                if not changes.table.dense:
-                    changes.accept_edits()
-            self._pin()
-            if ends_update:  # The thread looks at these only between steps.
-                self._ended |= {changes: _snapshot(changes) for changes in self._between_updates()}
-        finally:
-            with self._changed:
-                self._stepping = False
-                self._changed.notify_all()
+    def _safe_moment(self) -> None:
+        """The caller knows that the whole model is between two updates."""
+        if self._sender.failure:
+            return
+        embeddings, now = list(self._embeddings), time.monotonic()
+        with self._reading(embeddings):
+            self._copy_changes(embeddings, list(self._towers))
+            pause = now - self._safe_at
+            if pause > _RARE:  # With a step a minute, a share for each would leave a large table hours behind.
+                until_stalled = self._until_stalled()
+                self._copy_whole_backlog(lambda: min(until_stalled(), now + pause / 2 - time.monotonic()))
+            if now >= self._backlog_due:
+                self._backlog_due = now + self._options.every
+                self._mark_sweep()
+                self._copy_share_of_backlog(embeddings)
+        self._end_update()
 
     @contextlib.contextmanager
-    def _between_steps(self) -> Iterator[None]:
-        with self._changed:
-            self._copying = True
-            try:
-                self._changed.wait_for(lambda: not self._stepping)
-                self._check()
+    def _reading(self, embeddings: list[RowSource]) -> Iterator[None]:
+        """A model that can no longer be followed ends the publishing."""
+        try:
+            with self._device.in_order():
+                for source in embeddings:
+                    source.look()
                 yield
-            finally:
-                self._copying = False
-                self._changed.notify_all()
+        except ValueError as error:
+            self._sender.fail(error)
+            raise
 
-    def _run(self) -> None:
-        try:
-            self._go_round()
-        except BaseException as error:
-            with self._changed:
-                if not self._closed.is_set():
-                    self._failure = _as_failure(error)
-                    _log.error("publishing has stopped: %s", self._failure)
-                self._changed.notify_all()
+    def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
+        for tower in towers:
+            self._sender.put_tower(self._towers[tower], tower.snapshot())
+        room = self._sender.room()
+        for source in embeddings:
+            queue = self._embeddings[source]
+            queued = queue.size
+            whole = source.copy_whole(room + queued)
+            if whole:
+                room += queued - self._put(source, whole, replace=True)
+            else:
+                room -= self._put(source, source.copy_recent(room))
 
-    def _go_round(self) -> None:
-        due = dense_due = -math.inf
-        while True:
-            with self._changed:
-                self._changed.wait_for(
-                    lambda: self._flushes_asked > self._flushes_done or self._closed.is_set(),
-                    max(due - time.monotonic(), 0),
-                )
-                flushes, now = self._flushes_asked, time.monotonic()
-                flushing = flushes > self._flushes_done
-            with_dense = now >= dense_due or flushing
-            due, dense_due = now + self._every, now + self._dense_every if with_dense else dense_due
-            if self._round(with_dense=with_dense, flushing=flushing):
-                self._loading = False
-                with self._changed:
-                    self._flushes_done = flushes
-                    self._changed.notify_all()
+    def _copy_share_of_backlog(self, embeddings: list[RowSource]) -> None:
+        """Leaves a quarter of the room for the next steps' rows."""
+        behind = [source for source in embeddings if source.has_backlog()]
+        room = self._sender.room() * 3 // 4
+        for served, source in enumerate(behind):
+            room -= self._put(source, source.copy_backlog(room // (len(behind) - served)))
 
-    def _round(self, *, with_dense: bool, flushing: bool) -> bool:
-        """Reports whether all that was marked at the start, or when flushing every row, is now published."""
-        with self._between_steps():
-            for changes in self._tables:
-                changes.follow_shape()
-                if flushing:
-                    changes.mark_all()
-                elif not changes.table.dense:
-                    changes.notice_edits()
-                elif with_dense:  # A forward pass changes BatchNorm's statistics, and leaves no trace.
-                    changes.suspect_all()
-            if with_dense:
-                self._warn_of_what_waits()
-        self._mark_sweep()
-        load: _Load = []
-        weights, whole = 0, True
-        for changes in self._tables:
-            for rows in changes.marked(most=_most_rows(changes)):
-                load.append((changes, rows))
-                weights += len(rows) * changes.source.dimension
-                if weights >= _LOAD:
-                    whole &= self._publish(load, flushing)
-                    load, weights = [], 0
-        done = (not load or self._publish(load, flushing)) and whole and self._adopt()
-        return done and (not flushing or self._confirm())
-
-    def _confirm(self) -> bool:
-        """Reports whether the origin has answered. What it acknowledged counts only if no fence has come since."""
-        try:
-            self._publisher._confirm([changes.table for changes in self._tables], self._closed)
-        except TimeoutError as error:
-            _log.warning("the origin will be asked again whether it still has what was published: %s", error)
-            return False
+    def _copy_whole_backlog(self, seconds_left: Callable[[], float]) -> bool:
+        """Waits for room as often as it must. Reports whether it was done in time."""
+        sender = self._sender
+        for source in self._embeddings:
+            while source.has_backlog():
+                if self._put(source, source.copy_backlog(sender.room())) or not source.has_backlog():
+                    continue
+                if not sender.wait(sender.ask_for_round(), seconds_left):
+                    return False
         return True
 
-    def _adopt(self) -> bool:
-        """Reports whether that is done. A tower that never changes would otherwise stay unloadable."""
-        while self._to_adopt:
-            try:
-                self._to_adopt[-1].adopt(self._publisher, self._towers(), self._closed)
-            except TimeoutError as error:
-                _log.warning("a tower will be described again: %s", error)
-                return False
-            except ValueError as error:
-                _log.warning("rankers cannot load a tower that the cluster has: %s", error)
-            self._to_adopt.pop()
-        return True
+    def _put(self, source: RowSource, copies: list[Copy], *, replace: bool = False) -> int:
+        """Returns the room that the copies take."""
+        if copies:
+            self._sender.put_rows(self._embeddings[source], copies, source.rows, replace=replace)
+        return sum(copy.size for copy in copies)
 
-    def _towers(self) -> dict[Table, int]:
-        return {changes.table: changes.source.dimension for changes in self._layouts}
+    def _until_stalled(self) -> Callable[[], float]:
+        start = time.monotonic()
+        return lambda: max(start, self._sender.progress_at) + _STALL - time.monotonic()
 
     def _mark_sweep(self) -> None:
         """Marks each table's next rows, as many as are due by now."""
-        sparse = [changes for changes in self._tables if not changes.table.dense and changes.rows]
-        period = max(_SWEEP_PERIOD, sum(changes.rows * changes.source.dimension for changes in sparse) / _SWEEP_RATE)
-        now = time.monotonic()
-        for changes in sparse:
-            if count := int(changes.rows * (now - self._swept[changes]) / period):
-                self._swept[changes] = max(self._swept[changes] + count * period / changes.rows, now - period)
-                for rows in changes.sweep(count, _most_rows(changes)):
-                    changes.mark(rows)
-
-    def _publish(self, load: _Load, flushing: bool) -> bool:
-        start = time.monotonic()
-        taken, complete = self._copy(load)
-        batches = [
-            changes.batch(
-                rows, weights, self._publisher.grid(changes.table.name), bulk=self._loading, flushing=flushing
-            )
-            for changes, rows, weights in taken
-        ]
-        self._compared += time.monotonic() - start
-        towers = self._towers()
-        try:
-            for (changes, _, _), batch in zip(taken, batches, strict=True):
-                if len(batch.ids) and batch.values is not None and changes in self._layouts:
-                    # Layers cross a link in the order of their publishes, so no other tower may come between these two.
-                    self._layouts[changes].publish(self._publisher, batch.values[0], towers, self._closed)
-                    self._send([batch])
-            self._send([batch for batch in batches if len(batch.ids) and not batch.table.dense])
-        except TimeoutError as error:
-            _log.warning("rows will be published again: %s", error)
-            for (changes, _, _), batch in zip(taken, batches, strict=True):
-                changes.give_back(batch.ids.astype(np.intp) - changes.source.first_id)
-            return False
-        return complete
-
-    def _send(self, batches: list[Batch]) -> None:
-        receipts = [self._publisher.submit_batch(dataclasses.replace(b, withdrawn=self._closed)) for b in batches]
-        for batch, receipt in zip(batches, receipts, strict=True):
-            versions = receipt.wait()
-            self.published += len(versions)
-            if self._on_published:
-                try:
-                    self._on_published(batch, versions)
-                except TimeoutError as error:  # It would pass for the origin's, and have the rows sent again.
-                    raise FreshetError(f"on_published raised {error!r}: catch that in it") from error
-
-    def _copy(self, load: _Load) -> tuple[_Copies, bool]:
-        """Copies rows out, and reports whether that was all. While a checkpoint is loading, embeddings stay marked."""
-        with self._between_steps():
-            dense = [changes for changes, _ in load if changes.table.dense]
-            self._accept_ended(dense)
-            layers = [(changes, _LAYER, changes.take(_LAYER, self._whole[changes])) for changes in dense]
-            taken = [(changes, rows, changes.take(rows)) for changes, rows in load if not changes.table.dense]
-            if taken and not self._waiting and self._checkpoint_is_loading():
-                for changes, rows, _ in taken:
-                    changes.mark(rows)
-                return layers, False
-            return taken + layers, True
-
-    def _accept_ended(self, dense: list[Changes]) -> None:
-        """The trainer may be idle. What its last update left is whole, unless it has gone on to edit that by hand."""
-        if any(changes in self._ended and self._ended[changes].has_the_parameters() for changes in dense):
-            trainer_came = self._changed.wait_for(lambda: self._waiting > 0 or self._closed.is_set(), _STILL)
-            self._check()
-            for changes in dense:
-                if not trainer_came and (ended := self._ended.get(changes)) and ended.has_the_parameters():
-                    self._set_whole(changes, ended)
-
-    def _warn_of_what_waits(self) -> None:
-        long_ago, waiting = time.monotonic() - _WARN_AFTER, []
-        if self._pinned_at < long_ago and (waiting := [c for c in self._tables if c.source.needs_pinning()]):
-            self._pinned_at = math.inf
-        for changes, whole in self._whole.items():
-            if self._whole_at[changes] < long_ago and not self._ended.get(changes, whole).is_current():
-                self._whole_at[changes] = math.inf
-                waiting.append(changes)
-        for changes in waiting:
-            _log.warning(
-                "the newest weights of table %r wait for the next step or flush, because nothing says that they are "
-                "whole: put each update inside `with mirror.step():`, or call mirror.mark after it",
-                changes.table.name,
-            )
+        weights = sum(source.rows * source.table.dimension for source in self._embeddings)
+        period, now = max(_SWEEP_PERIOD, weights / _SWEEP_RATE), time.monotonic()
+        for source, swept in self._swept.items():
+            count = int(source.rows * (now - swept) / period)
+            if count:
+                self._swept[source] = swept + count * period / source.rows
+                source.mark_next(count)
 
 
-def _as_failure(error: BaseException) -> Exception:
-    """Raised as it is, a callback's sys.exit would end the trainer with status 0, and its last changes unpublished."""
-    if isinstance(error, Exception):
-        return error
-    failure = FreshetError(f"{error!r} ended the mirror's thread: have on_published set a flag for the trainer instead")
-    failure.__cause__ = error
-    return failure
+class _Countdown:
+    """Gives the seconds left of a flush's timeout. Only waiting for the origin counts, not copying or comparing."""
 
+    def __init__(self, timeout: float | None, sender: Sender) -> None:
+        self._sender = sender
+        self._end = self._waited() + (math.inf if timeout is None else timeout)
 
-def _snapshot(changes: Changes) -> Snapshot:
-    return cast(DenseSource, changes.source).snapshot()
+    def _waited(self) -> float:
+        return self._sender.waiting_time - self._sender.comparing_time
 
-
-def _most_rows(changes: Changes) -> int:
-    return max(_LOAD // changes.source.dimension, 1)
-
-
-def _left_out(request_to_stop: BaseException | None) -> FreshetError:
-    """It is still that request too, so that the trainer's own clauses for one run, and may save a checkpoint."""
-    message = (
-        "the trainer may have been stopped in the middle of an update, so some tables were published as they were "
-        "before it: if the model is whole, call flush before close or sys.exit, or attach a new mirror"
-    )
-    if isinstance(request_to_stop, BaseExceptionGroup):
-        request_to_stop = request_to_stop.subgroup(SystemExit) or request_to_stop.subgroup(KeyboardInterrupt)
-    while isinstance(request_to_stop, BaseExceptionGroup):
-        request_to_stop = request_to_stop.exceptions[0]
-    if isinstance(request_to_stop, SystemExit):
-        error = _LeftOutAtExitError(message)
-        error.code = request_to_stop.code or message  # Python prints a text, and ends with status 1.
-        return error
-    if isinstance(request_to_stop, KeyboardInterrupt):
-        return _LeftOutAtInterruptError(message)
-    return _LeftOutError(message)
-
-
-def _is_request_to_stop(failure: BaseException) -> bool:
-    """sys.exit, Ctrl-C or a cancellation, or the RuntimeError that PyTorch adds if a signal has also ended its workers.
-
-    Not all that is no Exception: torch.distributed.checkpoint raises a BaseException for any failure.
-    through has the ids of those that led to one. One that is raised out of its group has that as its context.
-    """
-    pending: list[tuple[BaseException, tuple[int, ...]]] = [(failure, ())]
-    while pending:  # A chain may be too long for recursion.
-        error, through = pending.pop()
-        if id(error) in through:
-            return False
-        through += (id(error),)
-        if isinstance(error, BaseExceptionGroup):  # as Trio and AnyIO raise what their tasks did
-            pending += [(each, through) for each in error.exceptions]
-        elif isinstance(error, RuntimeError | _LeftOutError) and error.__context__:  # as from another mirror's block
-            pending.append((error.__context__, through))
-        elif not isinstance(error, SystemExit | KeyboardInterrupt | GeneratorExit | asyncio.CancelledError):
-            return False
-    return True
-
-
-def _why_the_program_ends() -> BaseException | None:
-    """For a call from atexit. By then nothing tells an ordinary end from a signal's sys.exit during an edit."""
-    if threading.main_thread().is_alive() or threading.current_thread() is not threading.main_thread():
-        return None
-    return BaseException("the program has ended, for a reason that is not known")
-
-
-def _is_a_chosen_exit(leaving: BaseException) -> bool:
-    """Whether the trainer itself called sys.exit, outside load_state_dict, and for no signal or error."""
-    names = (frame.f_code.co_name for frame, _ in traceback.walk_tb(leaving.__traceback__))
-    return (
-        isinstance(leaving, SystemExit)
-        and not isinstance(leaving, _LeftOutError)
-        and leaving.__context__ is None
-        and "load_state_dict" not in names
-        and not came_from_a_signal(leaving)
-    )
+    def __call__(self) -> float:
+        return self._end - self._waited()

@@ -20,6 +20,7 @@ from freshet.v1.publish_pb2 import (
     WatchLeadersRequest,
     WatchLeadersResponse,
 )
+from freshet.v1.table_pb2 import ListRequest, ListResponse
 
 NodeRole: TypeAlias = Literal["origin", "relay", "host"]
 Answer_co = TypeVar("Answer_co", covariant=True)
@@ -119,6 +120,11 @@ class Node:
     def read(self, request: ReadRequest, timeout: float) -> "grpc.Future[ReadResponse]":
         with forks.gate():
             call = self._channel.unary_unary(*_method("PublishService/Read", ReadResponse))
+            return call.future(request, timeout, self._pin.header())
+
+    def list_rows(self, request: ListRequest, timeout: float) -> "grpc.Future[ListResponse]":
+        with forks.gate():
+            call = self._channel.unary_unary(*_method("TableService/List", ListResponse))
             return call.future(request, timeout, self._pin.header())
 
     def watch_leaders(self, client: int) -> Stream[WatchLeadersResponse]:

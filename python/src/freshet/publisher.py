@@ -7,28 +7,26 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Self
 
-import grpc
 import numpy as np
 from numpy.typing import NDArray
 
-from freshet.answers import acknowledgement_intact, read_intact
+from freshet.answers import acknowledgement_intact
 from freshet.arrays import Array, Positions
 from freshet.batch import Batch, new_stamp
 from freshet.credentials import Credentials, Folder
-from freshet.errors import FencedError, FreshetError, explain, transient
+from freshet.errors import FencedError, FreshetError
 from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.interrupts import close_or_abandon
 from freshet.lane import Answer, Lane, Part, seconds_until
 from freshet.leaders import Leaders
 from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
+from freshet.origin import OriginReader
 from freshet.owner import Owner
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, ReadRequest, ReadResponse, Rows, Stamp
+from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows, Stamp
 
-_READ_TIMEOUT = 5.0
-_READ_PAUSE = 0.05
 #: How long a table that one origin node does not know is still asked of the others.
 _OTHER_NODES_PATIENCE = 5.0
 
@@ -200,16 +198,11 @@ class Publisher:
 
     def _read(self, table: Table, id: int, wanted: Callable[[], bool]) -> NDArray[np.float32] | None:
         """Returns a row as the origin has it, or None if it has none. It retries for as long as the row is wanted."""
-        group = int(table.partitions(np.array([id], np.uint64), self._partitions)[0]) % len(self._lanes)
-        try:
-            while (leader := self._leaders.wait_for(group)) and wanted():
-                if (answer := _try_read(leader, ReadRequest(table=table.name, ids=[id]))) is not None:
-                    values = np.frombuffer(answer.values[0], np.uint8)
-                    return decode(table.format, values[np.newaxis])[0] if len(values) else None
-                time.sleep(_READ_PAUSE)
-        except grpc.RpcError as error:
-            raise FreshetError(f"the origin refused: {explain(error)}") from None
-        raise FreshetError("the publisher or its mirror is closed")
+        [values] = self._origin(wanted).read(table, np.array([id], np.uint64))
+        return decode(table.format, np.frombuffer(values, np.uint8)[np.newaxis])[0] if values else None
+
+    def _origin(self, wanted: Callable[[], bool]) -> OriginReader:
+        return OriginReader(self._leaders, self._partitions, len(self._lanes), wanted)
 
     def _confirm(self, tables: Sequence[Table], withdrawn: threading.Event) -> None:
         """Raises FencedError if any group has fenced this publisher, as one does whose override may have lost its rows.
@@ -299,19 +292,6 @@ class Publisher:
 
     def _deadline(self) -> float:
         return math.inf if self.timeout is None else time.monotonic() + self.timeout
-
-
-def _try_read(node: Node, request: ReadRequest) -> ReadResponse | None:
-    """Returns None after a failure that may pass."""
-    try:
-        answer = node.read(request, _READ_TIMEOUT).result()
-    except ValueError:  # its connection has just been closed
-        return None
-    except grpc.RpcError as error:
-        if transient(error):
-            return None
-        raise
-    return answer if read_intact(request, answer) else None
 
 
 def _wait(answer: Answer, deadline: float) -> PublishToGroupResponse:

@@ -65,7 +65,7 @@ def test_a_step_inside_a_step_does_not_end_it(publisher, eventually, kind):
     outer = Outer(users.parameters())
     listed = {"subclass": [outer], "listed_wrapper": [outer, inner], "unlisted_wrapper": [inner]}[kind]
     with freshet.torch.attach(publisher, listed, {"users": users}, every=0, on_published=note):
-        eventually(lambda: outer.step() or len(seen) > 5)
+        eventually(lambda: (users(torch.arange(2)), outer.step()) and len(seen) > 5)
     assert [values for values in seen if len(values) > 1] == []
 
 

@@ -10,7 +10,6 @@ import torch
 from torch import nn, optim
 from torch.nn.utils import parametrizations, parametrize
 
-import freshet.mirror
 import freshet.torch
 from freshet.local import Cluster
 
@@ -61,6 +60,8 @@ def test_a_trainer_that_is_told_to_stop_publishes_no_half_update(publisher, capl
     def train():
         mirror.flush()
         users.weight.data += 1
+        mirror.mark("fp32")
+        users.weight.data[:, :4] += 1
         with mirror.step() if how == "by_hand" else contextlib.nullcontext():
             tower.load_state_dict(tower.state_dict()) if how == "load_state_dict" else optimizer.step()
 
@@ -85,17 +86,17 @@ def test_leaving_waits_through_all_but_a_second_request_to_stop(publisher, caplo
     users = nn.Embedding.from_pretrained(torch.zeros(4, 8))
     mirror, seen = attach(publisher, [], {"fp32": users}, every=3600)
     mirror.flush()
-    wait, signals = mirror._wait, list(during)
+    wait, signals = mirror._sender.wait, list(during)
 
     def interrupted(*arguments):
         if signals:
-            mirror._flushes_asked -= 1  # or the thread could be quicker than the signal
             raise signals.pop(0)
         return wait(*arguments)
 
     def train():
-        users.weight.data += 1
-        mirror._wait = interrupted
+        with mirror.step():
+            users.weight.data += 1
+        mirror._sender.wait = interrupted
         if leaving:
             raise leaving
 
@@ -104,33 +105,31 @@ def test_leaving_waits_through_all_but_a_second_request_to_stop(publisher, caplo
     assert seen["fp32"][-1] == {1} if published else "are not published" in caplog.text
 
 
-def test_a_tower_is_published_while_gradients_are_accumulated(publisher, monkeypatch, eventually):
-    """Its statistics never lie still, and no step begins while the mirror's thread waits for one."""
+def test_a_tower_is_published_while_gradients_are_accumulated(publisher, eventually):
+    """Its statistics never lie still."""
     tower = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8))
     optimizer = optim.SGD(tower.parameters())
-    monkeypatch.setattr(freshet.mirror, "_STILL", 0)
-    monkeypatch.setattr(freshet.torch.training, "some_thread_is_loading", lambda: tower(torch.randn(4, 8)) is None)
-    mirror, seen = attach(publisher, optimizer, {"normed": tower}, every=0.05)
+    mirror, seen = attach(publisher, optimizer, {"normed": tower}, every=0.05, dense_every=0.05)
 
-    def step_between_rounds():
-        with mirror._changed:
-            if not mirror._copying:
-                optimizer.step()
-        return len(seen["normed"]) > 0
+    def train():
+        for _ in range(3):
+            tower(torch.randn(4, 8)).sum().backward()
+        optimizer.step()
+        return len(seen["normed"]) > 2
 
     with mirror:
-        eventually(step_between_rounds)
+        eventually(train)
 
 
-def test_a_tower_is_not_copied_between_its_two_optimizers(publisher, monkeypatch):
+def test_a_tower_is_not_copied_between_its_two_optimizers(publisher):
     """As with Muon for the matrices and AdamW for the biases."""
-    monkeypatch.setattr(freshet.mirror, "_STILL", 30)  # On a busy machine, this thread may be held up between them.
     tower, deadline = make_tower(), time.monotonic() + 60
     optimizers = [optim.SGD([w for w in tower.parameters() if w.dim() == rank], lr=1) for rank in (1, 2)]
     mirror, seen = attach(publisher, optimizers, {"tower": tower}, every=0.01, dense_every=0.01)
     with mirror:
         while len(seen["tower"]) < 20:
             assert time.monotonic() < deadline
+            tower(torch.ones(8))
             for optimizer in optimizers:
                 optimizer.step()
                 time.sleep(0.002)
@@ -192,37 +191,15 @@ def split(tower):
     return [optim.SGD([w for w in tower.parameters() if w.dim() == rank], lr=1) for rank in (2, 1)]
 
 
-@pytest.mark.parametrize(
-    ("skipped", "by_hand", "set_to_none"),
-    [
-        (None, False, True),
-        (0, False, True),
-        (2, False, True),
-        (2, False, False),
-        (None, True, True),
-        (None, True, False),
-        (2, True, True),
-    ],
-)
+@pytest.mark.parametrize("skipped", [None, 0, 2])
+@pytest.mark.parametrize("by_hand", [False, True])
+@pytest.mark.parametrize("set_to_none", [False, True])
 def test_an_update_begins_with_its_first_optimizer_after_an_unusual_step(publisher, skipped, by_hand, set_to_none):
-    assert last_beginnings(publisher, skipped, by_hand, set_to_none) == [True, False] * 2
-
-
-def test_an_update_begins_with_its_first_optimizer_though_gradients_are_zeroed_in_place(publisher):
-    if last_beginnings(publisher, skipped=0, by_hand=False, set_to_none=False) != [True, False] * 2:
-        raise HalfAnUpdateError
-
-
-def last_beginnings(publisher, skipped, by_hand, set_to_none):
-    """For the steps of the last two of six updates, whether the mirror would copy the tower as they begin."""
-    tower, beginnings = make_tower(), []
+    """No module is ever called, so only gradients show where an update begins."""
+    tower, wholes = make_tower(), [{0}]
     optimizers = split(tower)
-    with freshet.torch.attach(publisher, optimizers, {"tower": tower}) as mirror:
-        begin = mirror._begin_step
-        mirror._begin_step = lambda begins_update: (
-            beginnings.append(begins_update),
-            begin(begins_update=begins_update),
-        )
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, every=3600)
+    with mirror:
         if by_hand:
             with mirror.step():
                 pass
@@ -231,7 +208,10 @@ def last_beginnings(publisher, skipped, by_hand, set_to_none):
             sum(weight.sum() for weight in tower.parameters()).backward()
             for optimizer in optimizers[update == skipped :]:  # as GradScaler skips one whose gradient overflowed
                 optimizer.step()
-    return beginnings[-4:]
+                assert mirror._sender.wait(mirror._sender.ask_for_round(), lambda: 60)
+            wholes.append({weight.flatten()[0].item() for weight in tower.parameters()})
+    assert all(values in wholes for values in seen["tower"])
+    assert seen["tower"][-3:] == wholes[-3:]
 
 
 def test_a_signal_between_two_optimizers_publishes_no_half_update(publisher):
@@ -258,8 +238,9 @@ def test_a_request_to_stop_in_a_group_publishes_the_last_changes_unless_an_error
     optimizer, group = optim.SGD(tower.parameters(), lr=1), grouped(*beside, stop())
     mirror, seen = attach(publisher, optimizer, {"tower": tower, "fp32": users}, every=3600)
     mirror.flush()
-    optimizer.step()
-    users.weight.data += 1
+    with mirror.step():
+        optimizer.step()
+        users.weight.data += 1
     with pytest.raises(BaseExceptionGroup) as raised, mirror:
         raise group
     assert raised.value is group
@@ -307,11 +288,12 @@ def test_a_long_chain_of_errors_ends_the_mirror_as_its_first_does(publisher, fir
         error.__context__ = earlier
     mirror, seen = attach(publisher, [], {"fp32": users}, every=3600)
     mirror.flush()
-    users.weight.data += 1
+    with mirror.step():
+        users.weight.data += 1
     with pytest.raises(RuntimeError) as raised, mirror:
         raise error
     assert raised.value is error
-    assert not mirror._thread.is_alive()
+    assert not mirror._sender.thread.is_alive()
     assert seen["fp32"] == published
 
 

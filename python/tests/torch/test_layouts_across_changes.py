@@ -149,16 +149,16 @@ def test_a_mirror_seals_a_tower_that_was_rounded_to_an_earlier_grid(publisher, r
     publisher.publish("rounded", [0], rounded[0])
     freshet.torch.attach(publisher, [], {"rounded": tower}, initial=False).close()
     eventually(lambda: freshet.torch.load_dense(reader, "rounded", ranker))
-    assert np.array_equal(ranker.weight.detach().view(1, -1), rounded)
+    assert ranker.weight.equal(tower.weight)
 
 
-def test_a_mirror_seals_no_other_weights_that_the_cluster_has(publisher):
-    weights = matrix(8, 4).weight.detach().ravel()
-    publisher.publish("foreign", [0], weights)
-    freshet.torch.attach(publisher, [], {"foreign": matrix(4, 8)}, initial=False).close()
-    assert np.array_equal(read(publisher, "foreign", 0), weights)
-    for id in LAYOUT_ID, seals_id(publisher.table("foreign"), publisher._partitions):
-        assert read(publisher, "foreign", id) is None
+def test_a_mirror_replaces_other_weights_that_the_cluster_has(publisher):
+    tower, table = matrix(4, 8), publisher.table("foreign")
+    publisher.publish("foreign", [0], matrix(8, 4).weight.detach().ravel())
+    freshet.torch.attach(publisher, [], {"foreign": tower}, initial=False).close()
+    assert np.array_equal(read(publisher, "foreign", 0), tower.weight.detach().ravel())
+    expect_a_seal(publisher, "foreign", tower)
+    assert len(seals_in(read(publisher, "foreign", seals_id(table, publisher._partitions)))) == 1
 
 
 def test_a_rollback_to_an_earlier_releases_export_seals_its_tower(cluster, publisher, tmp_path):

@@ -13,8 +13,7 @@ from torch import nn, optim
 
 import freshet.torch
 from freshet import FencedError, Publisher
-from freshet.changes import Changes
-from freshet.torch.sources import Matrix
+from freshet.torch.sources import Matrix, track_embedding
 
 ROWS = 300
 
@@ -80,14 +79,16 @@ def test_no_change_is_lost_whatever_the_optimizer(publisher, served, sparse, mak
 
 
 @pytest.mark.filterwarnings("ignore:Sparse invariant checks")
+@pytest.mark.parametrize("in_blocks", [False, True])
 @pytest.mark.parametrize("make_optimizer", [optim.SGD, optim.Adagrad, optim.SparseAdam])
-def test_a_sparse_step_needs_no_comparing(publisher, monkeypatch, make_optimizer):
+def test_a_sparse_step_needs_no_comparing(publisher, monkeypatch, make_optimizer, in_blocks):
     model = make_model()
     optimizer = make_optimizer([model.users.weight], lr=0.1)
-    monkeypatch.setattr(Changes, "suspect_all", lambda _: pytest.fail("the whole table was to be compared"))
-    with freshet.torch.attach(publisher, optimizer, {"users": model.users}):
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users}) as mirror, monkeypatch.context() as patch:
+        patch.setattr(Matrix, "mark_all", lambda _: pytest.fail("the whole table was to be compared"))
         for _ in range(3):
-            step(model, optimizer)
+            with mirror.step() if in_blocks else contextlib.nullcontext():
+                step(model, optimizer)
 
 
 @pytest.mark.parametrize("sparse", [True, False])
@@ -102,12 +103,19 @@ def test_only_rows_that_moved_are_published_and_changes_merge(publisher, sparse)
     assert mirror.published == ROWS + 5
 
 
-def test_rows_are_published_while_training_is_idle(publisher, served):
-    model = make_model()
+@pytest.mark.parametrize("sparse", [True, False])
+@pytest.mark.parametrize("last_moment", ["forward", "block"])
+def test_rows_are_published_while_training_is_idle(publisher, served, sparse, last_moment):
+    """All the steps come between two rounds."""
+    model = make_model(sparse)
     optimizer = optim.SGD(model.parameters(), lr=0.1)
-    with freshet.torch.attach(publisher, optimizer, {"users": model.users}, every=0.1) as mirror:
+    with freshet.torch.attach(publisher, optimizer, {"users": model.users}, every=0.5) as mirror:
         mirror.flush()
-        step(model, optimizer)
+        for _ in range(5):
+            with mirror.step() if last_moment == "block" else contextlib.nullcontext():
+                step(model, optimizer)
+        if last_moment == "forward":
+            loss(model)
         served(users=model.users)
 
 
@@ -150,7 +158,7 @@ def test_statistics_gathered_without_a_step_are_not_lost(publisher, reader, even
     trained, ranker = nn.BatchNorm1d(4), nn.BatchNorm1d(4)
     with freshet.torch.attach(publisher, [], {"tower": trained}, initial=False) as mirror:
         mirror.flush()
-        assert mirror.published == 0
+        assert mirror.published == 1
         trained(torch.randn(8, 4))  # PyTorch does not record this as an edit.
 
     def check():
@@ -160,15 +168,17 @@ def test_statistics_gathered_without_a_step_are_not_lost(publisher, reader, even
     eventually(check)
 
 
-def test_a_weight_that_is_computed_is_seen_to_change():
+def test_a_weight_that_is_computed_is_seen_to_change(publisher):
     users = nn.Embedding(2_000_000, 8)  # so large that each result is apt to get the last one's address
     nn.utils.parametrize.register_parametrization(users, "weight", nn.Tanh())
-    matrix = Matrix(lambda: users.weight)
+    source = track_embedding(publisher.table("users"), users)
     for _ in range(3):
-        before = matrix.revision()
+        source.look()
+        assert not source.has_backlog()
         with torch.no_grad():
             users.parametrizations.weight.original[0] += 1
-        assert matrix.revision() != before
+        source.look()
+        assert sum(len(copy.read()[0]) for copy in source.copy_backlog(1 << 30)) == 2_000_000
 
 
 def test_gradients_from_closures_and_from_several_batches(publisher, served):
@@ -195,7 +205,13 @@ def test_half_a_step_is_never_published(publisher, reader, eventually):
     users = nn.Embedding.from_pretrained(torch.zeros(ROWS, 8), freeze=False)
     optimizer = Halting(users.parameters())
     with freshet.torch.attach(publisher, optimizer, {"fp32": users}, every=0):
-        eventually(lambda: optimizer.step() or reader.lookup("fp32", [0]).weights()[0, 0] > 10)
+
+        def train():
+            users(torch.arange(2))
+            optimizer.step()
+            return reader.lookup("fp32", [0]).weights()[0, 0] > 10
+
+        eventually(train)
 
 
 def test_training_goes_on_and_nothing_is_lost_while_the_origin_is_away(cluster, publisher, served, eventually, caplog):

@@ -19,8 +19,8 @@ from torchrec.optim.keyed import KeyedOptimizerWrapper
 import freshet.mirror
 import freshet.torch
 from freshet import FreshetError
+from freshet.torch.copies import RowsCopy
 from freshet.torch.layout import LAYOUT_ID, Layout
-from freshet.torch.sources import Matrix
 from freshet.v1.lookup_pb2 import LookupRequest
 
 ROWS = 50
@@ -69,20 +69,27 @@ def test_a_flush_publishes_edits_that_no_hook_sees(publisher, edit, initial):
 
 
 def test_a_flush_does_not_time_out_because_comparing_is_slow(publisher, monkeypatch):
-    read = Matrix.read
-    monkeypatch.setattr(Matrix, "read", lambda *arguments: time.sleep(0.1) or read(*arguments))
-    monkeypatch.setattr(freshet.mirror, "_LOAD", 8)  # a row at a time
-    freshet.torch.attach(publisher, [], {"users": nn.Embedding(ROWS, 8)}, initial=False).close(timeout=3)
+    mirror = freshet.torch.attach(publisher, [], {"users": nn.Embedding(ROWS, 8)})
+    mirror.flush()
+    read = RowsCopy.read
+    monkeypatch.setattr(RowsCopy, "read", lambda copy: time.sleep(0.1) or read(copy))
+    monkeypatch.setattr(freshet.torch.sources, "_SMALL_ON_CPU", 0)
+    for module in (freshet.torch.sources, freshet.changes):
+        monkeypatch.setattr(module, "CHUNK", 8)  # a row at a time
+    start = time.monotonic()
+    mirror.close(timeout=3)
+    assert time.monotonic() - start > 3
 
 
 def test_the_sweep_publishes_them_without_a_flush(publisher, eventually, monkeypatch):
     monkeypatch.setattr(freshet.mirror, "_SWEEP_PERIOD", 1, raising=False)
     users = nn.Embedding(ROWS, 8, sparse=True)
-    mirror, acknowledged = attach(publisher, [], {"users": users}, every=0.01)
+    optimizer = optim.SGD(users.parameters(), lr=0)
+    mirror, acknowledged = attach(publisher, optimizer, {"users": users}, every=0.01)
     with mirror:
         mirror.flush()
         users.weight.data.add_(1)
-        eventually(lambda: acknowledged["users"] == rows_of(users))
+        eventually(lambda: train(users, optimizer) or acknowledged["users"] == rows_of(users))
 
 
 @pytest.mark.parametrize("given", ["wrapped", "unlisted", "compiled"])
@@ -99,6 +106,7 @@ def test_a_fused_step_is_published_without_a_flush_or_a_sweep(publisher, eventua
         for _ in range(3):
             mirror.flush()
             train(users, optimizer)
+            users(torch.arange(5))
             eventually(lambda: acknowledged["users"] == rows_of(users))
 
 
@@ -153,7 +161,7 @@ def test_a_model_that_cannot_be_followed_is_refused_at_attach(publisher, kind):
 def test_an_attach_that_fails_leaves_nothing_running(publisher):
     users = nn.Embedding(ROWS, 8)
     optimizer, threads = optim.SGD(users.parameters()), set(threading.enumerate())
-    with pytest.raises((TypeError, AttributeError)):
+    with pytest.raises(TypeError):
         freshet.torch.attach(publisher, [optimizer, "no optimizer"], {"users": users})
     assert not [thread for thread in set(threading.enumerate()) - threads if thread.name == "freshet-mirror"]
     assert not optimizer._optimizer_step_pre_hooks
@@ -180,16 +188,14 @@ def test_a_close_that_timed_out_writes_over_no_later_publish(cluster, publisher,
         for origin in cluster.origins:
             origin.running.send_signal(signal.SIGCONT)
     versions = receipt.wait()
-    mirror._thread.join()
+    mirror._sender.thread.join()
     eventually(lambda: np.array_equal(reader.lookup("users", range(ROWS)).versions, versions))
     with pytest.raises(FreshetError, match="before all its rows were published"):
         mirror.close()
 
 
 @pytest.mark.parametrize("way", ["slow_load", "by_hand", "through_data", "after_each_step", "in_a_step"])
-def test_half_an_edit_of_a_tower_is_never_published(publisher, monkeypatch, way):
-    if way != "slow_load":  # On a busy machine, this thread may be held up in the middle of an edit.
-        monkeypatch.setattr(freshet.mirror, "_STILL", 30, raising=False)
+def test_half_an_edit_of_a_tower_is_never_published(publisher, way):
     tower, other = nn.Sequential(*(nn.Linear(16, 16) for _ in range(4))), nn.Linear(1, 1)
     optimizer, seen = optim.SGD(other.parameters()), []
 
@@ -214,6 +220,7 @@ def test_half_an_edit_of_a_tower_is_never_published(publisher, monkeypatch, way)
                 fill(value)
             if way == "after_each_step":
                 optimizer.step()
+                tower(torch.ones(16))
     assert [values for values in seen if len(values) > 1] == []
     assert seen[-1] == {value}
 

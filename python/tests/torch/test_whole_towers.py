@@ -5,7 +5,6 @@ import functools
 import signal
 import subprocess
 import sys
-import threading
 import time
 
 import pytest
@@ -17,12 +16,12 @@ from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoi
 from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
 import freshet.mirror
+import freshet.sender
 import freshet.torch
 from freshet import FreshetError
 from freshet.interrupts import in_signal_handler
 from freshet.local import Cluster
 from freshet.torch.layout import Layout
-from freshet.torch.updates import SplitUpdate
 
 QUICKLY = {"every": 0.01, "dense_every": 0.01}
 
@@ -59,29 +58,26 @@ def attach(publisher, optimizers, modules, **options):
     """Also returns the set of weights in each batch that has been published."""
     seen = []
     note = lambda batch, _: seen.append(set(freshet.decode(batch.table.format, batch.values).flat))  # noqa: E731
-    return freshet.torch.attach(publisher, optimizers, modules, on_published=note, **options), seen
+    mirror = freshet.torch.attach(publisher, optimizers, modules, on_published=note, **options)
+    let_a_round_pass(mirror)
+    return mirror, seen
 
 
 def let_a_round_pass(mirror):
-    """Returns once the mirror's thread has begun and ended a round with the dense tables."""
-    rounds, real = threading.Semaphore(0), mirror._round
-
-    def count(**kind):
-        whole = real(**kind)
-        if kind["with_dense"]:
-            rounds.release()
-        return whole
-
-    mirror._round = count
-    assert rounds.acquire(timeout=60)
-    del mirror._round
+    """Returns once the mirror's thread has published all that it has been given."""
+    assert mirror._sender.wait(mirror._sender.ask_for_round(), lambda: 60)
 
 
-@pytest.mark.parametrize("finish", ["mark", "step", "flush"])
+def forward(tower):
+    """Begins the next update, which shows that the last one is over."""
+    tower(torch.ones(()))
+
+
+@pytest.mark.parametrize("finish", ["mark", "forward", "flush"])
 def test_an_edit_by_hand_waits_until_the_trainer_says_that_it_is_whole(
     publisher, eventually, monkeypatch, caplog, finish
 ):
-    monkeypatch.setattr(freshet.mirror, "_WARN_AFTER", 0)
+    monkeypatch.setattr(freshet.sender, "_WARN_AFTER", 0)
     tower = Tower()
     optimizer = optim.SGD(tower.parameters())
     mirror, seen = attach(publisher, optimizer, {"tower": tower}, **QUICKLY)
@@ -89,9 +85,9 @@ def test_an_edit_by_hand_waits_until_the_trainer_says_that_it_is_whole(
         optimizer.step()
         tower.matrix.data += 1
         let_a_round_pass(mirror)
-        assert "wait for the next step or flush" in caplog.text
+        eventually(lambda: "wait for the next training forward pass" in caplog.text)
         tower.vector.data += 1
-        {"mark": lambda: mirror.mark("tower"), "step": optimizer.step, "flush": mirror.flush}[finish]()
+        {"mark": lambda: mirror.mark("tower"), "forward": lambda: forward(tower), "flush": mirror.flush}[finish]()
         eventually(lambda: seen[-1] == {1})
     assert seen == [{0}, {1}]
 
@@ -109,8 +105,7 @@ def test_an_idle_trainers_last_update_is_published_though_statistics_have_moved_
         eventually(lambda: seen[-1:] == [{0, 1, 7}])
 
 
-def test_weights_that_are_clipped_after_each_step_are_published_clipped(publisher, monkeypatch):
-    monkeypatch.setattr(freshet.mirror, "_STILL", 30)  # On a busy machine, this thread may be held up before it clips.
+def test_weights_that_are_clipped_after_each_step_are_published_clipped(publisher):
     tower = Tower()
     optimizer = optim.SGD(tower.parameters(), lr=1.5)
     mirror, seen = attach(publisher, optimizer, {"tower": tower}, **QUICKLY)
@@ -158,6 +153,7 @@ def test_no_pause_between_two_optimizers_lets_half_an_update_out(publisher, even
             for optimizer in (first, second):
                 optimizer.step()
                 let_a_round_pass(mirror)
+        forward(tower)
         eventually(lambda: seen[-1] == {2})
     assert seen == [{0}, {1}, {2}]
 
@@ -216,22 +212,27 @@ def test_an_optimizer_that_seldom_steps_holds_back_only_the_last_update(publishe
 
 
 @pytest.mark.parametrize("in_a_step", [False, True])
-@pytest.mark.parametrize("how", ["inside the backward pass", "with no backward pass"])
-def test_steps_that_cannot_be_told_apart_are_refused_outside_a_step_of_the_mirror(publisher, how, in_a_step):
+@pytest.mark.parametrize("how", ["inside the backward pass", "in another order"])
+def test_steps_in_any_place_or_order_are_published_whole(publisher, how, in_a_step):
     tower = Tower()
     optimizers = split(tower)
     backward(tower)
-    mirror, seen = attach(publisher, optimizers, {"tower": tower}, every=3600)
-    refused = contextlib.nullcontext() if in_a_step else pytest.raises(ValueError, match=how)
-    with refused, mirror, mirror.step() if in_a_step else contextlib.nullcontext():
-        if how == "with no backward pass":
-            for optimizer in reversed(optimizers):
-                optimizer.step()
-        else:
-            for weight, optimizer in zip(tower.parameters(), optimizers, strict=True):
-                weight.register_post_accumulate_grad_hook(lambda _, optimizer=optimizer: optimizer.step())
-            backward(tower)
-    assert seen[-1] == {1} if in_a_step else seen in ([], [{0}])
+    mirror, seen = attach(publisher, optimizers, {"tower": tower}, **QUICKLY)
+
+    def step(optimizer):
+        optimizer.step()
+        let_a_round_pass(mirror)
+
+    if how == "inside the backward pass":
+        for weight, optimizer in zip(tower.parameters(), optimizers, strict=True):
+            weight.register_post_accumulate_grad_hook(lambda _, optimizer=optimizer: step(optimizer))
+    with mirror:
+        for _ in range(3):
+            with mirror.step() if in_a_step else contextlib.nullcontext():
+                backward(tower)
+                for optimizer in reversed(optimizers) if how == "in another order" else []:
+                    step(optimizer)
+    assert seen == [{0}, {1}, {2}, {3}]
 
 
 @pytest.fixture
@@ -273,7 +274,9 @@ def test_a_signals_handler_publishes_no_half_update(publisher, interrupt, where,
 
 
 @pytest.mark.parametrize("action", ["close", "exit"])
-def test_a_signal_between_two_updates_loses_neither(publisher, interrupt, action):
+@pytest.mark.parametrize("after", ["block", "forward", "step"])
+def test_a_signal_between_two_updates_loses_neither_or_says_so(publisher, interrupt, action, after):
+    """Just after a bare step, the trainer's next line may have been about to clip the weights."""
     tower = Tower()
     optimizer = optim.SGD(tower.parameters(), lr=1)
     mirror, seen = attach(publisher, optimizer, {"tower": tower}, every=3600)
@@ -282,12 +285,18 @@ def test_a_signal_between_two_updates_loses_neither(publisher, interrupt, action
         del number, frame
         sys.exit() if action == "exit" else mirror.close()
 
-    with contextlib.suppress(SystemExit), mirror:
-        backward(tower)
-        optimizer.step()
+    with (
+        contextlib.suppress(SystemExit),
+        pytest.raises(FreshetError) if after == "step" else contextlib.nullcontext(),
+        mirror,
+    ):
+        with mirror.step() if after == "block" else contextlib.nullcontext():
+            backward(tower)
+            optimizer.step()
+        if after == "forward":
+            forward(tower)
         interrupt(handle)
-    assert seen[-1] == {1}
-    mirror.close()
+    assert seen[-1] == ({0} if after == "step" else {1})
 
 
 @pytest.mark.usefixtures("interrupt")
@@ -410,6 +419,7 @@ def test_updates_in_blocks_are_published_after_one_that_an_optimizer_sat_out(pub
                 tower.matrix.data += 1
             else:
                 often.step()
+        forward(tower)
         eventually(lambda: seen[-1:] == [{0, 2}])
 
 
@@ -468,8 +478,7 @@ SWAPS = {
 
 @pytest.mark.parametrize("computed", [False, True])
 @pytest.mark.parametrize("swap", SWAPS)
-def test_tensors_that_stand_in_for_a_models_own_are_not_published(publisher, monkeypatch, swap, computed):
-    monkeypatch.setattr(freshet.mirror, "_WARN_AFTER", 0)  # It looks at the model before it warns.
+def test_tensors_that_stand_in_for_a_models_own_are_not_published(publisher, swap, computed):
     model = Model(computed)
     optimizer = optim.SGD(model.parameters())
     mirror, seen = attach(publisher, optimizer, {"users": model.users, "tower": model.tower}, **QUICKLY)
@@ -491,16 +500,15 @@ def test_a_handler_that_closes_during_a_functional_call_publishes_no_other_weigh
 
 
 @pytest.mark.parametrize("finish", ["mark", "step"])
-def test_a_weight_that_is_replaced_waits_for_the_trainers_next_call(publisher, eventually, monkeypatch, caplog, finish):
-    monkeypatch.setattr(freshet.mirror, "_WARN_AFTER", 0)
+def test_a_weight_that_is_replaced_waits_for_the_trainers_next_call(publisher, eventually, finish):
     users = nn.Embedding.from_pretrained(torch.zeros(4, 8))
     optimizer = optim.SGD(users.parameters())
     mirror, seen = attach(publisher, optimizer, {"users": users}, **QUICKLY)
     with mirror:
         users.weight = nn.Parameter(torch.ones(6, 8))
         let_a_round_pass(mirror)
-        assert "wait for the next step or flush" in caplog.text
-        mirror.mark("users") if finish == "mark" else optimizer.step()
+        assert seen == [{0}]
+        mirror.mark("users") if finish == "mark" else (optimizer.step(), users(torch.arange(2)))
         eventually(lambda: seen[-1] == {1})
 
 
@@ -513,6 +521,7 @@ def test_a_weight_that_is_computed_is_published_after_a_step_with_no_flush(publi
         mirror.flush()
         users.parametrizations.weight.original.grad = -torch.ones(4, 8)
         optimizer.step()
+        users(torch.arange(2))
         eventually(lambda: seen[-1] == {1})
 
 
@@ -530,10 +539,9 @@ def test_a_weight_that_is_computed_is_not_rounded_by_autocast(publisher):
 
 
 class HalfAnEditError(Exception):
-    """Only this counts as the expected failure."""
+    pass
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bugs/half-a-row-by-hand.md")
 def test_a_row_that_is_edited_by_hand_in_two_moves_is_not_published_between_them(publisher):
     users = nn.Embedding.from_pretrained(torch.zeros(1, 8))
     mirror, seen = attach(publisher, [], {"users": users}, **QUICKLY)
@@ -557,8 +565,7 @@ def test_a_wrapper_that_calls_no_hook_is_not_published_half_way_through_its_step
         def step(self):
             inner.step()
             users.weight[0, :4] = 1
-            if not mirror._stepping:  # No round would end during a step.
-                let_a_round_pass(mirror)
+            let_a_round_pass(mirror)
             users.weight[0, 4:] = 1
 
     wrapper = Wrapper()
@@ -572,25 +579,27 @@ def test_a_wrapper_that_calls_no_hook_is_not_published_half_way_through_its_step
 @pytest.mark.parametrize("kind", ["subclass", "listed_wrapper", "unlisted_wrapper"])
 def test_a_compiled_step_lasts_beyond_the_step_inside_it(publisher, kind):
     users = nn.Embedding.from_pretrained(torch.zeros(1, 8), freeze=False)
-    inner, stepping = optim.SGD(users.parameters()), []
+    inner = optim.SGD(users.parameters())
 
     @torch.compiler.disable
-    def look():
-        stepping.append(mirror._stepping)
+    def add_a_half():
+        users.weight.detach().add_(0.5)
+        let_a_round_pass(mirror)
 
     class Outer(optim.SGD):
         def step(self):
+            add_a_half()
             super().step() if kind == "subclass" else inner.step()
-            look()
+            add_a_half()
 
     outer = Outer(users.parameters())
     step = torch.compile(outer.step, backend="eager")
-    mirror, _ = attach(publisher, inner if kind == "unlisted_wrapper" else outer, {"users": users}, **QUICKLY)
+    mirror, seen = attach(publisher, inner if kind == "unlisted_wrapper" else outer, {"users": users}, **QUICKLY)
     with mirror:
         for _ in range(2):
+            users(torch.arange(1))
             step()
-            look()
-    assert stepping == [True, False, True, False]
+    assert seen == [{0}, {1}, {2}]
 
 
 class LeftOutError(Exception):
@@ -689,15 +698,15 @@ def test_an_update_waits_for_each_optimizer_though_all_parameters_have_had_a_ste
     with mirror:
         mirror.flush()
         wholes = [{0}]
-        for update in range(3):
+        for _ in range(3):
             backward(tower)
             for optimizer in optimizers:
                 optimizer.step()
-                if update or kind != "not listed":  # Nothing is known of that one before its first step.
-                    let_a_round_pass(mirror)
+                let_a_round_pass(mirror)
             wholes.append({weight.flatten()[0].item() for weight in tower.parameters()})
+            forward(tower)
             eventually(lambda: seen[-1] == wholes[-1])
-    assert [values for values in seen if values not in wholes] in ([], [{0.5}] * (kind == "not listed"))
+    assert [values for values in seen if values not in wholes] == []
 
 
 @pytest.mark.parametrize("kind", ["replaced", "each batch", "wrapped"])
@@ -713,6 +722,7 @@ def test_no_update_waits_for_an_optimizer_whose_place_another_has_taken(publishe
             if kind == "each batch":
                 made.append(optim.SGD(tower.parameters(), lr=1))
             (listed if kind == "wrapped" or update == 1 else made[-1]).step()
+            forward(tower)
             eventually(lambda update=update: seen[-1:] == [{update}])
 
 
@@ -732,7 +742,8 @@ def test_the_error_of_one_mirror_lets_the_one_around_it_publish(publisher, stop)
     outer, rows = attach(publisher, [], {"users": users}, every=3600)
     outer.flush()
     _, inner, towers = sit_one_out(publisher, every=3600)
-    users.weight.data += 1
+    with outer.step():
+        users.weight.data += 1
     with pytest.raises(FreshetError, match="call flush") as left, outer, inner:
         raise stop
     assert isinstance(left.value, stop)
@@ -807,11 +818,12 @@ def test_updates_by_hand_are_published_after_one_that_an_optimizer_sat_out(publi
         add_by_hand(mirror, how, "tower", tower, 10)
         for _ in range(2):
             add_by_hand(mirror, how, "tower", tower, 10)
+            forward(tower)
             eventually(lambda: seen[-1:] == [{tower.matrix[0, 0].item(), tower.vector[0].item()}])
 
 
 @pytest.mark.parametrize("how", ["block", "mark", "step"])
-def test_an_open_update_holds_back_no_other_tower(publisher, eventually, how):
+def test_training_another_tower_ends_no_open_update(publisher, eventually, how):
     left, trained = Tower(), Tower()
     often, seldom = split(left)
     optimizer = optim.SGD(trained.parameters(), lr=10)
@@ -819,11 +831,14 @@ def test_an_open_update_holds_back_no_other_tower(publisher, eventually, how):
     with mirror:
         backward(left)
         often.step()
-        for update in (10, 20, 30):
+        for _ in range(3):
             backward(trained)
             optimizer.step() if how == "step" else add_by_hand(mirror, how, "trained", trained, 10)
-            eventually(lambda update=update: {update} in seen)
+            let_a_round_pass(mirror)
         assert {0, 1} not in seen
+        seldom.step()
+        forward(trained)
+        eventually(lambda: {1} in seen and {30} in seen)
 
 
 @pytest.mark.parametrize("how", ["block", "mark", "both"])
@@ -846,7 +861,6 @@ def test_an_edit_after_each_optimizer_ends_no_update(publisher, eventually, how)
     assert all(len(values) == 1 for values in seen)
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAnEditError, reason="journal/bugs/two-edits-between-two-optimizers.md")
 def test_two_finished_edits_between_two_optimizers_publish_no_half_update(publisher):
     tower, mirror, seen = sit_one_out(publisher, **QUICKLY)
     with mirror:
@@ -877,21 +891,30 @@ def test_a_block_between_an_edit_and_its_mark_hides_no_edit(publisher, eventuall
             with mirror.step():
                 pass
             mirror.mark("tower")
+        forward(tower)
         eventually(lambda: {20, 21} in seen)
 
 
-def test_an_open_update_holds_back_no_tower_that_is_trained_in_blocks(publisher, eventually):
+@pytest.mark.parametrize("with_backward", [True, False])
+def test_an_open_update_freezes_no_other_tower_in_silence(publisher, monkeypatch, with_backward):
+    monkeypatch.setattr("freshet.torch.watchdog._PERIOD", 0)
     left, trained = Tower(), Tower()
     optimizers = [*split(left), *split(trained)]
     mirror, seen = attach(publisher, optimizers, {"tower": left, "trained": trained}, **QUICKLY)
-    with mirror:
+
+    def train():
+        backward(trained)
         backward(left)
         optimizers[0].step()
-        for _ in range(3):
+        for _ in range(50):
             with mirror.step():
-                backward(trained)
+                if with_backward:
+                    backward(trained)
                 optimizers[2].step()
-        eventually(lambda: {0, 3} in seen)
+
+    with pytest.raises(ValueError, match="'trained' keeps changing"), mirror:
+        train()
+    assert seen == [{0}, {0}]
 
 
 def test_a_block_inside_an_update_of_two_towers_ends_neither(publisher, eventually):
@@ -908,6 +931,7 @@ def test_a_block_inside_an_update_of_two_towers_ends_neither(publisher, eventual
         let_a_round_pass(mirror)
         optimizers[1].step()
         optimizers[3].step()
+        forward(first)
         eventually(lambda: seen.count({1}) == 2)
     assert {0, 1} not in seen
 
@@ -976,20 +1000,6 @@ def test_an_error_in_an_edit_by_hand_lets_no_half_of_it_out(publisher, how):
     assert seen == [{0}]
 
 
-def test_an_open_update_freezes_no_tower_whose_blocks_have_no_backward_pass(publisher, eventually):
-    waiting, trained = Tower(), Tower()
-    optimizers = [*split(waiting), *split(trained)]
-    mirror, seen = attach(publisher, optimizers, {"tower": waiting, "trained": trained}, **QUICKLY)
-    with mirror:
-        backward(waiting)
-        optimizers[0].step()
-        for _ in range(4):
-            with mirror.step():
-                trained.matrix.grad = -torch.ones(4, 4)
-                optimizers[2].step()
-        eventually(lambda: {0, 3} in seen)
-
-
 class ThroughACopy(optim.SGD):
     """It trains a copy of the weight, as for mixed precision, and writes that back."""
 
@@ -1013,6 +1023,7 @@ def test_optimizers_that_train_copies_publish_no_half_update(publisher, eventual
             first.step()
             let_a_round_pass(mirror)
             second.step()
+        forward(tower)
         eventually(lambda: seen[-1] == {2})
     assert all(len(weights) == 1 for weights in seen)
 
@@ -1030,7 +1041,7 @@ def test_ctrl_c_just_after_the_first_of_two_steps_publishes_no_half_update(publi
     optimizers = split(tower)
     mirror, seen = attach(publisher, optimizers, {"tower": tower}, every=3600)
     backward(tower)
-    monkeypatch.setattr(SplitUpdate, "after", interrupt)
+    monkeypatch.setattr(mirror, "after_step", interrupt)
     with pytest.raises(KeyboardInterrupt) as raised, mirror:
         optimizers[0].step()
     assert seen == [{0}]
@@ -1050,3 +1061,17 @@ def test_a_skipped_step_freezes_no_moving_average(publisher, eventually):
                 weight.data += 1
             mirror.mark("tower")
         eventually(lambda: seen[-1:] == [{3}])
+
+
+def test_a_moving_average_is_published_at_its_models_next_forward_pass(publisher):
+    live, average = Tower(), Tower().requires_grad_(False)
+    optimizer = optim.SGD(live.parameters())
+    mirror, seen = attach(publisher, optimizer, {"tower": average}, **QUICKLY)
+    with mirror:
+        for _ in range(3):
+            backward(live)
+            optimizer.step()
+            for weight in average.parameters():
+                weight.data += 1
+                let_a_round_pass(mirror)
+        assert seen == [{0}, {1}, {2}]

@@ -4,6 +4,7 @@ import copy
 import gc
 import inspect
 import pickle
+import time
 import weakref
 
 import pytest
@@ -14,10 +15,6 @@ from torchrec.optim.keyed import CombinedOptimizer, KeyedOptimizerWrapper
 import freshet.mirror
 import freshet.torch
 from freshet.local import Cluster
-
-
-class HalfAStepError(Exception):
-    """Only this counts as an expected failure."""
 
 
 @pytest.fixture(scope="module")
@@ -46,9 +43,15 @@ class Wrapper(optim.Optimizer):
         return self.inner.step(closure)
 
 
-def wrap(inner, step):
+def wrap(inner, edit):
     """Each has a class of its own, which no earlier attach has met."""
-    return type("Editing", (Wrapper,), {"step": torch.no_grad()(lambda _: step())})(inner)
+
+    class Editing(Wrapper):
+        @torch.no_grad()
+        def step(self):
+            return edit()
+
+    return Editing(inner)
 
 
 def zeros(table):
@@ -63,6 +66,15 @@ def give_gradients(module):
         weight.grad = -torch.ones_like(weight)
 
 
+def forward(module):
+    """Begins the next update, which shows that the last one is over."""
+    module(torch.ones(4) if isinstance(module, nn.Linear) else torch.arange(4))
+
+
+def let_a_round_pass(mirror):
+    assert mirror._sender.wait(mirror._sender.ask_for_round(), lambda: 60)
+
+
 def attach(publisher, optimizers, table, module):
     """Also returns the set of weights in each batch that has been published."""
     seen = []
@@ -75,14 +87,14 @@ def attach(publisher, optimizers, table, module):
 @pytest.mark.parametrize("table", ["users", "tower"])
 @pytest.mark.parametrize("scheduler", ["none", "before_attach", "after_attach", "between_two_mirrors"])
 def test_edits_before_between_and_after_the_inner_steps_are_published_together(publisher, eventually, table, scheduler):
-    module, stepping = zeros(table), []
+    module = zeros(table)
     inner = optim.SGD(module.parameters(), lr=1)
 
     def step():
         for inner_step in (inner.step, inner.step, lambda: None):
             for weight in module.parameters():
                 weight += 1
-            stepping.append(mirror._stepping)
+            let_a_round_pass(mirror)
             inner_step()
 
     wrapper = wrap(inner, step)
@@ -97,15 +109,13 @@ def test_edits_before_between_and_after_the_inner_steps_are_published_together(p
         give_gradients(module)
         for _ in range(20):
             wrapper.step()
-            assert all(whole.read()[0, 0] % 5 == 0 for whole in mirror._whole.values())
+            forward(module)
         eventually(lambda: seen[-1] == {100})
-    assert all(stepping)
     assert all(len(values) == 1 and min(values) % 5 == 0 for values in seen)
 
 
-@pytest.mark.xfail(strict=True, raises=HalfAStepError, reason="journal/bugs/wrapper-without-hooks.md")
 @pytest.mark.parametrize("kind", ["not_listed", "bound_before_attach"])
-def test_a_wrappers_step_that_attach_cannot_reach_is_not_published_half_way(publisher, eventually, kind):
+def test_a_wrappers_step_that_attach_cannot_reach_is_not_published_half_way(publisher, kind):
     users = zeros("users")
     inner = optim.SGD(users.parameters())
 
@@ -113,16 +123,14 @@ def test_a_wrappers_step_that_attach_cannot_reach_is_not_published_half_way(publ
         inner.step()
         for _ in range(2):
             users.weight += 0.5
-            if not mirror._stepping:
-                eventually(lambda: seen[-1] == {users.weight[0, 0].item()})
+            time.sleep(0.3)
 
     wrapper = wrap(inner, step)
     bound = wrapper.step
     mirror, seen = attach(publisher, inner if kind == "not_listed" else wrapper, "users", users)
     with mirror:
         wrapper.step() if kind == "not_listed" else bound()
-    if {0.5} in seen:
-        raise HalfAStepError
+    assert seen == [{0}, {1}]
 
 
 def test_a_wrappers_step_goes_on_after_a_flush_and_lasts_if_it_raises(publisher, eventually):
@@ -132,11 +140,12 @@ def test_a_wrappers_step_goes_on_after_a_flush_and_lasts_if_it_raises(publisher,
     def step():
         inner.step()
         mirror.flush()
-        assert mirror._stepping
         if failures:
             raise failures.pop()
         for weight in tower.parameters():
             weight += 10
+            mirror.mark("tower")
+            let_a_round_pass(mirror)
 
     wrapper = wrap(inner, step)
     mirror, seen = attach(publisher, wrapper, "tower", tower)
@@ -144,8 +153,8 @@ def test_a_wrappers_step_goes_on_after_a_flush_and_lasts_if_it_raises(publisher,
         give_gradients(tower)
         with pytest.raises(KeyError):
             wrapper.step()
-        assert mirror._stepping
         wrapper.step()
+        mirror.mark("tower")
         eventually(lambda: seen[-1] == {12})
     assert seen == [{0}, {1}, {2}, {12}]
 
@@ -175,8 +184,9 @@ def test_wrappers_that_share_a_tower_train_as_before_with_a_scaler_and_scheduler
             for wrapper, scheduler in zip(wrappers, schedulers, strict=True):
                 scaler.step(wrapper)
                 scheduler.step()
-                assert all(len(set(each.read().flat)) == 1 for each in mirror._ended.copy().values())
+                let_a_round_pass(mirror)
             scaler.update()
+            forward(tower)
             eventually(lambda updates=updates: seen[-1] == {updates})
     assert seen == [{0}, {1}, {2}, {3}]
 
@@ -211,19 +221,21 @@ def test_a_wrapper_does_not_hide_which_rows_a_sparse_gradient_has_moved(publishe
         users.weight.data[0] = 7  # Only a comparison of all rows would find this.
         users(torch.tensor([1])).sum().backward()
         wrapper.step()
+        forward(users)
         eventually(lambda: seen[1:] == [{-1}])
 
 
 def test_a_wrappers_step_may_be_compiled(publisher):
-    users, stepping = zeros("users"), []
+    users = zeros("users")
     inner = optim.SGD(users.parameters())
-    look = torch.compiler.disable(lambda: stepping.append(mirror._stepping))
-    wrapper = wrap(inner, lambda: (look(), inner.step(), look()))
+    add_a_half = torch.compiler.disable(lambda: (users.weight.detach().add_(0.5), time.sleep(0.05)))
+    wrapper = wrap(inner, lambda: (add_a_half(), inner.step(), add_a_half()))
     step = torch.compile(lambda: wrapper.step(), backend="eager")
-    for _ in range(2):
-        mirror, _ = attach(publisher, wrapper, "users", users)
+    for start in (0, 2):
+        mirror, seen = attach(publisher, wrapper, "users", users)
         with mirror:
             step()
-            look()
+            forward(users)
+            let_a_round_pass(mirror)
+            assert seen == [{start}, {start + 1}]
         step()
-    assert stepping == [True, True, False, False, False] * 2

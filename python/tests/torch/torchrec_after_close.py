@@ -25,7 +25,8 @@ def expect_no_growth(sharded, others):
         train(sharded)
         for other in others:
             assert all(len(ids) for ids in tracker.get_unique_ids(other).values())
-    kept = sum(map(len, tracker.store.per_fqn_lookups.values()))
+    assert not any(kernel._forward_hooks for kernel in freshet.torchrec._kernels_of(sharded.module.sparse))
+    kept = sum(map(len, tracker.store.per_fqn_lookups.values())) if tracker else 0
     assert kept == 0, f"the tracker keeps {kept} lookups"
 
 
@@ -34,11 +35,12 @@ def check(publisher, others):
     if others:
         sharded.init_torchrec_delta_tracker(DeltaTrackerConfig(consumers=[*others, "freshet"], auto_compact=True))
     for _ in range(2):
-        with freshet.torchrec.attach(publisher, sharded, {"one": "one"}, every=0.05, initial=False) as mirror:
+        with freshet.torchrec.attach(publisher, sharded, {"one": "one"}, every=0.05) as mirror:
+            mirror.flush()
             with mirror.step():
                 train(sharded)
             deadline = time.monotonic() + 60
-            while not mirror.published:
+            while mirror.published == ROWS:
                 assert time.monotonic() < deadline
                 time.sleep(0.05)
             with mirror.step():
@@ -47,7 +49,7 @@ def check(publisher, others):
 
 
 def main(folder, origins):
-    freshet.mirror._SWEEP_PERIOD = 1e9  # so that only the tracker's word is left
+    freshet.mirror._SWEEP_PERIOD = 1e9  # so that only the marks are left
     dist.init_process_group("gloo", init_method=f"file://{folder}/store", rank=0, world_size=1)
     with freshet.Publisher(origins, "rank-0") as publisher:
         check(publisher, [])

@@ -42,7 +42,7 @@ def wait_until_served(reader, model):
 
 
 def main(rank, folder, relay, origins):
-    freshet.mirror._SWEEP_PERIOD = 1e9  # so that only the tracker's word is left
+    freshet.mirror._SWEEP_PERIOD = 1e9  # so that only the marks are left
     dist.init_process_group("gloo", init_method=f"file://{folder}/store", rank=rank, world_size=2)
     model, plan = Model(managed=False), ShardingPlan({"sparse": place(one=0, two=0)})
     sharded = DistributedModelParallel(model, device=torch.device("cpu"), plan=plan, sharders=[SHARDER])

@@ -13,21 +13,23 @@ import freshet.torchrec
 
 
 def main(folder, origins):
-    freshet.mirror._SWEEP_PERIOD = 1e9  # so that only the tracker's word is left
+    freshet.mirror._SWEEP_PERIOD = 1e9  # so that only the marks are left
     dist.init_process_group("gloo", init_method=f"file://{folder}/store", rank=0, world_size=1)
     sharded = shard(Model(managed=False))
     with (
         freshet.Publisher(origins, "rank-0") as publisher,
-        freshet.torchrec.attach(publisher, sharded, {"one": "one"}, every=0.05, initial=False) as one,
-        freshet.torchrec.attach(publisher, sharded, {"two": "two"}, every=0.05, initial=False) as two,
+        freshet.torchrec.attach(publisher, sharded, {"one": "one"}, every=0.05) as one,
+        freshet.torchrec.attach(publisher, sharded, {"two": "two"}, every=0.05) as two,
     ):
+        one.flush()
+        two.flush()
         for skipped in (False, True, False):
             with one.step(), two.step():
                 if not skipped:
                     ids, lengths = torch.randint(ROWS, (16,)), torch.full((8,), 2)
                     sharded(torchrec.KeyedJaggedTensor(["one", "two"], ids, lengths=lengths)).backward()
         deadline = time.monotonic() + 60
-        while not (one.published and two.published):
+        while ROWS in (one.published, two.published):
             assert time.monotonic() < deadline
             time.sleep(0.05)
     dist.destroy_process_group()

@@ -16,9 +16,7 @@ from numpy.typing import NDArray
 from torch import nn
 
 from freshet.batch import Batch
-from freshet.changes import Snapshot
 from freshet.errors import FencedError
-from freshet.formats import Format, decode, encode
 from freshet.grid import Grid
 from freshet.publisher import Publisher
 from freshet.table import Table
@@ -70,7 +68,7 @@ class Layout:
             if child is not None:
                 self._collect(child, f"{prefix}{name}.", mirrored)
 
-    @property
+    @functools.cached_property
     def size(self) -> int:
         return sum(tensor.numel() for tensor in self.tensors)
 
@@ -181,56 +179,18 @@ def seals_in(row: NDArray[np.float32] | None) -> list[bytes]:
     return [seal.tobytes() for seal in np.rint(row).clip(0, 255).astype(np.uint8).reshape(-1, 8)]
 
 
-def _earlier_grids(format: Format, held: NDArray[np.float32], weights: NDArray[np.float32]) -> list[Grid]:
-    """The grids that may have rounded weights to held, since a table's grid changes."""
-    fractions, exponents = np.frexp(held[held != 0])
-    digits = (fractions * 2**24).astype(np.int32)
-    steps = np.ldexp((digits & -digits).astype(np.float64), exponents - 24)
-    # No step is over half the root mean square. What lies on a coarser one, as ones and zeros do, was never rounded.
-    if not len(steps) or (step := float(steps.min())) > np.sqrt(np.square(weights).mean(dtype=np.float64)) / 2:
-        return []
-    # A format of 16 bits rounds again, and may hide a finer step. It has at most 16 bits fewer than the weights.
-    is_hidden = format in (Format.FP16, Format.BF16) and np.allclose(weights, held, rtol=2**-7, atol=step)
-    return [Grid(step / 2**halvings) for halvings in range(17 if is_hidden else 1)]
-
-
 class LayoutRow:
     """A mirror's part in the rows LAYOUT_ID and HISTORY_ID, and in that of the seals."""
 
-    def __init__(self, table: Table, layout: Layout, first: Snapshot) -> None:
+    def __init__(self, table: Table, layout: Layout) -> None:
         self._table, self._layout = table, layout
-        self._first: Snapshot | None = first  # the module as it was attached, until its layout has been listed
 
     def publish(
         self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
     ) -> None:
         """Returns once the origin lists the layout, and has the seal of some weights."""
         self._list(publisher, withdrawn)
-        self._first = None
         self._seal(publisher, values, towers, withdrawn)
-
-    def adopt(self, publisher: Publisher, towers: Mapping[Table, int], withdrawn: threading.Event) -> None:
-        """Describes and seals the origin's weights, if they are those that the module was attached with."""
-        if self._first is None:
-            return
-        values = self._as_attached(self._read(publisher, withdrawn, 0), publisher.grid(self._table.name))
-        if values is not None:
-            self._list(publisher, withdrawn)
-            seals = self._read(publisher, withdrawn, seals_id(self._table, publisher._partitions))
-            if self._layout.seal(values) not in seals_in(seals):
-                self._seal(publisher, values, towers, withdrawn)
-            self._first = None
-
-    def _as_attached(self, held: NDArray[np.float32] | None, grid: Grid) -> NDArray[np.uint8] | None:
-        """Returns the bytes of some weights, if they are the module's first ones, rounded or not."""
-        if self._first is None or held is None or len(held) != self._layout.size:
-            return None
-        format, weights = self._table.format, self._first.read()
-        for each in Grid(), grid, *_earlier_grids(format, held, weights):
-            values = each.encode(format, np.zeros(1, np.uint64), weights)
-            if np.array_equal(decode(format, values)[0], held):  # Their zeros may yet differ in sign.
-                return (values if format is Format.INT8 else encode(format, held[np.newaxis]))[0, :]
-        return None
 
     def _seal(
         self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event

@@ -1,203 +1,311 @@
-"""A model's weights, as a mirror reads them.
-
-torch.export, functional_call and their like put other tensors into a module for a while. So the mirror's thread reads
-only tensors that the trainer has found in the module, in one of its own calls to the mirror.
-"""
+"""A model's weights, as the trainer's thread marks and copies them. No step waits for the device here."""
 
 import contextlib
 import gc
 import operator
-from collections.abc import Callable, Collection
-from typing import cast
+from collections.abc import Collection, Hashable
+from typing import NamedTuple, cast
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import nn
 from torch.nn.utils import parametrizations, parametrize
 
-from freshet.arrays import Positions, as_numpy
-from freshet.changes import Changes, Revision
+from freshet.changes import CHUNK, Copy, size_of_copy
+from freshet.sender import Description
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.torch.layout import Layout, LayoutRow, check_not_a_flat_view, check_not_gathered, check_plain
-from freshet.torch.sharing import unmoved
-from freshet.torch.stacks import stacks
+from freshet.torch.copies import LayersSnapshot, RowsCopy, reshaped
+from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
 _UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
+#: A table of up to so many weights is copied in about a millisecond or less, and so at each safe moment if need be.
+_SMALL_ON_CPU, _SMALL_ON_GPU = 2 << 20, 24 << 20
+#: With more steps than this since a safe moment, their marks are merged.
+_MOST_RECENT = 64
+
+
+class Revision(NamedTuple):
+    """Where weights are stored, and how often PyTorch has seen them edited there."""
+
+    address: Hashable
+    edits: int
 
 
 class Matrix:
-    """An embedding table, or a shard of one."""
+    """An embedding table, or a shard of one. It is a mirror.RowSource.
 
-    def __init__(self, weight: Callable[[], torch.Tensor], first_id: int = 0) -> None:
-        self._weight = weight
-        self.first_id = first_id
-        _, self.dimension = weight().shape
+    A row is marked in one of three ways, from the cheapest to copy to the dearest: its id is in _recent, it is among
+    the _unread rows from _cursor on, or it is set in _deferred. Only the last needs an answer from the device.
+    """
 
-    def count_rows(self) -> int:
-        shape = tuple(self._weight().shape)
-        if shape[1:] != (self.dimension,):
+    def __init__(self, table: Table, weight: torch.Tensor, first_id: int = 0, *, is_last_shard: bool = True) -> None:
+        if weight.dim() != 2 or not weight.is_floating_point():
             raise ValueError(
-                f"an embedding of dimension {self.dimension} now has the shape {shape}: give it a new table"
+                f"the weight of the module for table {table.name!r} is {weight.dtype} of shape {tuple(weight.shape)}: "
+                "mirror a module that has its whole rows in a floating-point matrix"
             )
-        return shape[0]
+        if weight.shape[1] != table.dimension:
+            raise ValueError(
+                f"table {table.name!r} has dimension {table.dimension}, and its module {weight.shape[1]}: "
+                "give each module a table of its own dimension"
+            )
+        self.table = table
+        self.first_id = first_id
+        self.is_last_shard = is_last_shard
+        self.rows = len(weight)
+        self._weight = weight.detach()
+        self._revision = self._current_revision()
+        self._recent: list[torch.Tensor] = []
+        self._cursor = self._unread = 0
+        self._deferred: torch.Tensor | None = None  # a flag for each row
+        self._deferred_cursor = 0
 
-    def read(self, rows: Positions) -> NDArray[np.float32]:
-        weight = self._weight().detach()
-        with unmoved(weight):
-            copy = weight.index_select(0, torch.from_numpy(rows).to(weight.device))
-        return as_numpy(copy)
+    def tensors(self) -> list[torch.Tensor]:
+        """Those in which the model keeps the rows."""
+        return [self._weight]
 
-    def revision(self) -> Revision:
-        # The last one is held until now, or a weight that is replaced or computed could get its address.
-        self._last = self._weight().detach()
-        return Revision(self._last.data_ptr(), _edits(self._last))
+    def look(self) -> None:
+        self.notice_edits()
 
-    def pin(self) -> None:
-        pass
+    def notice_edits(self) -> None:
+        """Catches what has changed weights outside a step, such as loading a checkpoint."""
+        revision = self._current_revision()
+        if revision != self._revision:
+            self.mark_all()
+            self._revision = revision
 
-    def needs_pinning(self) -> bool:
-        return False
+    def accept_one_edit(self) -> None:
+        """Ends a step that has edited the weight once, and whose rows are marked. Any further edit is still noticed."""
+        self._revision = Revision(self._revision.address, self._revision.edits + 1)
+
+    def _current_revision(self) -> Revision:
+        tensors = self.tensors()
+        return Revision(tuple(_address(tensor) for tensor in tensors), sum(map(_edits, tensors)))
+
+    def mark(self, ids: torch.Tensor) -> None:
+        """Keeps a copy of the ids, on their device."""
+        if ids.numel():
+            self._recent.append(ids.to(torch.long, copy=True))
+        if len(self._recent) > _MOST_RECENT:
+            self._defer_recent()
+
+    def mark_all(self) -> None:
+        self._unread = self.rows
+        self._deferred = None
+
+    def mark_next(self, rows: int) -> None:
+        self._unread = min(self._unread + rows, self.rows)
+
+    def has_backlog(self) -> bool:
+        return self._unread > 0 or self._deferred is not None
+
+    def copy_whole(self, room: int) -> list[Copy]:
+        small = self._weight.numel() <= (_SMALL_ON_CPU if self._weight.is_cpu else _SMALL_ON_GPU)
+        if not small or not 0 < self.rows == self._unread or self._rows_in(room) < self.rows:
+            return []
+        copy = RowsCopy(0, self._weight.clone())
+        self._recent, self._unread, self._deferred = [], 0, None
+        return [copy]
+
+    def copy_recent(self, room: int) -> list[Copy]:
+        if not self._recent:
+            return []
+        # Rows that have had to wait go first. Otherwise a busy trainer's new rows would take all the room for ever.
+        if self._deferred is not None or sum(map(len, self._recent)) > self._rows_in(room):
+            self._defer_recent()
+            return []
+        copy = self._copy_rows(self._recent_ids())
+        self._recent = []
+        return [copy]
+
+    def copy_backlog(self, room: int) -> list[Copy]:
+        """Deferred rows, which are known to have moved, get at least half of the room."""
+        copies = self._copy_unread(room if self._deferred is None else room // 2)
+        return copies + self._copy_deferred(room - sum(copy.size for copy in copies))
+
+    def _copy_unread(self, room: int) -> list[Copy]:
+        copies: list[Copy] = []
+        while True:
+            chunk = max(CHUNK // self.table.dimension, 1)
+            count = min(self._unread, self.rows - self._cursor, chunk, self._rows_in(room))
+            if count <= 0:
+                return copies
+            copies.append(RowsCopy(self._cursor, self._weight[self._cursor : self._cursor + count].clone()))
+            room -= copies[-1].size
+            self._cursor = (self._cursor + count) % self.rows
+            self._unread -= count
+
+    def _copy_deferred(self, room: int) -> list[Copy]:
+        most = self._rows_in(room)
+        if self._deferred is None or most <= 0:
+            return []
+        chunk = max(CHUNK // self.table.dimension, 1)
+        copies: list[Copy] = []
+        unsearched = self.rows
+        while unsearched and most:
+            start = self._deferred_cursor
+            flags = self._deferred[start : start + min(unsearched, 4 * CHUNK)]
+            ids = flags.nonzero().flatten()
+            searched = len(flags) if len(ids) <= most else int(ids[most])
+            ids = ids[:most] + start
+            copies += [self._copy_rows(some) for some in ids.split(chunk) if len(some)]  # type: ignore[no-untyped-call]
+            flags[:searched] = False
+            self._deferred_cursor = (start + searched) % self.rows
+            unsearched -= searched
+            most -= len(ids)
+        if not unsearched:
+            self._deferred = None
+        return copies
+
+    def _defer_recent(self) -> None:
+        if self._deferred is None:
+            self._deferred = torch.zeros(self.rows, dtype=torch.bool, device=self._weight.device)
+        self._deferred.index_fill_(0, self._recent_ids(), True)
+        self._recent = []
+
+    def _recent_ids(self) -> torch.Tensor:
+        """FBGEMM takes an id that is out of range for row 0. The sweep covers that row."""
+        ids = torch.cat(self._recent) if len(self._recent) > 1 else self._recent[0]
+        return ids.to(self._weight.device).clamp(0, self.rows - 1)
+
+    def _copy_rows(self, ids: torch.Tensor) -> Copy:
+        return RowsCopy(ids, self._weight.index_select(0, ids))
+
+    def _rows_in(self, room: int) -> int:
+        empty = size_of_copy(0, self.table.dimension)
+        return (room - empty) // (size_of_copy(1, self.table.dimension) - empty)
 
 
 class EmbeddingRows(Matrix):
-    """The rows of an nn.Embedding or nn.EmbeddingBag, which may be pruned or extended at any time."""
+    """The rows of an nn.Embedding or nn.EmbeddingBag, whose weight may be replaced or extended at any time."""
 
-    def __init__(self, table: str, module: nn.Embedding | nn.EmbeddingBag) -> None:
-        self._module, self._what = module, f"the module for table {table!r}"
-        _check_embedding(module, self._what)
-        check_plain(module.weight, f"the weight of {self._what}")
-        if module.weight.dim() != 2 or not module.weight.is_floating_point():
+    def __init__(self, table: Table, module: nn.Embedding | nn.EmbeddingBag) -> None:
+        self.module = module
+        self._what = f"the module for table {table.name!r}"
+        self._checked: list[torch.Tensor] = []  # the module's tensors at the last look
+        super().__init__(table, self._find_weight())
+
+    def tensors(self) -> list[torch.Tensor]:
+        return tensors_of(self.module)
+
+    def look(self) -> None:
+        weight = self._find_weight()
+        if weight.shape[1:] != (self.table.dimension,):
             raise ValueError(
-                f"the weight of {self._what} is not a floating-point matrix: mirror a module that has its whole rows"
+                f"the weight of {self._what} now has the shape {tuple(weight.shape)}: give it a table of that dimension"
             )
-        _check_not_summoned(module, self._what)
-        self._refusal: ValueError | None = None
-        self._state: list[tuple[torch.Tensor, int]] = [(tensor, _edits(tensor)) for tensor in Layout(module).state()]
-        self.pin()
-        super().__init__(lambda: self._pinned)
+        if len(weight) < self.rows:
+            raise ValueError(
+                f"table {self.table.name!r} has shrunk from {self.rows} rows to {len(weight)}: "
+                'attach a new mirror, with extra_rows="delete"'
+            )
+        self._weight = weight.detach()
+        if len(weight) > self.rows:
+            self._cursor = self.rows  # The new rows go first.
+            self.rows = len(weight)
+            self.mark_all()
+        self.notice_edits()
 
-    def pin(self) -> None:
-        try:
-            _check_embedding(self._module, self._what)
-            if not _are_the_same(Layout(self._module).state(), [tensor for tensor, _ in self._state]):
-                _check_not_summoned(self._module, self._what)
-        except ValueError as error:
-            self._refusal = error
-        else:
-            self._pinned = _weight_of(self._module)
-            self._state = [(tensor, _edits(tensor)) for tensor in Layout(self._module).state()]
-
-    def needs_pinning(self) -> bool:
-        state, pinned = Layout(self._module).state(), self._state
-        return not _are_the_same(state, [tensor for tensor, _ in pinned]) or any(
-            tensor is not self._pinned and _edits(tensor) != edits for tensor, edits in pinned
-        )
-
-    def count_rows(self) -> int:
-        if self._refusal:
-            raise self._refusal
-        check_plain(self._pinned, f"the weight of {self._what}")
-        return super().count_rows()
+    def _find_weight(self) -> torch.Tensor:
+        _check_embedding(self.module, self._what)
+        tensors = self.tensors()
+        if not are_the_same(tensors, self._checked):
+            _check_not_summoned(self.module, self._what)
+            self._checked = tensors
+        weight = _weight_of(self.module)
+        check_plain(weight, f"the weight of {self._what}")
+        return weight
 
 
 class Layers:
-    """A module's dense weights as the one row 0, so that hosts swap them all together."""
+    """A module's dense weights as the one row 0, so that hosts swap them all together. It is a mirror.TowerSource."""
 
-    first_id = 0
-
-    def __init__(self, table: str, module: nn.Module, mirrored: Collection[nn.Module]) -> None:
-        self._table, self._module, self._mirrored = table, module, mirrored
-        self.layout = Layout(module, mirrored)
-        self.layout.check(f"the module for table {table!r}")
-        self.dimension = self.layout.size
-        self._shapes, self._digest = [tensor.shape for tensor in self.layout.tensors], self.layout.digest
-
-    def count_rows(self) -> int:
-        """It is each snapshot that is checked."""
-        return 1
-
-    def read(self, rows: Positions) -> NDArray[np.float32]:
-        return self.snapshot().read()
-
-    def snapshot(self) -> "LayersSnapshot":
-        return LayersSnapshot(self)
-
-    def revision(self) -> Revision:
-        tensors = self._look().tensors
-        return Revision(tuple(tensor.data_ptr() for tensor in tensors), sum(map(_edits, tensors)))
-
-    def pin(self) -> None:
-        pass
-
-    def needs_pinning(self) -> bool:
-        return False
-
-    def _look(self) -> Layout:
-        return Layout(self._module, self._mirrored)
-
-
-class LayersSnapshot:
-    """Copies of a module's tensors. NumPy sees only these, since a tensor that it has seen can never be resized."""
-
-    def __init__(self, layers: Layers) -> None:
-        self._layers, self._layout = layers, layers._look()
-        self._copies = [tensor.detach().clone() for tensor in self._layout.tensors]
-
-    def read(self) -> NDArray[np.float32]:
-        layers = self._layers
-        check_not_gathered(layers._module, f"the module for table {layers._table!r}")
-        for tensor, copy in zip(self._layout.tensors, self._copies, strict=True):
-            check_not_a_flat_view(tensor, f"the module for table {layers._table!r}")
-            check_plain(copy, f"a tensor of the module for table {layers._table!r}")
-        if [copy.shape for copy in self._copies] != layers._shapes or self._layout.digest != layers._digest:
+    def __init__(self, table: Table, module: nn.Module, mirrored: Collection[nn.Module]) -> None:
+        self.table = table
+        self.module = module
+        self._mirrored = mirrored
+        self._what = f"the module for table {table.name!r}"
+        layout = Layout(module, mirrored)
+        layout.check(self._what)
+        self.size = layout.size
+        if self.size == 0 or table.format.width(self.size) > MAX_LAYER_BYTES:
             raise ValueError(
-                f"the module for table {layers._table!r} has gained, lost or reshaped a tensor, or changed an integer "
-                "buffer, which a layer cannot carry: attach a new mirror, and register with persistent=False "
-                "any buffer that rankers do not need"
+                f"table {table.name!r} is dense, and its module has {self.size} weights: give each dense table a "
+                "module with some, and at most 64 MiB. An embedding inside it counts, unless it has a table of its own"
             )
-        return np.concatenate([as_numpy(copy).ravel() for copy in self._copies])[np.newaxis]
+        self._shapes = _shapes(layout)
+        self._count = len(layout.tensors)
+        self._digest = layout.digest
+        self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in _integer_buffers(layout).items()}
+        self.description: Description = LayoutRow(table, layout)
 
-    def has_the_parameters(self) -> bool:
-        # A scripted module's parameters may be plain tensors.
-        return self._has(lambda tensor: isinstance(tensor, nn.Parameter) or tensor.requires_grad)
+    def tensors(self) -> list[torch.Tensor]:
+        return Layout(self.module, self._mirrored).tensors
 
-    def is_current(self) -> bool:
-        return self._has(lambda _: True)
+    def snapshot(self) -> LayersSnapshot:
+        layout = Layout(self.module, self._mirrored)
+        check_not_gathered(self.module, self._what)
+        for name, tensor in zip(layout.names(), layout.state(), strict=True):
+            check_plain(tensor, f"{name} of {self._what}")
+        shapes, integers = _shapes(layout), _integer_buffers(layout)
+        if shapes != self._shapes or len(layout.tensors) != self._count:
+            if layout.digest != self._digest:
+                raise reshaped(self._what, sorted({name for name, _ in shapes.items() ^ self._shapes.items()}))
+            # Only a wrapper has changed the names, as when a part is compiled.
+            self._shapes = shapes
+            self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in integers.items()}
+        return LayersSnapshot(self._what, layout.tensors, integers, self._integers)
 
-    def _has(self, counts: Callable[[torch.Tensor], bool]) -> bool:
-        now = self._layers._look().tensors
-        return len(now) == len(self._copies) and all(
-            tensor is ours and _is_equal(ours.detach(), copy)
-            for tensor, ours, copy in zip(now, self._layout.tensors, self._copies, strict=True)
-            if counts(ours)
+
+def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> Layers:
+    """The embeddings in mirrored are left out."""
+    if not isinstance(module, nn.Module):
+        raise TypeError(f"table {table.name!r} is dense, and was given a {type(module).__name__}: give it an nn.Module")
+    return Layers(table, module, mirrored)
+
+
+def track_embedding(table: Table, module: nn.Module) -> EmbeddingRows:
+    if not isinstance(module, nn.Embedding | nn.EmbeddingBag):
+        raise TypeError(
+            f"table {table.name!r} is not dense, and was given a {type(module).__name__}: "
+            "give it an nn.Embedding or nn.EmbeddingBag"
         )
+    return EmbeddingRows(table, module)
 
 
-def _are_the_same(some: list[torch.Tensor], others: list[torch.Tensor]) -> bool:
+def tensors_of(module: nn.Module) -> list[torch.Tensor]:
+    """Its parameters and persistent buffers. Each step calls this, and parameters() takes several times as long."""
+    tensors: list[torch.Tensor] = [tensor for _, tensor in module._parameters.items() if tensor is not None]
+    for name, buffer in module._buffers.items():
+        if buffer is not None and name not in module._non_persistent_buffers_set:
+            tensors.append(buffer)
+    for _, child in module._modules.items():
+        if child is not None:
+            tensors += tensors_of(child)
+    return tensors
+
+
+def are_the_same(some: list[torch.Tensor], others: list[torch.Tensor]) -> bool:
     return len(some) == len(others) and all(map(operator.is_, some, others))
 
 
-def _is_equal(tensor: torch.Tensor, copy: torch.Tensor) -> bool:
-    """NaN equals itself here, so that a model which has diverged is read, and refused."""
-    with unmoved(tensor):
-        return tensor.shape == copy.shape and torch.allclose(tensor, copy.to(tensor), rtol=0, atol=0, equal_nan=True)
+def _shapes(layout: Layout) -> dict[str, torch.Size]:
+    return {name: tensor.shape for name, tensor in zip(layout.names(), layout.state(), strict=True)}
 
 
-def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> tuple[Changes, LayoutRow]:
-    """Returns the layers' changes, and the row that describes them. The embeddings in mirrored are left out."""
-    layers = Layers(table.name, module, mirrored)
-    if layers.dimension == 0 or table.format.width(layers.dimension) > MAX_LAYER_BYTES:
-        raise ValueError(
-            f"table {table.name!r} is dense, and its module has {layers.dimension} weights: give each dense table a "
-            "module with some, and at most 64 MiB. An embedding inside it counts, unless it has a table of its own"
-        )
-    return Changes(table, layers), LayoutRow(table, layers.layout, layers.snapshot())
+def _integer_buffers(layout: Layout) -> dict[str, torch.Tensor]:
+    """Those that must not change. No output depends on BatchNorm's count of batches."""
+    return {
+        name: tensor
+        for name, tensor in zip(layout.names(), layout.state(), strict=True)
+        if not tensor.is_floating_point() and not name.endswith("num_batches_tracked")
+    }
 
 
-def track_embedding(table: Table, module: nn.Embedding | nn.EmbeddingBag) -> Changes:
-    return Changes(table, EmbeddingRows(table.name, module))
+def _address(tensor: torch.Tensor) -> int:
+    """A tensor that has become sharded or sparse has none. The next look refuses it."""
+    is_plain = type(tensor) in (torch.Tensor, nn.Parameter) and tensor.layout == torch.strided
+    return tensor.data_ptr() if is_plain else id(tensor)
 
 
 def _weight_of(module: nn.Embedding | nn.EmbeddingBag) -> torch.Tensor:
@@ -252,11 +360,3 @@ def _check_not_summoned(module: nn.Module, what: str) -> None:
 def _edits(tensor: torch.Tensor) -> int:
     """Autograd counts edits in place, apart from those of fused kernels and those through .data."""
     return 0 if tensor.is_inference() else tensor._version
-
-
-def some_thread_is_loading() -> bool:
-    """Whether a checkpoint may be half way in.
-
-    Hooks could tell too, but would be copied and pickled with the model, and miss the end of a load that raises.
-    """
-    return any(code.co_name == "load_state_dict" for stack in stacks() for code in stack)

@@ -1,0 +1,83 @@
+# The trainer copies its own weights, at safe moments
+
+## The problem
+
+The mirror's thread used to read the live model whenever no optimizer was stepping. It could not know that the trainer had finished, so it guessed: from hooks, from other threads' stacks,
+from a replaced `step`, from gradients, and from 0.1 s of stillness. Four bugs stayed open, each with an argument that no fix was possible:
+[half a row](bugs/half-a-row-by-hand.md), [`resize_`](bugs/resized-during-a-read.md), [a wrapper's step](bugs/wrapper-without-hooks.md) and [two edits](bugs/two-edits-between-two-optimizers.md). A review found more:
+
+| finding | evidence |
+|---|---|
+| The thread read on the default CUDA stream, unordered with a trainer on another. | read in PyTorch's source |
+| A CUDA graph's replay calls no hook. | emulated: 85% of rows behind after 3 s |
+| `TrainPipelineSemiSync` looks rows up a step before it trains them. | 476 of 10,000 rows missed until the sweep |
+| `close` succeeded with an earlier, larger model's rows still served, or with old weights under `initial=False`. | 40 of 40 rows |
+| `freshet.torchrec.attach` added TorchRec's tracker, which failed the next forward pass of some models, even after a refusal. | 2 of 2 models |
+
+## The decision
+
+Only the trainer reads weights, and only where its own behaviour shows that an update is over. The thread gets copies. `torch/{wrappers,updates,sharing,stacks}.py` are gone.
+
+**The price is an idle trainer's last step.** After `optimizer.step()`, a trainer that is idle and one that is about to clip its weights have made the same calls. So that step waits for the next forward pass.
+
+### Where an update ends
+
+| option | outcome |
+|---|---|
+| A new call in every loop | Rejected: existing programs would stop publishing. |
+| Copy in the optimizer's hook, and publish that copy after some idle seconds | Rejected. It covers the idle trainer, but is the old guess with a longer timeout. |
+| Any forward pass | Rejected. Evaluations swap in moving averages through `.data`, which leaves no trace. |
+| A forward hook on each module | Rejected. It is pickled, copied and scripted with the model, and breaks `fullgraph=True`. |
+| **One global forward hook, present only from a step to the next training forward pass** | Chosen. It hears a compiled module before the compiled code starts. |
+| **The first gradient of the next backward pass** | Added, for compiled functions and models that call no module. It counts only if all listed optimizers have stepped since the last backward pass. |
+
+One look at a stack remains, the trainer's own: a forward pass inside a foreign optimizer's `step` is refused. So does the check for a signal's handler, since `flush` may be called there.
+
+An error for "many steps and no safe moment" would stop a long accumulation of gradients. The watchdog instead compares two checksums of the weights, 10 s apart, and only while no safe moment comes.
+
+### What a safe moment copies
+
+| option | outcome |
+|---|---|
+| Copy once in `every` seconds | Rejected. A pause would leave up to a second of steps behind, and ten of the tower's, even with `mirror.step()`. |
+| Keep a second copy of each table | Rejected: its memory is the model's. |
+| **Copy the batch's rows at each moment, into 256 MiB; mark what does not fit** | Chosen. Ids and marks stay on the device. Only the overflow needs a `nonzero`, once in `every` seconds. |
+
+Under Adam any row may move. A table that is cheap to copy is copied whole each time, and replaces its last copy. A larger one is copied once in `every` seconds.
+
+### Rows of an earlier model
+
+Deleting them unasked would keep a resumed trainer running, but a wrong table name or a shared table would then lose rows for good. So `attach` refuses, and names `extra_rows`.
+Reading only the first id beyond the end would be cheaper than listing all, but misses an earlier model that published only its trained rows.
+
+Under `initial=False` a tower now always goes out once. That made `LayoutRow.adopt`, which guessed the grid that had rounded the origin's tower, needless.
+
+### TorchRec
+
+Marking each lookup again after the next step fixes only a pipeline of depth one. A hook on the lookup's result fires when the fused kernel trains those rows, at any depth, and needs no tracker.
+Tables that share a feature now get exact marks too, where they used to be compared whole.
+
+## Wrong guesses
+
+The old tests caught three faults in the first version:
+
+- Any training forward pass ended the update of every table. Training a second tower between the two optimizers of the first published half of the first.
+- An update counted as complete once each optimizer had stepped at some time. With no forward pass, `sys.exit` after first, second, first published a half.
+- `torch.fx` calls global hooks while it traces, and the weights are then proxies.
+
+## Tests that were replaced or deleted
+
+All are under `python/tests/torch`.
+
+| test | change | why |
+|---|---|---|
+| Those that wait for a bare step's weights, or for the sweep, with no further call | A forward pass, a `mark` or further steps come before the wait. Assertions are the same. | The last step now waits for a safe moment. |
+| Those that edit rows, get Ctrl-C or an exception group, and expect the edit | The edit is in a block, or has a `mark` or a forward pass after it. | It could have been half an edit. |
+| `test_a_signal_between_two_updates_loses_neither` | After a block or a forward pass as before. After a bare step it expects the error. | the same |
+| Those that read `_stepping`, `_whole`, `_ended`, `_begin_step` or `revision` | They check what is published or copied. | Those are gone. |
+| `test_steps_that_cannot_be_told_apart_are_refused_outside_a_step_of_the_mirror` | Now `test_steps_in_any_place_or_order_are_published_whole`. | They need no refusal. |
+| `test_an_update_begins_with_its_first_optimizer_though_gradients_are_zeroed_in_place` | A case of `..._after_an_unusual_step`. | |
+| The three `test_an_open_update_holds_back_no_...` and `..._freezes_no_tower_...` | Now `test_training_another_tower_ends_no_open_update` and `test_an_open_update_freezes_no_other_tower_in_silence`. | A tower that is abandoned between its two optimizers now holds the others back, and then raises. |
+| `test_statistics_gathered_without_a_step_are_not_lost`, two `test_a_mirror_seals_...`, `torchrec_after_close.py`, `torchrec_two_mirrors.py` | They expect the model's own weights, or count rows from after a flush. | `initial=False` now publishes what the origin lacks. |
+| `test_shared_memory.py`, `test_other_threads.py` | Deleted, for `test_no_other_thread_touches_the_model` and `test_a_weight_may_be_resized_or_shared_at_any_time`. | They paused the thread while it read the model or other threads' stacks. |
+| `test_adopted_towers.py` | Deleted. | Nothing is adopted. |

@@ -1,0 +1,79 @@
+"""Reads what the origin has. Each answer includes every publish that was acknowledged before the call."""
+
+import time
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+import grpc
+import numpy as np
+
+from freshet.answers import listing_intact, read_intact
+from freshet.arrays import Ids, split
+from freshet.errors import FreshetError, explain, transient
+from freshet.leaders import Leaders
+from freshet.node import Node
+from freshet.table import Table
+from freshet.v1.publish_pb2 import ReadRequest
+from freshet.v1.table_pb2 import ListRequest
+
+_TIMEOUT = 5.0
+_PAUSE = 0.05
+#: The bytes of rows, with their ids and versions, that one read asks for.
+_READ_BYTES = 1 << 20
+
+_Request = TypeVar("_Request")
+_Answer = TypeVar("_Answer")
+
+
+class OriginReader:
+    """Asks each group's leader, and retries for as long as the answer is wanted."""
+
+    def __init__(self, leaders: Leaders, partitions: int, groups: int, wanted: Callable[[], bool]) -> None:
+        self._leaders = leaders
+        self._partitions = partitions
+        self._groups = groups
+        self._wanted = wanted
+
+    def read(self, table: Table, ids: Ids) -> list[bytes]:
+        """Returns each row's bytes, which are empty if the origin does not have it."""
+        values = [b""] * len(ids)
+        most = max(_READ_BYTES // (table.width + 16), 1)
+        for group, positions in split(table.partitions(ids, self._partitions) % np.uint16(self._groups)):
+            for start in range(0, len(positions), most):
+                some = positions[start : start + most]
+                request = ReadRequest(table=table.name, ids=ids[some].tolist())
+                answer = self._ask(group, Node.read, request, read_intact)
+                for position, value in zip(some.tolist(), answer.values, strict=True):
+                    values[position] = value
+        return values
+
+    def list_ids(self, table: Table) -> Iterator[Ids]:
+        """Yields the ids of all the table's rows, a page at a time."""
+        for partition in range(self._partitions):
+            request = ListRequest(table=table.name, partition=partition, without_values=True)
+            while True:
+                page = self._ask(partition % self._groups, Node.list_rows, request, listing_intact)
+                yield np.array(page.ids, np.uint64)
+                if not page.next:
+                    break
+                setattr(request, "from", page.next)
+
+    def _ask(
+        self,
+        group: int,
+        call: "Callable[[Node, _Request, float], grpc.Future[_Answer]]",
+        request: _Request,
+        intact: Callable[[_Request, _Answer], bool],
+    ) -> _Answer:
+        while (leader := self._leaders.wait_for(group)) and self._wanted():
+            try:
+                answer = call(leader, request, _TIMEOUT).result()
+                if intact(request, answer):
+                    return answer
+            except ValueError:
+                pass  # Its connection has just been closed.
+            except grpc.RpcError as error:
+                if not transient(error):
+                    raise FreshetError(f"the origin refused: {explain(error)}") from None
+            time.sleep(_PAUSE)
+        raise FreshetError("the publisher or its mirror is closed")

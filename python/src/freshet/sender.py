@@ -1,0 +1,409 @@
+"""A mirror's background thread. It is given copies of weights, and publishes those that have changed.
+
+It has no way to the model. The trainer puts copies in a queue for each table, and the thread empties the queues in
+rounds. Of several copies of a row, only the newest is published. The queues and the round in progress together hold
+at most CAPACITY weights, and each dense table at most two snapshots.
+"""
+
+import contextlib
+import dataclasses
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Literal, Protocol, TypeAlias, get_args
+
+import numpy as np
+from numpy.typing import NDArray
+
+from freshet.batch import Batch
+from freshet.changes import CHUNK, Changes, Copy, HostCopy, Snapshot, newest_rows
+from freshet.errors import FreshetError
+from freshet.interrupts import Condition
+from freshet.publisher import Publisher
+from freshet.table import Table
+
+THREAD_NAME = "freshet-mirror"
+#: The most weights that wait in copies of embeddings' rows: 256 MiB of float32.
+CAPACITY = 64 << 20
+#: After how many seconds without a safe moment the user is told that changes are waiting for one.
+_WARN_AFTER = 60.0
+#: The one row of a dense table.
+LAYER = np.zeros(1, np.intp)
+
+#: Is given each batch that the origin has acknowledged, and its rows' versions.
+OnPublished: TypeAlias = Callable[[Batch, NDArray[np.uint64]], None]
+#: What becomes of the origin's rows whose ids lie beyond the end of the model's table.
+ExtraRows: TypeAlias = Literal["refuse", "delete", "keep"]
+
+_log = logging.getLogger("freshet")
+
+
+@dataclass(frozen=True)
+class Options:
+    """See freshet.torch.attach."""
+
+    every: float
+    dense_every: float
+    initial: bool
+    extra_rows: ExtraRows
+    on_published: OnPublished | None
+
+    def __post_init__(self) -> None:
+        if self.extra_rows not in get_args(ExtraRows):
+            raise ValueError(f"extra_rows is {self.extra_rows!r}: give one of {get_args(ExtraRows)}")
+
+
+class Description(Protocol):
+    """Says how the weights of a dense table are laid out."""
+
+    def publish(
+        self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
+    ) -> None:
+        """Returns once the origin has it for these weights. Raises ValueError if the table has another for as many.
+
+        towers has the number of weights of each of the mirror's dense tables.
+        """
+
+
+@dataclass(eq=False)
+class RowQueue:
+    """The copies of one embedding table, or of one shard, that wait for a round."""
+
+    changes: Changes
+    #: The first id beyond the model's table at attach, or None if another shard has the table's last row.
+    end: int | None
+    #: How many rows the table or shard has now.
+    rows: int = 0
+    #: Oldest first.
+    copies: list[Copy] = field(default_factory=list)
+    size: int = 0
+    #: How much of size the thread has merged already.
+    merged: int = 0
+
+
+@dataclass(eq=False)
+class TowerQueue:
+    """The newest snapshot of one dense table, until a round takes it."""
+
+    changes: Changes
+    description: Description
+    size: int
+    snapshot: Snapshot | None = None
+
+
+class Sender:
+    """The methods without an underscore are for the trainer's thread."""
+
+    def __init__(
+        self, publisher: Publisher, embeddings: Sequence[RowQueue], towers: Sequence[TowerQueue], options: Options
+    ) -> None:
+        #: How many rows the origin has acknowledged.
+        self.published = 0
+        #: The seconds that the thread has spent on comparing and rounding.
+        self.comparing_time = 0.0
+        #: The seconds that the trainer has spent in wait.
+        self.waiting_time = 0.0
+        #: When the thread last got on with its work.
+        self.progress_at = time.monotonic()
+        #: Since when the model has had changes that no copy has, or None. The trainer sets it.
+        self.uncopied_since: float | None = None
+        #: Whether the origin has been searched for rows that the model lacks.
+        self.surveyed = False
+        self.failure: Exception | None = None
+        #: Once it is set, the publisher queues none of this mirror's rows.
+        self.closed = threading.Event()
+        self.thread = threading.Thread(target=self._run, name=THREAD_NAME, daemon=True)
+        self._publisher = publisher
+        self._origin = publisher._origin(lambda: not self.closed.is_set())
+        self._embeddings = embeddings
+        self._towers = towers
+        self._tower_sizes = {tower.changes.table: tower.size for tower in towers}
+        self._options = options
+        self._warned_of: float | None = None  # the last uncopied_since that the user was told of
+
+        self._changed = Condition()  # guards the queues, and what follows
+        self._as_attached = not options.initial  # The queues hold only weights that the origin should have already.
+        self._flushing = False
+        self._in_hand = 0  # the size of the copies that the thread has taken out of the queues
+        self._rows_due = self._towers_due = math.inf  # when the next round for each is
+        self._rounds_asked = self._rounds_done = 0
+        self._confirm_in = 0  # the number of the asked round that ends a flush
+
+    def room(self) -> int:
+        with self._changed:
+            return CAPACITY - self._in_hand - sum(queue.size for queue in self._embeddings)
+
+    def put_rows(self, queue: RowQueue, copies: list[Copy], rows: int, *, replace: bool = False) -> None:
+        """With replace, the copies have all the table's rows, so earlier ones are of no more use."""
+        with self._changed:
+            was_empty = not queue.copies
+            if replace:
+                queue.copies, queue.size, queue.merged = [], 0, 0
+            queue.rows = rows
+            queue.size += sum(copy.size for copy in copies)
+            queue.copies += copies
+            if was_empty or self._needs_merging(queue):
+                self._changed.notify_all()
+
+    def put_tower(self, queue: TowerQueue, snapshot: Snapshot) -> None:
+        with self._changed:
+            if queue.snapshot is None:
+                self._changed.notify_all()
+            queue.snapshot = snapshot
+
+    def end_attach(self) -> None:
+        """From now on copies may have trained weights, so no row is left unpublished because the origin lacks it."""
+        with self._changed:
+            self._as_attached = False
+
+    @contextlib.contextmanager
+    def flushing(self) -> Iterator[None]:
+        """Rounds that begin meanwhile spare no row. See Changes.batch."""
+        before, self._flushing = self._flushing, True
+        try:
+            yield
+        finally:
+            self._flushing = before
+
+    def ask_for_round(self, *, confirm: bool = False) -> Callable[[], bool]:
+        """Has all that is queued published at once. Returns a function that says whether that is done."""
+        with self._changed:
+            number = self._rounds_asked + 1
+            if confirm:
+                self._confirm_in = number
+            self._rounds_asked = number
+            self._changed.notify_all()
+        return lambda: self._rounds_done >= number
+
+    def wait(self, until: Callable[[], bool], seconds_left: Callable[[], float]) -> bool:
+        """Reports whether the condition came true in time. It raises the thread's failure."""
+        with self._changed:
+            while True:
+                self.check()
+                if until():
+                    return True
+                left = seconds_left()
+                if left <= 0:
+                    return False
+                start = time.monotonic()
+                self._changed.wait(min(left, 60))
+                self.waiting_time += time.monotonic() - start
+
+    def check(self) -> None:
+        if self.failure:
+            raise self.failure
+        if self.closed.is_set():
+            raise FreshetError("the mirror is closed: attach a new one")
+
+    def fail(self, failure: Exception) -> None:
+        with self._changed:
+            if not self.closed.is_set() and not self.failure:
+                self.failure = failure
+                _log.error("publishing has stopped: %s", failure)
+            self._changed.notify_all()
+
+    def stop(self, linger: float) -> None:
+        """No row is queued after this, so none lands over a later one of the same publisher.
+
+        Other writers are not ordered with it, so it waits linger seconds until the rows that are on their way have
+        landed or been cancelled, and after that until they have expired.
+        """
+        with self._changed:
+            self.closed.set()
+            for queue in self._embeddings:
+                queue.copies = []
+            for tower in self._towers:
+                tower.snapshot = None
+            self._changed.notify_all()
+        deadline = time.monotonic() + linger
+        if not self._publisher.withdraw(self.closed, linger):
+            _log.warning("the origin has not answered for some rows that were sent, and may yet publish them")
+        if self.thread.is_alive() and self.thread is not threading.current_thread():
+            self.thread.join(max(deadline - time.monotonic(), 0))
+
+    def _run(self) -> None:
+        try:
+            for queue in self._embeddings:
+                self._settle_extra_rows(queue)
+            with self._changed:
+                self.surveyed = True
+                self._changed.notify_all()
+            while True:
+                self._wait_for_work()()
+        except BaseException as error:
+            self.fail(_as_failure(error))
+
+    def _settle_extra_rows(self, queue: RowQueue) -> None:
+        """Hosts would go on serving the last rows of an earlier, larger model."""
+        if queue.end is None or self._options.extra_rows == "keep":
+            return
+        table = queue.changes.table
+        for ids in self._origin.list_ids(table):
+            self.progress_at = time.monotonic()
+            extra = ids[ids >= queue.end]
+            if not len(extra):
+                continue
+            if self._options.extra_rows == "refuse":
+                raise ValueError(
+                    f"the module for table {table.name!r} has {queue.end} rows, but the cluster has rows beyond them, "
+                    f'such as {extra.min()}: attach with extra_rows="delete" if they are from an earlier model, '
+                    'or with extra_rows="keep" if hosts should go on serving them'
+                )
+            self._delete(dataclasses.replace(Batch.deleting(table, extra), withdrawn=self.closed))
+
+    def _delete(self, batch: Batch) -> None:
+        self._retry(lambda: self._publisher.submit_batch(batch).wait())
+
+    def _wait_for_work(self) -> Callable[[], None]:
+        with self._changed:
+            while True:
+                self.check()
+                self._warn_of_uncopied_changes()
+                due = math.inf
+                if any(queue.copies for queue in self._embeddings):
+                    due = self._rows_due
+                if any(tower.snapshot for tower in self._towers):
+                    due = min(due, max(self._towers_due, self._rows_due))
+                if self._rounds_asked > self._rounds_done or time.monotonic() >= due:
+                    return self._round
+                if any(map(self._needs_merging, self._embeddings)):
+                    return self._merge
+                self._changed.wait(min(due - time.monotonic(), 1))
+
+    def _warn_of_uncopied_changes(self) -> None:
+        since = self.uncopied_since
+        if since is None or since == self._warned_of or time.monotonic() < since + _WARN_AFTER:
+            return
+        self._warned_of = since
+        _log.warning(
+            "the model's last changes wait for the next training forward pass, because nothing says that they are "
+            "whole: call mirror.flush() before the trainer waits or evaluates for long"
+        )
+
+    def _needs_merging(self, queue: RowQueue) -> bool:
+        """Each table has an equal share of a quarter of the capacity. Merging costs more the more is merged already."""
+        unmerged = queue.size - queue.merged
+        return len(queue.copies) > 16 and unmerged > max(CAPACITY // 4 // len(self._embeddings), queue.merged // 2)
+
+    def _merge(self) -> None:
+        """Makes room between rounds: popular rows are copied again by each step."""
+        with self._changed:
+            queue = max(self._embeddings, key=self._needs_merging)
+            older, rows = self._take(queue), queue.rows
+        merged: list[Copy] = list(newest_rows(older, rows))
+        with self._changed:
+            queue.copies = merged + queue.copies
+            queue.merged = sum(copy.size for copy in merged)
+            queue.size += queue.merged
+            self._in_hand = 0
+            self._changed.notify_all()
+
+    def _take(self, queue: RowQueue) -> list[Copy]:
+        copies = queue.copies
+        self._in_hand += queue.size
+        queue.copies, queue.size, queue.merged = [], 0, 0
+        return copies
+
+    def _round(self) -> None:
+        with self._changed:
+            now, number = time.monotonic(), self._rounds_asked
+            confirm = self._rounds_done < self._confirm_in <= number
+            as_attached, flushing = self._as_attached, self._flushing
+            self._rows_due = now + self._options.every
+            embeddings = [(queue.changes, self._take(queue), queue.rows) for queue in self._embeddings]
+            towers = []
+            if number > self._rounds_done or now >= self._towers_due:
+                towers = [(tower, tower.snapshot) for tower in self._towers if tower.snapshot]
+            for tower, _ in towers:
+                tower.snapshot = None
+                self._towers_due = now + self._options.dense_every
+
+        for tower, snapshot in towers:
+            layer = HostCopy(LAYER, snapshot.read())  # The first always goes out: the origin's may lack a seal.
+            for batch in self._batches(tower.changes, [layer], 1, as_attached=False, flushing=flushing):
+                self._send_tower(tower, batch)
+        batches: list[Batch] = []
+        for changes, copies, rows in embeddings:
+            for batch in self._batches(changes, copies, rows, as_attached=as_attached, flushing=flushing):
+                batches.append(batch)
+                if sum(len(each.ids) * each.table.dimension for each in batches) >= CHUNK // 2:
+                    self._send(batches)
+                    batches = []
+            copies.clear()
+        self._send(batches)
+        if confirm:  # What the origin has acknowledged counts only if no fence has come since.
+            tables = [queue.changes.table for queue in self._embeddings] + list(self._tower_sizes)
+            self._retry(lambda: self._publisher._confirm(tables, self.closed))
+
+        with self._changed:
+            self._in_hand = 0
+            self._rounds_done = number
+            self._changed.notify_all()
+
+    def _batches(
+        self, changes: Changes, copies: Sequence[Copy], rows: int, *, as_attached: bool, flushing: bool
+    ) -> Iterator[Batch]:
+        """Yields those of the copied rows that need publishing."""
+        changes.grow(rows)
+        start = time.monotonic()
+        for copy in newest_rows(copies, rows):
+            grid = self._publisher.grid(changes.table.name)
+            if as_attached:
+                held = self._origin.read(changes.table, changes.ids(copy.rows))
+                start = time.monotonic()
+                changes.note_held(copy.rows, copy.weights, held, grid)
+            batch = changes.batch(copy.rows, copy.weights, grid, flushing=flushing)
+            self.progress_at = time.monotonic()
+            self.comparing_time += self.progress_at - start
+            if len(batch.ids):
+                yield batch
+            start = time.monotonic()
+
+    def _send_tower(self, tower: TowerQueue, batch: Batch) -> None:
+        """Layers cross a link in the order of their publishes, so no other tower may come between these two."""
+        assert batch.values is not None
+        values = batch.values[0]
+        self._retry(lambda: tower.description.publish(self._publisher, values, self._tower_sizes, self.closed))
+        self._send([batch])
+
+    def _send(self, batches: list[Batch]) -> None:
+        unacknowledged = list(batches)
+
+        def send() -> None:
+            withdrawable = [dataclasses.replace(batch, withdrawn=self.closed) for batch in unacknowledged]
+            for receipt in [self._publisher.submit_batch(batch) for batch in withdrawable]:
+                versions = receipt.wait()
+                self._acknowledge(unacknowledged.pop(0), versions)
+
+        self._retry(send)
+
+    def _acknowledge(self, batch: Batch, versions: NDArray[np.uint64]) -> None:
+        self.published += len(versions)
+        self.progress_at = time.monotonic()
+        if self._options.on_published:
+            try:
+                self._options.on_published(batch, versions)
+            except TimeoutError as error:  # It would pass for the origin's, and have the rows sent again.
+                raise FreshetError(f"on_published raised {error!r}: catch that in it") from error
+
+    def _retry(self, call: Callable[[], object]) -> None:
+        """An origin that is away is waited for."""
+        while True:
+            self.check()
+            try:
+                call()
+                return
+            except TimeoutError as error:
+                _log.warning("rows will be published again: %s", error)
+
+
+def _as_failure(error: BaseException) -> Exception:
+    """Raised as it is, a callback's sys.exit would end the trainer with status 0, and its last changes unpublished."""
+    if isinstance(error, Exception):
+        return error
+    failure = FreshetError(f"{error!r} ended the mirror's thread: have on_published set a flag for the trainer instead")
+    failure.__cause__ = error
+    return failure

@@ -1,0 +1,154 @@
+"""Hears a training loop that does not know of its mirror, through hooks on the whole process.
+
+An optimizer's hook is no safe moment: a wrapper, a second optimizer or the trainer's next line may go on to change the
+weights. But once the trainer begins a training forward pass with them, outside any optimizer, they are whole.
+
+No hook is put on a module, where it would be pickled, copied and scripted with the model.
+"""
+
+import functools
+import inspect
+import warnings
+from collections.abc import Callable
+from types import FrameType
+from typing import Any, Protocol, TypeVar, cast
+
+import torch
+from torch import nn
+from torch.nn.modules import module as module_hooks
+from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+
+_Hook = TypeVar("_Hook", bound=Callable[..., Any])
+#: The packages whose optimizers and wrappers change no weight before their first call of a closure.
+_CLOSURE_FIRST = ("torch.", "torchrec.", "lightning.", "lightning_fabric.", "pytorch_lightning.", "accelerate.")
+
+
+class Listener(Protocol):
+    def before_step(self, optimizer: Optimizer, has_closure: bool) -> None: ...
+    def after_step(self, optimizer: Optimizer) -> None: ...
+    def before_training_forward(self, module: nn.Module) -> None: ...
+    def after_replay(self) -> None: ...
+
+
+_listeners: list[Listener] = []
+#: Those of them that wait for a forward pass. While there is none, modules are called as if Freshet were not there.
+_waiting: set[Listener] = set()
+
+
+def untraced(hook: _Hook) -> _Hook:
+    """A step may be compiled, and locks cannot be."""
+    return cast(_Hook, torch.compiler.disable(hook))  # type: ignore[no-untyped-call]
+
+
+def listen(listener: Listener) -> None:
+    _install_hooks()
+    _listeners.append(listener)
+
+
+def stop_listening(listener: Listener) -> None:
+    stop_waiting(listener)
+    _listeners.remove(listener)
+
+
+def wait_for_forward(listener: Listener) -> None:
+    _waiting.add(listener)
+    module_hooks._global_forward_pre_hooks[_forward_hook_id()] = _before_forward
+
+
+def stop_waiting(listener: Listener) -> None:
+    _waiting.discard(listener)
+    if not _waiting:
+        module_hooks._global_forward_pre_hooks.pop(_forward_hook_id(), None)
+
+
+def in_backward_pass() -> bool:
+    return torch._C._current_graph_task_id() != -1
+
+
+def running_optimizer() -> str | None:
+    """The name of an optimizer that this thread is inside, and that may have moved weights for now, as SAM does.
+
+    Hooks cannot tell: PyTorch calls none for most wrappers, nor at the end of a step that raises.
+    """
+    frame: FrameType | None = inspect.currentframe()
+    while frame:
+        code = frame.f_code
+        if "step" in code.co_name and code.co_argcount:
+            owner = frame.f_locals.get(code.co_varnames[0])
+            if _is_an_optimizer(owner) and not frame.f_globals.get("__name__", "").startswith(_CLOSURE_FIRST):
+                return type(owner).__name__
+        frame = frame.f_back
+    return None
+
+
+def _is_an_optimizer(owner: object) -> bool:
+    """Many wrappers are plain classes."""
+    return isinstance(owner, Optimizer) or inspect.getattr_static(owner, "param_groups", None) is not None
+
+
+@functools.cache
+def _forward_hook_id() -> int:
+    """The hook always comes back under one id. Under a new one, torch.compile would compile the model again."""
+    with module_hooks.register_module_forward_pre_hook(_before_forward) as handle:
+        return handle.id
+
+
+def _before_forward(module: nn.Module, _: object) -> None:
+    """A compiled module is heard as it is called. Inside compiled code this does nothing, and so breaks no graph."""
+    if not torch.compiler.is_compiling() and torch.is_grad_enabled() and getattr(module, "training", False):
+        _before_training_forward(module)
+
+
+@untraced
+def _before_training_forward(module: nn.Module) -> None:
+    is_traced = torch._C._get_tracing_state() or torch._C._are_functorch_transforms_active() or _is_traced_by_fx()
+    if not is_traced and not in_backward_pass():  # Activation checkpointing runs forward passes inside that.
+        for listener in tuple(_waiting):
+            listener.before_training_forward(module)
+
+
+def _is_traced_by_fx() -> bool:
+    """While torch.fx traces, it wraps this method so that a module's weight is a proxy."""
+    return nn.Module.__getattr__.__code__.co_name == "module_getattr_wrapper"
+
+
+@functools.cache
+def _install_hooks() -> None:
+    """They stay for good: removing one would break a step that another thread is in."""
+
+    @untraced
+    def tell_before(optimizer: Optimizer, arguments: tuple[Any, ...]) -> None:
+        has_closure = any(callable(argument) for argument in arguments)
+        for listener in tuple(_listeners):
+            listener.before_step(optimizer, has_closure)
+
+    @untraced
+    def tell_after(optimizer: Optimizer) -> None:
+        for listener in tuple(_listeners):
+            listener.after_step(optimizer)
+
+    def before(optimizer: Optimizer, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        if _listeners:
+            tell_before(optimizer, (*args, *kwargs.values()))
+
+    def after(optimizer: Optimizer, *_: object) -> None:
+        if _listeners:
+            tell_after(optimizer)
+
+    register_optimizer_step_pre_hook(before)
+    register_optimizer_step_post_hook(after)
+
+    # A replay runs no Python, and PyTorch has no hook for it.
+    replay = torch.cuda.CUDAGraph.replay
+
+    @functools.wraps(replay)
+    def heard_replay(self: torch.cuda.CUDAGraph) -> None:
+        replay(self)
+        for listener in tuple(_listeners):
+            listener.after_replay()
+
+    torch.cuda.CUDAGraph.replay = heard_replay  # type: ignore[method-assign]
+
+    # It warns that the hook is called for the compiled module too, which is just what is wanted.
+    warnings.filterwarnings("ignore", r"Using `torch\.compile\(module\)` when there are global hooks")

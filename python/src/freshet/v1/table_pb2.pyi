@@ -1,0 +1,186 @@
+import datetime
+
+from freshet.v1 import directory_pb2 as _directory_pb2
+from google.protobuf import duration_pb2 as _duration_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class ListTablesRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListTablesResponse(_message.Message):
+    __slots__ = ("tables",)
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    tables: _containers.RepeatedCompositeFieldContainer[_directory_pb2.Table]
+    def __init__(self, tables: _Optional[_Iterable[_Union[_directory_pb2.Table, _Mapping]]] = ...) -> None: ...
+
+class ListRequest(_message.Message):
+    __slots__ = ("table", "partition", "without_values", "for_rescue")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    FROM_FIELD_NUMBER: _ClassVar[int]
+    WITHOUT_VALUES_FIELD_NUMBER: _ClassVar[int]
+    FOR_RESCUE_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    partition: int
+    without_values: bool
+    for_rescue: bool
+    def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., without_values: bool = ..., for_rescue: bool = ..., **kwargs) -> None: ...
+
+class ListResponse(_message.Message):
+    __slots__ = ("ids", "versions", "values", "next", "as_of", "checksum", "terms")
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_FIELD_NUMBER: _ClassVar[int]
+    AS_OF_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    TERMS_FIELD_NUMBER: _ClassVar[int]
+    ids: _containers.RepeatedScalarFieldContainer[int]
+    versions: _containers.RepeatedScalarFieldContainer[int]
+    values: bytes
+    next: int
+    as_of: int
+    checksum: int
+    terms: _containers.RepeatedCompositeFieldContainer[RescueRequest.Term]
+    def __init__(self, ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., next: _Optional[int] = ..., as_of: _Optional[int] = ..., checksum: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ...) -> None: ...
+
+class DropRequest(_message.Message):
+    __slots__ = ("table", "group")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    group: int
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ...) -> None: ...
+
+class DropResponse(_message.Message):
+    __slots__ = ("version",)
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    def __init__(self, version: _Optional[int] = ...) -> None: ...
+
+class RescueRequest(_message.Message):
+    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "from_log", "unsure_from", "guessed", "absent", "terms", "highest", "take_doubtful", "dry_run", "checksum", "forgotten", "restamped", "restamped_checksum")
+    class Term(_message.Message):
+        __slots__ = ("id", "after")
+        ID_FIELD_NUMBER: _ClassVar[int]
+        AFTER_FIELD_NUMBER: _ClassVar[int]
+        id: int
+        after: int
+        def __init__(self, id: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
+    class Forgotten(_message.Message):
+        __slots__ = ("partition", "up_to", "settled", "checksum")
+        PARTITION_FIELD_NUMBER: _ClassVar[int]
+        UP_TO_FIELD_NUMBER: _ClassVar[int]
+        SETTLED_FIELD_NUMBER: _ClassVar[int]
+        CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+        partition: int
+        up_to: int
+        settled: bool
+        checksum: int
+        def __init__(self, partition: _Optional[int] = ..., up_to: _Optional[int] = ..., settled: bool = ..., checksum: _Optional[int] = ...) -> None: ...
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    DELETES_FIELD_NUMBER: _ClassVar[int]
+    FROM_LOG_FIELD_NUMBER: _ClassVar[int]
+    UNSURE_FROM_FIELD_NUMBER: _ClassVar[int]
+    GUESSED_FIELD_NUMBER: _ClassVar[int]
+    ABSENT_FIELD_NUMBER: _ClassVar[int]
+    TERMS_FIELD_NUMBER: _ClassVar[int]
+    HIGHEST_FIELD_NUMBER: _ClassVar[int]
+    TAKE_DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    FORGOTTEN_FIELD_NUMBER: _ClassVar[int]
+    RESTAMPED_FIELD_NUMBER: _ClassVar[int]
+    RESTAMPED_CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    group: int
+    ids: _containers.RepeatedScalarFieldContainer[int]
+    versions: _containers.RepeatedScalarFieldContainer[int]
+    values: bytes
+    deletes: _containers.RepeatedScalarFieldContainer[int]
+    from_log: bool
+    unsure_from: int
+    guessed: bool
+    absent: bool
+    terms: _containers.RepeatedCompositeFieldContainer[RescueRequest.Term]
+    highest: int
+    take_doubtful: bool
+    dry_run: bool
+    checksum: int
+    forgotten: RescueRequest.Forgotten
+    restamped: int
+    restamped_checksum: int
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., from_log: bool = ..., unsure_from: _Optional[int] = ..., guessed: bool = ..., absent: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., take_doubtful: bool = ..., dry_run: bool = ..., checksum: _Optional[int] = ..., forgotten: _Optional[_Union[RescueRequest.Forgotten, _Mapping]] = ..., restamped: _Optional[int] = ..., restamped_checksum: _Optional[int] = ...) -> None: ...
+
+class RescueResponse(_message.Message):
+    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "changed_back")
+    UNCHANGED_FIELD_NUMBER: _ClassVar[int]
+    CHANGED_FIELD_NUMBER: _ClassVar[int]
+    ADDED_FIELD_NUMBER: _ClassVar[int]
+    DELETED_FIELD_NUMBER: _ClassVar[int]
+    SUPERSEDED_FIELD_NUMBER: _ClassVar[int]
+    DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
+    CHANGED_BACK_FIELD_NUMBER: _ClassVar[int]
+    unchanged: int
+    changed: int
+    added: int
+    deleted: int
+    superseded: int
+    doubtful: int
+    changed_back: int
+    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., changed_back: _Optional[int] = ...) -> None: ...
+
+class ExplainRequest(_message.Message):
+    __slots__ = ("table", "id")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    id: int
+    def __init__(self, table: _Optional[str] = ..., id: _Optional[int] = ...) -> None: ...
+
+class ExplainResponse(_message.Message):
+    __slots__ = ("partition", "origin", "regions")
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    REGIONS_FIELD_NUMBER: _ClassVar[int]
+    partition: int
+    origin: Holding
+    regions: _containers.RepeatedCompositeFieldContainer[RegionHolding]
+    def __init__(self, partition: _Optional[int] = ..., origin: _Optional[_Union[Holding, _Mapping]] = ..., regions: _Optional[_Iterable[_Union[RegionHolding, _Mapping]]] = ...) -> None: ...
+
+class Holding(_message.Message):
+    __slots__ = ("node", "version", "found")
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    FOUND_FIELD_NUMBER: _ClassVar[int]
+    node: str
+    version: int
+    found: bool
+    def __init__(self, node: _Optional[str] = ..., version: _Optional[int] = ..., found: bool = ...) -> None: ...
+
+class RegionHolding(_message.Message):
+    __slots__ = ("region", "relays", "silent", "current", "queued_at", "due_in")
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    RELAYS_FIELD_NUMBER: _ClassVar[int]
+    SILENT_FIELD_NUMBER: _ClassVar[int]
+    CURRENT_FIELD_NUMBER: _ClassVar[int]
+    QUEUED_AT_FIELD_NUMBER: _ClassVar[int]
+    DUE_IN_FIELD_NUMBER: _ClassVar[int]
+    region: str
+    relays: _containers.RepeatedCompositeFieldContainer[Holding]
+    silent: _containers.RepeatedScalarFieldContainer[str]
+    current: bool
+    queued_at: str
+    due_in: _duration_pb2.Duration
+    def __init__(self, region: _Optional[str] = ..., relays: _Optional[_Iterable[_Union[Holding, _Mapping]]] = ..., silent: _Optional[_Iterable[str]] = ..., current: bool = ..., queued_at: _Optional[str] = ..., due_in: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ...) -> None: ...
