@@ -126,16 +126,13 @@ func regionReturns(r *run) {
 	}
 }
 
-// upgrade follows docs/guide.md, "Upgrade", from the program that --earlier names.
+// upgrade follows docs/upgrade.md, "If a protocol has changed", from the program that --earlier names.
 func upgrade(r *run) {
 	roll := func(nodes []*node) {
 		for _, n := range nodes {
 			end := r.down(r.random, n)
 			n.upgraded.Store(true)
 			end()
-			if n.role == "origin" {
-				r.awaitReady("P41", limit, n)
-			}
 			time.Sleep(between(r.random, 2, 10))
 		}
 	}
@@ -144,9 +141,23 @@ func upgrade(r *run) {
 	faults.Go(func() {
 		r.chaos(length*3/4, 4, []mischief{loseAcknowledgements, isolate("origin")}, []mischief{cutSiblings, cutLink})
 	})
-	roll(shuffled(r.random, r.origins()))
-	roll(shuffled(r.random, r.find(anySite, "relay")))
+	var firstRelays, otherRelays []*node
+	for _, n := range shuffled(r.random, r.find(anySite, "relay")) {
+		if r.siblings(n)[0] == n {
+			firstRelays = append(firstRelays, n)
+		} else {
+			otherRelays = append(otherRelays, n)
+		}
+	}
+	start := r.down(r.random, r.origins()...)
+	for _, n := range r.origins() {
+		n.upgraded.Store(true)
+	}
+	start()
+	roll(firstRelays)
+	r.awaitReady("P41", limit, r.origins()...)
 	roll(r.find(anySite, "host"))
+	roll(otherRelays)
 }
 
 // upgradeInChaos has the earlier release lose power everywhere. This one starts on what that left, and later on its older folders.

@@ -496,7 +496,7 @@ func jumbledLinks(r *run) {
 	}
 }
 
-// rolling follows docs/guide.md, "Upgrade".
+// rolling follows docs/upgrade.md, "If no protocol has changed".
 func rolling(r *run) {
 	defer r.served("P36")()
 	defer r.published("P36", 5*second)()

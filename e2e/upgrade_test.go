@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,10 +15,9 @@ import (
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
-// buildWithTheLastProtocol returns this release's command, but with the number of the feed protocol before its own.
+// buildWithTheLastProtocol returns this version's command, but with the number of the feed protocol before its own.
 func buildWithTheLastProtocol(t *testing.T) string {
 	folder := t.TempDir()
 	changed, overlay, program := filepath.Join(folder, "hello.go"), filepath.Join(folder, "overlay.json"), filepath.Join(folder, "freshet")
@@ -40,13 +38,11 @@ func buildWithTheLastProtocol(t *testing.T) string {
 	return program
 }
 
-// The guide has origin nodes upgraded first, then relays, then hosts, and says that no lookup fails.
-func TestANewReaderFindsHostsThatAreNotUpgradedYet(t *testing.T) {
-	if knownbug.StillFails(t, "a new reader fails, though .* serves") {
-		return
-	}
+// This follows docs/upgrade.md, "If a protocol has changed". The relays do not serve, so readers depend on their lists of hosts.
+func TestANewReaderFindsAHostThroughoutAnUpgrade(t *testing.T) {
 	plan := smallest()
 	plan.Dedicated, plan.Binary = true, filepath.Join(t.TempDir(), "freshet")
+	plan.Copies = 2
 	if err := os.Symlink(buildWithTheLastProtocol(t), plan.Binary); err != nil {
 		t.Fatal(err)
 	}
@@ -55,22 +51,38 @@ func TestANewReaderFindsHostsThatAreNotUpgradedYet(t *testing.T) {
 	c.publishUsers(trainer, 1, ids, nil)
 	c.awaitEqual(trainer)
 
+	relays := c.Relays["europe"]
+	expectANewReaderServed := func() {
+		t.Helper()
+		c.must(c.passesWithin(10*time.Second, func() error {
+			reader, err := client.NewReader(c.ctx, local.Addresses(relays), c.As(trust.Reader))
+			if err != nil {
+				return err
+			}
+			defer reader.Close()
+			_, err = reader.Lookup(c.ctx, "users", ids)
+			return err
+		}))
+	}
+	upgrade := func(nodes ...*local.Process) {
+		t.Helper()
+		for _, node := range nodes {
+			c.must(node.Stop())
+		}
+		c.startAll(nodes...)
+		expectANewReaderServed()
+	}
 	c.must(cmp.Or(os.Remove(plan.Binary), os.Symlink(binary, plan.Binary)))
-	for _, node := range slices.Concat(c.Origins, c.Relays["europe"]) {
-		c.must(cmp.Or(node.Stop(), node.Start()))
+	upgrade(c.Origins...)
+	upgrade(relays[0])
+	c.awaitReadyz(relays[0])
+	expectANewReaderServed()
+	c.publishUsers(trainer, 2, ids, nil)
+	for _, host := range c.Hosts {
+		upgrade(host)
+		c.awaitReadyz(host)
 	}
-	var reader *client.Reader
-	c.await(func() (err error) {
-		reader, err = client.NewReader(c.ctx, local.Addresses(c.Relays["europe"]), c.As(trust.Reader))
-		return err
-	})
-	defer reader.Close()
-	err := c.passesWithin(10*time.Second, func() error {
-		_, err := reader.Lookup(c.ctx, "users", ids)
-		return err
-	})
-	if err != nil {
-		c.awaitUsers(c.Hosts[0], ids)
-		t.Errorf("a new reader fails, though %s serves: %v", c.Hosts[0].Name, err)
-	}
+	upgrade(relays[1])
+	c.awaitEqual(trainer)
+	c.expectNothingToMend()
 }

@@ -24,6 +24,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Rows live in slabs, behind an index in key order](storage.md)
 - [A relay is a host that also imports](a-relay-is-a-host.md)
 - [Changing a region's relays while it serves](changing-relays.md)
+- [One version at a time, and stored data of every version](one-version-at-a-time.md)
+- [Every publish has a stamp and an expiry](every-publish-expires.md)
 - [Restarting every node in turn](restarting-in-turn.md)
 - [Where the time goes in `chaos`, and a host that hurries its frontier](hurrying-a-frontier.md)
 - [A restarted relay need not wait for its frontier](restoring-a-relay.md)

@@ -239,7 +239,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A paused node delivered the rows of a mirror that had been left](paused-node-delivers-withdrawn-rows.md)
 - [`load_dense` took an earlier release's import for another layout](plain-weights-under-a-layout.md)
 - [A reader forgot a region's only hosts in the middle of an upgrade](reader-forgets-hosts-in-an-upgrade.md)
-- [A new reader finds no host in the middle of an upgrade](new-reader-in-an-upgrade.md) (open)
+- [A new reader finds no host in the middle of an upgrade](new-reader-in-an-upgrade.md)
 - [A running reader never learned of new relays if all the old ones were gone](reader-never-finds-new-relays.md)
 - [A reader went on failing for minutes after a long cut had ended](reader-slow-after-a-cut.md)
 - [A reader stayed with old relays that were cut off and still answered](reader-stays-with-cut-off-relays.md)

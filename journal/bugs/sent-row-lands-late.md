@@ -22,3 +22,5 @@ A leader of an earlier release ignores the expiry, so the bug lasts until the or
 
 **What it does not cover.** A plain `publish` that timed out, and the last requests of a process that was killed, were never said to be over. They are ordered only with their
 own writer, so give a trainer's successor the same name.
+
+**Outcome.** Now [every publish expires](../every-publish-expires.md), from any client, so one that timed out is covered too.

@@ -65,7 +65,7 @@ func Distrusted(err error) bool { return err != nil && strings.Contains(err.Erro
 // OtherSite is why a node turns away a client whose address is in another site, or in none.
 const OtherSite = distrust + "that node takes no calls from another site, since no budget would count them: run this in its site"
 
-// OtherSiteAdvice is all that such a client is told. Clients know the refusal by OtherSite alone, which earlier releases send.
+// OtherSiteAdvice is all that such a client is told. Clients know the refusal by OtherSite alone.
 const OtherSiteAdvice = OtherSite + ". If it is there, add its address to that site's `networks`"
 
 // OtherSiteAlert returns the TLS record that says so before any handshake: the fatal alert access_denied.

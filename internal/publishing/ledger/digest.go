@@ -17,8 +17,7 @@ const (
 	maxRangeBits = 40
 	// urgentSteps is how many steps are taken in a tick while the regions or a member wait for the result.
 	urgentSteps = 8
-	// withWriters ends the entry that begins a round in which the writers count too. A member of an
-	// earlier release refuses that entry and sits the round out, where it would otherwise be outvoted.
+	// withWriters ends the entry that begins a round in which the writers count too. Older logs have rounds without it.
 	withWriters = 1
 )
 
@@ -132,7 +131,7 @@ func (l *Ledger) readPiece() {
 	}
 }
 
-// pollDigest goes on if the steps have stopped, as they do once a leader with other rows, or of an earlier release, has finished.
+// pollDigest goes on if the steps have stopped, as they do once a leader with other rows has finished.
 func (l *Ledger) pollDigest() {
 	if !l.stepped && l.behind() {
 		l.readPiece()

@@ -37,7 +37,7 @@ type record struct {
 	entries   []Entry
 }
 
-// sealRecord is all that a seal holds. An earlier release takes it for the state of a group that it does not have.
+// sealRecord is all that a seal holds. It is stored as the state of a group that does not exist.
 var sealRecord = record{group: math.MaxInt32}
 
 var sealBytes = int64(len(sealFrame(0, 0)))

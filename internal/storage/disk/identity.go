@@ -19,8 +19,8 @@ const (
 	IdentityFile = "IDENTITY"
 	// format numbers the layout of a data folder and of everything in it.
 	format = 1
-	// logFormat is that of a folder with an origin's log. A release of format 1 may skip entries that it does not know, such as an override.
-	logFormat = 2
+	// logFormat is that of a folder with an origin's log. A version of a lower format would skip the entries that it does not know.
+	logFormat = 3
 	// maxIdentityBytes is far more than any identity needs.
 	maxIdentityBytes = 64 << 10
 )
@@ -81,7 +81,20 @@ func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id
 // mendSignature writes a damaged identity again, if either of its two lines is still the one that self would have written.
 // That shows the folder to be this node's. With another member's log and votes, it could count as two.
 func mendSignature(folder FS, self Identity, id clusterid.ID) bool {
-	return mendAs(folder, signature{format, self, &id}) || self.Role == originRole && mendAs(folder, signature{logFormat, self, &id})
+	for number := format; number <= newestFormat(self.Role); number++ {
+		if mendAs(folder, signature{number, self, &id}) {
+			return true
+		}
+	}
+	return false
+}
+
+// newestFormat returns the highest format of a role's folders. Every lower one is read too.
+func newestFormat(role string) int {
+	if role == originRole {
+		return logFormat
+	}
+	return format
 }
 
 func mendAs(folder FS, expected signature) bool {
@@ -119,7 +132,7 @@ func Sign(folder FS, self Identity) error {
 
 const originRole = "origin"
 
-// RaiseFormat has earlier releases refuse an origin's folder. It must come before the first write to the log.
+// RaiseFormat has earlier versions refuse an origin's folder. It must come before the first write to the log.
 func RaiseFormat(folder FS) error {
 	found, err := readSignature(folder)
 	if err != nil || found.Format == logFormat {
@@ -131,9 +144,9 @@ func RaiseFormat(folder FS) error {
 
 func (s signature) admit(self Identity) error {
 	switch {
-	case s.Format != format && (s.Format != logFormat || s.Role != originRole):
+	case s.Format < format || s.Format > newestFormat(s.Role):
 		return fmt.Errorf("it is in format %d, and this freshet reads format %d: run the release that wrote it, or %w",
-			s.Format, format, ErrForeign)
+			s.Format, newestFormat(s.Role), ErrForeign)
 	case s.Cluster != self.Cluster:
 		return fmt.Errorf("it belongs to cluster %q, not %q: %w", s.Cluster, self.Cluster, ErrForeign)
 	case s.Role != self.Role || s.Node != self.Node:
