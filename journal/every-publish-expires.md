@@ -21,7 +21,7 @@ A node that passes a plain `Publish` on checks the expiry on its own clock, and 
 It waits for the answers, or for the request's life: 10 s, or twice the last answer's round trip if that is longer, so that a long queue on a slow path does not expire.
 A shorter life would make an overloaded origin refuse work that it has already received. Python's `Receipt.wait` also raised for one group while the batch's other parts were still being retried. It now waits for all.
 
-**Cost.** One comparison, a few clock readings and about 20 bytes for each request, and nothing for each row. BENCH
+**Cost.** One comparison, a few clock readings and about 20 bytes for each request, and nothing for each row.
 After a change of leader the requests then in the queue are refused once and sent again, 25 ms later. A plain gRPC caller needs one more call when it changes node.
 
 **Left.** The last requests of a killed process can land for their life, since nobody waits for them. A successor of the same name fences them.

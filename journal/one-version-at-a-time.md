@@ -10,6 +10,7 @@ A member followed a leader that gave no verdict on its log. A progress message w
 
 Feed protocol 3 became 4, and `freshet-raft/1` became 2. An origin's folder went from format 2 to 3, since an older program skips log entries that it does not know.
 [docs/upgrade.md](../docs/upgrade.md) has the procedure. Its order also closes [a bug](bugs/new-reader-in-an-upgrade.md).
+Its test passed once from the real command of `8be687e0` too.
 
 ## What looked like old code, and was not
 
