@@ -155,6 +155,7 @@ func upgrade(r *run) {
 	}
 	start()
 	roll(firstRelays)
+	r.await("freshet resume succeeds", "P41", limit, func() string { return r.command(10*second, "resume") })
 	r.awaitReady("P41", limit, r.origins()...)
 	roll(r.find(anySite, "host"))
 	roll(otherRelays)

@@ -75,6 +75,7 @@ func TestANewReaderFindsAHostThroughoutAnUpgrade(t *testing.T) {
 	c.must(cmp.Or(os.Remove(plan.Binary), os.Symlink(binary, plan.Binary)))
 	upgrade(c.Origins...)
 	upgrade(relays[0])
+	c.resume()
 	c.awaitReadyz(relays[0])
 	expectANewReaderServed()
 	c.publishUsers(trainer, 2, ids, nil)

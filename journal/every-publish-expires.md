@@ -24,6 +24,8 @@ A shorter life would make an overloaded origin refuse work that it has already r
 **Cost.** One comparison, a few clock readings and about 20 bytes for each request, and nothing for each row.
 After a change of leader the requests then in the queue are refused once and sent again, 25 ms later. A plain gRPC caller needs one more call when it changes node.
 
+**What we got wrong.** `freshet salvage --partial` gave a missing partition an empty page with no checksum, and failed once checksums were demanded. That page now has one.
+
 **Left.** The last requests of a killed process can land for their life, since nobody waits for them. A successor of the same name fences them.
 A leader whose clock is [frozen](bugs/frozen-clock.md) extends every expiry.
 

@@ -285,7 +285,9 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	}
 	id, at := table.ID(), listing{request.Table, partition.ID(request.Partition)}
 	if !f.holds(at.partition) {
-		return &freshetv1.ListResponse{}, nil
+		empty := &freshetv1.ListResponse{}
+		empty.Checksum = new(answer.Sum).OfList(request, empty)
+		return empty, nil
 	}
 	node, err := f.take(at, id)
 	if err != nil {

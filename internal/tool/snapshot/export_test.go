@@ -10,6 +10,8 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -25,9 +27,14 @@ func (threeRows) ConfirmedTables(context.Context) ([]client.Table, error) {
 }
 
 func (threeRows) List(_ context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
-	return &freshetv1.ListResponse{
+	page := &freshetv1.ListResponse{
 		Ids: []uint64{request.From}, Versions: []uint64{5}, Values: make([]byte, items.Width()), Next: (request.From + 1) % 3, AsOf: 5,
-	}, nil
+	}
+	var sum answer.Sum
+	table := row.NewTable(items.Name, row.Format(items.Format), items.Dimension)
+	sum.Add(table, row.Row{Key: table.Key(request.From), Version: 5, Value: page.Values})
+	page.Checksum = sum.OfList(request, page)
+	return page, nil
 }
 
 func TestAnExportThatGoesOnOverADamagedFileIsWhole(t *testing.T) {
