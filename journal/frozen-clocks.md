@@ -35,6 +35,8 @@ Only the last was built.
 - If no mark comes, as in a cut, those lookups are refused until one does. A fast clock in a cut is the same, to the region, as having been frozen as a whole.
 - A node that has lost more than a thousandth of the target closes its feed connections, and opens them again.
 
+`tangle`, which steps the clocks of origin nodes, relays and hosts by hours, passed at 12 MB: no bystander missed a probe, and no node took itself to have been frozen.
+
 ## What is left
 
 - If every clock that a node can see has stopped with it, an hour looks like a second. A new caller whose clock is slow by as much as the freeze shows nothing either.

@@ -47,6 +47,16 @@ The test's first workload could not tell the designs apart (1.47 s and 1.51 s): 
 - Where the link has room, a restart still takes about a second: `TestAHostRestartsWithinASecondIfTheLinkHasRoom`.
 - On a full link it takes as long as a relay's, and up to a target once the bucket is empty. So a fleet is rolled in a few large steps, and not host by host.
 
+One run each of `freshet-lab run host-restart --size 32MB --regions 2`, measured for 12 minutes, on four cores, in model seconds:
+
+| | before | after |
+|---|---|---|
+| `ready_after_s` | 20 | 198 |
+| `mean_staleness_s` | 28.0 | 27.1 |
+| `staleness_rise_s`, in the worst minute | 9.9 | 14.6 |
+
+No lookup failed in either. An earlier run of the new code shared its four cores with `tangle`, which left none idle. It took 648 s and failed lookups, with a mean staleness of 140 s.
+
 ## Tests that were replaced or deleted
 
 | test | why it was wrong | now |
