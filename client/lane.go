@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -62,6 +63,9 @@ func (p *part) finish(answer *freshetv1.PublishToGroupResponse, err error) {
 }
 
 func (p *part) abandoned() error {
+	if reason := p.lane.unavailable.Load(); reason != nil {
+		return fmt.Errorf("the origin has not acknowledged the rows (`freshet status` may say why): %w; the last try failed with: %s", p.ctx.Err(), *reason)
+	}
 	return fmt.Errorf("the origin has not acknowledged the rows (`freshet status` may say why): %w", p.ctx.Err())
 }
 
@@ -74,6 +78,8 @@ type lane struct {
 	stampSum uint64
 	// leaderClock is set by run.
 	leaderClock *leader.Clock
+	// unavailable is why the origin last was, unless it has acknowledged a part since.
+	unavailable atomic.Pointer[string]
 
 	mu sync.Mutex
 	// parts are unacknowledged, by rising sequence. The first sent of them are
@@ -294,6 +300,11 @@ func (l *lane) stamp(p *part) *freshetv1.Stamp {
 // receive takes one answer, and gives it to the oldest part if it is that part's.
 func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) error {
 	answer, err := stream.Recv()
+	if status.Code(err) == codes.Unavailable {
+		l.unavailable.Store(new(status.Convert(err).Message()))
+	} else if err == nil {
+		l.unavailable.Store(nil)
+	}
 	if err == nil && !batch.AcknowledgementIntact(answer) {
 		return errGarbled
 	}

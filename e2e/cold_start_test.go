@@ -42,7 +42,7 @@ func TestAnUnwitnessedOriginFeedsNobodyAndSaysWhatItWaitsFor(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx, 15*time.Second)
 	defer cancel()
 	_, err := trainer.publisher.Publish(ctx, client.Batch{Table: "users", Deletes: []uint64{5000}})
-	if err == nil {
+	if err == nil || !strings.Contains(err.Error(), "europe-relay-1") || !strings.Contains(err.Error(), "freshet resume") {
 		t.Errorf("the publisher's error is %v", err)
 	}
 	for _, relay := range asia {

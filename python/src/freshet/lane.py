@@ -40,6 +40,14 @@ class Answer:
         self._outcome: PublishToGroupResponse | Exception | None = None
         self._waiters: list[queue.SimpleQueue[None]] = []
         self._held_until = -math.inf
+        #: The lane that its part was pushed to.
+        self.lane: Lane | None = None
+
+    def overdue(self) -> TimeoutError:
+        text = "the origin has not acknowledged in time: `freshet status` may say why"
+        if self.lane and self.lane.unavailable:
+            text += f"; the last try failed with: {self.lane.unavailable}"
+        return TimeoutError(text)
 
     def set_result(self, response: PublishToGroupResponse) -> None:
         self._set(response)
@@ -73,7 +81,7 @@ class Answer:
                 with contextlib.suppress(queue.Empty):
                     waiter.get(timeout=timeout)
         if self._outcome is None:
-            raise unacknowledged()
+            raise self.overdue()
         return self._outcome
 
 
@@ -100,7 +108,7 @@ class Part:
         """Why it is not to be sent any more, if it is not."""
         if self.withdrawn and self.withdrawn.is_set():
             return FreshetError("the rows were withdrawn")
-        return unacknowledged() if time.monotonic() >= self.deadline else None
+        return self.answer.overdue() if time.monotonic() >= self.deadline else None
 
 
 class _Cancellation(Part):
@@ -123,10 +131,6 @@ def seconds_until(deadline: float) -> float | None:
     return None if deadline == math.inf else max(deadline - time.monotonic(), 0)
 
 
-def unacknowledged() -> TimeoutError:
-    return TimeoutError("the origin has not acknowledged in time: `freshet status` may say why")
-
-
 class Lane:
     """Safe for concurrent use."""
 
@@ -146,11 +150,14 @@ class Lane:
         self._failed_expired_at = -math.inf  # the latest expired_at of the parts that have left with an error
         self._sending = True  # until stop_sending
         self._closed = False
+        #: Why the origin was last unavailable, unless it has acknowledged a part since.
+        self.unavailable: str | None = None
         self._thread = threading.Thread(target=self._run, name=f"freshet-lane-{group}", daemon=True)
         self._thread.start()
 
     def push(self, part: Part) -> None:
         """Queues a part once there is room, or else fails it."""
+        part.answer.lane = self
         with self._changed:
             while not self._closed and not self._make_room() and not part.unwanted():
                 expiries = [other.deadline for other in self._parts if other.deadline > time.monotonic()]
@@ -244,6 +251,8 @@ class Lane:
                 self._publish(leader)
             except grpc.RpcError as error:
                 self._note_expiry(error)
+                if error.code() == grpc.StatusCode.UNAVAILABLE:
+                    self.unavailable = error.details()
                 if not transient(error):
                     self._refuse(error)
             with self._changed:  # The parts that are left go on a new stream.
@@ -321,6 +330,7 @@ class Lane:
                 return False
             part = self._parts.pop(0)
             part.answer.set_result(answer)
+            self.unavailable = None
             self._sent -= 1
             now = time.monotonic()
             self._round_trip = now - part.sent_at

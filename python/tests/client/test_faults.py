@@ -102,6 +102,17 @@ def test_a_publisher_outlasts_a_restart_of_the_whole_origin(cluster, publisher):
     assert (receipt.wait() > before).all()
 
 
+def test_a_publisher_says_which_relay_a_restarted_origin_waits_for(cluster, publisher):
+    publisher.publish("fp16", IDS, filled(1))
+    with killed(cluster.relays[0]):
+        with killed(*cluster.origins):
+            usual, publisher.timeout = publisher.timeout, 20
+        with pytest.raises(TimeoutError, match=r"has not heard from \S+: start.*freshet resume"):
+            publisher.publish("fp16", IDS, filled(2))
+    publisher.timeout = usual
+    publisher.publish("fp16", IDS, filled(3))
+
+
 @pytest.mark.parametrize("fault", [killed, paused])
 def test_no_lookup_fails_while_a_copy_of_each_shard_is_left(cluster, publisher, reader, eventually, fault):
     publisher.publish("bf16", IDS, filled(1))
