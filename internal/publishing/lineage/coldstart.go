@@ -47,8 +47,9 @@ type coldStart struct {
 	askedAt time.Duration
 	// overrideTerm is the id of the term that this member's last override begins, or zero.
 	overrideTerm uint64
-	// wait is from the last Advance.
-	wait Wait
+	// wait and allJudged are from the last survey.
+	wait      Wait
+	allJudged bool
 }
 
 // Wait names the relays that hold a group up after a cold start.
@@ -161,18 +162,18 @@ func (l *Refusals) Advance(now time.Duration, relays Relays) (askSince time.Dura
 	if start.askedAt == 0 {
 		start.askedAt = now
 	}
-	var allJudged bool
-	start.wait, allJudged = l.survey(now, relays)
-	if l.hasWholeLog() && allJudged && len(start.wait.Relays()) == 0 {
+	start.wait, start.allJudged = l.survey(now, relays)
+	if l.mayDecide() && len(start.wait.Relays()) == 0 {
 		start.state = Witnessed
 		return 0
 	}
 	return start.askedAt
 }
 
-// hasWholeLog reports whether this member leads, and has applied all that its group has committed.
-func (l *Refusals) hasWholeLog() bool {
-	return l.start.state == AwaitingRelays && l.confirmed.Get() >= l.start.askedAt && l.sound()
+// mayDecide reports whether this member leads, has applied all that its group has committed, and has judged every relay in reach.
+func (l *Refusals) mayDecide() bool {
+	hasWholeLog := l.start.state == AwaitingRelays && l.confirmed.Get() >= l.start.askedAt
+	return hasWholeLog && l.start.allJudged && l.sound()
 }
 
 // survey goes through the relays whose word is needed. allJudged says that each connected one has answered, and been reviewed.
@@ -233,7 +234,7 @@ func (l *Refusals) contradicting() []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// ErrNotLeading is Resume's answer while a member does not lead, or has only just begun to.
+// ErrNotLeading is Resume's answer while a member does not lead, or is still hearing the relays that are in reach.
 var ErrNotLeading = errors.New("this member does not lead its group yet")
 
 // Resume is the operator's word that the group is on its newest disks. It returns the relays whose word it stands in for.
@@ -244,7 +245,7 @@ func (l *Refusals) Resume(dryRun bool) (without []string, _ error) {
 	if l.start.state == Witnessed && l.start.leading {
 		return nil, nil
 	}
-	if !l.hasWholeLog() {
+	if !l.mayDecide() {
 		return nil, ErrNotLeading
 	}
 	if ahead := l.contradicting(); len(ahead) > 0 {
