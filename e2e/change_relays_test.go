@@ -109,7 +109,9 @@ func TestEveryRelayIsReplacedWhileTheRegionServes(t *testing.T) {
 	}
 	c.must(host.Start())
 	c.await(func() error {
-		if _, err := c.fetch(host, "/livez"); err != nil || c.metric(host, "freshet_rows") == 0 {
+		metrics, err := c.fetch(host, "/metrics")
+		joined := err == nil && bytes.Contains([]byte(metrics), []byte("\nfreshet_rows"))
+		if !joined || c.metric(host, "freshet_rows") == 0 {
 			return fmt.Errorf("the new relays have not filled the host (%v)", err)
 		}
 		return nil

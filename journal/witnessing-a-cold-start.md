@@ -21,6 +21,9 @@ Or an operator resumes or overrides. [`coldstart.go`](../internal/publishing/lin
 - *An override ends the wait when it is applied,* not when it is proposed. In between, the backup's rows would be fed under their old versions.
 - *An empty folder is a witness if the log has never seen that relay,* or has no version. So a new cluster needs no person.
 
+**Cost.** From starting three killed origin nodes to an acknowledged publish, with two relays up: a median of 2.8 s (2.7 to 5.7), against 1.3 s (1.2 to 3.5) before.
+That is seven restarts each, side by side on four busy cores. The leader asks only once it has its lease, and the question and the answer each wait for a ping.
+
 ## A dead relay
 
 Of 192 relays one is often dead. Take a loss of power with relay D dead, and a second world in which the other relays were cut off, a snapshot was taken, D was fed, D died, and the
@@ -82,6 +85,7 @@ A relay's folder from an earlier version has no record, and must open, so a dril
 | End-to-end tests and the audit's `restoreRelays` that ran on a backup with relays emptied or cut off, the drills, and upgrades from `5d53c00` | They run `freshet resume` first, and check what they did before. |
 | `TestNoHostGoesBackwardAfterEveryCopyThatKnewIsGone`, `TestNoRelayGoesBackwardWhileTheOnlyHostThatKnowsIsOutOfReach` | Their origin now seals and has cold starts, as a real one does. |
 | `TestASealThatWasPassedOnKeepsARestartedRelayWaitingOnlyIfItIsTrue` | It needs a folder without the rows, and had one by luck of timing. It now pauses the relay. |
+| `TestEveryRelayIsReplacedWhileTheRegionServes` | It read a metric that a host has only once it has joined, and once failed on that. It now waits for the metric. |
 | The three tests of [machines that are rolled back](bugs/rolled-back-while-running.md), and `TestAHostKeepsTheLastCopyThroughACrashBeforeItsSave` | The cases that ask the impossible are deleted, and the controls are plain tests. `TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim` had its control in the test before it. |
 
 The lab and the audit now have an operator. It resumes only if every relay has been heard, and each that status calls emptied had its folder harmed by a fault.
