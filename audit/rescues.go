@@ -122,7 +122,7 @@ func (r *run) overridden() {
 	r.update(func(record *Record) { record.Overrides = append(record.Overrides, end) })
 }
 
-// overrideAlone is acceptLoss while no trainer runs.
+// overrideAlone overrides while no trainer runs, and leaves the origin closed.
 func (r *run) overrideAlone() {
 	r.fault("override")
 	r.succeed("P33", "override", "--accept-data-loss")
@@ -147,14 +147,12 @@ func (r *run) salvageStopped(nodes []*node, flags ...string) string {
 	return r.salvage(folders, flags...)
 }
 
-// importSetAside follows steps 3, 4 and 6 of docs/recovery.md, "The origin is behind".
-func (r *run) importSetAside() {
+// importSetAside follows docs/recovery.md, "Go on from a backup", from after the override.
+func (r *run) importSetAside(doubtful string) {
 	r.awaitWarning("P34", limit, "origin_behind", false)
-	r.awaitReady("P33", limit, r.find(anySite)...)
-	budget, egress := r.layout.budget, r.layout.egress
-	r.setBudget(wideBudget, 0) // Verify may take only 2% of it.
-	r.succeed("P33", "verify")
-	r.changeBudget(budget, egress)
+	r.awaitWarning("P57", limit, "origin_closed", true)
+	r.awaitWarning("P57", limit, "relay_silent", false)
+	time.Sleep(5 * second) // For relays that have only just connected to set their rows aside.
 	setAside := func(nodes []*node) (folders []string) {
 		for _, n := range nodes {
 			folders = append(folders, get(filepath.Glob(filepath.Join(r.folder(n), "set-aside-*")))...)
@@ -163,18 +161,25 @@ func (r *run) importSetAside() {
 	}
 	folders := setAside(shuffled(r.random, r.find(anySite, "relay")))
 	if r.await("the relays have set their rows aside", "P57", 0, func() string { return map[bool]string{true: "none has"}[len(folders) == 0] }) {
-		r.importSalvage(r.salvage(folders, "--partial"))
+		r.importSalvage(r.salvage(folders, "--partial"), doubtful)
 	}
+	r.reopen()
+	r.awaitReady("P33", limit, r.find(anySite)...)
+	budget, egress := r.layout.budget, r.layout.egress
+	r.setBudget(wideBudget, 0) // Verify may take only 2% of it.
+	r.succeed("P33", "verify")
+	r.changeBudget(budget, egress)
 	for _, folder := range setAside(r.find(anySite)) {
 		must(os.RemoveAll(folder))
 	}
 }
 
 // importSalvage is not in the record as a publish: it may bring back only what was lost, and may delete nothing else.
-func (r *run) importSalvage(rescued string) {
+func (r *run) importSalvage(rescued, doubtful string) {
 	r.fault("import")
-	r.succeed("P48", "import", rescued)
-	r.succeed("P21", "redelete", rescued)
+	r.succeed("P48", "import", rescued, "--doubtful", doubtful)
+	unknown := map[string]string{"ask": "ask", "merge": "keep", "take": "delete"}[doubtful]
+	r.succeed("P21", "redelete", rescued, "--doubtful", doubtful, "--unknown", unknown)
 }
 
 // A straggler is a trainer that is replaced in a part of the log that the origin then loses.
@@ -242,15 +247,17 @@ func salvageOverrideImport(r *run, site int) Rescue {
 	rescued := r.salvageStopped(r.find(site, "relay"))
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	r.overrideAlone()
-	r.importSalvage(rescued)
+	r.importSalvage(rescued, "ask")
+	r.reopen()
 	return served
 }
 
 func salvageImportOverride(r *run, site int) Rescue {
 	served, deleted := r.servedRows(r.find(site)...), r.deletedRows(r.find(site)...)
-	r.importSalvage(r.salvageStopped(r.find(site, "relay")))
+	r.importSalvage(r.salvageStopped(r.find(site, "relay")), "ask")
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	r.overrideAlone()
+	r.reopen()
 	r.mustHaveKept(deleted)
 	return served
 }
@@ -258,7 +265,7 @@ func salvageImportOverride(r *run, site int) Rescue {
 func overrideSalvageImport(r *run, _ int) Rescue {
 	served, deleted := r.servedRows(r.find(anySite)...), r.deletedRows(r.find(anySite)...)
 	r.overrideAlone()
-	r.importSetAside()
+	r.importSetAside("ask")
 	r.mustHaveKept(deleted)
 	return served
 }
@@ -296,7 +303,7 @@ func beginAgain(r *run) {
 	rescued := r.salvageStopped(r.find(site, "relay"))
 	mend()
 	r.succeed("P35", "init", "--abandon-regions")
-	r.importSalvage(rescued)
+	r.importSalvage(rescued, "ask")
 	r.mustHaveKept(served)
 	for _, n := range without(r.find(anySite), origins...) {
 		end := r.kill(n)
@@ -337,12 +344,12 @@ func overrideRegionAhead(r *run) {
 	r.overrideAlone()
 	mend()
 	r.awaitWarning("P33", limit, "member_waiting", false)
-	r.importSetAside()
+	r.importSetAside("take") // The survivor may have led, and logged publishes that nobody acknowledged.
 	r.mustHaveKept(served, deleted)
 	r.startWriters()
 }
 
-// overrideIntactDisk gives up too early on the node that has the last copies. Its rows must come back with it.
+// overrideIntactDisk gives up too early on the node that has the last copies. Its rows must come back when the operator takes them.
 func overrideIntactDisk(r *run) {
 	nodes := shuffled(r.random, r.origins())
 	laggard, lost, intact := nodes[0], nodes[1], nodes[2]
@@ -351,18 +358,21 @@ func overrideIntactDisk(r *run) {
 	r.empty(lost)
 	r.start(lost)
 	time.Sleep(5 * second)
-	r.acceptLoss()
-	r.awaitPublishes("P33", 30*second)
+	r.stopWriters()
+	r.overrideAlone()
+	r.reopen()
 	time.Sleep(between(r.random, 0, 5))
 	r.start(intact)
-	for range r.random.IntN(3) { // It crashes as it sets its rows aside, or merges them.
+	for range r.random.IntN(3) { // It crashes as it sets its rows aside.
 		time.Sleep(between(r.random, 0.2, 3))
 		r.powerOff(intact)()
 	}
-	r.recover()
+	r.awaitReady("P33", limit, nodes...)
 	r.awaitWarning("P33", limit, "member_waiting", false)
-	time.Sleep(15 * second)
+	r.importSalvage(r.salvage(get(filepath.Glob(filepath.Join(r.folder(intact), "aside-group-*"))), "--partial"), "take")
 	r.mustHaveKept(acknowledged)
+	r.startWriters()
+	r.awaitPublishes("P33", 30*second)
 }
 
 // lostHistory overrides without the member that has the longest log, which then returns. Once it says that it has

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -631,11 +632,25 @@ func (r *run) lost(since moment) {
 	r.onBackup.Store(true)
 }
 
-// acceptLoss runs freshet override, and then restarts the trainers, as docs/origin.md says.
+// acceptLoss goes on without a salvage, as docs/origin.md says.
 func (r *run) acceptLoss() {
+	r.overrideAndRestartWriters()
+	r.reopen()
+}
+
+// reopen needs two members of each group.
+func (r *run) reopen() { r.succeed("P33", "reopen") }
+
+func (r *run) overrideAndRestartWriters() {
 	r.fault("override")
 	// Just after a node has started, the command says to try again in a few seconds.
-	r.await("freshet override succeeds", "P33", 20*second, func() string { return r.command(limit, "override", "--accept-data-loss") })
+	r.await("freshet override succeeds", "P33", 20*second, func() string {
+		problem := r.command(limit, "override", "--accept-data-loss")
+		if strings.Contains(problem, "--from NODE") {
+			problem = r.command(limit, "override", "--accept-data-loss", "--from", pick(r.random, r.origins()).name)
+		}
+		return problem
+	})
 	r.stopWriters()
 	end := r.now()
 	r.update(func(record *Record) { record.Overrides = append(record.Overrides, end) })
@@ -749,9 +764,10 @@ func restoreRelays(r *run) {
 	r.kill(hosts...)()
 	time.Sleep(10 * second)
 	r.stopWriters()
-	r.importSalvage(r.salvageStopped(hosts[1:], "--partial"))
+	r.importSalvage(r.salvageStopped(hosts[1:], "--partial"), "merge") // The trainers have run on the backup.
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	r.overrideAlone()
+	r.reopen()
 	r.mustHaveKept(served)
 	r.startWriters()
 }
@@ -797,7 +813,7 @@ func override(r *run) {
 		mend()
 		time.Sleep(between(r.random, 3, 10))
 		r.lost(since)
-		r.acceptLoss()
+		r.overrideAndRestartWriters()
 		for _, n := range gone {
 			if r.random.IntN(2) == 0 {
 				r.empty(n)
@@ -809,6 +825,7 @@ func override(r *run) {
 			hold(8*second, mend)
 		}
 		hold(between(r.random, 0, 4), start)
+		r.reopen()
 		r.chaos(25*second, 3, []mischief{restart("host", "relay"), badFolder("host", "relay")})
 		mendRegion()
 		r.recover()

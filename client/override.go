@@ -24,18 +24,29 @@ import (
 // after a restore, groups find out that they are behind one by one, so a single round would miss some.
 const overrideSettles = 3 * time.Second
 
-// Override has the given groups, or all, go on with the origin nodes that are up, if they are without
-// a leader. Acknowledged rows that only other nodes hold are missing until those come back. Where a group
-// has a leader, that leader's log prevails over a member or a region of another history.
+// Override has the given groups, or all, go on with the origin nodes that are up, if they are without a leader or behind a region.
+// Acknowledged rows that only other nodes hold are missing until they are salvaged. A group of which a region may hold
+// such rows stays closed until [Origin.Reopen]. If members' logs differ, Override fails: use [OverrideFrom].
 //
 // It asks every node first, and has one node act for each group. It waits, until ctx ends, while a node that
 // is running cannot answer yet. It returns what was done, by group, even with an error. Calling it again is safe.
 func Override(ctx context.Context, origins []string, groups []int, options ...grpc.DialOption) (map[int][]string, error) {
+	return OverrideFrom(ctx, origins, groups, nil, options...)
+}
+
+// OverrideFrom is [Override] with a choice. A group whose members' logs differ goes on with the history
+// of the first origin node in from that is a member. The others set their rows aside.
+func OverrideFrom(ctx context.Context, origins []string, groups []int, from []string, options ...grpc.DialOption) (map[int][]string, error) {
 	cluster, err := describeOrigin(ctx, origins, options, describeNodes)
 	if err != nil {
 		return nil, err
 	}
-	o := &overrider{cluster: cluster, options: options, outcomes: map[int][]string{}}
+	for _, name := range from {
+		if !slices.ContainsFunc(cluster.Origins, func(node *freshetv1.Node) bool { return node.Name == name }) {
+			return nil, fmt.Errorf("from: there is no origin node %q: give a name from origin.nodes", name)
+		}
+	}
+	o := &overrider{cluster: cluster, from: from, options: options, outcomes: map[int][]string{}}
 	for group := range cluster.Groups {
 		if len(groups) == 0 || slices.Contains(groups, int(group)) {
 			o.groups = append(o.groups, group)
@@ -67,6 +78,7 @@ type overrider struct {
 	cluster *freshetv1.DescribeResponse
 	options []grpc.DialOption
 	groups  []uint32
+	from    []string
 	// reached names the nodes that answered in the last round.
 	reached  []string
 	outcomes map[int][]string
@@ -104,8 +116,17 @@ func (o *overrider) round(ctx context.Context) (waits []string, err error) {
 		return []string{fmt.Sprintf("the origin nodes that answer keep changing, and are now %v", reached)}, nil
 	}
 
+	for _, name := range o.from {
+		if !slices.Contains(reached, name) {
+			return []string{name + " was chosen, but does not answer: start it"}, nil
+		}
+	}
+	decisions, err := decideAll(o.cluster.Origins, answers, o.groups, mute)
+	if err != nil {
+		return nil, err
+	}
 	acting, accepting := make([][]uint32, len(answers)), make([][]uint32, len(answers))
-	for i, d := range decideTogether(o.cluster.Origins, answers, o.groups, mute) {
+	for i, d := range decisions {
 		switch group := o.groups[i]; {
 		case d.waiting != "":
 			waits = append(waits, fmt.Sprintf("group %d: %s", group, d.waiting))
@@ -137,12 +158,10 @@ type reply struct {
 }
 
 func (o *overrider) ask(ctx context.Context, node *grpc.ClientConn) (*reply, error) {
-	plans, err := freshetv1.NewMembershipServiceClient(node).PlanOverride(ctx, &freshetv1.PlanOverrideRequest{Groups: o.groups, Reached: o.reached})
+	plans, err := freshetv1.NewMembershipServiceClient(node).PlanOverride(ctx, &freshetv1.PlanOverrideRequest{Groups: o.groups, Reached: o.reached, From: o.from})
 	switch status.Code(err) {
 	case codes.OK:
 		return &reply{plans: plans}, nil
-	case codes.Unimplemented:
-		return nil, errors.New("an origin node runs an earlier release, whose override can destroy rows: upgrade it first")
 	case codes.Unavailable:
 		if description, _ := describeNodes(ctx, node); description.GetClusterIdDoubt() != "" {
 			return &reply{refusal: status.Convert(err).Message()}, nil
@@ -155,40 +174,25 @@ func (o *overrider) ask(ctx context.Context, node *grpc.ClientConn) (*reply, err
 type decision struct {
 	waiting       string
 	leader, actor int
-	// These are from the plans that count.
-	goneOn, givesUp bool
+	// needsChoice says that the wait is for the operator.
+	needsChoice bool
 }
 
-// decideTogether keeps the groups on one history. One that took no publish after a return to other folders looks,
-// by itself, as if those were still given up.
-func decideTogether(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideResponse, groups []uint32, mute []string) (decisions []decision) {
-	var goneOn, givenUp, unknown []uint32
+// decideAll fails if any group needs the operator's choice. A node's folder holds all its groups, so that choice bears on the others too.
+func decideAll(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideResponse, groups []uint32, mute []string) (decisions []decision, _ error) {
+	var findings []string
 	for _, group := range groups {
 		d := decide(nodes, answers, group, mute)
-		if decisions = append(decisions, d); d.goneOn {
-			goneOn = append(goneOn, group)
-		} else if d.givesUp {
-			givenUp = append(givenUp, group)
-		} else if d.waiting != "" || len(mute) > 0 ||
-			slices.ContainsFunc(answers, func(a *freshetv1.PlanOverrideResponse) bool { return a.GetPlans()[group].GetWaiting() != "" }) {
-			unknown = append(unknown, group) // its leader may not have heard the member that is waiting, or silent
+		if d.needsChoice {
+			findings = append(findings, fmt.Sprintf("group %d: %s", group, d.waiting))
 		}
+		decisions = append(decisions, d)
 	}
-	for i, d := range decisions {
-		if goneOn != nil && givenUp != nil && (d.goneOn || d.givesUp) {
-			decisions[i].waiting = fmt.Sprintf("some node has followed an override that the others lack. Those have taken publishes since in groups %v, though not in %v, so you must choose. "+
-				"To go on from theirs, restart that node on an empty folder, and keep its own for `freshet salvage`. "+
-				"To go on from its logs, stop the other origin nodes, override these groups with `--group`, and start them again", goneOn, givenUp)
-			if d.waiting != "" {
-				decisions[i].waiting += "; " + d.waiting
-			}
-		} else if unknown != nil && (d.goneOn || d.givesUp) && d.waiting == "" {
-			// A group that has acted, either way, no longer says which way it went.
-			decisions[i].waiting = fmt.Sprintf("some node has followed an override that the others lack, and groups %v cannot tell yet whose log they would go on from: "+
-				"let every origin node that is running load and reach the others, or stop it", unknown)
-		}
+	if findings != nil {
+		return nil, fmt.Errorf("the origin nodes have different histories, so you must choose: run this again with `--from NODE`, "+
+			"which names one whose history goes on. The others will set their rows aside for `freshet salvage`\n%s", strings.Join(findings, "\n"))
 	}
-	return decisions
+	return decisions, nil
 }
 
 // decide lets a node act only if no other would. If the group has a leader, only that node's word counts.
@@ -201,8 +205,9 @@ func decide(nodes []*freshetv1.Node, answers []*freshetv1.PlanOverrideResponse, 
 		if d.leader >= 0 && !plan.GetLeading() {
 			continue
 		}
-		d.goneOn, d.givesUp = d.goneOn || plan.GetGoneOn(), d.givesUp || plan.GetGivesUp()
 		switch {
+		case plan.GetNeedsChoice():
+			return decision{leader: d.leader, actor: -1, needsChoice: true, waiting: nodes[i].Name + ": " + plan.Waiting}
 		case plan.GetAction() != "":
 			d.actor, actors = i, append(actors, nodes[i].Name)
 		case plan.GetWaiting() != "":
@@ -239,7 +244,7 @@ func (o *overrider) act(ctx context.Context, node *freshetv1.Node, overridden, l
 		}
 	}
 	if len(overridden) > 0 {
-		answer, err := service.Override(ctx, &freshetv1.OverrideRequest{AcceptDataLoss: true, Groups: overridden, Reached: o.reached})
+		answer, err := service.Override(ctx, &freshetv1.OverrideRequest{AcceptDataLoss: true, Groups: overridden, Reached: o.reached, From: o.from})
 		if err != nil {
 			return err
 		}

@@ -38,66 +38,23 @@ func TestAnOverrideHasAtMostOneNodeAct(t *testing.T) {
 	}
 }
 
-func TestAnOverrideDoesNotTakeOneGroupBackToAHistoryThatAnotherHasLeft(t *testing.T) {
+func TestAnOverrideChangesNoGroupWhileOneNeedsTheOperatorsChoice(t *testing.T) {
 	type plans = map[uint32]*freshetv1.OverridePlan
-	stands := &freshetv1.OverridePlan{Action: "goes on", Leading: true, GoneOn: true}
-	givesWay := &freshetv1.OverridePlan{Action: "stops leading", Leading: true, GivesUp: true}
+	acts := &freshetv1.OverridePlan{Action: "goes on"}
+	asks := &freshetv1.OverridePlan{Waiting: "its log differs", NeedsChoice: true}
 	nodes := []*freshetv1.Node{{Name: "a"}, {Name: "b"}}
 	for name, c := range map[string]struct {
-		a, b plans
-		asks bool
+		a, b  plans
+		fails bool
 	}{
-		"only one has taken publishes": {plans{0: stands}, plans{1: givesWay}, true},
-		"and neither has a leader":     {plans{0: {Waiting: "choose", GoneOn: true}}, plans{1: {Action: "goes on", GivesUp: true}}, true},
-		"both have":                    {plans{0: stands, 1: stands}, plans{1: {Action: "goes on", GivesUp: true}}, false},
-		"neither has":                  {plans{0: givesWay}, plans{1: givesWay}, false},
+		"no logs differ":                    {plans{0: acts}, plans{1: acts}, false},
+		"those of another group do":         {plans{0: acts}, plans{1: asks}, true},
+		"only one member has noticed":       {plans{0: acts}, plans{0: asks}, true},
+		"a leader has left that member out": {plans{0: {Leading: true}}, plans{0: asks}, false},
 	} {
-		for group, d := range decideTogether(nodes, []*freshetv1.PlanOverrideResponse{{Plans: c.a}, {Plans: c.b}}, []uint32{0, 1}, nil) {
-			if strings.Contains(d.waiting, "you must choose") != c.asks {
-				t.Errorf("%s: group %d: %+v", name, group, d)
-			}
-		}
-	}
-}
-
-func TestAnOverrideTakesNoGroupBackWhileAnotherCannotTell(t *testing.T) {
-	type plans = map[uint32]*freshetv1.OverridePlan
-	givesWay := &freshetv1.OverridePlan{Action: "stops leading", Leading: true, GivesUp: true}
-	nodes := []*freshetv1.Node{{Name: "a"}, {Name: "b"}}
-	for name, c := range map[string]struct {
-		a, b  *freshetv1.OverridePlan // for the other group
-		waits bool
-	}{
-		"its leader has not heard the node": {&freshetv1.OverridePlan{Leading: true}, &freshetv1.OverridePlan{Waiting: "a does not answer"}, true},
-		"the node is still loading it":      {&freshetv1.OverridePlan{Leading: true, Waiting: "b is loading"}, nil, true},
-		"it has gone back already":          {nil, &freshetv1.OverridePlan{Leading: true}, false},
-		"it goes back too":                  {givesWay, &freshetv1.OverridePlan{Waiting: "a has a leader"}, false},
-	} {
-		answers := []*freshetv1.PlanOverrideResponse{{Plans: plans{0: givesWay, 1: c.a}}, {Plans: plans{1: c.b}}}
-		if d := decideTogether(nodes, answers, []uint32{0, 1}, nil)[0]; (d.waiting != "") != c.waits {
-			t.Errorf("%s: %+v", name, d)
-		}
-	}
-}
-
-// Once it had gone on, nothing would keep the other group from going back.
-func TestAnOverrideLetsNoGroupGoOnWhileAnotherCannotTell(t *testing.T) {
-	type plans = map[uint32]*freshetv1.OverridePlan
-	stands, leads := &freshetv1.OverridePlan{Action: "goes on", Leading: true, GoneOn: true}, &freshetv1.OverridePlan{Leading: true}
-	nodes := []*freshetv1.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
-	for name, c := range map[string]struct {
-		a, b  *freshetv1.OverridePlan // for the other group
-		mute  []string
-		waits bool
-	}{
-		"its leader has not heard the node": {leads, &freshetv1.OverridePlan{Waiting: "a does not answer"}, nil, true},
-		"the node has stalled":              {leads, nil, []string{"c"}, true},
-		"it has gone on already":            {leads, nil, nil, false},
-		"it goes on too":                    {stands, &freshetv1.OverridePlan{Waiting: "a has a leader"}, []string{"c"}, false},
-	} {
-		answers := []*freshetv1.PlanOverrideResponse{{Plans: plans{0: stands, 1: c.a}}, {Plans: plans{1: c.b}}, nil}
-		if d := decideTogether(nodes, answers, []uint32{0, 1}, c.mute)[0]; (d.waiting != "") != c.waits {
-			t.Errorf("%s: %+v", name, d)
+		_, err := decideAll(nodes, []*freshetv1.PlanOverrideResponse{{Plans: c.a}, {Plans: c.b}}, []uint32{0, 1}, nil)
+		if (err != nil) != c.fails || c.fails && !strings.Contains(err.Error(), "--from NODE") {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

@@ -6,26 +6,20 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
+	"golang.org/x/sync/errgroup"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
-// Rescue offers salvaged rows to the origin, which publishes those that are newer than its own.
-// The rows may be of any groups: the request's own is ignored. It is safe to repeat.
+// Rescue offers salvaged rows to the origin, which publishes those that it has provably lost, and those that the request chooses.
+// The rows may be of any groups: the request's own is ignored. One with no rows goes to every group. It is safe to repeat.
 // If the request has a checksum, each part is held to it before it is sent.
 func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (*freshetv1.RescueResponse, error) {
 	table, err := o.table(ctx, request.Table)
 	if err != nil {
 		return nil, err
-	}
-	if request.Forgotten != nil {
-		whole := proto.CloneOf(request)
-		whole.Group = uint32(partition.ID(request.Forgotten.Partition).Group(o.shape.Groups))
-		return leader.Ask(ctx, o.leaders, int(whole.Group), freshetv1.TableServiceClient.Rescue, whole)
 	}
 	rows := batch.Batch{Table: table.id(), IDs: request.Ids, Values: request.Values, Deletes: request.Deletes}
 	if err := rows.Check(); err != nil {
@@ -35,11 +29,18 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		return nil, errors.New("versions: give one for each of ids and deletes")
 	}
 	total := &freshetv1.RescueResponse{}
-	for _, part := range rows.Split(o.shape, batch.PartRows(rows.Table)) {
+	parts := rows.Split(o.shape, batch.PartRows(rows.Table))
+	if rows.Len() == 0 {
+		parts = make([]batch.Part, o.shape.Groups)
+		for group := range parts {
+			parts[group].Group = group
+		}
+	}
+	for _, part := range parts {
 		some := &freshetv1.RescueRequest{
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
-			Terms: request.Terms, Highest: request.Highest, TakeDoubtful: request.TakeDoubtful, DryRun: request.DryRun,
-			UnsureFrom: request.UnsureFrom, Guessed: request.Guessed, Absent: request.Absent, Restamped: request.Restamped,
+			Terms: request.Terms, Highest: request.Highest, Doubtful: request.Doubtful, DryRun: request.DryRun,
+			SalvageId: request.SalvageId, Guessed: request.Guessed, Restamped: request.Restamped,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])
@@ -56,12 +57,35 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 			return nil, fmt.Errorf("rescue rows of %s: %w", request.Table, err)
 		}
 		total.Unchanged += counts.Unchanged
-		total.ChangedBack += counts.ChangedBack
 		total.Changed += counts.Changed
 		total.Added += counts.Added
 		total.Deleted += counts.Deleted
 		total.Superseded += counts.Superseded
 		total.Doubtful += counts.Doubtful
+		total.Conflicting += counts.Conflicting
 	}
 	return total, nil
+}
+
+// Reopen ends a rescue: the groups that an override has closed open writers and feed the regions again.
+// It returns those groups, even with an error. Each group needs a leader and a second member. It is safe to repeat.
+func (o *Origin) Reopen(ctx context.Context) (reopened []int, _ error) {
+	answers := make([]*freshetv1.ReopenResponse, o.shape.Groups)
+	var calls errgroup.Group
+	for group := range answers {
+		calls.Go(func() (err error) {
+			answers[group], err = leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group)})
+			if err != nil {
+				return fmt.Errorf("group %d may still be closed: see that two of its members are up, and try again: %w", group, err)
+			}
+			return nil
+		})
+	}
+	err := calls.Wait()
+	for group, answer := range answers {
+		if answer.GetWasClosed() {
+			reopened = append(reopened, group)
+		}
+	}
+	return reopened, err
 }

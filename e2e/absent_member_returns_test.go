@@ -142,7 +142,7 @@ func TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders(t *testing.T
 	c.checkStuck(publisher, "its log differs")
 
 	c.must(follower.Start())
-	t.Log(c.mustCommand("override", "--accept-data-loss"))
+	c.overrideFrom(follower)
 	c.expectTwoDisksWithoutOneFollower(returned)
 }
 

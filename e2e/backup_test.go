@@ -48,6 +48,7 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 	}
 
 	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
 	all := slices.Concat(lost, kept, later)
 	c.await(func() error {
 		rows := c.awaitUsers(host, all)
@@ -61,7 +62,7 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 
 	// The override has destroyed nothing, although nobody salvaged first.
 	c.awaitStatus(`europe-relay-\d: keeps rows that the origin lost in set-aside-1`)
-	c.mustCommand("import", c.salvageSetAside(c.Relays["europe"]...))
+	c.chooseForDoubtful("import", c.salvageSetAside(c.Relays["europe"]...), "merge")
 	c.must(c.originHas(c.origin(), trainer, "users", all))
 	c.await(func() error {
 		if rows := c.awaitUsers(host, all); slices.Contains(rows.Found, false) {
@@ -147,6 +148,7 @@ func TestAnOverrideGetsAboveAnEarlierOneThatWasLost(t *testing.T) {
 		c.awaitWhole()
 		c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 		c.mustCommand("override", "--accept-data-loss")
+		c.mustCommand("reopen")
 		witness.awaitOrigins(host)
 		c.awaitWellWithoutSetAsideRows()
 	}

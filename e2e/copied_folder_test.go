@@ -28,6 +28,7 @@ func TestAnOriginOnCopiedFoldersWaitsForEveryRelayOrAnOverride(t *testing.T) {
 	c.expectNoAcknowledgement(trainer.publisher)
 
 	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
 	trainer.publisher = c.publisher("restarted")
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.SetCut("europe", c.Origins, false)
@@ -104,7 +105,7 @@ func TestPublishesThatABackupAcknowledgedOutliveTheReturnToNewerFolders(t *testi
 	if output, err := c.salvageLossCommand(snapshot, slices.Collect(maps.Values(used))).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	c.mustCommand("import", snapshot)
-	c.mustCommand("redelete", snapshot)
+	c.chooseForDoubtful("import", snapshot, "merge")
+	c.chooseForDoubtful("redelete", snapshot, "merge")
 	c.must(c.originHas(c.origin(), trainer, "users", slices.Concat(kept, newest, onBackup)))
 }

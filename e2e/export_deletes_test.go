@@ -156,7 +156,7 @@ func TestRedeleteTakesADeleteThatWasMadeBetweenAnExportsPages(t *testing.T) {
 	// An earlier release's file says only that its pages are from between two versions.
 	c.restartOn(backups, c.Origins...)
 	c.joinFirstSpans(rescued)
-	if output, err := c.command("redelete", rescued); err == nil || !strings.Contains(output, "20 rows were kept that the salvaged export lacks") {
+	if output, err := c.command("redelete", rescued); err == nil || !strings.Contains(output, "20 rows were kept that the salvage lacks") {
 		t.Errorf("%v: %s", err, output)
 	}
 	c.mustCommand("redelete", rescued, "--doubtful", "keep")

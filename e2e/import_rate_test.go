@@ -5,23 +5,19 @@ import (
 	"time"
 )
 
-// Each salvage has the origin publish over 2,000 bytes, though no row that it serves changes.
-func TestAnImportKeepsToItsRateWithRowsThatItCountsAsUnchanged(t *testing.T) {
+// Each salvage has the origin publish over 2,000 bytes.
+func TestTheImportOfASalvageKeepsToItsRate(t *testing.T) {
 	t.Parallel()
 	var added []uint64
 	for i := range uint64(500) {
 		added = append(added, 1000+i)
 	}
 	for name, change := range map[string]func(cluster, *trainer){
-		"added and deleted": func(c cluster, trainer *trainer) {
+		"added": func(c cluster, trainer *trainer) {
 			c.publishUsers(trainer, 2, added, nil)
-			c.awaitEqual(trainer)
-			c.publishUsers(trainer, 2, nil, added)
 		},
-		"changed back": func(c cluster, trainer *trainer) {
+		"changed": func(c cluster, trainer *trainer) {
 			c.publishUsers(trainer, 2, hundredUsers(0), nil)
-			c.awaitEqual(trainer)
-			c.publishUsers(trainer, 1, hundredUsers(0), nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

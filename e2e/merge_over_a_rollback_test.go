@@ -36,7 +36,7 @@ func TestARollbackOutlivesAMemberThatComesBack(t *testing.T) {
 	if err := c.originHas(c.origin(), trainer, "users", all); err != nil {
 		t.Fatalf("the rollback was undone: %v", err)
 	}
-	c.awaitStatus(`aside-group-\d-\S+: \d+ rows may be newer there or at the origin`)
+	c.awaitStatus(`aside-group-\d-\S+ .*To load them`)
 }
 
 // fenceAfterALossOfPower has all origin nodes lose power while the first, which leads, has a publish that no other node has.
@@ -99,7 +99,7 @@ func TestAFencedTrainersLastPublishComesBackNeitherByAnOverrideNorByASalvage(t *
 	c.overrideOnceRegionsAreSafe()
 	c.must(errors.Join(os.RemoveAll(leader.Data), os.Rename(volume, leader.Data)))
 	c.must(leader.Start())
-	c.awaitStatus(`aside-group-0-\S+: 100 rows may be newer there or at the origin`)
+	c.awaitStatus(`aside-group-0-\S+ .*To load them`)
 	origin, rescued := c.origin(), t.TempDir()
 	c.must(c.originHas(origin, trainer, "users", ids))
 

@@ -58,6 +58,7 @@ func TestARegionThatIsKilledAsItServesALostPublishDoesNotGoBackward(t *testing.T
 		_, err := c.command("override", "--accept-data-loss")
 		return err
 	})
+	c.mustCommand("reopen")
 	for _, node := range region {
 		witness.awaitOrigins(node)
 	}

@@ -54,6 +54,9 @@ func TestAnOverrideKeepsWhatAnIntactDiskBringsBack(t *testing.T) {
 			}
 			c.startAll(c.Origins[1:]...)
 			c.awaitWhole()
+			if override {
+				c.mustCommand("import", c.salvageReturned(c.Origins[2]))
+			}
 			origin := c.origin()
 			if err := c.passesWithin(20*time.Second, func() error { return c.originHas(origin, trainer, "users", ids) }); err != nil {
 				t.Errorf("origin-3 came back with its disk intact, but %v", err)
@@ -153,9 +156,10 @@ func TestAnOverrideLetsNoReplacedTrainerBackIn(t *testing.T) {
 	c.leaveBehind(newTrainer(replaced), func() {
 		c.publishUsers(newTrainer(c.publisher("trainer")), 2, hundredUsers(0), nil)
 	})
-	c.overrideOnceRegionsAreSafe()
+	c.overrideWithoutReopening()
 	c.restartOn(nil, c.Origins[1:]...)
 	c.awaitWhole()
+	c.mustCommand("reopen")
 	ctx, cancel := context.WithTimeout(c.ctx, 20*time.Second)
 	defer cancel()
 	if versions, err := replaced.Publish(ctx, client.Batch{Table: "users", IDs: []uint64{7}, Values: planted(9)}); err == nil {
@@ -163,7 +167,7 @@ func TestAnOverrideLetsNoReplacedTrainerBackIn(t *testing.T) {
 	}
 }
 
-// The disk comes back after training has gone on. Its writes and deletes return, but not over what was published since.
+// The disk comes back after training has gone on. Its writes and deletes return if the operator merges them, but not over what was published since.
 func TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer(t *testing.T) {
 	plan := smallest()
 	plan.Cuttable = true
@@ -175,23 +179,18 @@ func TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer(t *testing.
 		c.publishUsers(trainer, 2, []uint64{changed, writtenSince, added}, []uint64{deleted})
 	})
 	c.must(os.RemoveAll(c.Origins[1].Data))
-	c.overrideOnceRegionsAreSafe()
+	c.overrideWithoutReopening()
 	c.must(c.Origins[1].Start())
+	c.mustCommand("reopen")
 	trainer.publisher = c.publisher("restarted")
 	c.publishUsers(trainer, 3, []uint64{writtenSince}, nil)
 
 	c.must(returning.Start())
-	origin := c.origin()
-	c.await(func() error {
-		return c.originHas(origin, trainer, "users", []uint64{changed, deleted, writtenSince, added})
-	})
-	c.await(func() error {
-		if kept, _ := filepath.Glob(filepath.Join(returning.Data, "aside-*")); len(kept) > 0 {
-			return fmt.Errorf("%v have been merged, and are still there", kept)
-		}
-		return nil
-	})
-	c.awaitWhole()
+	rescued := c.salvageReturned(returning)
+	c.chooseForDoubtful("import", rescued, "merge")
+	c.chooseForDoubtful("redelete", rescued, "merge")
+	c.must(c.originHas(c.origin(), trainer, "users", []uint64{changed, deleted, writtenSince, added}))
+	c.awaitStatus(`has set aside rows that the group may lack, in \S+aside-group-`)
 }
 
 // The origin is restored, and writes a row again before a newer disk returns. The override then hides which is newer.
@@ -212,10 +211,10 @@ func TestRowsThatCannotBeMergedStayAsideForSalvage(t *testing.T) {
 
 	c.restartOn(newer, returning)
 	c.awaitNotReady(returning, "its log differs")
-	c.overrideOnceRegionsAreSafe()
+	c.overrideFrom(c.Origins[0])
 	c.awaitWhole()
 	for group := range 3 {
-		c.awaitStatus(fmt.Sprintf(`aside-group-%d-\S+: \d+ rows may be newer there or at the origin`, group))
+		c.awaitStatus(fmt.Sprintf(`aside-group-%d-\S+ .*To load them`, group))
 	}
 	origin, rescued := c.origin(), t.TempDir()
 	c.must(c.originHas(origin, restarted, "users", hundredUsers(0)))
@@ -251,17 +250,11 @@ func TestAnOlderSalvageUndoesNothingThatAReturningDiskKnew(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	c.must(os.RemoveAll(c.Origins[1].Data))
-	c.overrideOnceRegionsAreSafe()
+	c.overrideWithoutReopening()
 	c.startAll(c.Origins[1:]...)
-	c.awaitWhole()
-	c.await(func() error {
-		if kept, _ := filepath.Glob(filepath.Join(returning.Data, "aside-*")); len(kept) > 0 {
-			return fmt.Errorf("%v are still there", kept)
-		}
-		return nil
-	})
+	c.mustCommand("import", c.salvageReturned(returning))
 
-	output := c.mustCommand("import", rescued, "--doubtful", "keep")
+	output := c.chooseForDoubtful("import", rescued, "keep")
 	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
@@ -285,7 +278,7 @@ func TestTheRowsInADamagedMembersLogCanBeSalvagedAfterAnOverride(t *testing.T) {
 	c.startAll(c.Origins[1:]...)
 	c.overrideOnceRegionsAreSafe()
 	for group := range 3 {
-		c.awaitStatus(fmt.Sprintf(`guessed-group-%d-\S+: \d+ rows may be newer there or at the origin`, group))
+		c.awaitStatus(fmt.Sprintf(`guessed-group-%d-\S+ .*To load them`, group))
 	}
 	if rows := len(c.model()); rows != 100 {
 		t.Errorf("the origin has %d rows before the operator has chosen", rows)

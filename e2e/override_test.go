@@ -76,9 +76,10 @@ func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
 	if output, err := c.command("override", "--accept-data-loss"); err == nil {
 		t.Fatalf("the override went ahead before Europe's rows were safe:\n%s", output)
 	}
-	c.overrideOnceRegionsAreSafe()
-	c.restartOn(nil, others...) // their disks would bring the rows back
+	c.overrideWithoutReopening()
+	c.restartOn(nil, others...)
 	c.awaitWhole()
+	c.mustCommand("reopen")
 
 	// Nothing is published again. Asia comes back only when training has gone on, with other rows.
 	witness.awaitOrigins(europe)
@@ -105,7 +106,7 @@ func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
 			}
 		}
 	}
-	c.mustCommand("import", c.salvageSetAside(c.Relays["asia"]...))
+	c.chooseForDoubtful("import", c.salvageSetAside(c.Relays["asia"]...), "merge")
 	c.must(c.originHas(c.origin(), trainer, "users", []uint64{changed, added, untouched}))
 	witness.awaitOrigins(asia)
 	witness.awaitOrigins(europe)

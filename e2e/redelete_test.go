@@ -17,7 +17,6 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // dropTombstones does to a stopped host's folder what two bounds would have done.
@@ -85,19 +84,19 @@ func TestALostDeleteIsMadeAgainThoughItsTombstoneIsGone(t *testing.T) {
 			if output, err := c.salvage(rescued, host.Data); err != nil {
 				t.Fatalf("%v: %s", err, output)
 			}
-			want := `users +50 +0 +0\n`
+			want, choice := `users +50 +0 +0\n`, "ask"
 			if overrideFirst {
 				c.overrideOnceRegionsAreSafe()
 				trainer.publisher = c.publisher("restarted")
 				c.publishUsers(trainer, 3, slices.Concat(ids[90:], added), nil)
-				want = `users +40 +0 `
+				want, choice = `users +40 +0 +110\n`, "merge"
 			}
-			c.mustCommand("import", rescued)
-			c.mustCommand("redelete", rescued, "--dry-run")
-			if output := c.mustCommand("redelete", rescued); !regexp.MustCompile(want).MatchString(output) {
+			c.mustCommand("import", rescued, "--doubtful", choice)
+			c.mustCommand("redelete", rescued, "--doubtful", choice, "--unknown", "keep", "--dry-run")
+			if output := c.mustCommand("redelete", rescued, "--doubtful", choice, "--unknown", "keep"); !regexp.MustCompile(want).MatchString(output) {
 				t.Errorf("got %s", output)
 			}
-			c.mustCommand("redelete", rescued, "--doubtful", "take")
+			c.mustCommand("redelete", rescued, "--doubtful", "take", "--unknown", "keep")
 			if !overrideFirst {
 				c.overrideOnceRegionsAreSafe()
 			}
@@ -144,7 +143,7 @@ func TestANewClusterLosesTheRowsThatANewerCopyHadDeletedAndForgotten(t *testing.
 			t.Errorf("want %s, and got %s", counts, output)
 		}
 	}
-	expect(`0 +0 +40`, newer, "--doubtful", "take") // by itself it cannot show that it ever had those rows
+	expect(`0 +0 +40`, newer, "--doubtful", "take", "--unknown", "keep") // by itself it cannot show that it ever had those rows
 	for _, both := range joint {
 		expect(`0 +40 +0`, both, "--doubtful", "keep")
 	}
@@ -177,14 +176,14 @@ func (c cluster) forgetDeletesAndLoseTheOrigin(trainer *trainer, ids []uint64) (
 	return export, host.Data
 }
 
-// importAndRedelete salvages some folders together, and takes all that is in doubt. It returns what redelete said.
-func (c cluster) importAndRedelete(folders ...string) string {
+// importAndRedelete salvages some folders together, takes all that is in doubt, and makes a choice for unknown rows. It returns what redelete said.
+func (c cluster) importAndRedelete(unknown string, folders ...string) string {
 	rescued := c.t.TempDir()
 	if output, err := c.salvage(rescued, folders...); err != nil {
 		c.t.Fatalf("%v: %s", err, output)
 	}
 	c.mustCommand("import", rescued, "--doubtful", "take")
-	return c.mustCommand("redelete", rescued, "--doubtful", "take")
+	return c.mustCommand("redelete", rescued, "--doubtful", "take", "--unknown", unknown)
 }
 
 // A new cluster is loaded from an export. Then a newer folder turns up, and the two are salvaged together.
@@ -193,7 +192,7 @@ func TestANewClusterLosesTheRowsOfAnExportThatANewerCopyHadDeletedAndForgotten(t
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
 	export, newer := c.forgetDeletesAndLoseTheOrigin(trainer, ids)
 	c.mustCommand("import", export)
-	output := c.importAndRedelete(export, newer)
+	output := c.importAndRedelete("ask", export, newer)
 	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
@@ -218,21 +217,18 @@ func TestRedeleteCountsTheRowsThatACopyWithNoPositionLacks(t *testing.T) {
 	}
 	c.restartOn(backups, c.Origins...)
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
-	if output := c.mustCommand("redelete", rescued, "--doubtful", "take"); !regexp.MustCompile(`users +0 +0 +50\n`).MatchString(output) {
+	if output, err := c.command("redelete", rescued, "--doubtful", "take"); err == nil || !regexp.MustCompile(`users +0 +0 +50\n`).MatchString(output) {
 		t.Errorf("got %s", output)
 	}
 }
 
 // What loaded the new cluster is not salvaged again, so nothing shows that the old cluster ever had the rows.
 func TestANewClusterLosesForgottenRowsThoughItsFirstCopyIsGone(t *testing.T) {
-	if knownbug.StillFails(t, "40 rows are kept that the salvage lacks") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
 	export, newer := c.forgetDeletesAndLoseTheOrigin(trainer, ids)
 	c.mustCommand("import", export)
-	output := c.importAndRedelete(newer)
+	output := c.importAndRedelete("delete", newer)
 	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
@@ -256,7 +252,7 @@ func TestANewClusterKeepsTheRowsThatWereAddedAfterASalvagedFolder(t *testing.T) 
 		return err
 	})
 	c.mustCommand("import", export)
-	output := c.importAndRedelete(host.Data)
+	output := c.importAndRedelete("keep", host.Data)
 	if err := c.originHas(c.origin(), trainer, "users", ids); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
@@ -264,7 +260,7 @@ func TestANewClusterKeepsTheRowsThatWereAddedAfterASalvagedFolder(t *testing.T) 
 	if output, err := c.salvage(rescued, host.Data); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	if output, err := c.command("redelete", rescued); err == nil || !strings.Contains(output, "40 rows were kept that the lost cluster may have deleted") {
+	if output, err := c.command("redelete", rescued, "--doubtful", "take"); err == nil || !strings.Contains(output, "40 rows were kept that the salvage lacks") {
 		t.Errorf("redelete passes over rows that it cannot judge (%v): %s", err, output)
 	}
 	c.mustCommand("redelete", rescued, "--doubtful", "keep")

@@ -52,6 +52,6 @@ func TestAMemberThatComesBackBringsALargeLayer(t *testing.T) {
 	c.awaitNotReady(survivor, "freshet override")
 	c.overrideOnceRegionsAreSafe()
 	c.must(returning.Start())
-	c.awaitWhole()
-	c.await(func() error { return c.originHasLayer(layer) })
+	c.mustCommand("import", c.salvageReturned(returning))
+	c.must(c.originHasLayer(layer))
 }

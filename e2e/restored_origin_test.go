@@ -91,6 +91,7 @@ func TestKeepingARegionsRowsDeletesNoneThatTheBackupHas(t *testing.T) {
 	c.startAll(relays...)
 	c.awaitStatus(`holds publishes that the origin has lost`)
 	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
 	origin := c.origin()
 	c.must(c.passesWithin(20*time.Second, func() error { return c.originHas(origin, trainer, "items", items) }))
 
@@ -186,6 +187,7 @@ func TestAnOverrideTakesAHostForwardWhenOnlyHostsAreAhead(t *testing.T) {
 	c, ids, served := onlyTheHostIsAhead(t)
 	output, _ := c.command("override", "--accept-data-loss")
 	t.Logf("override says:\n%s", output)
+	c.mustCommand("reopen")
 	host := c.Hosts[0]
 	c.startEmpty(host)
 	if rows := c.awaitUsers(host, ids); goneBack(rows, served) > 0 {
@@ -227,6 +229,7 @@ func (c cluster) loseAnEdit(lost, afterwards []string) *trainer {
 	c.restartOn(backups, c.Origins...)
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
 	trainer = newTrainer(c.publisher("restarted"))
 	c.publishUsers(trainer, 3, hundredUsers(0), nil)
 	c.awaitEqual(trainer)

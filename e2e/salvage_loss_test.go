@@ -224,6 +224,7 @@ func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
 	existing := func(ids []uint64) int {
 		rows, err := c.origin().Read(c.ctx, "users", ids)
 		c.must(err)
@@ -232,7 +233,7 @@ func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
 	if kept := existing(onOrigin); kept != 100 {
 		t.Fatalf("the override kept %d of the origin's 100 newest rows", kept)
 	}
-	output := c.mustCommand("import", snapshot)
+	output := c.chooseForDoubtful("import", snapshot, "merge")
 	if old, rescued, newest := existing(inBackup), existing(inRegion), existing(onOrigin); old != 100 || rescued != 100 || newest != 100 {
 		t.Errorf("of 100 each, the origin has %d rows of the backup, %d of the region, and %d that it acknowledged since:\n%s", old, rescued, newest, output)
 	}
@@ -256,6 +257,7 @@ func TestImportingASalvageAfterAnOverrideUndoesNothingNewer(t *testing.T) {
 	c.awaitWhole()
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
 
 	written, deleted, busy, lost := ids[:20], ids[20:40], ids[40:60], ids[60:]
 	origin := c.origin()
@@ -290,8 +292,8 @@ func TestImportingASalvageAfterAnOverrideUndoesNothingNewer(t *testing.T) {
 		weight++
 		return errors.Join(publish(busy, nil), check(busy, weight))
 	})
-	c.mustCommand("import", snapshot)
-	c.mustCommand("import", snapshot)
+	c.mustCommand("import", snapshot, "--doubtful", "merge")
+	c.mustCommand("import", snapshot, "--doubtful", "merge")
 	stop()
 	c.must(errors.Join(check(written, 3), check(deleted, 0), check(busy, weight), check(lost, 2)))
 

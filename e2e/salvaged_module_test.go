@@ -86,7 +86,7 @@ func TestAPartialSalvageWithoutATowersLayoutSealsItsWeights(t *testing.T) {
 	trainer.publisher = c.publisher("restarted")
 	write(sealsID, sealOf(2)) // and it is stopped before it has published those weights
 
-	c.mustCommand("import", rescued)
+	c.chooseForDoubtful("import", rescued, "merge")
 	rows, err := c.origin().Read(c.ctx, "tower", []uint64{0})
 	c.must(err)
 	seals, err := c.origin().Read(c.ctx, "tower", []uint64{sealsID})

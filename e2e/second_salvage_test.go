@@ -1,12 +1,9 @@
 package e2e
 
-import (
-	"fmt"
-	"testing"
-)
+import "testing"
 
 // Two salvages of one lost history are imported one after the other, and the folders of the first are gone by the second.
-func TestSalvagesOfOneHistoryAreImportedInAnyOrder(t *testing.T) {
+func TestASecondSalvageChangesNothingUnasked(t *testing.T) {
 	c := start(t, smallest())
 	trainer, ids, relays := newTrainer(c.publisher("trainer")), hundredUsers(0), c.Relays["europe"]
 	c.publishUsers(trainer, 1, ids, nil)
@@ -29,10 +26,12 @@ func TestSalvagesOfOneHistoryAreImportedInAnyOrder(t *testing.T) {
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.overrideOnceRegionsAreSafe()
 
-	for _, snapshot := range []string{older, newer, older} {
-		c.mustCommand("import", snapshot, "--doubtful", "take")
-		c.mustCommand("redelete", snapshot, "--doubtful", "take")
-	}
+	c.mustCommand("import", older)
+	c.mustCommand("redelete", older)
+	c.chooseForDoubtful("import", newer, "take")
+	c.chooseForDoubtful("redelete", newer, "take")
+	c.chooseForDoubtful("import", older, "keep")
+	c.chooseForDoubtful("redelete", older, "keep")
 	c.must(c.originHas(c.origin(), trainer, "users", ids))
 }
 
@@ -68,17 +67,13 @@ func TestAnOlderSalvageBringsBackNoRowOfATableThatANewerCopyHadDropped(t *testin
 			c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 			c.overrideOnceRegionsAreSafe()
 
-			if newerCopy == "salvage" {
-				c.mustCommand("import", newer)
-				c.mustCommand("redelete", newer)
-				c.mustCommand("import", older)
-			} else {
+			if newerCopy == "disk" {
 				c.restartOn(disks, c.Origins[0])
-				for group := range 3 {
-					c.awaitStatus(fmt.Sprintf(`aside-group-%d-\S+: it may lack rows or tables`, group))
-				}
-				c.mustCommand("import", older, "--doubtful", "keep") // the disk may not know that the drop was committed
+				newer = c.salvageReturned(c.Origins[0])
 			}
+			c.mustCommand("import", newer)
+			c.mustCommand("redelete", newer)
+			c.chooseForDoubtful("import", older, "keep")
 			c.must(c.originHas(c.origin(), trainer, "users", ids))
 		})
 	}
@@ -109,14 +104,14 @@ func TestAnOlderSalvageAddsNoRowWhoseTombstoneANewerImportHad(t *testing.T) {
 	c.overrideOnceRegionsAreSafe()
 
 	c.mustCommand("import", newer)
-	output := c.mustCommand("import", older)
+	output := c.chooseForDoubtful("import", older, "keep")
 	if err := c.originHas(c.origin(), trainer, "users", added); err != nil {
 		t.Errorf("%v:\n%s", err, output)
 	}
 	if rows := len(c.model()); rows < 160 {
 		t.Errorf("the imports have deleted rows, and left %d", rows)
 	}
-	c.mustCommand("redelete", newer)
+	c.chooseForDoubtful("redelete", newer, "take")
 	c.mustCommand("redelete", older)
 	c.must(c.originHas(c.origin(), trainer, "users", append(old, added...)))
 }

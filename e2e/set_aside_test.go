@@ -49,8 +49,15 @@ func (c cluster) awaitWellWithoutSetAsideRows() {
 	c.awaitStatus("All is well")
 }
 
-// overrideOnceRegionsAreSafe repeats the command for as long as it says that a region is setting its rows aside.
+// overrideOnceRegionsAreSafe overrides, and reopens the origin without a salvage.
 func (c cluster) overrideOnceRegionsAreSafe() {
+	c.t.Helper()
+	c.overrideWithoutReopening()
+	c.mustCommand("reopen")
+}
+
+// overrideWithoutReopening repeats the command for as long as it says that a region is setting its rows aside.
+func (c cluster) overrideWithoutReopening() {
 	c.t.Helper()
 	c.await(func() error {
 		output, err := c.command("override", "--accept-data-loss")
@@ -116,6 +123,7 @@ func TestNobodyGoesBackwardOnceTheCopiesThatWereAheadAreGone(t *testing.T) {
 	}
 	c.awaitStatus(`holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
 	for _, node := range c.Serving("europe") {
 		witness.awaitOrigins(node)
 	}
@@ -146,6 +154,7 @@ func TestAHostsFolderRemembersEnoughForItToRefuse(t *testing.T) {
 	c.publishUsers(newTrainer(c.publisher("restarted")), 3, hundredUsers(1000), nil)
 	c.awaitStatus(`a host of europe-relay-\d: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
 	witness.awaitOrigins(host)
 }
 

@@ -39,7 +39,7 @@ func TestAFencedTrainersLastDeleteDoesNotKeepAnOlderSalvagesRowsOutUnasked(t *te
 	c.publisher("trainer") // the fence
 
 	c.mustCommand("redelete", newer)
-	if output, err := c.command("import", older); err == nil || !strings.Contains(output, "50 rows were left") {
+	if output, err := c.command("import", older); err == nil || !strings.Contains(output, "100 rows were left") {
 		t.Errorf("the import did not ask: %v: %s", err, output)
 	}
 	c.mustCommand("import", older, "--doubtful", "take")

@@ -8,7 +8,6 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/node/config"
-	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
@@ -22,8 +21,8 @@ type importCommand struct {
 	Int8Layout snapshot.Int8Layout `name:"int8-layout" enum:",fbgemm,torchrec" default:"" placeholder:"LAYOUT" help:"Whose int8 rows the U8 tensors have: fbgemm or torchrec."`
 	Layout     map[string]string   `placeholder:"TABLE=FILE" help:"For a dense table's weights that have no layout: a safetensors file of the same model, or none."`
 	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
-	Doubtful   string              `enum:"ask,keep,take" default:"ask" help:"For a salvage: whether to keep the origin's row or take the salvaged one, where the origin cannot tell which is newer. Ask keeps it, and fails."`
-	Writer     string              `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
+	doubtfulFlag
+	Writer string `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
 	// Rate keeps a large import from pushing the regions past the bound. The gain was not measured. There is no limit by default,
 	// because the right one depends on what training leaves of the links. Set it when importing into a cluster that serves. No journal
 	// entry is about it: see docs/snapshots.md.
@@ -39,7 +38,7 @@ type importCommand struct {
 func (*importCommand) Help() string {
 	return "All files are checked first. Then the rows that differ from the origin's are published, under new versions, " +
 		"so importing an older export rolls back. Stop the trainer first. After an interruption, run it again. " +
-		"A salvage is merged instead: it deletes nothing, overwrites nothing newer, and the trainer may run."
+		"Of a salvage, only the rows that the origin has provably lost are published, unless --doubtful chooses more, and none is deleted."
 }
 
 func (c *importCommand) Run(ctx context.Context) (err error) {
@@ -58,7 +57,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	progress, stop := showProgress()
 	job := snapshot.Import{
 		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
-		BytesPerSecond: float64(rate) / 8, TakeDoubtful: c.Doubtful == "take", Progress: progress,
+		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), Progress: progress,
 		Open: c.openWriter, DryRun: c.DryRun,
 		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout,
 	}
@@ -112,47 +111,30 @@ func withoutRetired(all []snapshot.Outcome, count func(snapshot.Outcome) (lost, 
 	return inUse, leftOut
 }
 
-// reportSalvage fails if rows were left out that may be newer than the origin's, unless the operator has chosen that.
+// reportSalvage fails if rows were left in doubt, unless the operator has chosen that.
 func (c *importCommand) reportSalvage(outcomes []snapshot.Outcome) error {
-	columns, doubtful, deleted := newColumns(), 0, 0
+	var doubtful, conflicting, deleted int
+	columns := newColumns()
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tNEWER AT THE ORIGIN\tIN DOUBT")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Superseded, o.Doubtful)
-		doubtful, deleted = doubtful+o.Doubtful, deleted+o.Deleted+o.DoubtfulDeletes
+		doubtful += o.Doubtful
+		conflicting += o.Conflicting
+		deleted += o.Deleted + o.DoubtfulDeletes
 	}
 	if deleted > 0 {
 		fmt.Fprintf(columns, "The origin has %d rows that the salvaged copies had deleted. An import deletes nothing: run `freshet redelete %s` next.\n", deleted, c.Paths[0])
+	} else if c.demandChoice(doubtful, conflicting) == nil && !c.DryRun {
+		fmt.Fprintf(columns, "Run `freshet redelete %s` next.\n", c.Paths[0])
 	}
 	if c.DryRun {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")
 	}
-	if err := columns.Flush(); err != nil || doubtful == 0 || c.Doubtful == "keep" {
-		return err
-	}
-	return fmt.Errorf("%d rows were left as the origin has them, because it may have changed them later than the salvaged copies did: "+
-		"keep the salvage, and import it again with --doubtful take to publish them over any such change, or --doubtful keep to leave them. "+
-		"If another salvage has been imported, first salvage the folders of both together. "+
-		"If the origin was loaded from an export of the salvaged cluster, first salvage again with that export among --data, which takes the newer of each row", doubtful)
+	return errors.Join(columns.Flush(), c.demandChoice(doubtful, conflicting))
 }
 
 func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := c.markImport(ctx); err != nil {
-		return nil, err
-	}
 	return client.NewPublisher(ctx, c.Origin, c.Writer, c.dialOption)
-}
-
-// markImport tells every group that the operator has chosen its rows, so that no older ones are merged over them unasked.
-func (c *importCommand) markImport(ctx context.Context) error {
-	for {
-		mark, err := client.NewPublisher(ctx, c.Origin, ledger.ImportMark, c.dialOption)
-		if err == nil {
-			return mark.Close()
-		}
-		if !errors.Is(err, client.ErrFenced) || ctx.Err() != nil { // another import may begin at the same moment
-			return err
-		}
-	}
 }

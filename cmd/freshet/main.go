@@ -37,6 +37,7 @@ type commandLine struct {
 	Resume   resumeCommand   `cmd:"" group:"Tools:" help:"Have a restarted origin go on without the relays that it waits for."`
 	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
 	Override overrideCommand `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`
+	Reopen   reopenCommand   `cmd:"" group:"Tools:" help:"End a rescue: let trainers and regions back to the groups that an override has closed."`
 	Certs    certsCommand    `cmd:"" group:"Tools:" help:"Make or renew the certificates of a cluster's nodes and clients."`
 	Check    checkCommand    `cmd:"" group:"Tools:" help:"Check a configuration file."`
 	Plan     planCommand     `cmd:"" group:"Tools:" help:"Estimate how fresh a budget can keep a model."`

@@ -40,16 +40,17 @@ type overrideCommand struct {
 	originFlags
 	// AcceptDataLoss lets a group take publishes again without members that are gone. That gain has no figure. It is off by default
 	// because rows that only those members hold are lost. Give it when they cannot be brought back in time. See journal/rescues.md.
-	AcceptDataLoss bool  `help:"Confirm that acknowledged rows which only the absent nodes hold may be lost."`
-	Group          []int `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader, has a member whose log differs, or is behind a region."`
+	AcceptDataLoss bool     `help:"Confirm that acknowledged rows which only the absent nodes hold may be lost."`
+	Group          []int    `placeholder:"N" help:"Only this group. Otherwise every group that is without a leader, has a member whose log differs, or is behind a region."`
+	From           []string `placeholder:"NODE" help:"Where the members' logs differ, the origin node whose history goes on. Name several if none is a member of every such group."`
 
 	Timeout time.Duration `default:"30s" help:"How long to wait for nodes that are loading, or that have yet to hear each other."`
 }
 
 func (*overrideCommand) Help() string {
 	return "This is the last resort: if the absent nodes or their disks can come back, wait for them instead. " +
-		"A disk that comes back later brings back its rows, apart from those that have been published since. " +
-		"Every row of an overridden group gets a new version, and the regions go forward to what the origin has left. Restart the trainers afterwards."
+		"A disk that comes back later has its rows set aside for `freshet salvage`. Every row of an overridden group gets a new version. " +
+		"If a region may have newer rows, the group stays closed until `freshet reopen`. Restart the trainers afterwards."
 }
 
 func (c *overrideCommand) Run(ctx context.Context) error {
@@ -58,13 +59,16 @@ func (c *overrideCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	outcomes, err := client.Override(ctx, c.Origin, c.Group, c.dialOption)
+	outcomes, err := client.OverrideFrom(ctx, c.Origin, c.Group, c.From, c.dialOption)
 	for _, group := range slices.Sorted(maps.Keys(outcomes)) {
 		fmt.Printf("group %d: %s\n", group, strings.Join(outcomes[group], "; "))
 	}
 	if err == nil && len(outcomes) == 0 {
 		return errors.New("nothing was overridden: no group is behind a region, and each has a leader or has no member left: see `freshet status`. " +
 			"A group that has lost all its members needs a backup, or a new cluster that is loaded by `freshet salvage`: keep every folder")
+	}
+	if err == nil {
+		fmt.Println("If `freshet status` says that the origin is closed, salvage, import and redelete the regions' rows. Then run `freshet reopen`, and restart the trainers.")
 	}
 	return err
 }

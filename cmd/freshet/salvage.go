@@ -25,7 +25,7 @@ type salvageCommand struct {
 
 func (*salvageCommand) Help() string {
 	return "This is for when the origin's data is gone. It needs no running node, and changes nothing in the data folders. " +
-		"Each row is taken from the folder that has its newest version. `freshet import` merges the snapshot into this cluster or a new one."
+		"Each row is taken from the folder that has its newest version. `freshet import` loads the snapshot into this cluster or a new one."
 }
 
 func (c *salvageCommand) Run(ctx context.Context) error {

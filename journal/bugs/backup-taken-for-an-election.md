@@ -8,7 +8,7 @@ Then `redelete` of the second history's salvage deleted the 100 rows, which that
 **Cause.** A disk often does not know that its last publish was committed. That fix took a history which had all the rest, and then began another term, for that of a leader who was elected without the publish.
 So it held all of that history's later rows to be newer. But a restore from a backup looks the same.
 
-**Fix.** That rule is gone from [`ledger/rescued.go`](../../internal/publishing/ledger/rescued.go). Such rows are `IN DOUBT`, or `UNKNOWN TO THE SALVAGE`, as they were before it. The rows that the disk knew to be committed are still judged exactly.
+**Fix.** That rule is gone from `ledger/rescued.go`. Such rows are `IN DOUBT`, or `UNKNOWN TO THE SALVAGE`, as they were before it. The rows that the disk knew to be committed are still judged exactly.
 
 **Tests.** `TestAHistoryFromABackupDoesNotOutdateADisksLastPublish`. One case of `TestALargeRescueFromADiskIsJudgedAsASmallOneIs` asked for the rule, and now asks for doubt.
 
@@ -17,3 +17,5 @@ So it held all of that history's later rows to be newer. But a restore from a ba
 **Considered.** A term's id says whether it came after a restart. But a term enters a history only with its first version, so one more election hides that.
 
 **Tried against it.** A tester restored an origin twice, and imported the disks and relays of both lost histories in random orders, on real processes. Each live row that ended wrong was in doubt. The disks' last publishes had all been acknowledged, and no rescue was large enough to be forgotten.
+
+**Since then.** That record is gone. A salvage now [asks whenever the origin has been used](../no-guess-between-histories.md).

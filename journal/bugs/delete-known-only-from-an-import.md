@@ -7,7 +7,7 @@ Then it was restored again, and imported a host of that second history. When the
 
 **Cause.** The second history knew of the deletes only by its [record of forgotten ones](forgotten-delete-between-salvages.md). That is in no row, so no region has it, and no salvage.
 
-**Fix.** Every copy does have its history's terms. So before a group records such deletes, it begins a term whose id carries a mark ([`ledger/inherited.go`](../../internal/publishing/ledger/inherited.go)).
+**Fix.** Every copy does have its history's terms. So before a group records such deletes, it begins a term whose id carries a mark (`ledger/inherited.go`).
 A salvage with that mark after its fork counts as having forgotten deletes. The group that imports it marks its own history in turn, and puts in doubt each row that another history would add.
 In the other order of imports, `redelete` counts such a row as `UNKNOWN TO THE SALVAGE`.
 
@@ -17,3 +17,5 @@ In the other order of imports, `redelete` counts such a row as `UNKNOWN TO THE S
 
 The mark does not say which rows were deleted, so the import fails until the operator chooses, and `--doubtful take` adds the deleted rows with the others.
 To have them judged exactly, import the first history's newer salvage again beforehand. Feeding the records themselves to the regions would change the feed, its images and exports, and was not tried.
+
+**Since then.** That record is gone. A salvage now [asks whenever the origin has been used](../no-guess-between-histories.md).

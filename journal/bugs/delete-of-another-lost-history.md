@@ -8,7 +8,7 @@ It took two lost histories, and a delete whose tombstone no copy has any more.
 
 **Cause.** The second history lacks every row that the first added, deleted or not. Without the tombstone nothing says which ids its trainer deleted, and the [record of forgotten deletes](forgotten-delete-between-salvages.md) bears only on rows of its own history.
 
-**Fix.** No copy can tell that row from the others. So once a copy has been offered that may have forgotten deletes since its history parted from another, each row that the other would add is in doubt (`forgetsDeletesAfter` in [`ledger/forgotten.go`](../../internal/publishing/ledger/forgotten.go)).
+**Fix.** No copy can tell that row from the others. So once a copy has been offered that may have forgotten deletes since its history parted from another, each row that the other would add is in doubt (`forgetsDeletesAfter` in `ledger/forgotten.go`).
 The group's own forgotten deletes have that effect too. In the other order of imports, `redelete` counts the row as `UNKNOWN TO THE SALVAGE`.
 
 **Tests.** `TestARowOfOneLostHistoryStaysDeletedByAnother`. One case of `TestAnOlderCopyAddsNoRowWhoseTombstoneANewerOneHadDropped` had asked for such rows to be taken, from the same evidence.
@@ -23,3 +23,5 @@ They were all the same if the two histories had parted in an earlier term than t
 
 **Run again.** Of 150,000 random orders, four had shown this, and none does now. In one, with or without the fix, a row stayed that a third history had deleted:
 the salvage that was imported had never had the row, and its origin knew of the delete only from an import. That is [another bug](delete-known-only-from-an-import.md).
+
+**Since then.** That record is gone. A salvage now [asks whenever the origin has been used](../no-guess-between-histories.md).

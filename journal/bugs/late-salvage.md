@@ -13,15 +13,15 @@ the salvaged rows which that partition lacks are in doubt. `--doubtful take` the
 
 **Cause.** Only a row's version said that it had changed since the fork. A dropped tombstone has none, and an override gives all rows the same. The third is the [second salvage](second-salvage.md).
 
-**The first fix** had a group remember, from an override on, when it last wrote each row and when it last deleted each ([`ledger/touched.go`](../../internal/publishing/ledger/touched.go)). The guide names no choice in advance any more.
+**The first fix** had a group remember, from an override on, when it last wrote each row and when it last deleted each (`ledger/touched.go`). The guide names no choice in advance any more.
 But each record holds half a million rows, which a real model passes in seconds. With 1.8 million rows written between two overrides, `take` still put 30 of 100 rows back to older values.
 
-**The second fix** needs no record of rows ([`exporter/past.go`](../../internal/feeding/exporter/past.go)).
+**The second fix** needs no record of rows (`exporter/past.go`).
 
 1. An override never did visit the rows: the store raises their versions as they are read. Only a saved image lost the versions beneath. It now carries them, and a rescue goes by those.
    An image that is saved while an override is applied leaves that override to the log.
 2. After an override, the origin keeps a partition's tombstones until they take a sixteenth as much memory as its rows. It also remembers the newest that it has really dropped, which a second override used to hide.
-3. Of a rescue whose rows it has forgotten, a group still remembers how far the copy had got ([`ledger/rescued.go`](../../internal/publishing/ledger/rescued.go)). A row from beyond there is taken.
+3. Of a rescue whose rows it has forgotten, a group still remembers how far the copy had got (`ledger/rescued.go`). A row from beyond there is taken.
    So after an origin disk, which had every change up to there, `keep` is right for the rest. After a region, salvage its folders together with the later ones.
 
 **The third fix** is for a disk whose log ended in entries that were never committed. No later history leads through those, so part 3 took no row at all after such a disk.
@@ -51,3 +51,5 @@ It does not know those ids until the salvage comes, nor whether one ever will, a
 
 - A Bloom filter of deleted keys only moves the limit. It can show that a row was not deleted, but never that it was, so a deleted row stays in doubt. Once it is full, all do. It was not built.
 - The origin could keep every tombstone until the operator says that nothing will come back, and refuse deletes when its room is full. That stops a trainer for the sake of a region that may never return. It was not built either.
+
+**Since then.** That record is gone. A salvage now [asks whenever the origin has been used](../no-guess-between-histories.md).

@@ -7,7 +7,7 @@ The same went for an origin disk that returned after the regions' salvage.
 
 **Cause.** A rescue gives a row a new version. The origin remembered that it came from a rescue, but not the version that it had in the lost history.
 
-**Fix.** Before each rescue the leader logs those versions, and the terms of the history that they are from ([`ledger/rescued.go`](../../internal/publishing/ledger/rescued.go)). If a later salvage or merge is of the same history, its row is
+**Fix.** Before each rescue the leader logs those versions, and the terms of the history that they are from (`ledger/rescued.go`). If a later salvage or merge is of the same history, its row is
 `NEWER AT THE ORIGIN` if it is the older of the two, whatever `--doubtful` says. If it is the newer it is published, unless the row may have been written since. Deletes are judged alike. Those that had left no tombstone [were missed at first](forgotten-delete-between-salvages.md).
 
 **Tests.** `TestASecondSalvageIsJudgedAgainstTheFirst`, `TestARescuedRowIsComparedByTheVersionThatItHadWhenItWasLost`, and with real processes `TestSalvagesOfOneHistoryAreImportedInAnyOrder`.
@@ -19,3 +19,5 @@ An earlier release skips the entry, and the new part of the image.
 The import then fails, and says to salvage all the folders together. So the guide still says to keep them while a region may come back. A returning disk leaves no folder to keep, but it had every change up to its last, so `keep` is [mostly](late-salvage.md) right for the rows that it leaves in doubt.
 
 **Not built.** `salvage` could merge an earlier salvage. But an operator who has deleted the folders has usually deleted that too, and a returning disk is merged with no operator at all.
+
+**Since then.** That record is gone. A salvage now [asks whenever the origin has been used](../no-guess-between-histories.md).

@@ -444,7 +444,9 @@ type PlanOverrideRequest struct {
 	// Empty means all.
 	Groups []uint32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// The origin nodes that answer the caller. This node waits until they answer it too.
-	Reached       []string `protobuf:"bytes,2,rep,name=reached,proto3" json:"reached,omitempty"`
+	Reached []string `protobuf:"bytes,2,rep,name=reached,proto3" json:"reached,omitempty"`
+	// Where members' logs differ, the history of the first of these nodes that is a member goes on.
+	From          []string `protobuf:"bytes,3,rep,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,13 @@ func (x *PlanOverrideRequest) GetGroups() []uint32 {
 func (x *PlanOverrideRequest) GetReached() []string {
 	if x != nil {
 		return x.Reached
+	}
+	return nil
+}
+
+func (x *PlanOverrideRequest) GetFrom() []string {
+	if x != nil {
+		return x.From
 	}
 	return nil
 }
@@ -545,11 +554,8 @@ type OverridePlan struct {
 	Waiting string `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The node leads the group, so no other may be told to act.
 	Leading bool `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
-	// The group's members are of two histories, and only one has followed the last override. gone_on says that
-	// the other has taken publishes since. gives_up says that it has not, so that it would be given up.
-	// If one group has gone on, leave those that would be given up to the operator too.
-	GoneOn        bool `protobuf:"varint,4,opt,name=gone_on,json=goneOn,proto3" json:"gone_on,omitempty"`
-	GivesUp       bool `protobuf:"varint,5,opt,name=gives_up,json=givesUp,proto3" json:"gives_up,omitempty"`
+	// Members' logs differ, and the request chooses none of them. Waiting says how to. Let no group act until it does.
+	NeedsChoice   bool `protobuf:"varint,6,opt,name=needs_choice,json=needsChoice,proto3" json:"needs_choice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,16 +611,9 @@ func (x *OverridePlan) GetLeading() bool {
 	return false
 }
 
-func (x *OverridePlan) GetGoneOn() bool {
+func (x *OverridePlan) GetNeedsChoice() bool {
 	if x != nil {
-		return x.GoneOn
-	}
-	return false
-}
-
-func (x *OverridePlan) GetGivesUp() bool {
-	if x != nil {
-		return x.GivesUp
+		return x.NeedsChoice
 	}
 	return false
 }
@@ -627,6 +626,7 @@ type OverrideRequest struct {
 	Groups []uint32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// As in PlanOverrideRequest.
 	Reached       []string `protobuf:"bytes,10,rep,name=reached,proto3" json:"reached,omitempty"`
+	From          []string `protobuf:"bytes,11,rep,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +678,13 @@ func (x *OverrideRequest) GetGroups() []uint32 {
 func (x *OverrideRequest) GetReached() []string {
 	if x != nil {
 		return x.Reached
+	}
+	return nil
+}
+
+func (x *OverrideRequest) GetFrom() []string {
+	if x != nil {
+		return x.From
 	}
 	return nil
 }
@@ -857,27 +864,28 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\x10GroupReplacement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"G\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"[\n" +
 	"\x13PlanOverrideRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
-	"\areached\x18\x02 \x03(\tR\areached\"\xad\x01\n" +
+	"\areached\x18\x02 \x03(\tR\areached\x12\x12\n" +
+	"\x04from\x18\x03 \x03(\tR\x04from\"\xad\x01\n" +
 	"\x14PlanOverrideResponse\x12A\n" +
 	"\x05plans\x18\x01 \x03(\v2+.freshet.v1.PlanOverrideResponse.PlansEntryR\x05plans\x1aR\n" +
 	"\n" +
 	"PlansEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.freshet.v1.OverridePlanR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.freshet.v1.OverridePlanR\x05value:\x028\x01\"\x89\x01\n" +
 	"\fOverridePlan\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\x12\x17\n" +
-	"\agone_on\x18\x04 \x01(\bR\x06goneOn\x12\x19\n" +
-	"\bgives_up\x18\x05 \x01(\bR\agivesUp\"m\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\x12!\n" +
+	"\fneeds_choice\x18\x06 \x01(\bR\vneedsChoiceJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x81\x01\n" +
 	"\x0fOverrideRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +
 	"\areached\x18\n" +
-	" \x03(\tR\areached\"\x97\x01\n" +
+	" \x03(\tR\areached\x12\x12\n" +
+	"\x04from\x18\v \x03(\tR\x04from\"\x97\x01\n" +
 	"\x10OverrideResponse\x12F\n" +
 	"\boutcomes\x18\x01 \x03(\v2*.freshet.v1.OverrideResponse.OutcomesEntryR\boutcomes\x1a;\n" +
 	"\rOutcomesEntry\x12\x10\n" +

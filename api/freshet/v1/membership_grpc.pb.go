@@ -46,8 +46,8 @@ type MembershipServiceClient interface {
 	// then call Override for a group only if exactly one node would act.
 	PlanOverride(ctx context.Context, in *PlanOverrideRequest, opts ...grpc.CallOption) (*PlanOverrideResponse, error)
 	// Override has groups go on from this node's log: those that are without a leader, if
-	// it has the best log of the nodes that are up, and those that it leads, if a member's
-	// log differs. Acknowledged rows that only other nodes hold are missing until those return.
+	// it has the best log of the nodes that are up, and those that it leads, if a member's log
+	// differs. Acknowledged rows that only other nodes hold are missing until they are salvaged.
 	Override(ctx context.Context, in *OverrideRequest, opts ...grpc.CallOption) (*OverrideResponse, error)
 	// AcceptLoss is Override for the groups that this node leads, and that feed some
 	// region no rows because it holds publishes which they have lost, as after a
@@ -145,8 +145,8 @@ type MembershipServiceServer interface {
 	// then call Override for a group only if exactly one node would act.
 	PlanOverride(context.Context, *PlanOverrideRequest) (*PlanOverrideResponse, error)
 	// Override has groups go on from this node's log: those that are without a leader, if
-	// it has the best log of the nodes that are up, and those that it leads, if a member's
-	// log differs. Acknowledged rows that only other nodes hold are missing until those return.
+	// it has the best log of the nodes that are up, and those that it leads, if a member's log
+	// differs. Acknowledged rows that only other nodes hold are missing until they are salvaged.
 	Override(context.Context, *OverrideRequest) (*OverrideResponse, error)
 	// AcceptLoss is Override for the groups that this node leads, and that feed some
 	// region no rows because it holds publishes which they have lost, as after a

@@ -22,6 +22,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Doubtful says which of the rows in doubt to publish.
+type RescueRequest_Doubtful int32
+
+const (
+	// None.
+	RescueRequest_DOUBTFUL_UNSPECIFIED RescueRequest_Doubtful = 0
+	// Those that the group has not changed since it parted from the salvaged copies.
+	RescueRequest_DOUBTFUL_MERGE RescueRequest_Doubtful = 1
+	// All.
+	RescueRequest_DOUBTFUL_TAKE RescueRequest_Doubtful = 2
+)
+
+// Enum value maps for RescueRequest_Doubtful.
+var (
+	RescueRequest_Doubtful_name = map[int32]string{
+		0: "DOUBTFUL_UNSPECIFIED",
+		1: "DOUBTFUL_MERGE",
+		2: "DOUBTFUL_TAKE",
+	}
+	RescueRequest_Doubtful_value = map[string]int32{
+		"DOUBTFUL_UNSPECIFIED": 0,
+		"DOUBTFUL_MERGE":       1,
+		"DOUBTFUL_TAKE":        2,
+	}
+)
+
+func (x RescueRequest_Doubtful) Enum() *RescueRequest_Doubtful {
+	p := new(RescueRequest_Doubtful)
+	*p = x
+	return p
+}
+
+func (x RescueRequest_Doubtful) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RescueRequest_Doubtful) Descriptor() protoreflect.EnumDescriptor {
+	return file_freshet_v1_table_proto_enumTypes[0].Descriptor()
+}
+
+func (RescueRequest_Doubtful) Type() protoreflect.EnumType {
+	return &file_freshet_v1_table_proto_enumTypes[0]
+}
+
+func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
+func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type ListTablesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -385,36 +438,25 @@ type RescueRequest struct {
 	Values []byte `protobuf:"bytes,5,opt,name=values,proto3" json:"values,omitempty"`
 	// Rows that the lost history had deleted. `freshet import` only counts those.
 	Deletes []uint64 `protobuf:"fixed64,10,rep,packed,name=deletes,proto3" json:"deletes,omitempty"`
-	// The rows are from a member's log, and may never have been published.
-	// They are in doubt if a writer has been fenced since, with no override.
-	FromLog bool `protobuf:"varint,11,opt,name=from_log,json=fromLog,proto3" json:"from_log,omitempty"`
-	// Unless it is zero, rows of this version or later come from entries that may not have been committed.
-	// They are in doubt if a writer has been fenced since, other than by an override.
-	UnsureFrom uint64 `protobuf:"fixed64,12,opt,name=unsure_from,json=unsureFrom,proto3" json:"unsure_from,omitempty"`
-	// The rows were read from a log without its checkpoint. Those from unsure_from on are always in doubt.
+	// The same in all requests of one salvage, and in no other's. A request with no rows only records it.
+	SalvageId uint64 `protobuf:"fixed64,19,opt,name=salvage_id,json=salvageId,proto3" json:"salvage_id,omitempty"`
+	// The rows were read from a log without its checkpoint, so all that differ are in doubt.
 	Guessed bool `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
-	// The salvaged copies have no tombstones for the deletes. They only lack those rows, at the given versions.
-	Absent bool `protobuf:"varint,14,opt,name=absent,proto3" json:"absent,omitempty"`
 	// The history that the salvaged copies had followed, oldest first, and the
 	// highest version that they had of it. Both are empty for another cluster's rows.
 	Terms   []*RescueRequest_Term `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
 	Highest uint64                `protobuf:"fixed64,7,opt,name=highest,proto3" json:"highest,omitempty"`
-	// Publish the doubtful rows too.
-	TakeDoubtful bool `protobuf:"varint,8,opt,name=take_doubtful,json=takeDoubtful,proto3" json:"take_doubtful,omitempty"`
+	// The version that the last override of that history gave to all rows, or 0.
+	Restamped uint64                 `protobuf:"fixed64,17,opt,name=restamped,proto3" json:"restamped,omitempty"`
+	Doubtful  RescueRequest_Doubtful `protobuf:"varint,20,opt,name=doubtful,proto3,enum=freshet.v1.RescueRequest_Doubtful" json:"doubtful,omitempty"`
 	// Only count.
 	DryRun bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
-	// versions, that of each term's id and after, highest, unsure_from, and 0 or 1 for each of from_log, guessed, take_doubtful, dry_run and absent.
+	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed and dry_run.
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
-	Checksum uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// A request that has this has no rows. An origin of an earlier release ignores it.
-	Forgotten *RescueRequest_Forgotten `protobuf:"bytes,16,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	// The version that the last override of the salvaged copies' history gave to all rows, or 0.
-	Restamped uint64 `protobuf:"fixed64,17,opt,name=restamped,proto3" json:"restamped,omitempty"`
-	// The XXH3 of the request's checksum and restamped, as little-endian words. It is 0 if either is.
-	RestampedChecksum uint64 `protobuf:"fixed64,18,opt,name=restamped_checksum,json=restampedChecksum,proto3" json:"restamped_checksum,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RescueRequest) Reset() {
@@ -489,16 +531,9 @@ func (x *RescueRequest) GetDeletes() []uint64 {
 	return nil
 }
 
-func (x *RescueRequest) GetFromLog() bool {
+func (x *RescueRequest) GetSalvageId() uint64 {
 	if x != nil {
-		return x.FromLog
-	}
-	return false
-}
-
-func (x *RescueRequest) GetUnsureFrom() uint64 {
-	if x != nil {
-		return x.UnsureFrom
+		return x.SalvageId
 	}
 	return 0
 }
@@ -506,13 +541,6 @@ func (x *RescueRequest) GetUnsureFrom() uint64 {
 func (x *RescueRequest) GetGuessed() bool {
 	if x != nil {
 		return x.Guessed
-	}
-	return false
-}
-
-func (x *RescueRequest) GetAbsent() bool {
-	if x != nil {
-		return x.Absent
 	}
 	return false
 }
@@ -531,11 +559,18 @@ func (x *RescueRequest) GetHighest() uint64 {
 	return 0
 }
 
-func (x *RescueRequest) GetTakeDoubtful() bool {
+func (x *RescueRequest) GetRestamped() uint64 {
 	if x != nil {
-		return x.TakeDoubtful
+		return x.Restamped
 	}
-	return false
+	return 0
+}
+
+func (x *RescueRequest) GetDoubtful() RescueRequest_Doubtful {
+	if x != nil {
+		return x.Doubtful
+	}
+	return RescueRequest_DOUBTFUL_UNSPECIFIED
 }
 
 func (x *RescueRequest) GetDryRun() bool {
@@ -552,27 +587,6 @@ func (x *RescueRequest) GetChecksum() uint64 {
 	return 0
 }
 
-func (x *RescueRequest) GetForgotten() *RescueRequest_Forgotten {
-	if x != nil {
-		return x.Forgotten
-	}
-	return nil
-}
-
-func (x *RescueRequest) GetRestamped() uint64 {
-	if x != nil {
-		return x.Restamped
-	}
-	return 0
-}
-
-func (x *RescueRequest) GetRestampedChecksum() uint64 {
-	if x != nil {
-		return x.RestampedChecksum
-	}
-	return 0
-}
-
 // RescueResponse counts the rows by what became of them.
 type RescueResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -582,12 +596,12 @@ type RescueResponse struct {
 	Changed uint64 `protobuf:"varint,2,opt,name=changed,proto3" json:"changed,omitempty"`
 	Added   uint64 `protobuf:"varint,3,opt,name=added,proto3" json:"added,omitempty"`
 	Deleted uint64 `protobuf:"varint,6,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// Left out, because the group has written or deleted the row since.
+	// Left out, because the group has had that state of the row, and has changed it since.
 	Superseded uint64 `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// Left out, because the group cannot tell which state is newer.
 	Doubtful uint64 `protobuf:"varint,5,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
-	// Those of unchanged that were published all the same, since the lost history had changed them back.
-	ChangedBack   uint64 `protobuf:"varint,7,opt,name=changed_back,json=changedBack,proto3" json:"changed_back,omitempty"`
+	// Those of doubtful that both may have changed. DOUBTFUL_MERGE publishes the others.
+	Conflicting   uint64 `protobuf:"varint,8,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,11 +678,99 @@ func (x *RescueResponse) GetDoubtful() uint64 {
 	return 0
 }
 
-func (x *RescueResponse) GetChangedBack() uint64 {
+func (x *RescueResponse) GetConflicting() uint64 {
 	if x != nil {
-		return x.ChangedBack
+		return x.Conflicting
 	}
 	return 0
+}
+
+type ReopenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenRequest) Reset() {
+	*x = ReopenRequest{}
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenRequest) ProtoMessage() {}
+
+func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
+func (*ReopenRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReopenRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+type ReopenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WasClosed     bool                   `protobuf:"varint,1,opt,name=was_closed,json=wasClosed,proto3" json:"was_closed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenResponse) Reset() {
+	*x = ReopenResponse{}
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenResponse) ProtoMessage() {}
+
+func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
+func (*ReopenResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReopenResponse) GetWasClosed() bool {
+	if x != nil {
+		return x.WasClosed
+	}
+	return false
 }
 
 type ExplainRequest struct {
@@ -681,7 +783,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +795,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +808,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -735,7 +837,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +849,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +862,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -797,7 +899,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +911,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +924,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holding) GetNode() string {
@@ -866,7 +968,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +980,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +993,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -948,7 +1050,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1062,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,79 +1088,6 @@ func (x *RescueRequest_Term) GetId() uint64 {
 func (x *RescueRequest_Term) GetAfter() uint64 {
 	if x != nil {
 		return x.After
-	}
-	return 0
-}
-
-// Forgotten says that every row which the salvaged copies had, of the table in one partition, has been offered.
-type RescueRequest_Forgotten struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// A row of this version or an earlier one, which the copies lacked, had been deleted. No older copy may bring it back.
-	// For another cluster's rows it is the last delete that the copies knew of, and such rows are only put in doubt.
-	UpTo uint64 `protobuf:"fixed64,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
-	// No row was left in doubt. Otherwise an older copy's rows are in doubt too.
-	Settled bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
-	// The XXH3 of these little-endian words: the request's checksum, partition, up_to, and 0 or 1 for settled.
-	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RescueRequest_Forgotten) Reset() {
-	*x = RescueRequest_Forgotten{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RescueRequest_Forgotten) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RescueRequest_Forgotten) ProtoMessage() {}
-
-func (x *RescueRequest_Forgotten) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RescueRequest_Forgotten.ProtoReflect.Descriptor instead.
-func (*RescueRequest_Forgotten) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6, 1}
-}
-
-func (x *RescueRequest_Forgotten) GetPartition() uint32 {
-	if x != nil {
-		return x.Partition
-	}
-	return 0
-}
-
-func (x *RescueRequest_Forgotten) GetUpTo() uint64 {
-	if x != nil {
-		return x.UpTo
-	}
-	return 0
-}
-
-func (x *RescueRequest_Forgotten) GetSettled() bool {
-	if x != nil {
-		return x.Settled
-	}
-	return false
-}
-
-func (x *RescueRequest_Forgotten) GetChecksum() uint64 {
-	if x != nil {
-		return x.Checksum
 	}
 	return 0
 }
@@ -1091,7 +1120,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\xe7\x05\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\xd6\x04\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1099,28 +1128,23 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x16\n" +
 	"\x06values\x18\x05 \x01(\fR\x06values\x12\x18\n" +
 	"\adeletes\x18\n" +
-	" \x03(\x06R\adeletes\x12\x19\n" +
-	"\bfrom_log\x18\v \x01(\bR\afromLog\x12\x1f\n" +
-	"\vunsure_from\x18\f \x01(\x06R\n" +
-	"unsureFrom\x12\x18\n" +
-	"\aguessed\x18\r \x01(\bR\aguessed\x12\x16\n" +
-	"\x06absent\x18\x0e \x01(\bR\x06absent\x124\n" +
+	" \x03(\x06R\adeletes\x12\x1d\n" +
+	"\n" +
+	"salvage_id\x18\x13 \x01(\x06R\tsalvageId\x12\x18\n" +
+	"\aguessed\x18\r \x01(\bR\aguessed\x124\n" +
 	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
-	"\ahighest\x18\a \x01(\x06R\ahighest\x12#\n" +
-	"\rtake_doubtful\x18\b \x01(\bR\ftakeDoubtful\x12\x17\n" +
+	"\ahighest\x18\a \x01(\x06R\ahighest\x12\x1c\n" +
+	"\trestamped\x18\x11 \x01(\x06R\trestamped\x12>\n" +
+	"\bdoubtful\x18\x14 \x01(\x0e2\".freshet.v1.RescueRequest.DoubtfulR\bdoubtful\x12\x17\n" +
 	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x12A\n" +
-	"\tforgotten\x18\x10 \x01(\v2#.freshet.v1.RescueRequest.ForgottenR\tforgotten\x12\x1c\n" +
-	"\trestamped\x18\x11 \x01(\x06R\trestamped\x12-\n" +
-	"\x12restamped_checksum\x18\x12 \x01(\x06R\x11restampedChecksum\x1a,\n" +
+	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x1a,\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x06R\x05after\x1at\n" +
-	"\tForgotten\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x13\n" +
-	"\x05up_to\x18\x02 \x01(\x06R\x04upTo\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xd7\x01\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\"K\n" +
+	"\bDoubtful\x12\x18\n" +
+	"\x14DOUBTFUL_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eDOUBTFUL_MERGE\x10\x01\x12\x11\n" +
+	"\rDOUBTFUL_TAKE\x10\x02J\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\xdc\x01\n" +
 	"\x0eRescueResponse\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\x04R\tunchanged\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x14\n" +
@@ -1129,8 +1153,13 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x04 \x01(\x04R\n" +
 	"superseded\x12\x1a\n" +
-	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\x12!\n" +
-	"\fchanged_back\x18\a \x01(\x04R\vchangedBack\"6\n" +
+	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\x12 \n" +
+	"\vconflicting\x18\b \x01(\x04R\vconflictingJ\x04\b\a\x10\b\"%\n" +
+	"\rReopenRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\"/\n" +
+	"\x0eReopenResponse\x12\x1d\n" +
+	"\n" +
+	"was_closed\x18\x01 \x01(\bR\twasClosed\"6\n" +
 	"\x0eExplainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\x91\x01\n" +
@@ -1148,13 +1177,14 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1b\n" +
 	"\tqueued_at\x18\x05 \x01(\tR\bqueuedAt\x120\n" +
-	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\xd6\x02\n" +
+	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\x97\x03\n" +
 	"\fTableService\x12K\n" +
 	"\n" +
 	"ListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x129\n" +
 	"\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x129\n" +
 	"\x04Drop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n" +
-	"\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12B\n" +
+	"\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12?\n" +
+	"\x06Reopen\x12\x19.freshet.v1.ReopenRequest\x1a\x1a.freshet.v1.ReopenResponse\x12B\n" +
 	"\aExplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
 var (
@@ -1169,46 +1199,51 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_table_proto_rawDescData
 }
 
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_freshet_v1_table_proto_goTypes = []any{
-	(*ListTablesRequest)(nil),       // 0: freshet.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),      // 1: freshet.v1.ListTablesResponse
-	(*ListRequest)(nil),             // 2: freshet.v1.ListRequest
-	(*ListResponse)(nil),            // 3: freshet.v1.ListResponse
-	(*DropRequest)(nil),             // 4: freshet.v1.DropRequest
-	(*DropResponse)(nil),            // 5: freshet.v1.DropResponse
-	(*RescueRequest)(nil),           // 6: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),          // 7: freshet.v1.RescueResponse
-	(*ExplainRequest)(nil),          // 8: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),         // 9: freshet.v1.ExplainResponse
-	(*Holding)(nil),                 // 10: freshet.v1.Holding
-	(*RegionHolding)(nil),           // 11: freshet.v1.RegionHolding
-	(*RescueRequest_Term)(nil),      // 12: freshet.v1.RescueRequest.Term
-	(*RescueRequest_Forgotten)(nil), // 13: freshet.v1.RescueRequest.Forgotten
-	(*Table)(nil),                   // 14: freshet.v1.Table
-	(*durationpb.Duration)(nil),     // 15: google.protobuf.Duration
+	(RescueRequest_Doubtful)(0), // 0: freshet.v1.RescueRequest.Doubtful
+	(*ListTablesRequest)(nil),   // 1: freshet.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),  // 2: freshet.v1.ListTablesResponse
+	(*ListRequest)(nil),         // 3: freshet.v1.ListRequest
+	(*ListResponse)(nil),        // 4: freshet.v1.ListResponse
+	(*DropRequest)(nil),         // 5: freshet.v1.DropRequest
+	(*DropResponse)(nil),        // 6: freshet.v1.DropResponse
+	(*RescueRequest)(nil),       // 7: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),      // 8: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),       // 9: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),      // 10: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),      // 11: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),     // 12: freshet.v1.ExplainResponse
+	(*Holding)(nil),             // 13: freshet.v1.Holding
+	(*RegionHolding)(nil),       // 14: freshet.v1.RegionHolding
+	(*RescueRequest_Term)(nil),  // 15: freshet.v1.RescueRequest.Term
+	(*Table)(nil),               // 16: freshet.v1.Table
+	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	14, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
-	12, // 1: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	12, // 2: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	13, // 3: freshet.v1.RescueRequest.forgotten:type_name -> freshet.v1.RescueRequest.Forgotten
-	10, // 4: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	11, // 5: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	10, // 6: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	15, // 7: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	0,  // 8: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	2,  // 9: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	4,  // 10: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	6,  // 11: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	8,  // 12: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	1,  // 13: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	3,  // 14: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	5,  // 15: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	7,  // 16: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	9,  // 17: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
+	16, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	15, // 1: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	15, // 2: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	0,  // 3: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
+	13, // 4: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	14, // 5: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	13, // 6: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	17, // 7: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	1,  // 8: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	3,  // 9: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	5,  // 10: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	7,  // 11: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	9,  // 12: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	11, // 13: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 14: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	4,  // 15: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	6,  // 16: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	8,  // 17: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	10, // 18: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	12, // 19: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1225,13 +1260,14 @@ func file_freshet_v1_table_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   14,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_freshet_v1_table_proto_goTypes,
 		DependencyIndexes: file_freshet_v1_table_proto_depIdxs,
+		EnumInfos:         file_freshet_v1_table_proto_enumTypes,
 		MessageInfos:      file_freshet_v1_table_proto_msgTypes,
 	}.Build()
 	File_freshet_v1_table_proto = out.File

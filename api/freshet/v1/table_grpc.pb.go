@@ -23,6 +23,7 @@ const (
 	TableService_List_FullMethodName       = "/freshet.v1.TableService/List"
 	TableService_Drop_FullMethodName       = "/freshet.v1.TableService/Drop"
 	TableService_Rescue_FullMethodName     = "/freshet.v1.TableService/Rescue"
+	TableService_Reopen_FullMethodName     = "/freshet.v1.TableService/Reopen"
 	TableService_Explain_FullMethodName    = "/freshet.v1.TableService/Explain"
 )
 
@@ -43,10 +44,12 @@ type TableServiceClient interface {
 	// Drop deletes all of a table's rows in one group, under one version. It fails
 	// with FAILED_PRECONDITION unless the leader's configuration says that the table is retired.
 	Drop(ctx context.Context, in *DropRequest, opts ...grpc.CallOption) (*DropResponse, error)
-	// Rescue offers one group rows that were salvaged from data folders. The group
-	// publishes those that it can prove newer than its own, and touches no other row.
-	// Trainers may publish meanwhile. It is safe to send again.
+	// Rescue offers one group rows that were salvaged from data folders. The group publishes those
+	// that it has lost, if nobody has used it since it lost them. Otherwise they are in doubt, and
+	// it publishes only those that the request chooses. It is safe to send again.
 	Rescue(ctx context.Context, in *RescueRequest, opts ...grpc.CallOption) (*RescueResponse, error)
+	// Reopen has a group that an override has closed open writers and feed the regions again.
+	Reopen(ctx context.Context, in *ReopenRequest, opts ...grpc.CallOption) (*ReopenResponse, error)
 	// Explain asks each region's relays what they hold of one row. The questions
 	// and answers travel on the feeds' connections, and so within the budgets.
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*ExplainResponse, error)
@@ -100,6 +103,16 @@ func (c *tableServiceClient) Rescue(ctx context.Context, in *RescueRequest, opts
 	return out, nil
 }
 
+func (c *tableServiceClient) Reopen(ctx context.Context, in *ReopenRequest, opts ...grpc.CallOption) (*ReopenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReopenResponse)
+	err := c.cc.Invoke(ctx, TableService_Reopen_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tableServiceClient) Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*ExplainResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ExplainResponse)
@@ -127,10 +140,12 @@ type TableServiceServer interface {
 	// Drop deletes all of a table's rows in one group, under one version. It fails
 	// with FAILED_PRECONDITION unless the leader's configuration says that the table is retired.
 	Drop(context.Context, *DropRequest) (*DropResponse, error)
-	// Rescue offers one group rows that were salvaged from data folders. The group
-	// publishes those that it can prove newer than its own, and touches no other row.
-	// Trainers may publish meanwhile. It is safe to send again.
+	// Rescue offers one group rows that were salvaged from data folders. The group publishes those
+	// that it has lost, if nobody has used it since it lost them. Otherwise they are in doubt, and
+	// it publishes only those that the request chooses. It is safe to send again.
 	Rescue(context.Context, *RescueRequest) (*RescueResponse, error)
+	// Reopen has a group that an override has closed open writers and feed the regions again.
+	Reopen(context.Context, *ReopenRequest) (*ReopenResponse, error)
 	// Explain asks each region's relays what they hold of one row. The questions
 	// and answers travel on the feeds' connections, and so within the budgets.
 	Explain(context.Context, *ExplainRequest) (*ExplainResponse, error)
@@ -155,6 +170,9 @@ func (UnimplementedTableServiceServer) Drop(context.Context, *DropRequest) (*Dro
 }
 func (UnimplementedTableServiceServer) Rescue(context.Context, *RescueRequest) (*RescueResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rescue not implemented")
+}
+func (UnimplementedTableServiceServer) Reopen(context.Context, *ReopenRequest) (*ReopenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Reopen not implemented")
 }
 func (UnimplementedTableServiceServer) Explain(context.Context, *ExplainRequest) (*ExplainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Explain not implemented")
@@ -252,6 +270,24 @@ func _TableService_Rescue_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TableService_Reopen_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReopenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableServiceServer).Reopen(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableService_Reopen_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableServiceServer).Reopen(ctx, req.(*ReopenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TableService_Explain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ExplainRequest)
 	if err := dec(in); err != nil {
@@ -292,6 +328,10 @@ var TableService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Rescue",
 			Handler:    _TableService_Rescue_Handler,
+		},
+		{
+			MethodName: "Reopen",
+			Handler:    _TableService_Reopen_Handler,
 		},
 		{
 			MethodName: "Explain",

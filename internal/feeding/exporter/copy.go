@@ -40,7 +40,6 @@ type Copy struct {
 
 func newCopy(now time.Duration, node *Node, base *replica.Copy) *Copy {
 	c := &Copy{Copy: base, node: node, trackedSince: now}
-	c.SparesTombstones = sparesTombstones
 	c.regions = addRegions(&c.Contents, node.options.Regions)
 	return c
 }

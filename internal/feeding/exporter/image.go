@@ -17,7 +17,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
-// An origin's image is the copy's rows, followed by what each region lacks and by what overrides have hidden, as wire.Backlog messages.
+// An origin's image is the copy's rows, followed by what each region lacks, as wire.Backlog messages.
 
 // Save writes an image while rows go on changing, and returns its frontier.
 func (c *Copy) Save(w io.Writer) (row.Version, error) {
@@ -35,9 +35,6 @@ func (c *Copy) Save(w io.Writer) (row.Version, error) {
 			err = c.saveBacklog(w, region, trackedFrom[i])
 		}
 	}
-	if err == nil {
-		err = c.savePast(w, rows)
-	}
 	return frontier, err
 }
 
@@ -48,7 +45,6 @@ func (c *Copy) Load(now time.Duration, from io.Reader) error {
 	if err != nil {
 		return err
 	}
-	rows.Swept = rows.Horizon // unless the image knows better
 	loaded := c.NewContents(rows)
 	states := addRegions(&loaded, c.node.options.Regions)
 	if err := loadBacklogs(r, &loaded, states); err != nil {
@@ -97,9 +93,7 @@ func loadBacklogs(r *bufio.Reader, contents *replica.Contents, states regionStat
 		case err != nil:
 			return fmt.Errorf("read a partition's backlog: %w", err)
 		}
-		if backlog.Past != nil {
-			loadPast(contents.Partition.Rows, backlog.Past)
-		} else if region := contents.Region(backlog.Region); region != nil {
+		if region := contents.Region(backlog.Region); region != nil {
 			unsaved = slices.DeleteFunc(unsaved, func(other *replica.RegionFeed) bool { return other == region })
 			states.of(region).trackedFrom = row.Version(backlog.TrackedFrom)
 			if err := region.Feed.LoadBacklog(backlog.Entries); err != nil {

@@ -24,8 +24,6 @@ type Copy struct {
 	ID      partition.ID
 	Log     *slog.Logger
 	Policy  Policy
-	// SparesTombstones, if set, says whether the rows must keep all their tombstones for now, however old.
-	SparesTombstones func(*rowset.Set) bool
 
 	// remoteTurn is held around the lock for the work of sessions with other sites. During a comparison each of those
 	// wants the lock all the time, for milliseconds. So a commit or a lookup waits for one of them, and not for each in turn.

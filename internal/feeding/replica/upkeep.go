@@ -64,9 +64,6 @@ func (c *Copy) sweepTombstones(now time.Duration) {
 		return
 	}
 	upTo := min(c.upkeep.durable, c.versionOlderThan(now, 2*c.Bound()))
-	if c.SparesTombstones != nil && c.SparesTombstones(c.Partition.Rows) {
-		upTo = 0
-	}
 	table, keys := c.upkeep.sweep.Next(c.Partition.Rows, sweptRows, func(table *rowset.Table) bool { return upTo > 0 && table.Tombstones() > 0 })
 	if table == nil {
 		c.upkeep.nextSweep = now + c.Options.Target/2

@@ -3581,9 +3581,7 @@ type Backlog struct {
 	// The feed had seen every change above this version.
 	TrackedFrom uint64 `protobuf:"varint,2,opt,name=tracked_from,json=trackedFrom,proto3" json:"tracked_from,omitempty"`
 	// As feed.SaveBacklog packs them.
-	Entries []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
-	// A message that has this has nothing else.
-	Past          *Past `protobuf:"bytes,5,opt,name=past,proto3" json:"past,omitempty"`
+	Entries       []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3637,76 +3635,6 @@ func (x *Backlog) GetEntries() []byte {
 		return x.Entries
 	}
 	return nil
-}
-
-func (x *Backlog) GetPast() *Past {
-	if x != nil {
-		return x.Past
-	}
-	return nil
-}
-
-// Past is part of what overrides have hidden in an origin's rows; see exporter/past.go.
-type Past struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
-	// Each row's key and the version that it was written at, in 8 bytes each.
-	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	// The version of the newest tombstone that has been dropped. Only the message that names no table has it.
-	Swept         uint64 `protobuf:"varint,3,opt,name=swept,proto3" json:"swept,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Past) Reset() {
-	*x = Past{}
-	mi := &file_wire_proto_msgTypes[43]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Past) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Past) ProtoMessage() {}
-
-func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[43]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Past.ProtoReflect.Descriptor instead.
-func (*Past) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{43}
-}
-
-func (x *Past) GetTable() uint64 {
-	if x != nil {
-		return x.Table
-	}
-	return 0
-}
-
-func (x *Past) GetRows() []byte {
-	if x != nil {
-		return x.Rows
-	}
-	return nil
-}
-
-func (x *Past) GetSwept() uint64 {
-	if x != nil {
-		return x.Swept
-	}
-	return 0
 }
 
 var File_wire_proto protoreflect.FileDescriptor
@@ -4004,16 +3932,11 @@ const file_wire_proto_rawDesc = "" +
 	"\bDelivery\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x04R\bfrontier\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rowsJ\x04\bF\x10GJ\x04\bG\x10H\"\x8c\x01\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rowsJ\x04\bF\x10GJ\x04\bG\x10H\"j\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\ftracked_from\x18\x02 \x01(\x04R\vtrackedFrom\x12\x18\n" +
-	"\aentries\x18\x04 \x01(\fR\aentries\x12&\n" +
-	"\x04past\x18\x05 \x01(\v2\x12.freshet.wire.PastR\x04pastJ\x04\b\x03\x10\x04\"F\n" +
-	"\x04Past\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x14\n" +
-	"\x05swept\x18\x03 \x01(\x04R\x05sweptB3Z1github.com/larkfeed/freshet/internal/feeding/wireb\x06proto3"
+	"\aentries\x18\x04 \x01(\fR\aentriesJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06B3Z1github.com/larkfeed/freshet/internal/feeding/wireb\x06proto3"
 
 var (
 	file_wire_proto_rawDescOnce sync.Once
@@ -4028,7 +3951,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_wire_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: freshet.wire.Claim.Kind
 	(*Frame)(nil),         // 1: freshet.wire.Frame
@@ -4074,9 +3997,8 @@ var file_wire_proto_goTypes = []any{
 	(*Note)(nil),          // 41: freshet.wire.Note
 	(*Delivery)(nil),      // 42: freshet.wire.Delivery
 	(*Backlog)(nil),       // 43: freshet.wire.Backlog
-	(*Past)(nil),          // 44: freshet.wire.Past
-	nil,                   // 45: freshet.wire.Forwarding.PartitionsEntry
-	nil,                   // 46: freshet.wire.Sublease.PartsEntry
+	nil,                   // 44: freshet.wire.Forwarding.PartitionsEntry
+	nil,                   // 45: freshet.wire.Sublease.PartsEntry
 }
 var file_wire_proto_depIdxs = []int32{
 	11, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -4091,8 +4013,8 @@ var file_wire_proto_depIdxs = []int32{
 	0,  // 9: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
 	3,  // 10: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
 	3,  // 11: freshet.wire.Claims.seals:type_name -> freshet.wire.Claim
-	45, // 12: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	46, // 13: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	44, // 12: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	45, // 13: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
 	9,  // 14: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
 	13, // 15: freshet.wire.Message.position:type_name -> freshet.wire.Position
 	14, // 16: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
@@ -4127,12 +4049,11 @@ var file_wire_proto_depIdxs = []int32{
 	3,  // 45: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
 	40, // 46: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
 	42, // 47: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	44, // 48: freshet.wire.Backlog.past:type_name -> freshet.wire.Past
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -4169,7 +4090,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

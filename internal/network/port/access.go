@@ -46,7 +46,8 @@ var access = map[string]roles{
 	"/freshet.v1.TableService/List":       publishers,
 	"/freshet.v1.TableService/ListTables": publishers,
 	"/freshet.v1.TableService/Drop":       operators,
-	"/freshet.v1.TableService/Rescue":     {trust.Operator, trust.Origin},
+	"/freshet.v1.TableService/Rescue":     operators,
+	"/freshet.v1.TableService/Reopen":     operators,
 	"/freshet.v1.TableService/Explain":    watchers,
 
 	"/freshet.v1.OperatorService/Status":       watchers,

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -30,18 +29,7 @@ type asides struct {
 	path   string
 	folder disk.FS
 	owner  disk.Identity
-
-	// failures has, by name, the error of each folder's last merge.
-	failures sync.Map
 }
-
-func (a *asides) failure(name string) error {
-	found, _ := a.failures.Load(name)
-	err, _ := found.(error)
-	return err
-}
-
-func (a *asides) setFailure(name string, err error) { a.failures.Store(name, err) }
 
 // list returns the names of the finished folders that begin with a prefix.
 func (a *asides) list(prefix string) (found []string) {
@@ -117,17 +105,14 @@ func (o *origin) writeAside(now time.Duration, aside group.Aside, path string) e
 
 // describe says, for status, where a group's folders are and what to do about each.
 func (a *asides) describe(group int) (folders []string) {
-	for _, name := range append(a.list(prefixOf(leftOutPrefix, group)), a.list(prefixOf(guessedPrefix, group))...) {
-		state := "it is merging them into the group"
-		if failure := a.failure(name); errors.Is(failure, errUnmerged) {
-			state = fmt.Sprintf("%v. To choose, give that folder to `freshet salvage`, and the result to `freshet import` and `freshet redelete`. Then delete it", failure)
-			if strings.HasPrefix(name, guessedPrefix) {
-				state += ". Its rows are from a log without its checkpoint, and may include publishes that were refused"
-			}
-		} else if failure != nil {
-			state = fmt.Sprintf("it will try again to merge them: %v", failure)
-		}
-		folders = append(folders, fmt.Sprintf("has set aside rows that the group may lack, in %s: %s", filepath.Join(a.path, name), state))
+	const advice = "To load them, give such folders to `freshet salvage --partial`, and the result to `freshet import` and `freshet redelete`. " +
+		"Delete the folder once you want nothing more from it"
+	for _, name := range a.list(prefixOf(leftOutPrefix, group)) {
+		folders = append(folders, fmt.Sprintf("has set aside rows that the group may lack, in %s. %s", filepath.Join(a.path, name), advice))
+	}
+	for _, name := range a.list(prefixOf(guessedPrefix, group)) {
+		folders = append(folders, fmt.Sprintf("has set aside rows that the group may lack, in %s. "+
+			"They are from a log without its checkpoint, and may include publishes that were refused. %s", filepath.Join(a.path, name), advice))
 	}
 	for _, name := range a.list(prefixOf(outvotedPrefix, group)) {
 		folders = append(folders, fmt.Sprintf("has kept the rows that were outvoted, in %s: "+

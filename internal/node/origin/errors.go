@@ -20,7 +20,7 @@ func asStatus(err error) error {
 	}
 	code := codes.Internal
 	switch {
-	case errors.Is(err, group.ErrNotLeader), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, group.ErrNotLeader), errors.Is(err, ledger.ErrClosed), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		code = codes.Unavailable
 	case errors.Is(err, group.ErrBusy):
 		code = codes.ResourceExhausted

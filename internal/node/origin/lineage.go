@@ -109,7 +109,11 @@ func termEntry(afterRestart bool) []byte {
 func (o *origin) overrideEntry(group int) []byte {
 	l, term := o.ledgers[group], ledger.TermID(rand.Uint64(), true)
 	l.Refusals().ExpectOverride(term)
-	return l.OverrideEntry(time.Now(), term, l.Refusals().LostEra())
+	entry := ledger.OverrideEntry(time.Now(), term, l.Refusals().LostEra())
+	if o.regionsMayBeAhead(group) {
+		return ledger.Closing(entry)
+	}
+	return entry
 }
 
 // AcceptLoss is part of the MembershipService.

@@ -55,8 +55,8 @@ func (o *origin) PlanOverride(ctx context.Context, request *freshetv1.PlanOverri
 	o.groups.do(func(node *group.Node, now time.Duration) {
 		for number := range uint32(o.shape.Groups) {
 			if len(request.Groups) == 0 || slices.Contains(request.Groups, number) {
-				plan := node.PlanOverride(now, int(number), request.Reached...)
-				response.Plans[number] = &freshetv1.OverridePlan{Action: plan.Action, Waiting: plan.Waiting, Leading: plan.Leading, GoneOn: plan.GoneOn, GivesUp: plan.GivesUp}
+				plan := node.PlanOverride(now, int(number), group.OverrideRequest{Reached: request.Reached, From: request.From})
+				response.Plans[number] = &freshetv1.OverridePlan{Action: plan.Action, Waiting: plan.Waiting, Leading: plan.Leading, NeedsChoice: plan.NeedsChoice}
 			}
 		}
 	})
@@ -83,7 +83,7 @@ func (o *origin) Override(ctx context.Context, request *freshetv1.OverrideReques
 			if len(request.Groups) > 0 && !slices.Contains(request.Groups, number) {
 				continue
 			}
-			if outcome := node.Override(now, int(number), request.Reached...); outcome != "" {
+			if outcome := node.Override(now, int(number), group.OverrideRequest{Reached: request.Reached, From: request.From}); outcome != "" {
 				response.Outcomes[number] = outcome
 			}
 		}

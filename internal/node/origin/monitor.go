@@ -53,6 +53,7 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence, SetAside: setAside,
 		}
 		if s.Leading {
+			g.Closed = o.ledgers[s.Group].Closed()
 			g.RelaysAhead = o.ledgers[s.Group].Refusals().Ahead(clock.Now())
 			_, wait := o.ledgers[s.Group].Refusals().ColdStart()
 			g.AbsentRelays, g.EmptiedRelays, g.ContradictingRelays = wait.Absent, wait.Emptied, wait.Ahead

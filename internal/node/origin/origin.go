@@ -205,7 +205,6 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		AuditEvery:      o.watcher.Current().Feeds.AuditEvery,
 		OverrideEntry:   o.overrideEntry,
 		TermEntry:       termEntry,
-		RenamingEntry:   func() []byte { return ledger.RenamingTermEntry(drawTermID()) },
 		IsAfterRestart:  ledger.IsAfterRestart,
 		CheckedChanged:  func(group int, checked bool) { o.ledgers[group].Refusals().SetWitnessed(checked) },
 		SetAside:        o.setAside,
@@ -246,7 +245,8 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.followRelays(life); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
-	tasks.Go(func() error { o.mergeAsides(life); return nil })
+	tasks.Go(func() error { o.askLateRelaysToSetAside(life); return nil })
+	tasks.Go(func() error { o.removeRedundantAsides(life); return nil })
 	tasks.Go(func() error { o.steering.run(life); return nil })
 	tasks.Go(func() error { monitor.Run(life); return nil })
 	tasks.Go(func() error { headroom.Limit(life, garbageBytes); return nil })

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -45,9 +47,6 @@ func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequ
 	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
 		return b, err
 	}
-	if f := request.Forgotten; f != nil && (b.Len() > 0 || int(f.Partition) >= o.shape.Partitions || partition.ID(f.Partition).Group(o.shape.Groups) != int(request.Group)) {
-		return b, errors.New("forgotten: give one of the group's partitions, and no rows")
-	}
 	if len(request.Versions) != b.Len() {
 		return b, errors.New("versions: give one for each of ids and deletes")
 	}
@@ -65,36 +64,30 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 		if err != nil {
 			return nil, err
 		}
-		response, _, _, err := chooseLost(view, request, salvaged)
+		response, _, err := chooseLost(view, request, salvaged)
 		return response, err
 	}
 
-	if request.Forgotten != nil {
-		return &freshetv1.RescueResponse{}, o.recordForgotten(ctx, request, salvaged.Table)
+	// After a cold start a group acknowledges nothing until it knows where it stands. One that has been found behind does know.
+	if refusals := o.ledgers[number].Refusals(); len(refusals.Ahead(clock.Now())) == 0 {
+		if err := refusals.Unwitnessed(); err != nil {
+			return nil, status.Errorf(codes.Unavailable, "group %d: %v", number, err)
+		}
 	}
 
 	o.rescuing[number].Lock()
 	defer o.rescuing[number].Unlock()
-	// Once an empty entry has been applied, so have all the publishes that were proposed before the lock.
+	// Once this entry has been applied, so have all the publishes that were proposed before the lock.
 	view := o.ledgers[number].View()
-	entry, err := ledger.OpenEntry(time.Now(), ledger.Stamp{})
+	judgedAt, err := o.proposeAndWait(ctx, number, ledger.SalvageEntry(time.Now(), request.SalvageId))
 	if err != nil {
 		return nil, err
 	}
-	judgedAt, err := o.proposeAndWait(ctx, number, entry)
-	if err != nil {
-		return nil, err
-	}
-	response, lost, sources, err := chooseLost(view, request, salvaged)
+	response, lost, err := chooseLost(view, request, salvaged)
 	if err != nil || lost.Len() == 0 {
 		return response, err
 	}
-	if request.Highest != 0 {
-		if _, err := o.proposeAndWait(ctx, number, sourcesEntry(row.Version(judgedAt), request, lost.Table, sources)); err != nil {
-			return nil, err
-		}
-	}
-	entry, err = ledger.PublishEntry(time.Now(), ledger.Stamp{}, lost, o.shape, number)
+	entry, err := ledger.PublishEntry(time.Now(), ledger.Stamp{}, lost, o.shape, number)
 	if err == nil {
 		entry, err = sealRescue(entry, row.Version(judgedAt), request, salvaged, lost)
 	}
@@ -102,59 +95,6 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 		_, err = o.proposeAndWait(ctx, number, entry)
 	}
 	return response, err
-}
-
-// recordForgotten keeps older copies from bringing back the rows whose tombstones the salvaged ones had dropped.
-func (o *origin) recordForgotten(ctx context.Context, request *freshetv1.RescueRequest, table row.Table) error {
-	number, f := int(request.Group), request.Forgotten
-	forgotten := ledger.Forgotten{Table: table, Partition: partition.ID(f.Partition), UpTo: row.Version(f.UpTo), From: positionOf(request), Settled: f.Settled}
-	if err := o.markInheriting(ctx, number, forgotten); err != nil {
-		return err
-	}
-	entry, ok := o.ledgers[number].View().ForgottenEntry(forgotten)
-	switch {
-	case !ok:
-		return group.ErrNotLeader
-	case !batch.RescueIntact(request):
-		return batch.ErrDamaged
-	case entry == nil:
-		return nil
-	}
-	_, err := o.proposeAndWait(ctx, number, entry)
-	return err
-}
-
-// markInheriting has the group's history show that it knows of another's forgotten deletes, if it is about to. See ledger/inherited.go.
-func (o *origin) markInheriting(ctx context.Context, number int, f ledger.Forgotten) error {
-	o.rescuing[number].Lock()
-	defer o.rescuing[number].Unlock()
-	for { // an election may replace the term before it has issued a version
-		needs, ok := o.ledgers[number].View().NeedsInheritingTerm(f)
-		if !ok {
-			return group.ErrNotLeader
-		}
-		if !needs {
-			return nil
-		}
-		if _, err := o.proposeAndWait(ctx, number, ledger.InheritingTermEntry(rand.Uint64())); err != nil {
-			return err
-		}
-		entry, err := ledger.OpenEntry(time.Now(), ledger.Stamp{})
-		if err == nil {
-			_, err = o.proposeAndWait(ctx, number, entry)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// sourcesEntry returns the entry that records the salvaged version of each lost row.
-func sourcesEntry(judgedAt row.Version, request *freshetv1.RescueRequest, table row.Table, rows []row.Row) []byte {
-	if request.Guessed { // a log alone has only some of the changes
-		return ledger.SourcesEntry(judgedAt, table, rows, positionOf(request))
-	}
-	return ledger.DiskSourcesEntry(judgedAt, table, rows, positionOf(request), row.Version(request.UnsureFrom))
 }
 
 // positionOf returns how far the salvaged copies had got, and by which history.
@@ -174,63 +114,45 @@ func sealRescue(entry []byte, judgedAt row.Version, request *freshetv1.RescueReq
 	})
 }
 
-// chooseLost judges the salvaged rows, and returns their counts, those to publish, and the source of each of those.
-func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged batch.Batch) (*freshetv1.RescueResponse, batch.Batch, []row.Row, error) {
+// chooseLost judges the salvaged rows, and returns their counts and those to publish.
+func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged batch.Batch) (*freshetv1.RescueResponse, batch.Batch, error) {
 	rows := make([]row.Row, salvaged.Len())
 	for i := range rows {
 		rows[i] = row.Row{Key: salvaged.Table.Key(salvaged.ID(i)), Version: row.Version(request.Versions[i]), Value: salvaged.Value(i)}
 	}
-	judgements, ok := view.Judge(salvaged.Table, rows, positionOf(request))
-	response, lost := &freshetv1.RescueResponse{}, batch.Batch{Table: salvaged.Table}
+	lost := batch.Batch{Table: salvaged.Table}
+	judgements, ok := view.Judge(salvaged.Table, rows, ledger.Salvage{ID: request.SalvageId, Position: positionOf(request), Guessed: request.Guessed})
 	if !ok {
-		return nil, lost, nil, group.ErrNotLeader
+		return nil, lost, group.ErrNotLeader
 	}
-	weigh := func(judged ledger.Judgement, version row.Version) ledger.Verdict {
-		if request.FromLog && judged.MayBeFenced && judged.Verdict != ledger.Same {
-			return ledger.Doubtful
-		}
-		return judged.Weigh(version, row.Version(request.UnsureFrom), request.Guessed)
-	}
-	var sources []row.Row
+	takesAll := request.Doubtful == freshetv1.RescueRequest_DOUBTFUL_TAKE
+	merges := takesAll || request.Doubtful == freshetv1.RescueRequest_DOUBTFUL_MERGE
+	response := &freshetv1.RescueResponse{}
 	for i, judged := range judgements {
-		if request.Absent {
-			judged = judged.OfAbsence()
-		}
-		judged.Verdict = weigh(judged, rows[i].Version)
-		take, source := true, rows[i].Version
 		switch {
 		case judged.Verdict == ledger.Same:
 			response.Unchanged++
-			if take = judged.ChangedBack; take {
-				response.ChangedBack++
-			}
-			// A change that could not come back unasked must not keep an older copy's row out unasked either.
-			if judged.Verdict = ledger.Lost; weigh(judged, source) == ledger.Doubtful && !request.TakeDoubtful {
-				source = ledger.UnknownSource
-			}
 		case judged.Verdict == ledger.Superseded:
 			response.Superseded++
-			take = false
-		case judged.Verdict == ledger.Doubtful && !request.TakeDoubtful:
+		case judged.Verdict == ledger.Conflicting && !takesAll:
 			response.Doubtful++
-			take = false
+			response.Conflicting++
+		case judged.Verdict == ledger.Mergeable && !merges:
+			response.Doubtful++
 		case rows[i].Deleted():
 			response.Deleted++
-		case judged.Exists:
-			response.Changed++
-		default:
-			response.Added++
-		}
-		if take {
-			sources = append(sources, row.Row{Key: rows[i].Key, Version: source})
-		}
-		if take && rows[i].Deleted() {
 			lost.Deletes = append(lost.Deletes, salvaged.ID(i))
-		} else if take {
-			lost.IDs, lost.Values = append(lost.IDs, salvaged.IDs[i]), append(lost.Values, salvaged.Value(i)...)
+		default:
+			if judged.Exists {
+				response.Changed++
+			} else {
+				response.Added++
+			}
+			lost.IDs = append(lost.IDs, salvaged.IDs[i])
+			lost.Values = append(lost.Values, salvaged.Value(i)...)
 		}
 	}
-	return response, lost, sources, nil
+	return response, lost, nil
 }
 
 // proposeAndWait returns the version that an entry was given.

@@ -65,6 +65,7 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 	m.warnOfOriginIDs(id)
 	m.warnOfRefusedRelays(id)
 	m.warnOfRelaysAhead()
+	m.warnOfClosedGroups()
 	m.warnOfUncheckedGroups()
 	m.warnOfSickNodes()
 	m.addOrigins()

@@ -132,6 +132,7 @@ func TestEachProblemHasItsOwnWarning(t *testing.T) {
 		"origin_unchecked":              func(s *scene) { s.origins[0].Groups[0].AbsentRelays = []string{"europe-1"} },
 		"relay_unfed":                   func(s *scene) { s.origins[0].Groups[0].UnfedRelays = []string{"europe-1"} },
 		"member_waiting":                func(s *scene) { s.origins[0].Groups[0].Waiting = "catching up" },
+		"origin_closed":                 func(s *scene) { s.origins[0].Groups[0].Closed = true },
 		"origin_rows_aside":             func(s *scene) { s.origins[0].Groups[0].SetAside = []string{"in a folder"} },
 		"budgets_differ":                func(s *scene) { s.origins[2].Sender.Links[0].BudgetBitsPerSecond = 20e6 },
 		"node_trouble":                  func(s *scene) { s.hosts["h0"].Trouble = "the disk is full" },

@@ -1,6 +1,9 @@
 package status
 
 import (
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
@@ -12,7 +15,35 @@ import (
 // must not salvage and delete those folders before. A copy takes no version of the override's era until its rows
 // are safe, so one whose highest version is of an earlier era than its group's may have more to set aside.
 
-var overrideUnfinished = problem{"override_unfinished", warning}
+var (
+	overrideUnfinished = problem{"override_unfinished", warning}
+	originClosed       = problem{"origin_closed", critical}
+)
+
+// closedGroups lists those that an override has closed, and that the operator has yet to reopen.
+func (m *merger) closedGroups() (numbers []int) {
+	for _, origin := range m.origins {
+		for _, group := range origin.Groups {
+			if group.Closed {
+				numbers = append(numbers, int(group.Group))
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+func (m *merger) warnOfClosedGroups() {
+	var numbers []string
+	for _, number := range m.closedGroups() {
+		numbers = append(numbers, strconv.Itoa(number))
+	}
+	if numbers != nil {
+		m.warn(originClosed, m.cluster.Origin.Site, "the origin is closed for a rescue, in groups %s: they take no publishes and feed no region, so hosts will refuse at the bound. "+
+			"Give the regions' set-aside folders to `freshet salvage`, and the result to `freshet import` and `freshet redelete`. "+
+			"Then, or to go on without those rows, run `freshet reopen`", strings.Join(numbers, ", "))
+	}
+}
 
 // mostGroups keeps a host's report within its limit. An override of a further group is not watched.
 const mostGroups = 1024
@@ -56,7 +87,11 @@ func (r roster) lowerEras(now time.Duration, own eras, groups int) eras {
 
 // warnOfUnfinishedOverride needs the groups' status.
 func (m *merger) warnOfUnfinishedOverride(relay *report.Relay) {
+	closed := m.closedGroups()
 	for number, seen := range relay.GetEras() {
+		if slices.Contains(closed, number) {
+			continue // nobody can follow that override yet
+		}
 		if number < len(m.status.Groups) && seen != 0 && uint64(seen) <= row.Version(m.status.Groups[number].Version).Era() {
 			m.warn(overrideUnfinished, relay.Sender.GetName(),
 				"it or one of its hosts has yet to follow the last override, and may have more rows to save: wait before you salvage or delete any")

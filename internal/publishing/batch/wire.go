@@ -45,10 +45,10 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 		terms = append(terms, term.Id, term.After)
 	}
 	rows := &freshetv1.Rows{Table: r.Table, Ids: r.Ids, Values: r.Values, Deletes: r.Deletes}
-	words := []uint64{checksum(rows), hashWords(r.Versions), hashWords(terms), r.Highest, r.UnsureFrom, 0, 0, 0, 0, 0}
-	for i, flag := range []bool{r.FromLog, r.Guessed, r.TakeDoubtful, r.DryRun, r.Absent} {
+	words := []uint64{checksum(rows), hashWords(r.Versions), hashWords(terms), r.Highest, r.Restamped, r.SalvageId, uint64(r.Doubtful), 0, 0}
+	for i, flag := range []bool{r.Guessed, r.DryRun} {
 		if flag {
-			words[5+i] = 1
+			words[7+i] = 1
 		}
 	}
 	return hashWords(words)
@@ -56,37 +56,11 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 
 // RescueIntact reports whether a rescue passes its checksum, or has none.
 func RescueIntact(r *freshetv1.RescueRequest) bool {
-	return r.Checksum == 0 || r.Checksum == RescueChecksum(r) && r.RestampedChecksum == restampedChecksum(r) &&
-		(r.Forgotten == nil || r.Forgotten.Checksum == forgottenChecksum(r))
+	return r.Checksum == 0 || r.Checksum == RescueChecksum(r)
 }
 
-// SumRescue gives a rescue its checksums. A field that an earlier release ignores has one of its own.
-func SumRescue(r *freshetv1.RescueRequest) {
-	r.Checksum = RescueChecksum(r)
-	r.RestampedChecksum = restampedChecksum(r)
-}
-
-func restampedChecksum(r *freshetv1.RescueRequest) uint64 {
-	if r.Restamped == 0 {
-		return 0
-	}
-	return hashWords([]uint64{r.Checksum, r.Restamped})
-}
-
-// SetForgotten completes a rescue that has no rows, and gives it its checksums.
-func SetForgotten(r *freshetv1.RescueRequest, partition uint32, upTo uint64, settled bool) {
-	r.Forgotten = &freshetv1.RescueRequest_Forgotten{Partition: partition, UpTo: upTo, Settled: settled}
-	SumRescue(r)
-	r.Forgotten.Checksum = forgottenChecksum(r)
-}
-
-func forgottenChecksum(r *freshetv1.RescueRequest) uint64 {
-	words := []uint64{r.Checksum, uint64(r.Forgotten.Partition), r.Forgotten.UpTo, 0}
-	if r.Forgotten.Settled {
-		words[3] = 1
-	}
-	return hashWords(words)
-}
+// SumRescue gives a rescue its checksum.
+func SumRescue(r *freshetv1.RescueRequest) { r.Checksum = RescueChecksum(r) }
 
 // Within reports whether each of b's rows is one of another batch's, in the same order. Ask it when you would ask Matches.
 func (b Batch) Within(whole Batch) bool {

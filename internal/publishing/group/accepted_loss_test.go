@@ -1,12 +1,14 @@
 package group_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The origin is restored, has a leader, and is told to go on though regions are ahead. Then a newer disk turns up.
@@ -95,8 +97,8 @@ func overrideAgain(t *testing.T, backupReturns bool) {
 			}
 			r.changeDisks(returning)
 			survivor.bringUp()
-			w.run(10 * time.Second)
-			if outcomes := w.overrideAsOperator(0); len(outcomes) != 1 || !strings.HasPrefix(outcomes[0], survivor.name) {
+			r.expectToBeAsked()
+			if outcomes := w.overrideAsOperator(0, survivor.name); len(outcomes) != 1 || !strings.HasPrefix(outcomes[0], survivor.name) {
 				w.violate("%s has followed the first override, and the second did %q: %s", survivor.name, outcomes, w.excuses(0))
 			}
 			r.awaitWhole()
@@ -119,20 +121,14 @@ func TestASecondOverrideDoesNotGoBackToAGivenUpHistoryThatHasALeader(t *testing.
 	}
 }
 
-// With no region to stop it, that leader acknowledges publishes. It stops only on the operator's choice, and they are merged like a returning disk's.
+// With no region to stop it, that leader acknowledges publishes. It stops only on the operator's choice, and they are set aside like a returning disk's.
 func TestAGivenUpHistoryThatStopsLeadingKeepsWhatItAcknowledged(t *testing.T) {
 	for stays := range 3 {
 		playChecked(t, func(w *world, r *rescues) {
 			survivor := w.machines[stays]
 			r.leadGivenUpHistory(survivor)
 			r.publishAWhile()
-			r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
-			r.expectToBeAsked(survivor)
-			if outcomes := r.choose(survivor); len(outcomes) != 1 || !strings.HasPrefix(outcomes[0], survivor.name+" goes on") {
-				r.violate("%s was chosen, and the override did %q", survivor.name, outcomes)
-			}
-			r.awaitWhole()
-			r.checkRows(r.leader(0), r.merge())
+			r.returnAndOverride(survivor)
 		})
 	}
 }
@@ -144,8 +140,8 @@ func TestAnOverrideDoesNotTakeAWorkingGroupBackToAnUnusedBackup(t *testing.T) {
 			late := w.machines[returns]
 			r.goOnAfterUnusedBackup(late)
 			r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
-			r.run(10 * time.Second)
-			if outcomes := r.overrideRepeatedly(); len(outcomes) != 1 || !strings.Contains(outcomes[0], late.name+" will set aside") {
+			r.expectToBeAsked()
+			if outcomes := r.overrideRepeatedly(r.leader(0).name); len(outcomes) != 1 || !strings.Contains(outcomes[0], late.name+" will set aside") {
 				r.violate("%s has the unused backup, and the override did %q", late.name, outcomes)
 			}
 			r.awaitWhole()
@@ -164,7 +160,7 @@ func TestAnOverrideWithoutALeaderAsksBeforeItGivesUpLaterPublishes(t *testing.T)
 				m.stop(0)
 			}
 			r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
-			r.expectToBeAsked(late)
+			r.expectToBeAsked()
 			r.changeDisks(map[*machine]*disk.Memory{late: disk.NewMemory()})
 			r.run(10 * time.Second)
 			r.overrideRepeatedly()
@@ -182,13 +178,13 @@ func TestAHistoryThatWasOverriddenTwiceDoesNotPassForAnUnusedBackup(t *testing.T
 			r.restoreAndAccept()
 			r.publishAWhile()
 			r.run(2 * time.Second)
-			r.choose(survivor)
+			r.overrideAlone(survivor)
 			r.awaitWhole()
 			r.run(2 * time.Second)
 			r.mountGivenUpHistory(survivor)
 			r.publishAWhile()
 			r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
-			r.expectToBeAsked(survivor)
+			r.expectToBeAsked()
 		})
 	}
 }
@@ -201,8 +197,8 @@ func TestALeaderThatHasTakenPublishesDoesNotGiveWayToAnOverrideByAFastClock(t *t
 		r.mountGivenUpHistory(late)
 		r.publishAWhile()
 		r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
-		r.run(10 * time.Second)
-		if outcomes := r.overrideRepeatedly(); len(outcomes) != 1 || !strings.Contains(outcomes[0], late.name+" will set aside") {
+		r.expectToBeAsked()
+		if outcomes := r.overrideRepeatedly(r.leader(0).name); len(outcomes) != 1 || !strings.Contains(outcomes[0], late.name+" will set aside") {
 			r.violate("%s has the unused backup, and the override did %q", late.name, outcomes)
 		}
 	})
@@ -217,15 +213,12 @@ func TestAHistoryWhoseClockWasPutBackDoesNotPassForAnUnusedBackup(t *testing.T) 
 		r.mountGivenUpHistory(survivor)
 		r.publishAWhile()
 		r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
-		r.expectToBeAsked(survivor)
+		r.expectToBeAsked()
 	})
 }
 
 // All have restarted since the last publish, so only the clocks can say that it came after the override.
 func TestAnOverrideWithoutALeaderAsksThoughTheLastOneWasByAFastClock(t *testing.T) {
-	if knownbug.StillFails(t, "the choice is the operator's") {
-		return
-	}
 	playChecked(t, func(w *world, r *rescues) {
 		late := w.machines[0]
 		r.overrideByAFastClock()
@@ -236,7 +229,7 @@ func TestAnOverrideWithoutALeaderAsksThoughTheLastOneWasByAFastClock(t *testing.
 			m.stop(0)
 		}
 		r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
-		r.expectToBeAsked(late)
+		r.expectToBeAsked()
 	})
 }
 
@@ -247,17 +240,17 @@ func (r *rescues) goOnAfterUnusedBackup(emptied *machine) {
 	r.publishAWhile()
 }
 
-func (r *rescues) expectToBeAsked(later *machine) {
+func (r *rescues) expectToBeAsked() {
 	r.run(10 * time.Second)
-	if outcomes := r.overrideRepeatedly(); len(outcomes) > 0 || r.askedToChoose() != later {
+	if outcomes := r.overrideRepeatedly(); len(outcomes) > 0 || r.askingToChoose() == nil {
 		r.violate("the choice is the operator's, and the override did %q%s", outcomes, r.plans())
 	}
 }
 
 // overrideRepeatedly does as the command does, until nothing is left to do.
-func (r *rescues) overrideRepeatedly() (outcomes []string) {
+func (r *rescues) overrideRepeatedly(from ...string) (outcomes []string) {
 	for range 100 {
-		outcomes = append(outcomes, r.overrideAsOperator(0)...)
+		outcomes = append(outcomes, r.overrideAsOperator(0, from...)...)
 		r.run(100 * time.Millisecond)
 	}
 	return outcomes
@@ -275,7 +268,7 @@ func TestAnOverrideOfALeaderWaitsForAMemberThatIsLoading(t *testing.T) {
 		slow.stop(0)
 		w.run(5 * time.Second)
 		p := w.leader(0).process
-		if plan := p.node.PlanOverride(p.clock(), 0, w.names...); !strings.Contains(plan.Waiting, "still loading") {
+		if plan := p.node.PlanOverride(p.clock(), 0, group.OverrideRequest{Reached: w.names}); !strings.Contains(plan.Waiting, "still loading") {
 			w.violate("%s says %q, and the leader would: %+v", slow.name, slow.process.status(0).Waiting, plan)
 		}
 	})
@@ -301,8 +294,8 @@ func (r *rescues) mountGivenUpHistory(emptied *machine) {
 // returnAndOverride puts a machine back on the folder that followed the first override, and expects the group to go on from that.
 func (r *rescues) returnAndOverride(survivor *machine) {
 	r.changeDisks(map[*machine]*disk.Memory{survivor: r.shelves[survivor][1]})
-	r.run(10 * time.Second)
-	outcomes := r.overrideRepeatedly()
+	r.expectToBeAsked()
+	outcomes := r.overrideRepeatedly(survivor.name)
 	if len(outcomes) != 2 || !strings.HasPrefix(outcomes[1], survivor.name+" goes on") {
 		r.violate("%s has followed the first override, and the second did %q", survivor.name, outcomes)
 	}
@@ -361,10 +354,71 @@ func TestALeaderDoesNotGoOnWithoutAnOverriddenNodeThatTheCommandHasNotReached(t 
 		r.changeDisks(map[*machine]*disk.Memory{late: r.shelves[late][1]})
 		r.run(10 * time.Second)
 		p := r.leader(0).process
-		if plan := p.node.PlanOverride(p.clock(), 0, w.names[1:]...); plan.Action != "" || !strings.Contains(plan.Waiting, "does not answer the command") {
+		if plan := p.node.PlanOverride(p.clock(), 0, group.OverrideRequest{Reached: w.names[1:]}); plan.Action != "" || !plan.NeedsChoice {
 			r.violate("the command has not reached %s, and the plan is %+v", late.name, plan)
 		}
-		r.overrideRepeatedly()
+		r.overrideRepeatedly(p.name)
 		r.awaitWhole()
 	})
+}
+
+// One node is back on its newer folder, and no override has come before. The other two lead, or have restarted too.
+func TestAnOverrideGoesOnFromWhicheverHistoryTheOperatorNames(t *testing.T) {
+	for _, othersRestart := range []bool{false, true} {
+		for named := range 3 {
+			playChecked(t, func(w *world, r *rescues) {
+				newer := w.machines[2]
+				r.restore()
+				ofNewerFolder := r.writes[0]
+				r.publishAWhile()
+				if othersRestart {
+					w.machines[0].stop(0)
+					w.machines[1].stop(0)
+				}
+				r.changeDisks(map[*machine]*disk.Memory{newer: r.shelves[newer][0]})
+				r.expectToBeAsked()
+				r.overrideRepeatedly(w.names[named])
+				r.awaitWhole()
+				if r.leaderHas(ofNewerFolder) != (w.machines[named] == newer) {
+					r.violate("%s was named, and the group has the other history", w.names[named])
+				}
+				r.checkRows(r.leader(0), r.merge())
+			})
+		}
+	}
+}
+
+// An override left two members out. Their folders were then used again without it, and all three nodes have restarted since.
+func TestAnOverrideAsksBeforeItGivesUpMembersThatAnEarlierOneLeftOut(t *testing.T) {
+	for named := range 3 {
+		playChecked(t, func(w *world, r *rescues) {
+			overridden, others := w.machines[0], w.machines[1:]
+			r.publish()
+			r.publishAWhile()
+			r.changeDisks(map[*machine]*disk.Memory{others[0]: disk.NewMemory(), others[1]: disk.NewMemory()})
+			r.run(8 * time.Second)
+			r.overrideRepeatedly()
+			r.awaitWhole()
+			r.changeDisks(map[*machine]*disk.Memory{overridden: disk.NewMemory(), others[0]: r.shelves[others[0]][0], others[1]: r.shelves[others[1]][0]})
+			r.awaitWhole()
+			r.publishAWhile()
+			latest := r.writes[len(r.writes)-1]
+			for _, m := range w.machines {
+				m.stop(0)
+			}
+			r.changeDisks(map[*machine]*disk.Memory{overridden: r.shelves[overridden][0]})
+			r.expectToBeAsked()
+			r.overrideRepeatedly(w.names[named])
+			r.awaitWhole()
+			if r.leaderHas(latest) == (named == 0) {
+				r.violate("%s was named, and the group has the other history", w.names[named])
+			}
+			r.checkRows(r.leader(0), r.merge())
+		})
+	}
+}
+
+func (r *rescues) leaderHas(w *write) (has bool) {
+	r.leader(0).process.watchers[0].View().Read(table, []row.Key{table.Key(w.id)}, func(_ int, found row.Row) { has = bytes.Equal(found.Value, w.value) })
+	return has
 }

@@ -44,7 +44,7 @@ func (m *member) nameTerm(now time.Duration) bool {
 		r.named = true
 		m.drive(now)
 	}
-	if r != nil && r.renaming && m.leadership == r && m.raft.Propose(Seal(m.node.options.RenamingEntry())) == nil {
+	if r != nil && r.renaming && m.leadership == r && m.raft.Propose(Seal(m.node.options.TermEntry(false))) == nil {
 		r.renaming = false
 		m.drive(now)
 	}

@@ -3,7 +3,7 @@ package group
 // A member that gives up its seat may hold the last copy of some publishes: those that an override went on
 // without. So unless it has proof that the group has them, it first has its rows set aside, with all of its log
 // applied. The entries that it does not know to be committed may have been acknowledged too. But those that an election
-// has proved void are left out: merging them would publish what a writer sent before it was fenced.
+// has proved void are left out: importing them would publish what a writer sent before it was fenced.
 
 import (
 	"fmt"
@@ -18,9 +18,8 @@ import (
 // Aside is a member's state, which is about to be given up.
 type Aside struct {
 	Group int
-	// Entries follow those that the machine has applied. The first Committed of them are known to be committed.
-	Entries   [][]byte
-	Committed int
+	// Entries follow those that the machine has applied.
+	Entries [][]byte
 	// Orphan, unless it is nil, takes the place of both the machine's state and Entries.
 	Orphan *Orphan
 	// Outvoted says that the rows are thought to be wrong. Otherwise they are good, and the group may lack some.
@@ -91,9 +90,6 @@ func (m *member) setAside(why string, outvoted bool, last uint64) {
 					m.node.fail(errDamagedEntry)
 				}
 				aside.Entries = append(aside.Entries, entry)
-				if e.Index <= m.claimedCommit() {
-					aside.Committed++
-				}
 			}
 		}
 		m.node.run(Lane(m.number), func(now time.Duration) error {

@@ -42,7 +42,7 @@ type leadership struct {
 	term      uint64
 	began     time.Duration
 	proposals []proposal
-	// named says that Options.TermEntry has been proposed, and renaming that a RenamingEntry is due.
+	// named says that Options.TermEntry has been proposed, and renaming that another is due; see jump.go.
 	named, renaming bool
 	clock           jumpWatch
 	// leaseEnd is zero until the first confirmation. leased says that the machine was told to lead.

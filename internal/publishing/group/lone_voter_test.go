@@ -17,7 +17,7 @@ func TestAnOverrideHelpsALoneVoterThatHasHeardOfALostEra(t *testing.T) {
 		w.calm = true
 		w.isolate(lone, 20*time.Second)
 		w.run(8 * time.Second)
-		if lone.process.node.Override(lone.process.clock(), 0) == "" {
+		if lone.process.node.Override(lone.process.clock(), 0, unasked) == "" {
 			w.violate("the story did not unfold")
 		}
 		w.run(2 * time.Second)

@@ -9,16 +9,12 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // One follower is cut off. The leader logs a publish and stops, and the other follower loses its disk. The first is
 // overridden, the trainer is restarted, and the leader's folder returns. If the lost disk had stored the publish, it
-// was acknowledged, and must come back. If not, the trainer's restart should have fenced it. No disk that is left tells which.
+// was acknowledged, and must come back. If not, the trainer's restart should have fenced it. No disk that is left tells which, so the operator does.
 func TestAnUnacknowledgedPublishIsNotMergedAfterItsTrainerHasRestarted(t *testing.T) {
-	if knownbug.StillFails(t, `(?s)took effect after its writer was opened again.*--- PASS: \w+/acknowledged`) {
-		return
-	}
 	for name, stored := range map[string]bool{"acknowledged": true, "unacknowledged": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(1, 3, 1)
@@ -64,12 +60,12 @@ func TestAnUnacknowledgedPublishIsNotMergedAfterItsTrainerHasRestarted(t *testin
 
 				leader.bringUp()
 				r.awaitWhole()
-				r.merge()
-				if acknowledged && !published() {
-					w.violate("an acknowledged publish did not come back with its disk")
+				if kept := r.importAsides(); kept != 1 || published() {
+					w.violate("a publish that nobody may have acknowledged took effect after its writer was opened again")
 				}
-				if !acknowledged && published() {
-					w.violate("a publish that nobody acknowledged took effect after its writer was opened again")
+				r.merge()
+				if !published() {
+					w.violate("the publish did not come back, though the operator chose it")
 				}
 			}); err != nil {
 				t.Error(err)

@@ -54,8 +54,6 @@ type member struct {
 	copiedFrom string
 	// loaded says that its rows came from a checkpoint or a snapshot, and that no other member has agreed with them since.
 	loaded bool
-	// replayed says that the machine has been polled since it applied what the log had committed.
-	replayed bool
 
 	// Until it is admitted the member takes no Raft message and sends none. After
 	// that it helps to elect only logs that reach floor. See rejoin.go.
@@ -71,8 +69,6 @@ type member struct {
 	confirmations
 	leadership *leadership // nil unless it leads
 	fetchAt    time.Duration
-
-	seen seenWrites
 }
 
 type pendingRoster struct {
@@ -227,8 +223,6 @@ func (m *member) poll(now time.Duration) {
 	// A note speaks for one leadership, and must not reach the log in a later one.
 	leadership := m.leadership
 	hurry := leadership != nil && m.condition.Digesting && m.roundAwaited(now)
-	replayed := m.handed.Index >= m.hard.Commit
-	caughtUp := replayed && m.leader != 0 && m.last.Term == m.hard.Term && m.hasCommittedInTerm()
 	var condition Condition
 	m.onMachine(func(now time.Duration) {
 		if hurry {
@@ -244,10 +238,7 @@ func (m *member) poll(now time.Duration) {
 			m.reload(now)
 			return
 		}
-		m.condition, m.replayed = condition, m.replayed || replayed
-		if caughtUp {
-			m.seen.note(condition.WrittenAt)
-		}
+		m.condition = condition
 		for _, note := range condition.Notes {
 			if leadership != nil && m.leadership == leadership {
 				_ = m.propose(now, note, nil) // notes may be lost

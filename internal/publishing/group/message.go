@@ -64,13 +64,8 @@ type answer struct {
 	Log     *excerpt `json:",omitempty"`
 	Verdict *verdict `json:",omitempty"`
 	// Leading says that the member leads in Term. Working and Eligible are what its methods of
-	// those names report, and Differing is its handicap.
-	Leading, Working, Eligible bool `json:",omitempty"`
-	Differing                  int  `json:",omitempty"`
-	// Written is the member's lastWritten.
-	Written int64 `json:",omitempty"`
-	// WrittenSinceOverride is from the member's Condition.
-	WrittenSinceOverride bool `json:",omitempty"`
+	// those names report, and HasRivals says that it has heard a member of another history.
+	Leading, Working, Eligible, HasRivals bool `json:",omitempty"`
 	// Pending are the rosters in the log that have not been applied.
 	Pending []roster
 	// Confirmed says that a quorum confirmed the node as leader in Term after it was asked.

@@ -9,15 +9,11 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // A leader is elected, is cut off, and logs its first publish, which nobody acknowledges.
 // The others acknowledge a later one of that row, and are then away for an override.
-func TestANewLeadersTailKeepsNoLaterPublishFromBeingMerged(t *testing.T) {
-	if knownbug.StillFails(t, "the acknowledged row on the disk of o. has not been merged") {
-		return
-	}
+func TestANewLeadersTailLeavesALaterPublishToTheOperator(t *testing.T) {
 	playChecked(t, func(w *world, r *rescues) {
 		publish := func(to *machine, value byte) (acknowledged bool) {
 			rows := batch.Batch{Table: table, IDs: []uint64{1 << 20}, Values: bytes.Repeat([]byte{value}, 4*table.Dimension())}
@@ -40,10 +36,8 @@ func TestANewLeadersTailKeepsNoLaterPublishFromBeingMerged(t *testing.T) {
 			w.violate("the story did not unfold")
 		}
 		r.changeDisks(map[*machine]*disk.Memory{others[0]: disk.NewMemory()})
-		r.choose(elected)
+		r.overrideAlone(elected)
 		r.awaitWhole()
-		if kept := r.merge(); kept > 0 || r.counts["rows brought back"] != 1 {
-			w.violate("the acknowledged row on the disk of %s has not been merged", others[1].name)
-		}
+		r.expectOneRowToAwaitTheOperator()
 	})
 }

@@ -84,8 +84,6 @@ type Options struct {
 	// TermEntry returns an entry that a leader puts ahead of all else that it proposes in its term.
 	// No two may be alike, in any history of the group.
 	TermEntry func(afterRestart bool) []byte
-	// RenamingEntry is TermEntry for a leader that goes on in its term after its clock has jumped; see jump.go.
-	RenamingEntry func() []byte
 	// IsAfterRestart reports whether an entry is an OverrideEntry, or a TermEntry that was made with afterRestart.
 	IsAfterRestart func(entry []byte) bool
 	// SetAside has the machine apply the entries, and durably saves its rows. It is called on the machine's lane, and Drop follows.
@@ -173,10 +171,6 @@ type Condition struct {
 	Warm bool
 	// Reach is how many regions it could feed.
 	Reach int
-	// WrittenAt is when a row was last written or deleted, by the wall clock of the leader of that time.
-	WrittenAt time.Time
-	// WrittenSinceOverride says that that came after the last override, if there was one.
-	WrittenSinceOverride bool
 	// Unsaved and Held are the bytes changed since the last checkpoint, and in all.
 	Unsaved, Held int64
 }

@@ -6,6 +6,8 @@ package group
 // cannot tell. That member logs, in one write, a roster in which it is the only voter, and Options.OverrideEntry.
 // The ids of the members that it has not heard leave the roster, so those can never vote or lead again.
 //
+// Where members that are up have logs of different histories, no node chooses between them. The operator names one.
+//
 // The others may only be cut off from it. So a lone voter acknowledges nothing, a member whose group is
 // working takes no notice of it, and that group's leader answers with a later era, to which the lone voter gives way.
 
@@ -13,7 +15,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -29,32 +30,20 @@ type Plan struct {
 	Action, Waiting string
 	// Leading says that the node leads the group, so that its log stands.
 	Leading bool
-	// GoneOn says that a history which lacks the last override has taken writes since, and GivesUp that it has not.
-	// A node's folder holds all its groups, so they bear on the other groups too.
-	GoneOn, GivesUp bool
+	// NeedsChoice says that no wait will help: logs differ, and the request does not say whose goes on.
+	NeedsChoice bool
 }
 
-// PlanOverride changes nothing. reached names the nodes that have answered the operator: this node must have heard them too.
-func (n *Node) PlanOverride(now time.Duration, group int, reached ...string) Plan {
-	plan := n.planOverride(now, group, reached)
-	if m := n.groups[group].member; m != nil && plan != (Plan{}) && m.replayed {
-		if plan.Leading {
-			plan.GivesUp = m.givesWayTo(now) != ""
-			later := m.laterOverridden(now)
-			plan.GoneOn = !plan.GivesUp && later != ""
-			// Only from that node can the operator learn of groups whose leaders have not heard it.
-			if plan.Action != "" && later != "" && len(reached) > 0 && !slices.Contains(reached, later) {
-				plan.Action, plan.Waiting = "", fmt.Sprintf("%s has followed an override that this log lacks, but does not answer the command: let the command reach it, or stop it", later)
-			}
-		} else {
-			plan.GoneOn = m.rivalWithoutLeader(now) != ""
-			plan.GivesUp = !plan.GoneOn && len(m.outranked(now)) > 0
-		}
-	}
-	return plan
+// OverrideRequest is what the operator's command tells each node.
+type OverrideRequest struct {
+	// Reached names the nodes that have answered the command. This node must have heard them too.
+	Reached []string
+	// From counts only where logs differ. The history of the first of these nodes that is a member goes on.
+	From []string
 }
 
-func (n *Node) planOverride(now time.Duration, group int, reached []string) Plan {
+// PlanOverride changes nothing.
+func (n *Node) PlanOverride(now time.Duration, group int, request OverrideRequest) Plan {
 	g := n.groups[group]
 	m := g.member
 	switch {
@@ -63,19 +52,16 @@ func (n *Node) planOverride(now time.Duration, group int, reached []string) Plan
 	case n.err != nil || m == nil || !m.eligible():
 		return Plan{}
 	case m.leadership != nil:
-		return m.planAsLeader(now)
+		return m.planAsLeader(now, request)
 	case m.leader != 0:
 		return Plan{}
 	case m.raft == nil:
 		return Plan{Waiting: "it is writing to its disk, or loading from it"}
 	}
-	if waiting := g.awaitedForOverride(now); waiting != "" {
+	if waiting := cmp.Or(g.awaitedForOverride(now), g.unheard(now, request.Reached)); waiting != "" {
 		return Plan{Waiting: waiting}
 	}
 	for _, node := range n.options.Nodes {
-		if node != g.name() && slices.Contains(reached, node) && !g.up(now, node) {
-			return Plan{Waiting: fmt.Sprintf("%s is running, but does not answer this node: mend the network between them, or stop one", node)}
-		}
 		if g.up(now, node) && g.answers[node].Working {
 			return Plan{Waiting: fmt.Sprintf("%s has a leader, or has only just lost it", node)}
 		}
@@ -83,8 +69,14 @@ func (n *Node) planOverride(now time.Duration, group int, reached []string) Plan
 	if now-g.changedAt < absence {
 		return Plan{Waiting: "the members that are up may yet elect a leader"}
 	}
-	if later := m.rivalWithoutLeader(now); later != "" {
-		return Plan{Waiting: m.operatorMustChoose(later)}
+	if contenders := m.contenders(now); len(contenders) > 0 {
+		chosen := m.chosen(now, request)
+		if !slices.Contains(contenders, chosen) {
+			return m.askForChoice(now)
+		}
+		if len(m.rivals(now)) == 0 || slices.Contains(m.rivals(now), chosen) {
+			return Plan{Waiting: fmt.Sprintf("the history of %s is the one to go on", chosen)}
+		}
 	}
 	if better := m.betterSurvivor(now); better != "" {
 		return Plan{Waiting: fmt.Sprintf("%s has the better log, and is the one to go on", better)}
@@ -106,17 +98,31 @@ func (g *group) awaitedForOverride(now time.Duration) (waiting string) {
 	return ""
 }
 
-func (m *member) planAsLeader(now time.Duration) Plan {
+// unheard says which of some running nodes does not answer this one, if any does not.
+func (g *group) unheard(now time.Duration, running []string) (waiting string) {
+	for _, node := range g.node.options.Nodes {
+		if node != g.name() && slices.Contains(running, node) && !g.up(now, node) {
+			return fmt.Sprintf("%s is running, but does not answer this node: mend the network between them, or stop one", node)
+		}
+	}
+	return ""
+}
+
+func (m *member) planAsLeader(now time.Duration, request OverrideRequest) Plan {
 	plan := Plan{Leading: true}
-	switch outsiders, later := m.outsiders(now), m.laterOverridden(now); {
+	outsiders, chosen := m.outsiders(now), m.chosen(now, request)
+	// A leader that went on before it had heard the chosen member would have that one set its rows aside.
+	named := slices.DeleteFunc(slices.Clone(request.From), func(node string) bool { return m.known.seatOf(node) < 0 })
+	awaited := cmp.Or(m.awaitedForOverride(now), m.unheard(now, named))
+	switch {
 	case m.override != nil || m.latestRoster().Era != m.roster.Era:
 		plan.Waiting = "an override is on its way into its log"
-	case m.awaitedForOverride(now) != "":
-		plan.Waiting = m.awaitedForOverride(now)
-	case m.givesWayTo(now) != "":
-		plan.Action = fmt.Sprintf("stops leading, since %s has followed an override that its own log lacks", m.givesWayTo(now))
-	case later != "" && m.mayHaveGoneOn(m.answers[later]):
-		plan.Waiting = m.operatorMustChoose(later)
+	case awaited != "":
+		plan.Waiting = awaited
+	case len(outsiders) > 0 && chosen == "":
+		return m.askForChoice(now)
+	case slices.Contains(outsiders, chosen):
+		plan.Action = fmt.Sprintf("stops leading, so that the group can go on from the history of %s", chosen)
 	case len(outsiders) == 0 && !m.hearsOfLostRoster(now):
 	case len(outsiders) == 0 && m.aloneInAnEarlierEra(now):
 		plan.Action = "goes on alone from its own log, whose roster replaces a later one of another history"
@@ -132,17 +138,17 @@ func (m *member) planAsLeader(now time.Duration) Plan {
 }
 
 // Override does what PlanOverride says, and returns that. It returns "" if it did nothing.
-func (n *Node) Override(now time.Duration, group int, reached ...string) (outcome string) {
-	plan := n.PlanOverride(now, group, reached...)
+func (n *Node) Override(now time.Duration, group int, request OverrideRequest) (outcome string) {
+	plan := n.PlanOverride(now, group, request)
 	if plan.Action == "" {
 		return ""
 	}
 	m := n.groups[group].member
-	switch later := m.givesWayTo(now); {
+	switch chosen := m.chosen(now, request); {
 	case !plan.Leading:
 		m.goAlone(now)
-	case later != "":
-		m.giveWay(now, m.answers[later].Roster)
+	case slices.Contains(m.outsiders(now), chosen):
+		m.giveWay(now, m.answers[chosen].Roster)
 	case m.roster.voters() < 2:
 		m.goAlone(now)
 	case m.propose(now, n.options.OverrideEntry(group), nil) != nil || !m.beginEra(now, m.outsiders(now)):
@@ -157,120 +163,73 @@ func (m *member) eligible() bool {
 	return m.handed.Index > 0 && m.known.has(m.id) && m.latestRoster().has(m.id)
 }
 
-// betterSurvivor names a node that is up with a better claim than this member's, if there is one.
-// The lowest handicap counts first. Then the newest log does, which has all that either of two that agree has committed.
+// rivals names the members that are up, whose logs differ from this member's, and from which the group could go on.
+func (m *member) rivals(now time.Duration) []string {
+	return slices.DeleteFunc(m.differing(now), func(node string) bool { return !m.answers[node].Eligible })
+}
+
+// contenders names the members that have a rival, this one included. One whose log ends before the histories part has none.
+func (m *member) contenders(now time.Duration) []string {
+	nodes := m.rivals(now)
+	if len(nodes) > 0 {
+		nodes = append(nodes, m.name())
+	}
+	for node, a := range m.answers {
+		if m.up(now, node) && a.Eligible && a.HasRivals {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// chosen returns the first node that the operator has named from which the group could go on, or "".
+func (m *member) chosen(now time.Duration, request OverrideRequest) string {
+	for _, node := range request.From {
+		if node == m.name() || m.up(now, node) && m.answers[node].Eligible {
+			return node
+		}
+	}
+	return ""
+}
+
+func (m *member) askForChoice(now time.Duration) Plan {
+	finding := fmt.Sprintf("the logs of %s differ", list(m.contenders(now)))
+	if rivals := m.rivals(now); len(rivals) > 0 {
+		finding = "its log differs from that of " + list(rivals)
+	}
+	return Plan{Waiting: finding, NeedsChoice: true, Leading: m.leadership != nil}
+}
+
+// betterSurvivor names a node that is up with a newer log of this member's history, if there is one.
+// That log has all that either of the two has committed.
 func (m *member) betterSurvivor(now time.Duration) string {
-	handicap := m.handicap(now)
+	hasRivals := len(m.rivals(now)) > 0
 	for _, node := range slices.Sorted(maps.Keys(m.answers)) {
 		a := m.answers[node]
-		if m.up(now, node) && a.Eligible && cmp.Or(cmp.Compare(handicap, a.Differing), a.Last.compare(m.last), cmp.Compare(m.name(), node)) > 0 {
+		if !m.up(now, node) || !a.Eligible {
+			continue
+		}
+		sameHistory := !a.differs && a.HasRivals == hasRivals
+		if sameHistory && cmp.Or(a.Last.compare(m.last), cmp.Compare(m.name(), node)) > 0 {
 			return node
 		}
 	}
 	return ""
 }
 
-// handicap counts the nodes that are up and of another history, so that two members which agree outrank one that differs from both.
-// But a history that a working group's override has gone on without comes last: a second override must not reverse the first.
-func (m *member) handicap(now time.Duration) int {
-	differing, newest := len(m.differing(now)), m.known
-	// A member that has just lost its leader has yet to believe the eras that it was told of meanwhile.
-	for _, node := range m.node.options.Nodes {
-		if m.up(now, node) && m.answers[node].Roster.Era > newest.Era && !m.working(now) {
-			newest = m.answers[node].Roster
-		}
-	}
-	if newest.voters() > 1 && m.latestRoster().Era < newest.Era {
-		return differing + len(m.node.options.Nodes)
-	}
-	return differing
-}
-
-// laterOverridden names an outsider whose log has a later era than this member's, with two voters. A leader would have
-// a handicap against it, but a working group believes no such roster by itself.
+// laterOverridden names an outsider whose log has a later era than this member's, with two voters.
+// A working group believes no such roster by itself.
 func (m *member) laterOverridden(now time.Duration) string {
 	for _, node := range m.outsiders(now) {
-		if a := m.answers[node]; a.Roster.Era > m.roster.Era && a.Roster.voters() > 1 && a.Differing < len(m.node.options.Nodes) {
+		if a := m.answers[node]; a.Roster.Era > m.roster.Era && a.Roster.voters() > 1 {
 			return node
 		}
 	}
 	return ""
 }
 
-// lastWritten is the second, by the wall clock, of the last write in the member's history. Until that is known, it may be any.
-func (m *member) lastWritten() int64 {
-	if !m.replayed {
-		return math.MaxInt64
-	}
-	return m.condition.WrittenAt.Unix()
-}
-
-// writtenIn reports whether a write, of any history, came after a roster's era began. That goes by wall clocks,
-// so it only bears on which history stands. The other is set aside and merged either way.
-func writtenIn(r roster, written int64) bool { return written > int64(r.Era>>eraRandomBits) }
-
-// mayHaveGoneOn reports whether a later era's history may have taken writes since the first override that this member lacks.
-// A roster tells only of the last two eras, so if the member lacks both, the first may have begun at any time.
-func (m *member) mayHaveGoneOn(later heard) bool {
-	return later.Roster.Parent > m.roster.Era || later.WrittenSinceOverride || writtenIn(later.Roster, later.Written)
-}
-
-// seenWrites tells whether a member has seen its history take a write, as against finding one in its log.
-type seenWrites struct {
-	inherited *time.Time
-	any       bool
-}
-
-// note is given the time of the last write, whenever the member has a leader, and has applied all of earlier terms.
-func (s *seenWrites) note(at time.Time) {
-	if s.inherited == nil {
-		s.inherited = &at
-	}
-	s.any = s.any || !at.Equal(*s.inherited)
-}
-
-// givesWayTo is laterOverridden, if this member's history has taken no write since. An override gives up only what was written before it.
-// A write that a leader has seen needs no clock. The other history had two of the three seats, so it came after the override,
-// unless this member ran through that behind a cut. Even then the leader stands only against a history that has written nothing.
-func (m *member) givesWayTo(now time.Duration) string {
-	if m.leadership != nil && m.seen.any {
-		return ""
-	}
-	if later := m.laterOverridden(now); later != "" && !writtenIn(m.answers[later].Roster, m.lastWritten()) {
-		return later
-	}
-	return ""
-}
-
-// rivalWithoutLeader names a member of a later era, if that would outrank a history which has taken writes since the era began.
-// The members on both sides find that, so that each gives the same reason.
-func (m *member) rivalWithoutLeader(now time.Duration) string {
-	if later := m.laterOverridden(now); later != "" && m.latestRoster().Era < m.answers[later].Roster.Era && m.givesWayTo(now) == "" {
-		return later
-	}
-	for _, node := range m.outranked(now) {
-		if writtenIn(m.latestRoster(), m.answers[node].Written) {
-			return m.name()
-		}
-	}
-	return ""
-}
-
-// outranked names the members of a history that this member's has gone on without, by an override.
-func (m *member) outranked(now time.Duration) []string {
-	nodes := len(m.node.options.Nodes)
-	return slices.DeleteFunc(m.differing(now), func(node string) bool {
-		return !m.answers[node].Eligible || m.answers[node].Differing < nodes || m.handicap(now) >= nodes
-	})
-}
-
-func (m *member) operatorMustChoose(later string) string {
-	return fmt.Sprintf("%[1]s has followed an override that other members lack, but those have taken publishes since, so you must choose. "+
-		"To go on from theirs, restart %[1]s on an empty folder, and keep its own for `freshet salvage`. "+
-		"To go on from %[1]s's log, stop the other origin nodes, override with `--group %[2]d`, and start them again", later, m.number)
-}
-
-// giveWay leaves a leader as if it had heard of a later roster before it was admitted.
+// giveWay leaves a leader as if it had heard of the chosen member's roster before it was admitted.
 // Its follower cannot elect another alone, so the override goes on as in any group without a leader.
 func (m *member) giveWay(now time.Duration, later roster) {
 	m.learn(later)

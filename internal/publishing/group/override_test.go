@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 // overrideAsOperator does as the command does: it tells each node which others are running.
-func (w *world) overrideAsOperator(number int) (outcomes []string) {
+func (w *world) overrideAsOperator(number int, from ...string) (outcomes []string) {
 	var reached []string
 	for _, m := range w.machines {
 		if m.process != nil {
@@ -19,13 +20,16 @@ func (w *world) overrideAsOperator(number int) (outcomes []string) {
 	}
 	for _, name := range reached {
 		if p := w.machine(name).process; w.now >= p.pausedUntil {
-			if outcome := p.node.Override(p.clock(), number, reached...); outcome != "" {
+			if outcome := p.node.Override(p.clock(), number, group.OverrideRequest{Reached: reached, From: from}); outcome != "" {
 				outcomes = append(outcomes, name+" "+outcome)
 			}
 		}
 	}
 	return outcomes
 }
+
+// unasked is the request of a command that has reached one node, and chooses nothing.
+var unasked group.OverrideRequest
 
 // One machine is gone, and the other two are running, but do not hear each other yet. One of them lags.
 // If each went on alone, the shorter log could win.
@@ -64,7 +68,7 @@ func TestAWorkingGroupOverrulesAMemberThatWentOnAloneBehindACut(t *testing.T) {
 		lone.process.watchers[0].history = newWorld(0, 3, 1).histories[0] // until it gives way, it has one of its own
 		own := lone.process.watchers[0]
 		own.history.steps = slices.Clone(w.histories[0].steps[:own.Count])
-		if lone.process.node.Override(lone.process.clock(), 0) == "" {
+		if lone.process.node.Override(lone.process.clock(), 0, unasked) == "" {
 			w.violate("the override did nothing: %s", w.excuses(0))
 		}
 		if w.run(2 * time.Second); !lone.process.status(0).Leading || len(lone.process.node.Terms()) > 0 {

@@ -26,7 +26,7 @@ func TestALeaderThatSleptThroughAnOverrideLogsNoPublishOfAFencedWriter(t *testin
 		sleeper.process.pausedUntil = w.now + 20*time.Second
 		emptied.swapDisk(disk.NewMemory())
 		w.run(10 * time.Second)
-		if len(sleeper.process.node.Terms()) == 0 || survivor.process.node.Override(survivor.process.clock(), 0) == "" {
+		if len(sleeper.process.node.Terms()) == 0 || survivor.process.node.Override(survivor.process.clock(), 0, unasked) == "" {
 			w.violate("the story did not unfold")
 		}
 		w.run(sleeper.process.pausedUntil - w.now - time.Microsecond)
@@ -45,9 +45,9 @@ func TestALeaderThatSleptThroughAnOverrideLogsNoPublishOfAFencedWriter(t *testin
 }
 
 // A leader stalls, is cut off, and logs a publish that nobody acknowledges. The others acknowledge a later one of that row, and are then away for an override.
-func TestAStalledLeadersTailKeepsNoLaterPublishFromBeingMerged(t *testing.T) {
+func TestAStalledLeadersTailLeavesALaterPublishToTheOperator(t *testing.T) {
 	playChecked(t, func(w *world, r *rescues) {
-		stalled, emptied, returning := w.machines[0], w.machines[1], w.machines[2]
+		stalled, emptied := w.machines[0], w.machines[1]
 		publish := func(to *machine, value byte) (acknowledged bool) {
 			rows := batch.Batch{Table: table, IDs: []uint64{1 << 20}, Values: bytes.Repeat([]byte{value}, 4*table.Dimension())}
 			entry, _ := ledger.PublishEntry(to.process.wall(), ledger.Stamp{}, rows, w.shape, 0)
@@ -66,10 +66,8 @@ func TestAStalledLeadersTailKeepsNoLaterPublishFromBeingMerged(t *testing.T) {
 			w.violate("the story did not unfold")
 		}
 		r.changeDisks(map[*machine]*disk.Memory{emptied: disk.NewMemory()})
-		r.choose(stalled)
+		r.overrideAlone(stalled)
 		r.awaitWhole()
-		if kept := r.merge(); kept > 0 || r.counts["rows brought back"] != 1 {
-			w.violate("the acknowledged row on the disk of %s has not been merged", returning.name)
-		}
+		r.expectOneRowToAwaitTheOperator()
 	})
 }

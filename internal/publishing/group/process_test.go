@@ -86,7 +86,6 @@ func (m *machine) start() {
 		OverrideEntry: func(int) []byte {
 			return ledger.OverrideEntry(time.Unix(0, int64(m.now)+int64(m.name[1])), termIDs.Uint64(), 0)
 		},
-		RenamingEntry:  func() []byte { return ledger.RenamingTermEntry(termIDs.Uint64()) },
 		TermEntry:      func(afterRestart bool) []byte { return ledger.TermEntry(ledger.TermID(termIDs.Uint64(), afterRestart)) },
 		IsAfterRestart: ledger.IsAfterRestart,
 		SetAside:       p.setAside,

@@ -186,7 +186,7 @@ func (g *group) differsFromLeader(now time.Duration) bool {
 
 func differsFrom(nodes []string) string {
 	return fmt.Sprintf("its log differs from that of %s, as after a restore from a backup, so it keeps its data and stays out: "+
-		"restart the nodes on folders of one history, or see `freshet override`", list(nodes))
+		"restart the nodes on folders of one history, or choose one with `freshet override --from NODE`", list(nodes))
 }
 
 // learnCommit takes up another member's word that a change of roster is committed. Its leader may have

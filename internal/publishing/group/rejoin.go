@@ -114,8 +114,7 @@ func (g *group) standing(now time.Duration) *answer {
 		}
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared() || m.aheadOfLeader(), m.copiedFrom
 		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)
-		a.Eligible, a.Differing, a.Written = m.eligible(), m.handicap(now), m.lastWritten()
-		a.WrittenSinceOverride = g.condition.WrittenSinceOverride
+		a.Eligible, a.HasRivals = m.eligible(), len(m.rivals(now)) > 0
 		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {
 			a.Pending = append(a.Pending, p.roster)
@@ -170,6 +169,13 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 func (g *group) believes(now time.Duration, h heard) bool {
 	if m := g.member; m != nil && m.working(now) && !h.Working {
 		return false // nothing outranks a group that is working
+	}
+	// Eras are numbered by wall clocks, so that of another history may be the higher though this member's was in use later.
+	// While neither has a leader, the member keeps its seat, so that the operator can choose either.
+	if m := g.member; m != nil && !h.Working && !h.Leading {
+		if !h.Roster.has(m.id) && len(m.rivals(now)) > 0 {
+			return false
+		}
 	}
 	return !h.differs || h.Roster.Era > g.known.Era // only an override settles which history stands
 }

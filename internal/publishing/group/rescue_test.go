@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
@@ -192,8 +194,12 @@ func (p *process) setAside(now time.Duration, aside group.Aside) error {
 	})
 }
 
-// merge does with each file that was set aside as an origin node does. It counts those that remain.
-func (r *rescues) merge() (kept int) {
+// merge is an operator who imports with --doubtful merge.
+func (r *rescues) merge() (kept int) { return r.importAsides(ledger.Mergeable) }
+
+// importAsides imports each file that was set aside, and takes the rows in doubt that have one of some verdicts.
+// It deletes the files that leave none in doubt, and counts the others.
+func (r *rescues) importAsides(chosen ...ledger.Verdict) (kept int) {
 	for _, m := range r.machines {
 		names, _ := m.folder.List()
 		for _, name := range names {
@@ -206,12 +212,13 @@ func (r *rescues) merge() (kept int) {
 				return err
 			})
 			merged, from := true, r.provenances[name]
-			for _, p := range partition.All(r.shape.Partitions) {
+			salvage := ledger.Salvage{ID: xxh3.HashString(name), Guessed: from.Guessed()}
+			for range r.shape.Partitions {
 				if from.Guessed() && m.process.node.Covers(0, from.Orphan) {
 					break
 				}
 				length := binary.LittleEndian.Uint32(images)
-				merged = r.mergePartition(p, images[4:][:length], from) && merged
+				merged = r.importPartition(images[4:][:length], salvage, chosen) && merged
 				images = images[4+length:]
 			}
 			if merged {
@@ -226,40 +233,47 @@ func (r *rescues) merge() (kept int) {
 	return kept
 }
 
-func (r *rescues) mergePartition(p partition.ID, image []byte, from ledger.Provenance) (merged bool) {
+func (r *rescues) importPartition(image []byte, from ledger.Salvage, chosen []ledger.Verdict) (whole bool) {
 	rows, err := rowset.Load(bytes.NewReader(image))
 	if err != nil {
 		r.violate("what was set aside does not load: %v", err)
 	}
 	defer rows.Close()
+	from.Position = rows.History.At(rows.Frontier)
+	var salvaged []row.Row
+	for slot := range rows.Table(table).Scan(row.Range{}.Keys()) {
+		salvaged = append(salvaged, rows.Read(rows.Table(table), slot))
+	}
 	leader := r.leader(0).process
-	view, doubtful := leader.watchers[0].View(), 0
-	fork, _ := view.Fork(p, rows)
-	all, _ := ledger.ChangesAfter(fork, rows, func(offered batch.Batch, versions []uint64) error {
-		open, _ := ledger.OpenEntry(leader.wall(), ledger.Stamp{})
-		judgedAt := r.proposeAndWait(leader, open)
-		salvaged := make([]row.Row, offered.Len())
-		for i := range salvaged {
-			salvaged[i] = row.Row{Key: table.Key(offered.ID(i)), Version: row.Version(versions[i]), Value: offered.Value(i)}
+	judgedAt := r.proposeAndWait(leader, ledger.SalvageEntry(leader.wall(), from.ID))
+	judgements, whole := leader.watchers[0].View().Judge(table, salvaged, from)
+	lost := batch.Batch{Table: table}
+	for i, judged := range judgements {
+		switch {
+		case judged.Verdict == ledger.Same, judged.Verdict == ledger.Superseded:
+		case judged.Verdict == ledger.Lost, slices.Contains(chosen, judged.Verdict), from.Guessed && r.takesGuesses:
+			lost.IDs = append(lost.IDs, table.ID(salvaged[i].Key))
+			lost.Values = append(lost.Values, salvaged[i].Value...)
+		default:
+			whole = false
 		}
-		judgements, _ := view.Judge(table, salvaged, rows.History.At(rows.Frontier))
-		lost := batch.Batch{Table: table}
-		for i, judged := range judgements {
-			judged.Verdict = judged.Weigh(salvaged[i].Version, from.UnsureFrom, from.Guessed())
-			if judged.Verdict == ledger.Lost || judged.Verdict == ledger.Doubtful && from.Guessed() && r.takesGuesses {
-				lost.IDs, lost.Values = append(lost.IDs, offered.ID(i)), append(lost.Values, offered.Value(i)...)
-			} else if judged.Verdict == ledger.Doubtful {
-				doubtful++
-			}
-		}
-		if lost.Len() > 0 {
-			r.counts["rows brought back"] += lost.Len()
-			entry, _ := ledger.PublishEntry(leader.wall(), ledger.Stamp{}, lost, r.shape, 0)
-			r.proposeAndWait(leader, ledger.AsRescue(entry, row.Version(judgedAt)))
-		}
-		return nil
-	})
-	return all && doubtful == 0
+	}
+	if lost.Len() > 0 {
+		r.counts["rows brought back"] += lost.Len()
+		entry, _ := ledger.PublishEntry(leader.wall(), ledger.Stamp{}, lost, r.shape, 0)
+		r.proposeAndWait(leader, ledger.AsRescue(entry, row.Version(judgedAt)))
+	}
+	return whole
+}
+
+// expectOneRowToAwaitTheOperator checks that a row which both histories wrote is kept aside, and comes back once the operator takes it.
+func (r *rescues) expectOneRowToAwaitTheOperator() {
+	if kept := r.merge(); kept != 1 || r.counts["rows brought back"] != 0 {
+		r.violate("a row that both histories wrote was judged: %d folders are kept", kept)
+	}
+	if kept := r.importAsides(ledger.Conflicting); kept != 0 || r.counts["rows brought back"] != 1 {
+		r.violate("the acknowledged row has not come back, though the operator chose it")
+	}
 }
 
 func (r *rescues) proposeAndWait(leader *process, entry []byte) (version uint64) {
@@ -313,7 +327,7 @@ var mishaps = []struct {
 		r.isolate(m, 5*time.Second+r.upTo(5*time.Second))
 		r.run(5 * time.Second)
 		if p := m.process; p != nil && r.now >= p.pausedUntil {
-			p.node.Override(p.clock(), 0)
+			p.node.Override(p.clock(), 0, unasked)
 		}
 	}},
 }
@@ -349,8 +363,10 @@ func (r *rescues) recover() bool {
 	for r.now < since || r.unwhole(since) != "" {
 		r.run(2 * time.Second)
 		r.overrideAsOperator(0)
-		if later := r.askedToChoose(); later != nil && r.now >= since {
-			r.choose(later)
+		if asking := r.askingToChoose(); asking != nil && r.now >= since {
+			r.counts["histories chosen by the operator"]++
+			r.overrideRepeatedly(r.anyMachine().name)
+			r.overrideRepeatedly(r.askingToChoose()...) // that node may be of neither history
 		}
 		if r.now < since+60*time.Second {
 			continue
@@ -365,38 +381,34 @@ func (r *rescues) recover() bool {
 	return true
 }
 
-// askedToChoose returns the machine that an override names when it leaves the choice of a history to the operator.
-func (r *rescues) askedToChoose() *machine {
+// askingToChoose names the machines that leave the choice of a history to the operator.
+func (r *rescues) askingToChoose() (names []string) {
 	for _, m := range r.machines {
-		if p := m.process; p != nil {
-			if name, _, asks := strings.Cut(p.node.PlanOverride(p.clock(), 0, r.names...).Waiting, " has followed an override"); asks {
-				return r.machine(name)
-			}
+		if p := m.process; p != nil && p.node.PlanOverride(p.clock(), 0, group.OverrideRequest{Reached: r.names}).NeedsChoice {
+			names = append(names, m.name)
 		}
 	}
-	return nil
+	return names
 }
 
-// choose follows the override's advice on how to go on from one machine's log.
-func (r *rescues) choose(survivor *machine) (outcomes []string) {
-	r.counts["histories chosen by the operator"]++
+// overrideAlone stops the other machines for an override, and starts them again.
+func (r *rescues) overrideAlone(survivor *machine) {
 	for _, m := range r.machines {
 		if m != survivor {
 			m.keepDown()
 		}
 	}
 	r.run(4 * time.Second)
-	outcomes = r.overrideAsOperator(0)
+	r.overrideAsOperator(0)
 	for _, m := range r.machines {
 		m.bringUp()
 	}
-	return outcomes
 }
 
 func (r *rescues) plans() (all string) {
 	for _, m := range r.machines {
 		if p := m.process; p != nil {
-			all += fmt.Sprintf("\n%s would: %+v", m.name, p.node.PlanOverride(p.clock(), 0, r.names...))
+			all += fmt.Sprintf("\n%s would: %+v", m.name, p.node.PlanOverride(p.clock(), 0, group.OverrideRequest{Reached: r.names}))
 		}
 	}
 	return all

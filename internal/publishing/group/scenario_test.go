@@ -43,7 +43,7 @@ func (w *world) expectStuck(m *machine, why string) {
 func (w *world) override() {
 	for _, m := range w.machines {
 		if m.process != nil {
-			m.process.node.Override(m.process.clock(), 0)
+			m.process.node.Override(m.process.clock(), 0, unasked)
 		}
 	}
 }

@@ -137,9 +137,7 @@ func (s *Stopped) Load(now time.Duration, machine Machine) (aside Aside, err err
 		if err != nil {
 			return aside, err
 		}
-		if aside.Entries = append(aside.Entries, data); e.Index <= s.commit {
-			aside.Committed++
-		}
+		aside.Entries = append(aside.Entries, data)
 	}
 	return aside, nil
 }

@@ -191,7 +191,7 @@ func TestAMemberFromAnotherFutureStaysOutThroughTrimsAndRestarts(t *testing.T) {
 		kept.publishFor(10 * time.Second)
 		kept.requireOutWithItsRows(third, last)
 
-		kept.overrideAsOperator(0)
+		kept.overrideAsOperator(0, kept.names[0])
 		kept.awaitWhole()
 		if !bytes.Contains(readFiles(third.folder, asidePrefix), last.value) {
 			kept.violate("the override has not set its rows aside")

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -47,15 +46,8 @@ type summary struct {
 	Grids    []precision.Record `json:",omitempty"`
 	// ForgottenEpoch is writers.forgottenEpoch.
 	ForgottenEpoch uint64 `json:",omitempty"`
-	// Changes and LeftAlone are nil in the images of earlier releases.
-	Changes   *changes
-	LeftAlone *leftAloneRecord
-	Rescued   []rescueSources `json:",omitempty"`
-	Forgotten []Forgotten     `json:",omitempty"`
-	// Written and Deleted are nil unless those records are being kept.
-	Written, Deleted *touchedRecord `json:",omitempty"`
-	// OlderRescues came before those in Rescued.
-	OlderRescues []rescueSources `json:",omitempty"`
+	// Changes is nil in the oldest images.
+	Changes *changes
 }
 
 func (s *summary) lineageSum() history.Sum {
@@ -66,9 +58,7 @@ func (s *summary) lineageSum() history.Sum {
 func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
-	frozen.Changes, frozen.LeftAlone = new(l.changes), l.leftAlone.save()
-	frozen.Rescued, frozen.Written, frozen.Deleted = l.rescued.save(), l.written.save(), l.deleted.save()
-	frozen.Forgotten, frozen.OlderRescues = l.forgotten.save(), l.rescued.saveOlder()
+	frozen.Changes = new(l.changes)
 	frozen.Lineage = l.refusals.Save()
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
@@ -122,12 +112,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
 	l.setVersion(saved.Version)
-	l.setChanges(*cmp.Or(saved.Changes, new(unknownChanges(saved.Version))))
-	l.leftAlone.load(*cmp.Or(saved.LeftAlone, &leftAloneRecord{Since: saved.Version}))
-	l.rescued.load(saved.Rescued, saved.OlderRescues)
-	l.forgotten.load(saved.Forgotten)
-	l.written.load(saved.Written)
-	l.deleted.load(saved.Deleted)
+	l.setChanges(changesOf(&saved))
 	l.grids.Store(&saved.Grids)
 	l.writers = newWriters(saved.Writers)
 	l.writers.setForgottenEpoch(saved.ForgottenEpoch)

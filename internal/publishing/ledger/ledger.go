@@ -72,13 +72,9 @@ type Ledger struct {
 	writes [][]exporter.Write
 	// unchanged is what the last publish left alone.
 	unchanged Unchanged
-	// These are read off the lane by a rescue.
-	written, deleted touched
-	leftAlone        leftAlone
-	rescued          rescued
-	forgotten        forgottenDeletes
-	changes          changes
-	changesMu        sync.Mutex
+	// changes is read off the lane, under changesMu.
+	changes   changes
+	changesMu sync.Mutex
 	// grids is used in group 0 only.
 	grids   atomic.Pointer[[]precision.Record]
 	sampler *precision.Sampler
@@ -127,11 +123,6 @@ func (l *Ledger) Reset(now time.Duration) {
 	l.setVersion(0)
 	l.missedEntry.Store(false)
 	l.setChanges(changes{})
-	l.leftAlone.load(leftAloneRecord{})
-	l.rescued.load(nil, nil)
-	l.forgotten.load(nil)
-	l.written.load(nil)
-	l.deleted.load(nil)
 	l.writers, l.writes = newWriters(nil), make([][]exporter.Write, len(l.copies))
 }
 
@@ -183,17 +174,20 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return 0, l.nameTerm(body)
 	case kindOverride:
 		defer l.reviewClaims(now)
-		return l.override(body)
+		return l.override(now, body)
 	case kindWitness:
 		return 0, l.applyWitness(now, body)
 	case kindRegister:
 		return 0, l.applyRegister(now, body)
 	case kindKey:
 		return 0, l.applyKey(body)
-	case kindSources:
-		return 0, l.rescued.announce(body)
-	case kindForgotten:
-		return 0, l.forgotten.apply(body)
+	case kindSalvage:
+		return l.applySalvage(now, body)
+	case kindReopen:
+		defer l.reviewClaims(now)
+		return 0, l.reopen(body)
+	case kindRetiredSources, kindRetiredForgotten:
+		return 0, nil
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
 			if i, ok := l.copyOf(p); ok {
@@ -224,6 +218,9 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		l.MarkDamaged()
 		return 0, group.ErrNotLeader // the entry will be applied after the reload
 	}
+	if l.closedTo(kind, p) {
+		return 0, ErrClosed
+	}
 	if p.rescue && l.changes.Written > row.Version(p.After) {
 		return 0, errOvertaken
 	}
@@ -231,10 +228,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 	switch version = next; {
 	case len(p.writer) == 0:
 	case kind == kindOpen:
-		before := l.writers.byName[string(p.writer)]
-		if err = l.writers.open(p, next); err == nil {
-			l.setChanges(l.changes.afterOpen(next, p.writer, before != nil && before.Epoch < p.Epoch))
-		}
+		err = l.writers.open(p, next)
 	default:
 		version, err = l.writers.admit(p, next)
 	}
@@ -258,14 +252,7 @@ func (l *Ledger) publish(now time.Duration, kind byte, p publish) (version row.V
 		if !l.issue(next) {
 			return 0, group.ErrNotLeader
 		}
-		if p.rescue && p.Deletes > 0 {
-			l.deleted.begin(l.changes.Deleted) // the override may be yet to come
-		}
 		l.setChanges(l.changes.afterPublish(next, p))
-		l.leftAlone.note(next, p, l.unchanged.Positions)
-		l.rescued.note(next, p)
-		l.written.note(next, p.Table, p.keys[:8*p.Writes], l.changes.WrittenBeforeOverride)
-		l.deleted.note(next, p.Table, p.keys[8*p.Writes:], l.changes.DeletedBeforeOverride)
 		l.sample(now, p)
 		for i := range l.copies {
 			l.commit(now, i, next)
@@ -285,7 +272,7 @@ func (l *Ledger) dropTable(now time.Duration, body []byte) (uint64, error) {
 	if !l.issue(l.version.Next(time.Unix(p.Second, 0))) {
 		return 0, group.ErrNotLeader
 	}
-	l.setChanges(l.changes.afterDelete(l.version))
+	l.setChanges(l.changes.afterDrop(l.version))
 	l.catchUpDigest()
 	for _, held := range l.copies {
 		held.CommitDrop(now, l.version, p.Table)
@@ -365,8 +352,6 @@ func (l *Ledger) Poll(now time.Duration) group.Condition {
 	l.pollDigest()
 	condition := group.Condition{Warm: true, Reach: l.node.Reach(), Digest: l.finished, Digesting: l.running.Round != 0}
 	l.reviewClaims(now)
-	changed := l.currentChanges()
-	condition.WrittenAt, condition.WrittenSinceOverride = changed.Written.Time(), changed.Written > changed.WrittenBeforeOverride
 	condition.Damaged = l.versionDamaged()
 	for _, held := range l.copies {
 		unsaved, bytes := held.Unsaved()

@@ -2,8 +2,7 @@ package ledger
 
 // A log alone does not say what was published. Whether a stamped publish took effect depends on its writer's earlier
 // entries, and its version on all of them. So the rows of an orphan are a guess: each has the last value that the log
-// may have given it, under a version that is only a time. They have no history, so a rescue takes a row for lost only if
-// the group has never had it. Even that is left to the operator, from the first publish that may have been refused.
+// may have given it, under a version that is only a time. A rescue leaves them all to the operator.
 
 import (
 	"time"
@@ -81,9 +80,6 @@ func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, err
 		}
 		l.clearWrites()
 		l.setVersion(version)
-		if from.UnsureFrom == 0 && (stamped || p.rescue || !orphan.Whole) {
-			from.UnsureFrom = version
-		}
 	}
 	return from, nil
 }

@@ -40,9 +40,8 @@ func TestAGuessLeavesOutWhatItsLogShowsToHaveChangedNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, found row.Row) {
-			verdict := Judgement{Verdict: Lost}.Weigh(found.Version, from.UnsureFrom, from.Guessed())
-			if found.Value[0] != c.want || verdict != Doubtful {
-				t.Errorf("%s: got %d, with the verdict %v", name, found.Value[0], verdict)
+			if found.Value[0] != c.want || !from.Guessed() {
+				t.Errorf("%s: got %d, with the provenance %v", name, found.Value[0], from)
 			}
 		})
 	}

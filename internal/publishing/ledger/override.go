@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -13,17 +12,15 @@ import (
 // In older logs it has only the first, or the first three.
 const kindOverride = 20
 
-// These are the flags of every new override. An older entry must be replayed as it was
+// These are the flags of an override. Every new one has the first two, and higher bits are ignored. An older entry must be replayed as it was
 // first applied, or the publishes that followed it would have other effects this time.
 const (
 	fencesWriters = 1 << iota
 	// rewritesRows has the next write of each row give it a version, even if its bytes stay; see unchanged.go.
 	rewritesRows
+	// closesGroup keeps writers and regions away until the operator reopens the group; see closed.go.
+	closesGroup
 )
-
-// flagBits is the flags' part of their word. The rest has the low bits of the last write that was known to be committed,
-// or is zero. An earlier release ignores that, and would refuse a longer entry.
-const flagBits = 8
 
 // maxLostEras is how many eras one override can skip. The era to get above is a relay's
 // word, and a version has room for only 1,844. A region that is further ahead needs another override.
@@ -41,23 +38,13 @@ func OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
 	return entry
 }
 
-// OverrideEntry is the function of that name, with the last write that this ledger has applied. It is safe for concurrent use.
-func (l *Ledger) OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
-	entry := OverrideEntry(wall, id, lostEra)
-	flags := entry[len(entry)-8:]
-	binary.LittleEndian.PutUint64(flags, binary.LittleEndian.Uint64(flags)|uint64(l.currentChanges().Written)<<flagBits)
+// Closing has an entry from OverrideEntry close the group too. It reuses the entry's memory.
+func Closing(entry []byte) []byte {
+	entry[len(entry)-8] |= closesGroup
 	return entry
 }
 
-// committedIn returns the highest version, up to the last write, that has the low bits in an override's word of flags.
-func committedIn(flags uint64, written row.Version) row.Version {
-	if flags>>flagBits == 0 {
-		return 0
-	}
-	return written - min(written, (written-row.Version(flags>>flagBits))<<flagBits>>flagBits)
-}
-
-func (l *Ledger) override(body []byte) (uint64, error) {
+func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 	if len(body) != 8 && len(body) != 24 && len(body) != 32 {
 		return 0, errMalformed
 	}
@@ -79,15 +66,12 @@ func (l *Ledger) override(body []byte) (uint64, error) {
 	for version.Era() <= era {
 		version = version.NextEra(wall)
 	}
-	changed := l.changes.afterOverride(version, l.history.Restamped, flags&rewritesRows != 0)
 	l.keepHistory(history.History{Terms: l.history.Terms, Restamped: version}, l.nextTerm)
 	if !l.issue(version) {
 		return 0, group.ErrNotLeader
 	}
-	changed.CommittedBeforeOverride = committedIn(flags, changed.Written)
-	l.setChanges(changed)
-	l.written.begin(changed.Written)
-	l.deleted.begin(changed.Deleted)
+	l.setChanges(l.changes.afterOverride(version, flags))
+	l.reviewClaims(now) // a group that closes must stop its feeds before any row has its new version
 	l.catchUpDigest()
 	for _, held := range l.copies {
 		held.CommitOverride(version)

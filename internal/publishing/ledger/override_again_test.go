@@ -21,42 +21,31 @@ func (f fixture) verdictAfterRestart(version row.Version, value byte, from histo
 	if value != 0 {
 		salvaged.Value = []byte{value, 0, 0, 0}
 	}
-	judged, ok := f.View().Judge(table, []row.Row{salvaged}, from)
+	judged, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{Position: from})
 	if !ok {
 		f.t.Fatal("no view")
 	}
 	return judged[0].Verdict
 }
 
-// The origin was restored from a backup, rescued the row's second value, and fed that to a region under a late version.
-// Then the folders with the third value were found, and overridden. A deposed leader's log looks the same, but for what was committed.
+// The origin was restored from a backup, rescued the row's second value, and fed that to a region under a late version. Then the folders
+// with the third value were found, and overridden. A deposed leader's log, whose last writes nobody acknowledged, looks just the same.
 func TestARowThatABackupHadRescuedDoesNotOverwriteACommittedOne(t *testing.T) {
-	for name, c := range map[string]struct {
-		committed bool
-		want      Verdict
-	}{"committed": {true, Doubtful}, "control: a deposed leader's tail": {false, Lost}} {
-		t.Run(name, func(t *testing.T) {
-			for _, earlierOverrides := range []int{0, 20} {
-				f := newFixture(t)
-				for id := range uint64(earlierOverrides) {
-					f.mustApply(OverrideEntry(noon, 100+id, 0), nil)
-				}
-				f.mustApply(TermEntry(3), nil)
-				fork := f.mustApply(changeOfRow(noon, 1, 1))
-				rescuedAt := fork.Next(noon.Add(time.Minute))
-				restored := f.history.Begin(history.Term{ID: 5, After: fork}).At(rescuedAt)
-				override := f.OverrideEntry(anHourLater, 7, 0)
-				f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
-				f.mustApply(changeOfRow(noon.Add(2*time.Second), 1, 3))
-				if c.committed {
-					override = f.OverrideEntry(anHourLater, 7, 0)
-				}
-				f.mustApply(override, nil)
-				if got := f.verdictAfterRestart(rescuedAt, 2, restored); got != c.want {
-					t.Errorf("after %d earlier overrides: got %v, want %v", earlierOverrides, got, c.want)
-				}
-			}
-		})
+	for _, earlierOverrides := range []int{0, 20} {
+		f := newFixture(t)
+		for id := range uint64(earlierOverrides) {
+			f.mustApply(OverrideEntry(noon, 100+id, 0), nil)
+		}
+		f.mustApply(TermEntry(3), nil)
+		fork := f.mustApply(changeOfRow(noon, 1, 1))
+		rescuedAt := fork.Next(noon.Add(time.Minute))
+		restored := f.history.Begin(history.Term{ID: 5, After: fork}).At(rescuedAt)
+		f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
+		f.mustApply(changeOfRow(noon.Add(2*time.Second), 1, 3))
+		f.mustApply(OverrideEntry(noon.Add(time.Hour), 7, 0), nil)
+		if got := f.verdictAfterRestart(rescuedAt, 2, restored); got != Conflicting {
+			t.Errorf("after %d earlier overrides: got %v", earlierOverrides, got)
+		}
 	}
 }
 
@@ -69,8 +58,8 @@ func TestARowThatALostOverrideOnlyRestampedIsNotInDoubt(t *testing.T) {
 		want          Verdict
 	}{
 		"only restamped":                   {want: Superseded},
-		"written after the override":       {after: true, want: Doubtful},
-		"perhaps written ahead of it, too": {before: true, want: Doubtful},
+		"written after the override":       {after: true, want: Conflicting},
+		"perhaps written ahead of it, too": {before: true, want: Conflicting},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -87,7 +76,7 @@ func TestARowThatALostOverrideOnlyRestampedIsNotInDoubt(t *testing.T) {
 				version = highest
 			}
 			f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
-			f.mustApply(f.OverrideEntry(anHourLater, 8, 1), nil)
+			f.mustApply(OverrideEntry(noon.Add(time.Hour), 8, 1), nil)
 			for value := range byte(2) {
 				if got := f.verdictAfterRestart(version, value, lost.At(highest)); got != c.want {
 					t.Errorf("value %d: got %v, want %v", value, got, c.want)

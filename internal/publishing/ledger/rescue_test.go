@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"testing"
 	"time"
@@ -51,70 +52,69 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 			f.t.Fatal(err)
 		}
 	}
-	rescue := func(f fixture) {
-		entry, err := changeOfRow(after, id, 5)
-		f.mustApply(AsRescue(entry, f.version), err)
+	rescue := func(salvageID, id uint64) func(fixture) {
+		return func(f fixture) {
+			judgedAt := f.mustApply(SalvageEntry(after, salvageID), nil)
+			entry, err := changeOfRow(after, id, 5)
+			f.mustApply(AsRescue(entry, judgedAt), err)
+		}
+	}
+	announce := func(salvageID uint64) func(fixture) {
+		return func(f fixture) { f.mustApply(SalvageEntry(after, salvageID), nil) }
 	}
 	writeSameBytes := func(f fixture) {
 		entry, err := changeOfRow(after, id, 1)
 		f.mustApply(WithFlags(entry, SkipUnchanged), err)
 	}
-	writeRescuedBytes := func(f fixture) {
-		entry, err := changeOfRow(after, id, 5)
-		f.mustApply(WithFlags(entry, SkipUnchanged), err)
-	}
-	leaveAlone := func(table row.Table, rows int) func(fixture) {
-		b := batch.Batch{Table: table, Values: make([]byte, 4*rows)}
-		for i := range uint64(rows) {
-			b.IDs = append(b.IDs, 1000+i)
-		}
-		return func(f fixture) {
-			for range 2 {
-				entry, err := PublishEntry(after, Stamp{}, b, shape, 0)
-				f.mustApply(WithFlags(entry, SkipUnchanged), err)
-			}
-		}
-	}
 	open := func(writer string, epoch uint64) func(fixture) {
 		return func(f fixture) { f.mustApply(OpenEntry(after, Stamp{Writer: writer, Epoch: epoch})) }
 	}
-	otherTable := row.NewTable("other", row.FP32, 1)
+	drop := func(table row.Table) func(fixture) {
+		return func(f fixture) { f.mustApply(DropEntry(after, table)) }
+	}
+	const this, another = 11, 12
 	type steps = []func(fixture)
 	for name, c := range map[string]struct {
 		shared, since steps
 		// old says that the salvaged row is from before the fork.
-		old    bool
-		want   Verdict
-		fenced bool
+		old, guessed bool
+		want         Verdict
 	}{
-		"only the lost history has the row":              {want: Lost},
-		"the group has an older value":                   {shared: steps{write(noon, id, 1)}, want: Lost},
-		"the group has the same value":                   {shared: steps{write(noon, id, salvagedValue)}, want: Same},
-		"an override has raised the older value":         {shared: steps{write(noon, id, 1)}, since: steps{override, write(after, other, 1), reload}, want: Lost},
-		"another row was deleted after an override":      {since: steps{override, write(after, other, 0)}, want: Lost},
+		"only the lost history has the row":         {want: Lost},
+		"the group has an older value":              {shared: steps{open("a", 1), write(noon, id, 1)}, want: Lost},
+		"the group has the same value":              {shared: steps{write(noon, id, salvagedValue)}, want: Same},
+		"overrides have raised the older value":     {shared: steps{write(noon, id, 1)}, since: steps{override, override, reload}, want: Lost},
+		"this salvage has brought back another row": {since: steps{override, rescue(this, other), reload}, want: Lost},
+		"another salvage came before the fork":      {shared: steps{rescue(another, id)}, want: Lost},
+
 		"the region had a backlog":                       {shared: steps{write(noon, id, 1)}, old: true, want: Superseded},
 		"the region had a backlog, and then an override": {shared: steps{write(noon, id, 1)}, since: steps{override}, old: true, want: Superseded},
 		"the region lacks a delete that is long past":    {shared: steps{write(noon, id, 0), dropTombstones}, old: true, want: Superseded},
-		"written since":                                  {since: steps{write(after, id, 1)}, want: Superseded},
-		"deleted since":                                  {since: steps{write(after, id, 0)}, want: Superseded},
-		"dropped since":                                  {since: steps{func(f fixture) { f.mustApply(DropEntry(after, table)) }}, want: Superseded},
-		"written after an override":                      {since: steps{override, write(before, id, 1)}, want: Superseded},
-		"written since, by a slow clock":                 {since: steps{write(before, id, 1)}, want: Doubtful},
-		"written since, and then an override":            {since: steps{write(after, id, 1), override, reload}, want: Doubtful},
-		"deleted since, and the tombstone is gone":       {since: steps{write(after, id, 0), dropTombstones}, want: Doubtful},
-		"given its own bytes after an override":          {shared: steps{write(noon, id, 1)}, since: steps{override, reload, writeSameBytes}, want: Superseded},
-		"perhaps given its own bytes since":              {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, leaveAlone(table, maxLeftAlone), reload}, want: Doubtful},
-		"rescued, and perhaps given its own bytes since": {shared: steps{rescue}, since: steps{writeRescuedBytes, leaveAlone(table, maxLeftAlone)}, want: Doubtful},
-		"given its own bytes since":                      {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, reload}, want: Superseded},
-		"other rows were given their own bytes":          {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(table, 10), reload}, want: Lost},
-		"many of another table were":                     {shared: steps{write(noon, id, 1)}, since: steps{leaveAlone(otherTable, maxLeftAlone+1), reload}, want: Lost},
-		"an import has begun since":                      {since: steps{override, open(ImportMark, 1<<62), reload}, want: Doubtful},
-		"an import came before the fork":                 {shared: steps{open(ImportMark, 1)}, want: Lost},
-		"a writer has been fenced since":                 {shared: steps{open("a", 1)}, since: steps{open("a", 2), reload}, want: Lost, fenced: true},
-		"a writer was reopened after an override":        {shared: steps{open("a", 1)}, since: steps{override, open("a", 1<<62)}, want: Lost},
-		"a new writer has been opened since":             {shared: steps{open("a", 1)}, since: steps{open("b", 2)}, want: Lost},
-		"taken from another salvage":                     {since: steps{rescue, reload}, want: Doubtful},
-		"written after another salvage":                  {since: steps{rescue, write(after, id, 1)}, want: Superseded},
+
+		"it is from a log alone":                        {guessed: true, want: Mergeable},
+		"another row was written after an override":     {shared: steps{write(noon, id, 1)}, since: steps{override, write(after, other, 1), reload}, want: Mergeable},
+		"another row was deleted after an override":     {since: steps{override, write(after, other, 0)}, want: Mergeable},
+		"another table was dropped":                     {since: steps{override, drop(row.NewTable("other", row.FP32, 1))}, want: Mergeable},
+		"given its own bytes since":                     {shared: steps{write(noon, id, 1)}, since: steps{writeSameBytes, reload}, want: Mergeable},
+		"a rollback has found nothing to publish":       {since: steps{override, open("my-rollback", 1<<62), reload}, want: Mergeable},
+		"a writer has been fenced since":                {shared: steps{open("a", 1)}, since: steps{open("a", 2), reload}, want: Mergeable},
+		"a writer was reopened after an override":       {shared: steps{open("a", 1)}, since: steps{override, open("a", 1<<62)}, want: Mergeable},
+		"another salvage may have known of its delete":  {since: steps{announce(another), reload}, want: Mergeable},
+		"another salvage came between two runs of this": {since: steps{announce(this), announce(another), announce(this)}, want: Mergeable},
+
+		"written since, by a fast clock":                    {since: steps{write(after.Add(time.Hour), id, 1)}, want: Conflicting},
+		"written since, by a slow clock":                    {since: steps{write(before, id, 1)}, want: Conflicting},
+		"deleted since":                                     {since: steps{write(after, id, 0)}, want: Conflicting},
+		"dropped since":                                     {since: steps{drop(table)}, want: Conflicting},
+		"dropped after an override":                         {since: steps{override, drop(table), write(after, other, 0), reload}, want: Conflicting},
+		"written after an override":                         {since: steps{override, write(before, id, 1)}, want: Conflicting},
+		"written since, and then an override":               {since: steps{write(after, id, 1), override, reload}, want: Conflicting},
+		"written between two overrides":                     {since: steps{override, write(after, id, 1), override, reload}, want: Conflicting},
+		"deleted since, and the tombstone is gone":          {since: steps{write(after, id, 0), dropTombstones}, want: Conflicting},
+		"deleted and forgotten between two overrides":       {since: steps{override, write(after, id, 0), dropTombstones, override, reload}, want: Conflicting},
+		"deleted between two overrides, and then forgotten": {since: steps{override, write(after, id, 0), override, dropTombstones, reload}, want: Conflicting},
+		"given its own bytes after an override":             {shared: steps{write(noon, id, 1)}, since: steps{override, reload, writeSameBytes}, want: Conflicting},
+		"taken from another salvage":                        {since: steps{rescue(another, id), reload}, want: Conflicting},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -133,63 +133,71 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 			for _, step := range c.since {
 				step(f)
 			}
-			if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != c.want || got[0].MayBeFenced != c.fenced {
+			if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{ID: this, Position: lost, Guessed: c.guessed}); !ok || got[0].Verdict != c.want {
 				t.Errorf("got %v, %v, want %v", got, ok, c.want)
 			}
 		})
 	}
 }
 
-// The survivor had led, and went on taking publishes behind a cut. The others elected a leader, which acknowledged its own.
-func TestWhatADeposedLeaderNeverAcknowledgedPutsNoRowInDoubt(t *testing.T) {
-	for name, c := range map[string]struct {
-		othersWereOverridden bool
-		want                 Verdict
-	}{
-		"the others held an election":    {want: Lost},
-		"the others were overridden too": {othersWereOverridden: true, want: Doubtful},
-	} {
+// The group wrote the row at 12:01, and the salvaged history at 12:10. By a clock that is an hour ahead, the group's write is the later.
+func TestNoClockChoosesBetweenTheWritesOfTwoHistories(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Hour} {
 		f := newFixture(t)
 		f.mustApply(TermEntry(3), nil)
 		fork := f.mustApply(changeOfRow(noon, 1, 1))
-		salvaged := row.Row{Key: table.Key(1), Version: fork.Next(noon), Value: []byte{9, 0, 0, 0}}
-		if c.othersWereOverridden {
-			salvaged.Version = fork.NextEra(noon)
-		}
-		lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged.Version)
-		f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
-		f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
-		if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != c.want {
-			t.Errorf("%s: got %v, %v, want %v", name, got, ok, c.want)
+		salvaged := fork.Next(noon.Add(10 * time.Minute))
+		lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged)
+		f.mustApply(changeOfRow(noon.Add(time.Minute+skew), 1, 2))
+		if got := f.verdictAfterRestart(salvaged, 9, lost); got != Conflicting {
+			t.Errorf("with a skew of %v: got %v", skew, got)
 		}
 	}
 }
 
-// A leader that stalls gives its term a new name, and may then be cut off. One that was elected again may have acknowledged its writes.
-func TestWhatADeposedLeaderLoggedAfterAStallPutsNoRowInDoubt(t *testing.T) {
-	for name, c := range map[string]struct {
-		terms [][]byte
-		want  Verdict
-	}{
-		"one stall":               {[][]byte{RenamingTermEntry(10)}, Lost},
-		"two stalls":              {[][]byte{RenamingTermEntry(10), RenamingTermEntry(20)}, Lost},
-		"an election":             {[][]byte{TermEntry(11)}, Doubtful},
-		"an election and a stall": {[][]byte{TermEntry(11), RenamingTermEntry(20)}, Doubtful},
-	} {
-		f := newFixture(t)
-		f.mustApply(TermEntry(3), nil)
-		fork := f.mustApply(changeOfRow(noon, 1, 1))
-		salvaged := row.Row{Key: table.Key(1), Version: fork.Next(noon), Value: []byte{9, 0, 0, 0}}
-		lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged.Version)
-		for i, entry := range c.terms {
-			f.mustApply(entry, nil)
-			f.mustApply(changeOfRow(noon.Add(time.Second), 1, byte(2+i)))
-		}
-		f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
-		if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != c.want {
-			t.Errorf("%s: got %v, %v, want %v", name, got, ok, c.want)
-		}
+// These are the entries that a merge left in stored logs. The override has a version in the high bits of its flags.
+func TestAStoredLogOfAMergeGivesTheSameRows(t *testing.T) {
+	f := newFixture(t)
+	written := f.mustApply(changeOfRow(noon, 1, 1))
+	override := OverrideEntry(noon, 7, 0)
+	binary.LittleEndian.PutUint64(override[25:], fencesWriters|rewritesRows|uint64(written)<<8)
+	f.mustApply(override, nil)
+	judgedAt := f.mustApply(OpenEntry(noon, Stamp{}))
+	f.mustApply([]byte("\x2a"+`{"JudgedAt":1,"Rows":""}`), nil)
+	entry, err := changeOfRow(noon, 1, 2)
+	f.mustApply(AsRescue(entry, judgedAt), err)
+	f.mustApply([]byte("\x2b"+`{"UpTo":1,"Settled":true}`), nil)
+	f.expect(2, uint64(judgedAt+1))
+	if f.Closed() || f.version != judgedAt+1 || f.changes.Use.ByOthers != f.version {
+		t.Errorf("at version %d the ledger has %+v", f.version, f.changes)
 	}
+}
+
+func TestAClosedGroupTakesOnlySalvagesUntilItIsReopened(t *testing.T) {
+	f := newFixture(t)
+	f.apply(stamp(1, 0), 0, nil)
+	f.mustApply(Closing(OverrideEntry(noon, 7, 0)), nil)
+	lateReopening := f.ReopenEntry()
+	f.mustApply(OverrideEntry(noon, 8, 0), nil)
+	if _, err := f.Apply(0, lateReopening); err == nil {
+		t.Error("a reopening from before the second override was taken")
+	}
+	var image bytes.Buffer
+	if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
+		t.Fatal(err)
+	}
+	f.apply(stamp(1, 1), 1, ErrFenced)
+	f.apply(stamp(2, 0), 0, ErrClosed)
+	unstamped, _ := changeOfRow(noon, 1, 5)
+	if _, err := f.Apply(0, unstamped); !errors.Is(err, ErrClosed) {
+		t.Errorf("a publish with no stamp got %v", err)
+	}
+	rescued := f.mustApply(AsRescue(unstamped, f.mustApply(SalvageEntry(noon, 1), nil)), nil)
+	f.expect(5, uint64(rescued))
+
+	f.mustApply(f.ReopenEntry(), nil)
+	f.apply(stamp(2, 0), 0, nil)
+	f.expect(6, f.apply(stamp(2, 1), 6, nil))
 }
 
 // Both histories acknowledged a write of the row. An override has raised the versions of one, which says nothing of which came last.
@@ -201,8 +209,8 @@ func TestAnOverridesHigherVersionsSupersedeNoLaterWrite(t *testing.T) {
 	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged.Version)
 	f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
 	f.mustApply(changeOfRow(noon.Add(2*time.Minute), 1, 2))
-	if got, ok := f.View().Judge(table, []row.Row{salvaged}, lost); !ok || got[0].Verdict != Doubtful {
-		t.Errorf("got %v, %v, want %v", got, ok, Doubtful)
+	if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{Position: lost}); !ok || got[0].Verdict != Conflicting {
+		t.Errorf("got %v, %v, want %v", got, ok, Conflicting)
 	}
 }
 
@@ -221,8 +229,8 @@ func TestANewClustersRowsSupersedeNoSalvageOfTheOldOne(t *testing.T) {
 	f := newFixture(t)
 	f.mustApply(changeOfRow(noon.Add(time.Hour), 1, 1))
 	salvaged := row.Row{Key: table.Key(1), Version: row.Version(0).Next(noon), Value: []byte{9, 0, 0, 0}}
-	if got, ok := f.View().Judge(table, []row.Row{salvaged}, history.Position{}); !ok || got[0].Verdict != Doubtful {
-		t.Errorf("got %v, %v, want %v", got, ok, Doubtful)
+	if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{}); !ok || got[0].Verdict != Conflicting {
+		t.Errorf("got %v, %v, want %v", got, ok, Conflicting)
 	}
 }
 
@@ -233,7 +241,7 @@ func TestASalvagedDeleteIsLostOnlyIfItCameAfterTheFork(t *testing.T) {
 	fork := f.mustApply(changeOfRow(noon, 2, 1))
 	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(fork + 9)
 	for version, want := range map[row.Version]Verdict{fork: Superseded, fork + 1: Lost} {
-		if got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1), Version: version}}, lost); !ok || got[0].Verdict != want {
+		if got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1), Version: version}}, Salvage{Position: lost}); !ok || got[0].Verdict != want {
 			t.Errorf("%d after the fork: got %v, %v, want %v", version-fork, got, ok, want)
 		}
 	}
@@ -248,9 +256,9 @@ func TestARowThatWasAddedAfterTheForkIsNotDeletedForBeingAbsent(t *testing.T) {
 	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(horizon)
 	f.mustApply(changeOfRow(noon.Add(time.Second), 2, 1))
 	f.mustApply(OverrideEntry(noon.Add(time.Hour), 7, 0), nil)
-	got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(2), Version: horizon}}, lost)
-	if !ok || got[0].OfAbsence().Verdict != Doubtful {
-		t.Errorf("got %v, %v, want %v", got, ok, Doubtful)
+	got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(2), Version: horizon}}, Salvage{Position: lost})
+	if !ok || got[0].Verdict != Conflicting {
+		t.Errorf("got %v, %v, want %v", got, ok, Conflicting)
 	}
 }
 
@@ -264,7 +272,7 @@ func TestAnExportsRowOverwritesNothingThatTheGroupWroteLater(t *testing.T) {
 	f.mustApply(changeOfRow(noon.Add(2*time.Second), 1, 3))
 	f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
 	deleted := row.Row{Key: exported.Key, Version: exported.Version}
-	if got, ok := f.View().Judge(table, []row.Row{exported, deleted}, region); !ok || got[0].Verdict == Lost || got[1].Verdict == Lost {
+	if got, ok := f.View().Judge(table, []row.Row{exported, deleted}, Salvage{Position: region}); !ok || got[0].Verdict == Lost || got[1].Verdict == Lost {
 		t.Errorf("got %v, %v", got, ok)
 	}
 }

@@ -27,23 +27,6 @@ func TermID(random uint64, afterRestart bool) uint64 {
 	return random | 1
 }
 
-// renamedMark is the high bits of the id of a term that only continues the one before it, above renamedShift.
-const renamedMark, renamedShift = 0x5a3e1d, 40
-
-// RenamingTermEntry is group.Options.RenamingEntry. Its id says that no election came with it.
-func RenamingTermEntry(random uint64) []byte {
-	return TermEntry(TermID(renamedMark<<renamedShift|random&(1<<renamedShift-1), false))
-}
-
-// inOneLeadership reports whether the leader that issued a version went on to issue a later one, under whatever names.
-func inOneLeadership(h history.History, version, later row.Version) bool {
-	term := h.TermOf(later)
-	for term.After >= version && term.ID>>renamedShift == renamedMark {
-		term = h.TermOf(term.After)
-	}
-	return term == h.TermOf(version)
-}
-
 // IsAfterRestart is group.Options.IsAfterRestart.
 func IsAfterRestart(entry []byte) bool {
 	return entry[0] == kindOverride || entry[0] == kindTerm && len(entry) > 1 && entry[1]&1 == 0

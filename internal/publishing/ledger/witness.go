@@ -74,7 +74,7 @@ func (l *Ledger) applyWitness(now time.Duration, body []byte) error {
 // reviewClaims must come before each mark, so that none reaches a region that a claim already at hand would keep it from.
 func (l *Ledger) reviewClaims(now time.Duration) {
 	doubts, halted := l.refusals.Review(now, l.node.Testimonies(l.group))
-	halted = halted || l.Held() != nil
+	halted = halted || l.Held() != nil || l.Closed() // one that is only closed still answers reads, which a rescue needs
 	if slices.Equal(doubts, l.doubts) && halted == l.halted {
 		return
 	}

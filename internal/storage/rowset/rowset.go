@@ -26,8 +26,6 @@ type Set struct {
 	ceiling, ceilingCopy row.Version
 	// History says which terms issued the versions up to the ceiling.
 	History history.History
-	// Swept is what Horizon would be if no override had raised it. Only an origin's copy keeps it true; see exporter/past.go.
-	Swept row.Version
 
 	tables []*Table
 	byID   map[row.Table]*Table

@@ -177,14 +177,6 @@ func (t *Table) Written(slot Slot) row.Version {
 	return row.Version(binary.LittleEndian.Uint64(t.records.At(uint32(slot))[versionOffset:]))
 }
 
-// Backdate lowers what Written returns, and changes nothing that Row returns. The row must be
-// Intact and have a value, and its version must be the table's Restamped. written must not be zero.
-func (t *Table) Backdate(slot Slot, written row.Version) {
-	record := t.records.At(uint32(slot))
-	binary.LittleEndian.PutUint64(record[versionOffset:], uint64(written))
-	binary.LittleEndian.PutUint32(record[len(record)-checksumBytes:], t.checksum(slot, record))
-}
-
 // Remove forgets a row, leaving no tombstone. The row must be Intact; see Discard.
 func (t *Table) Remove(slot Slot) {
 	t.unlist(slot)

@@ -66,14 +66,6 @@ type held struct {
 	from  ledger.Provenance
 }
 
-// published returns the highest version that the copy knows to have been published.
-func (h held) published() row.Version {
-	if h.from.UnsureFrom == 0 {
-		return h.position.Highest
-	}
-	return min(h.position.Highest, h.from.UnsureFrom-1)
-}
-
 func describe(folder disk.FS, rows *rowset.Set) held {
 	position := rows.History.At(rows.Ceiling())
 	if 0 < rows.Frontier && rows.Frontier < position.Restamped {
@@ -234,19 +226,15 @@ func (f *Folders) Salvage() *snapshot.Salvage {
 	salvage.HasDeletes, salvage.HasExport, salvage.TakeDeletes = true, f.export != nil, f.takeDeletes
 	for p, copies := range f.copies {
 		salvaged := &salvage.Partitions[p]
-		var published row.Version
 		for _, c := range copies {
-			published, salvaged.Guessed = max(published, c.published()), c.from.Guessed()
+			salvaged.Guessed = c.from.Guessed()
 			if c.position.Highest > salvaged.Position.Highest {
 				salvaged.Position = c.position
 			}
 			salvaged.Copies = append(salvaged.Copies, snapshot.SalvagedCopy{Folder: c.folder.String(), Frontier: c.frontier})
 		}
 		if exported, _ := f.exportedPosition(p, salvaged.Position); exported.Highest > salvaged.Position.Highest {
-			salvaged.Position, published = exported, exported.Highest
-		}
-		if published < salvaged.Position.Highest {
-			salvaged.UnsureFrom = published + 1
+			salvaged.Position = exported
 		}
 	}
 	return salvage

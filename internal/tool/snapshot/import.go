@@ -49,8 +49,10 @@ type Import struct {
 	Others  Others
 	// Exact publishes weights as they are in the table's format, whatever its grid.
 	Exact bool
-	// TakeDoubtful publishes a salvaged row even if the origin's own state of it may be newer.
-	TakeDoubtful bool
+	// Doubtful says which of a salvage's rows to publish, of those that the origin cannot prove newer than its own.
+	Doubtful freshetv1.RescueRequest_Doubtful
+	// DeleteUnknown has Redelete delete the rows that it would otherwise count as kept.
+	DeleteUnknown bool
 	// BytesPerSecond limits what is published, unless it is zero.
 	BytesPerSecond float64
 	Progress       *Progress
@@ -64,13 +66,11 @@ type Outcome struct {
 	// origin has written or deleted since, and those of which it cannot tell.
 	Salvaged             bool
 	Superseded, Doubtful int
+	// Conflicting counts those of Doubtful, or in a redelete of DoubtfulDeletes, that the origin may have changed too.
+	Conflicting int
 	// Of a salvage, Deleted counts the deletes that the origin has lost, whether or not they were made again. DoubtfulDeletes
 	// counts those that the origin may have written over, and Kept the rows of which it cannot tell whether the salvaged copies ever had them.
 	DoubtfulDeletes int
-	// Undecided counts those of Kept that were deleted unless the origin added them while one file of a salvaged export was being read.
-	Undecided int
-	// Foreign counts those of Kept that a salvage of another cluster lacks. Its own cluster may have deleted any of them.
-	Foreign int
 	// Retired says that a salvage's rows were only counted, since the table takes no publishes.
 	Retired bool
 	// Unchecked says that the origin awaits an override, so that a salvaged module's layout and seal could not be fitted to its weights.
@@ -82,6 +82,7 @@ type importer struct {
 	Import
 	ids       *census
 	publisher *client.Publisher
+	salvageID uint64
 
 	mu       sync.Mutex
 	outcomes []Outcome
@@ -132,6 +133,11 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 func (m *importer) load(ctx context.Context, files *contents) error {
 	for _, table := range files.tables {
 		m.outcomes = append(m.outcomes, Outcome{Table: table.Name, Salvaged: files.salvage != nil, Retired: table.Retired})
+	}
+	if files.salvage != nil {
+		if err := m.announceSalvage(ctx, files); err != nil {
+			return err
+		}
 	}
 	if m.Redelete {
 		return m.rescueDeletes(ctx, files)

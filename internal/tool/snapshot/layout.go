@@ -237,7 +237,11 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 			return err
 		}
 		mend := func(ctx context.Context) error {
-			return m.changeLists(ctx, func() ([]client.Batch, error) { return m.missingDescription(ctx, table, saved) })
+			missing, err := m.missingDescription(ctx, table, saved)
+			if err != nil {
+				return err
+			}
+			return m.publishAsSalvaged(ctx, missing)
 		}
 		if !halted {
 			briefly, cancel := context.WithTimeout(ctx, haltPatience)

@@ -3,12 +3,17 @@ package snapshot
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/history"
@@ -37,8 +42,6 @@ type SalvagedPartition struct {
 	// Position is that of the copy which had got furthest. The others followed the same history.
 	Position history.Position `json:"position"`
 	Copies   []SalvagedCopy   `json:"copies"`
-	// UnsureFrom is the first version that an origin node had logged, and that no copy knew to be published. It is zero if there is none.
-	UnsureFrom row.Version `json:"unsure_from,omitempty"`
 	// Guessed says that the rows were read from a log without its checkpoint.
 	Guessed bool `json:"guessed,omitempty"`
 }
@@ -90,10 +93,48 @@ func (m Import) checkSalvage(files *contents) error {
 	return nil
 }
 
+// id is the same whenever one salvage is read, so that its import may be repeated, and followed by its redelete.
+func (s *Salvage) id() uint64 {
+	text, _ := json.Marshal(s) // it has only strings and numbers
+	return xxh3.Hash(text)
+}
+
+// announceSalvage tells every group of a salvage, even one for which it has no rows. It may know that
+// some were deleted, and then an older salvage must not bring them back unasked.
+func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
+	m.salvageID = files.salvage.id()
+	inUse := slices.IndexFunc(files.tables, func(table client.Table) bool { return !table.Retired })
+	if m.DryRun || inUse < 0 {
+		return nil
+	}
+	request := &freshetv1.RescueRequest{Table: files.tables[inUse].Name, SalvageId: m.salvageID}
+	batch.SumRescue(request)
+	_, err := patiently(ctx, m.Origin.Rescue, request)
+	return err
+}
+
+// publishAsSalvaged writes rows whatever the origin has. Unlike a writer's, they are taken while an override keeps it closed.
+func (m *importer) publishAsSalvaged(ctx context.Context, batches []client.Batch) error {
+	for _, rows := range batches {
+		request := &freshetv1.RescueRequest{
+			Table: rows.Table, Ids: rows.IDs, Values: rows.Values, Deletes: rows.Deletes,
+			Versions:  slices.Repeat([]uint64{math.MaxUint64}, len(rows.IDs)+len(rows.Deletes)),
+			SalvageId: m.salvageID, Doubtful: freshetv1.RescueRequest_DOUBTFUL_TAKE,
+		}
+		batch.SumRescue(request)
+		if _, err := patiently(ctx, m.Origin.Rescue, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // newRescue returns a request for one of a salvage's slices, with no rows yet.
 func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest {
-	request := &freshetv1.RescueRequest{Table: s.table.Name, TakeDoubtful: m.TakeDoubtful, DryRun: m.DryRun || s.table.Retired}
-	request.UnsureFrom, request.Guessed = uint64(salvage.Partitions[s.partition].UnsureFrom), salvage.Partitions[s.partition].Guessed
+	request := &freshetv1.RescueRequest{
+		Table: s.table.Name, SalvageId: m.salvageID, Guessed: salvage.Partitions[s.partition].Guessed,
+		Doubtful: m.Doubtful, DryRun: m.DryRun || s.table.Retired,
+	}
 	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
 		position := salvage.Partitions[s.partition].Position
 		request.Highest, request.Restamped = uint64(position.Highest), uint64(position.Restamped)
@@ -122,13 +163,14 @@ func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileR
 		o.Added += int(counts.Added)
 		o.Superseded += int(counts.Superseded)
 		o.Doubtful += int(counts.Doubtful)
+		o.Conflicting += int(counts.Conflicting)
 	})
 	return m.payForRescue(ctx, request, counts)
 }
 
 // payForRescue holds back the next request for as long as the rate demands. Only the answer says how much was published.
 func (m *importer) payForRescue(ctx context.Context, request *freshetv1.RescueRequest, counts *freshetv1.RescueResponse) error {
-	published := int(counts.Changed+counts.Added+counts.Deleted+counts.ChangedBack) * (8 + len(request.Values)/max(1, len(request.Ids)))
+	published := int(counts.Changed+counts.Added+counts.Deleted) * (8 + len(request.Values)/max(1, len(request.Ids)))
 	if !request.DryRun && !clock.Sleep(ctx, m.pause(published)) {
 		return ctx.Err()
 	}

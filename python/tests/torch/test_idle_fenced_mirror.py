@@ -43,6 +43,7 @@ def test_no_flush_succeeds_after_an_override_has_lost_the_last_rows(eventually):
             origin.start()
         override = ["freshet", "override", "--accept-data-loss", "--config", cluster.config]
         eventually(lambda: subprocess.run(override).returncode == 0)
+        subprocess.run(["freshet", "reopen", "--config", cluster.config], check=True)
         with pytest.raises(FencedError):
             mirror.close()
 

@@ -850,6 +850,8 @@ type Group struct {
 	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Leading bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
 	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// An override has closed this leader's group, and the operator has yet to reopen it.
+	Closed bool `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
 	// Why this member counts in no quorum, if it does not.
 	Waiting string `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Whether this member leads a comparison of the members' rows, or is about to.
@@ -927,6 +929,13 @@ func (x *Group) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Group) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 func (x *Group) GetWaiting() string {
@@ -1815,11 +1824,12 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xf9\x03\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x91\x04\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06closed\x18F \x01(\bR\x06closed\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\tR\awaiting\x12\x1c\n" +
 	"\tcomparing\x18\x05 \x01(\bR\tcomparing\x12\x1a\n" +
 	"\boutvoted\x18\x06 \x01(\x04R\boutvoted\x12\x1a\n" +

@@ -3,6 +3,7 @@ import datetime
 from freshet.v1 import directory_pb2 as _directory_pb2
 from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from collections.abc import Iterable as _Iterable, Mapping as _Mapping
@@ -66,7 +67,15 @@ class DropResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class RescueRequest(_message.Message):
-    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "from_log", "unsure_from", "guessed", "absent", "terms", "highest", "take_doubtful", "dry_run", "checksum", "forgotten", "restamped", "restamped_checksum")
+    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "dry_run", "checksum")
+    class Doubtful(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        DOUBTFUL_UNSPECIFIED: _ClassVar[RescueRequest.Doubtful]
+        DOUBTFUL_MERGE: _ClassVar[RescueRequest.Doubtful]
+        DOUBTFUL_TAKE: _ClassVar[RescueRequest.Doubtful]
+    DOUBTFUL_UNSPECIFIED: RescueRequest.Doubtful
+    DOUBTFUL_MERGE: RescueRequest.Doubtful
+    DOUBTFUL_TAKE: RescueRequest.Doubtful
     class Term(_message.Message):
         __slots__ = ("id", "after")
         ID_FIELD_NUMBER: _ClassVar[int]
@@ -74,72 +83,65 @@ class RescueRequest(_message.Message):
         id: int
         after: int
         def __init__(self, id: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
-    class Forgotten(_message.Message):
-        __slots__ = ("partition", "up_to", "settled", "checksum")
-        PARTITION_FIELD_NUMBER: _ClassVar[int]
-        UP_TO_FIELD_NUMBER: _ClassVar[int]
-        SETTLED_FIELD_NUMBER: _ClassVar[int]
-        CHECKSUM_FIELD_NUMBER: _ClassVar[int]
-        partition: int
-        up_to: int
-        settled: bool
-        checksum: int
-        def __init__(self, partition: _Optional[int] = ..., up_to: _Optional[int] = ..., settled: bool = ..., checksum: _Optional[int] = ...) -> None: ...
     TABLE_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
     DELETES_FIELD_NUMBER: _ClassVar[int]
-    FROM_LOG_FIELD_NUMBER: _ClassVar[int]
-    UNSURE_FROM_FIELD_NUMBER: _ClassVar[int]
+    SALVAGE_ID_FIELD_NUMBER: _ClassVar[int]
     GUESSED_FIELD_NUMBER: _ClassVar[int]
-    ABSENT_FIELD_NUMBER: _ClassVar[int]
     TERMS_FIELD_NUMBER: _ClassVar[int]
     HIGHEST_FIELD_NUMBER: _ClassVar[int]
-    TAKE_DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
+    RESTAMPED_FIELD_NUMBER: _ClassVar[int]
+    DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
-    FORGOTTEN_FIELD_NUMBER: _ClassVar[int]
-    RESTAMPED_FIELD_NUMBER: _ClassVar[int]
-    RESTAMPED_CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     table: str
     group: int
     ids: _containers.RepeatedScalarFieldContainer[int]
     versions: _containers.RepeatedScalarFieldContainer[int]
     values: bytes
     deletes: _containers.RepeatedScalarFieldContainer[int]
-    from_log: bool
-    unsure_from: int
+    salvage_id: int
     guessed: bool
-    absent: bool
     terms: _containers.RepeatedCompositeFieldContainer[RescueRequest.Term]
     highest: int
-    take_doubtful: bool
+    restamped: int
+    doubtful: RescueRequest.Doubtful
     dry_run: bool
     checksum: int
-    forgotten: RescueRequest.Forgotten
-    restamped: int
-    restamped_checksum: int
-    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., from_log: bool = ..., unsure_from: _Optional[int] = ..., guessed: bool = ..., absent: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., take_doubtful: bool = ..., dry_run: bool = ..., checksum: _Optional[int] = ..., forgotten: _Optional[_Union[RescueRequest.Forgotten, _Mapping]] = ..., restamped: _Optional[int] = ..., restamped_checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., dry_run: bool = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class RescueResponse(_message.Message):
-    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "changed_back")
+    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting")
     UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     CHANGED_FIELD_NUMBER: _ClassVar[int]
     ADDED_FIELD_NUMBER: _ClassVar[int]
     DELETED_FIELD_NUMBER: _ClassVar[int]
     SUPERSEDED_FIELD_NUMBER: _ClassVar[int]
     DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
-    CHANGED_BACK_FIELD_NUMBER: _ClassVar[int]
+    CONFLICTING_FIELD_NUMBER: _ClassVar[int]
     unchanged: int
     changed: int
     added: int
     deleted: int
     superseded: int
     doubtful: int
-    changed_back: int
-    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., changed_back: _Optional[int] = ...) -> None: ...
+    conflicting: int
+    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ...) -> None: ...
+
+class ReopenRequest(_message.Message):
+    __slots__ = ("group",)
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    group: int
+    def __init__(self, group: _Optional[int] = ...) -> None: ...
+
+class ReopenResponse(_message.Message):
+    __slots__ = ("was_closed",)
+    WAS_CLOSED_FIELD_NUMBER: _ClassVar[int]
+    was_closed: bool
+    def __init__(self, was_closed: bool = ...) -> None: ...
 
 class ExplainRequest(_message.Message):
     __slots__ = ("table", "id")

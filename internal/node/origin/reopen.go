@@ -1,0 +1,61 @@
+package origin
+
+import (
+	"context"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// regionsMayBeAhead reports whether an override from this node's log of a group could take a host back to older values.
+// It could not if every relay is connected, and the log has all that they and their hosts claim. See ledger/closed.go.
+func (o *origin) regionsMayBeAhead(number int) bool {
+	heard := o.replica.Testifiers(number)
+	for _, region := range o.watcher.Current().Regions {
+		for _, relay := range region.Relays.Names() {
+			if _, connected := heard[relay]; !connected {
+				return true
+			}
+		}
+	}
+	refusals := o.ledgers[number].Refusals()
+	return len(refusals.Ahead(clock.Now())) > 0 || refusals.LacksAny(o.replica.Testimonies(number))
+}
+
+// askLateRelaysToSetAside is for relays that connect while a group is closed. They are not fed, so they would not learn of the
+// override until it is reopened, and their rows would miss the rescue.
+func (o *origin) askLateRelaysToSetAside(ctx context.Context) {
+	for range clock.Ticks(ctx, 500*time.Millisecond) {
+		for number, l := range o.ledgers {
+			if !l.Closed() {
+				continue
+			}
+			for _, held := range l.Refusals().Overridden(o.replica.Testimonies(number)) {
+				o.replica.AskToSetAside(number, held)
+			}
+		}
+	}
+}
+
+// Reopen is part of the TableService.
+func (o *origin) Reopen(ctx context.Context, request *freshetv1.ReopenRequest) (*freshetv1.ReopenResponse, error) {
+	if err := o.checkGroup(request.Group); err != nil {
+		return nil, invalid(err)
+	}
+	number := int(request.Group)
+	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	defer cancel()
+	if err := o.groups.barrier(ctx, number); err != nil {
+		return nil, asStatus(err)
+	}
+	entry := o.ledgers[number].ReopenEntry()
+	if entry == nil {
+		return &freshetv1.ReopenResponse{}, nil
+	}
+	if _, err := o.proposeAndWait(ctx, number, entry); err != nil {
+		return nil, asStatus(err)
+	}
+	o.log.Warn("reopened by an operator", "group", number)
+	return &freshetv1.ReopenResponse{WasClosed: true}, nil
+}

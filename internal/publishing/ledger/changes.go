@@ -1,0 +1,100 @@
+package ledger
+
+import "github.com/larkfeed/freshet/internal/model/row"
+
+// changes is what a group remembers of its past, beyond the versions in its rows. It is a value, and is saved as JSON.
+type changes struct {
+	// Written is the last version that wrote or deleted a row, and Deleted the last that deleted one.
+	Written, Deleted row.Version
+	// These are what they were at the last override, which raised the versions of the rows, and the horizon.
+	WrittenBeforeOverride, DeletedBeforeOverride row.Version `json:",omitempty"`
+	// Rewritten is the last override since which no publish has left alone a row that still has the override's version.
+	Rewritten row.Version `json:",omitempty"`
+	// ClosedAt is the last override, if the group has yet to be reopened; see closed.go. Otherwise it is zero.
+	ClosedAt row.Version `json:",omitempty"`
+	Use      use         `json:",omitzero"`
+}
+
+// use says when the group was last used: when a writer was opened or published, a table was dropped, or a salvage was loaded.
+// The last salvage is kept apart, so that its own earlier requests do not count against it.
+type use struct {
+	SalvageID uint64
+	// BySalvage is the last version that that salvage took, and ByOthers the last that any other use did.
+	BySalvage, ByOthers row.Version
+}
+
+func (u use) lastOtherThan(salvageID uint64) row.Version {
+	if salvageID == u.SalvageID {
+		return u.ByOthers
+	}
+	return max(u.ByOthers, u.BySalvage)
+}
+
+// changesOf returns the changes in an image. What an older image does not record is taken to be as late as it can be.
+func changesOf(saved *summary) changes {
+	last := saved.Version
+	c := changes{Written: last, Deleted: last, WrittenBeforeOverride: last, DeletedBeforeOverride: last}
+	if saved.Changes != nil {
+		c = *saved.Changes
+	}
+	if c.Use == (use{}) {
+		c.Use.ByOthers = c.Written
+		for _, w := range saved.Writers {
+			c.Use.ByOthers = max(c.Use.ByOthers, w.Active)
+		}
+	}
+	return c
+}
+
+// afterPublish is also for an open. One with no writer only takes a version, and is no use of the group.
+func (c changes) afterPublish(version row.Version, p publish) changes {
+	hasRows := len(p.keys) > 0
+	ofLastSalvage := p.rescue && row.Version(p.After) <= c.Use.BySalvage
+	if len(p.writer) > 0 || hasRows && !ofLastSalvage {
+		c.Use.ByOthers = version
+	}
+	if hasRows {
+		c.Written = version
+	}
+	if p.Deletes > 0 {
+		c.Deleted = version
+	}
+	return c
+}
+
+func (c changes) afterDrop(version row.Version) changes {
+	c.Written = version
+	c.Deleted = version
+	c.Use.ByOthers = version
+	return c
+}
+
+func (c changes) afterSalvage(version row.Version, id uint64) changes {
+	c.Use = use{SalvageID: id, BySalvage: version, ByOthers: c.Use.lastOtherThan(id)}
+	return c
+}
+
+func (c changes) afterOverride(version row.Version, flags uint64) changes {
+	if flags&rewritesRows != 0 {
+		c.Rewritten = version
+	}
+	if flags&closesGroup != 0 || c.ClosedAt != 0 {
+		c.ClosedAt = version
+	}
+	c.WrittenBeforeOverride = c.Written
+	c.DeletedBeforeOverride = c.Deleted
+	return c
+}
+
+func (l *Ledger) currentChanges() changes {
+	l.changesMu.Lock()
+	defer l.changesMu.Unlock()
+	return l.changes
+}
+
+// setChanges must come before the copies change, so that a reader of both never underestimates a row's last change.
+func (l *Ledger) setChanges(c changes) {
+	l.changesMu.Lock()
+	defer l.changesMu.Unlock()
+	l.changes = c
+}
