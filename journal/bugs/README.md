@@ -306,7 +306,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [One rank's shard of a tower was published for the whole](tower-inside-fsdp.md)
 - [A tower was not published while gradients were accumulated, or was copied between two optimizers](tower-never-still.md)
 - [In two kinds of loop, only a flush published the tower](tower-waits-for-a-flush.md)
-- [A mirror or an import can succeed and leave a tower without a seal](towers-left-without-a-seal.md) (open)
+- [A mirror or an import can succeed and leave a tower without a seal](towers-left-without-a-seal.md)
 - [Three more surprises in the PyTorch adapters](traces-and-resized-buffers.md)
 - [TorchRec's tracker kept every lookup once its mirror was closed](tracker-grows-after-close.md)
 - [A lookup spent its four tries on dead or refusing hosts, while another served the rows](tries-spent-on-hosts-that-cannot-answer.md)

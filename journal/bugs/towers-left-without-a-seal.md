@@ -1,6 +1,6 @@
 # A mirror or an import can succeed and leave a tower without a seal
 
-**Open.** One case of three is left, which `test_a_rollback_to_an_earlier_releases_export_seals_its_tower` shows. It is a refusal, and nothing wrong is loaded.
+**Closed.** See the outcome, at the end.
 
 **Found by.** A tester of [seals](plain-weights-under-a-layout.md), which brought it. They stay, since they replace a wrong load with a refusal.
 
@@ -25,3 +25,9 @@ Such an export may have a layout beside the weights. But its files are the same 
 To seal the first would seal the second, which `test_a_rollback_seals_no_weights_that_had_no_seal` forbids. Only a module can say what they are.
 
 **Until then.** Attach a module that has those weights, or import its own file.
+
+## Outcome
+
+"No fix is possible" was true of sealing unasked, and overlooked that the import can fail. It now publishes nothing if a table that has had a layout would be left
+unsealed, and `--layout TABLE=FILE` gives the weights one. `migrate_dense` does the same for weights that a cluster has.
+[The decision](../importing-what-the-files-say.md#towers-with-no-layout) has the options. The tests are in `test_old_towers.py`, on exports that the old versions wrote.

@@ -38,7 +38,7 @@ func (m Import) findBlocks(sources []*source, tables map[string]client.Table) ([
 			a.add(t, m.nameOf(t), tables, m.chooses)
 		}
 	}
-	if err := cmp.Or(a.pairIDs(), a.checkCompanions(), m.checkForeign(a.foreign, tables)); err != nil {
+	if err := cmp.Or(m.checkTies(a.blocks), a.pairIDs(), a.checkCompanions(), m.checkForeign(a.foreign, tables)); err != nil {
 		return nil, err
 	}
 	for _, b := range a.blocks {
@@ -92,6 +92,18 @@ func (a *assignment) addBlock(b *block) {
 	if b.weights.tiedTo == nil || !slices.ContainsFunc(a.blocks, isSame) {
 		a.blocks = append(a.blocks, b)
 	}
+}
+
+// checkTies refuses a table that the files have only under another tensor's name, unless the operator has named it.
+// safetensors notes a slice of a tensor just as it notes a tied one, and a slice would be given the whole tensor's rows.
+func (m Import) checkTies(blocks []*block) error {
+	for _, b := range blocks {
+		if b.weights.tiedTo != nil && m.Renames[b.weights.Name] == "" {
+			return b.errorf("shares the memory of %s, and the file does not say whether it is all of that or a slice: "+
+				"if the two are tied, add --rename %s=%[2]s, and otherwise save a clone of it", b.weights.tiedTo.Name, b.weights.Name)
+		}
+	}
+	return nil
 }
 
 // pairIDs gives each table's weights the ids in the same file. A library that splits a model by size

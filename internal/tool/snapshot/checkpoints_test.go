@@ -187,6 +187,7 @@ func TestAModelGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 		encoded, _ := binary.Append(nil, binary.LittleEndian, utf16.Encode([]rune("\ufeff"+text)))
 		return string(encoded)
 	}
+	tied := Import{Renames: map[string]string{"users.weight": "users.weight"}}
 	keyed := Import{Tables: []string{"users"}, Renames: map[string]string{"users-values": "users.weight", "users-keys": "users.ids"}}
 	for name, c := range map[string]struct {
 		saved, want attempt
@@ -202,8 +203,8 @@ func TestAModelGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 		"a copy made on macOS":            {saved: attempt{folder: "plain", change: write("._"+wholeFile, "Mac OS X")}, want: plain},
 		"ids in another shard":            {saved: attempt{folder: "hub-ids-apart"}, want: plainIDs},
 		"keys that were renamed":          {saved: attempt{folder: "hash-table", job: keyed}, want: plainIDs},
-		"tied tables":                     {saved: attempt{folder: "safetensors-tied", job: bothTables}, want: attempt{folder: "plain-untied", job: bothTables}},
-		"ties noted in an index":          {saved: attempt{folder: "hub-tied"}, want: attempt{folder: "safetensors-tied"}},
+		"tied tables":                     {saved: attempt{folder: "safetensors-tied", job: Import{Tables: bothTables.Tables, Renames: tied.Renames}}, want: attempt{folder: "plain-untied", job: bothTables}},
+		"ties noted in an index":          {saved: attempt{folder: "hub-tied", job: tied}, want: attempt{folder: "safetensors-tied", job: tied}},
 		"transformers":                    {saved: attempt{folder: "transformers-sharded", job: gptAsUsers}, want: plainUsers},
 		"a file beside an old index":      {saved: attempt{folder: "transformers-old-index", files: []string{wholeFile}, job: gptAsUsers}, want: plainUsers},
 		"one variant": {
@@ -268,6 +269,7 @@ func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.
 		"two towers":                 {attempt{folder: "plain", change: bring("plain/"+wholeFile, "ema"+suffix), job: Import{Tables: []string{"tower"}}}, "tower.0.bias", "name only one"},
 		"an adapter beside its base": {attempt{folder: "peft-beside-base", job: onlyUsers}, "lora_embedding", "merge_and_unload"},
 		"the base of an adapter":     {attempt{folder: "peft-state-dict", job: only("base_model.model.users.base_layer.weight", "users")}, "base_layer", "merge_and_unload"},
+		"a tie, or a slice":          {attempt{folder: "safetensors-tied"}, "memory of shops.weight", "--rename users.weight=users.weight"},
 		"a quantised tower":          {attempt{folder: "quanto"}, "tower.0.weight._data", "as F32"},
 
 		"ranks that nobody counted": {attempt{folder: "dcp-rows"}, "one rank's part", "--ranks"},
@@ -290,6 +292,7 @@ func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.
 		"scales":                   {besideUsers(beside("users.weight.absmax", "F32", 0, 1)), "users.weight.absmax", "as F32"},
 		"scales under any name":    {besideUsers(beside("row_scales", "F32", 0, 10)), "row_scales", "as F32"},
 		"an adapter's matrix":      {besideUsers(beside("users.lora.A", "F32", 0, 2, 10)), "users.lora.A", "as F32"},
+		"pruning":                  {besideUsers(beside("_itep_module.users_itp_address_lookup", "I64", 5, 99)), "a row for each slot", "users.ids"},
 		"managed collisions":       {attempt{folder: "torchrec-mch", job: only(managedBag, "shops")}, sortedIDs, "shops.ids"},
 		"sorted ids taken for ids": {attempt{folder: "torchrec-mch", job: slotsAsIDs}, "a row for each slot", "shops.ids"},
 		"hashed collisions":        {attempt{folder: "torchrec-hash-zch", job: only(managedBag, "shops")}, "_hash_zch_identities", "shops.ids"},

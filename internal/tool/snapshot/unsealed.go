@@ -27,7 +27,13 @@ func (m Import) checkTowers(ctx context.Context, files *contents) error {
 		if b == nil || m.Layouts[table.Name] == NoLayout {
 			continue
 		}
-		if err := m.checkSealable(ctx, files, b); err != nil {
+		var err error
+		if b.module != nil {
+			err = m.checkRounding(ctx, b)
+		} else {
+			err = m.checkSealable(ctx, files, b)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -44,11 +50,7 @@ func (m Import) checkSealable(ctx context.Context, files *contents, b *block) er
 	if err != nil || len(list.all()) == 0 && files.layer(b.table, layoutID) == nil {
 		return err
 	}
-	rows, err := b.chunks()[0].read()
-	if err != nil {
-		return err
-	}
-	grid, err := (&importer{Import: m}).gridFor(ctx, rows.chunk)
+	value, _, err := m.asPublished(ctx, b)
 	if err != nil {
 		return err
 	}
@@ -57,13 +59,23 @@ func (m Import) checkSealable(ctx context.Context, files *contents, b *block) er
 		return err
 	}
 	for _, l := range list.all() {
-		if slices.Contains(decodeSeals(b.table.Format, live), sealOf(l, rows.onGrid(grid))) {
+		if slices.Contains(decodeSeals(b.table.Format, live), sealOf(l, value)) {
 			return nil
 		}
 	}
 	return b.errorf("does not say which module's weights it has, so load_dense would refuse them, and rankers would keep the tower that they have: "+
 		"add --layout %s=FILE, where FILE is a safetensors file of the same model, with any weights. "+
 		"To publish them as plain numbers, add --layout %[1]s=%s", b.table.Name, NoLayout)
+}
+
+// asPublished returns the bytes that a dense layer would get, and the grid to which they are rounded.
+func (m Import) asPublished(ctx context.Context, b *block) ([]byte, client.Grid, error) {
+	rows, err := b.chunks()[0].read()
+	if err != nil {
+		return nil, client.Grid{}, err
+	}
+	grid, err := (&importer{Import: m}).gridFor(ctx, rows.chunk)
+	return rows.onGrid(grid), grid, err
 }
 
 // giveLayouts gives each layer 0 that the operator has named the layout of the module in another file.

@@ -22,6 +22,7 @@ from torchrec.distributed.fp_embeddingbag import ShardedFeatureProcessedEmbeddin
 from torchrec.distributed.model_tracker.delta_store import DeltaStoreTrec
 from torchrec.distributed.types import ShardedModule, ShardingEnv2D
 
+from freshet.columns import check_column_order
 from freshet.mirror import Mirror
 from freshet.publisher import Publisher
 from freshet.sender import ExtraRows, OnPublished, Options
@@ -47,12 +48,16 @@ def attach(
     initial: bool = True,
     extra_rows: ExtraRows = "refuse",
     on_published: OnPublished | None = None,
+    # It lets a planner order the tables freely. It is off because a model that reads .values() would then be served
+    # wrongly. Turn it on if the model reads pooled embeddings only by key. See journal/scoring-as-the-trainer.md.
+    any_column_order: bool = False,
 ) -> "ShardedMirror":
     """As freshet.torch.attach, but tables gives the name of a TorchRec table, or the module for a dense table.
 
     If several collections have a table of one name, put the collection's path before it, as in "deep.user".
     Call it on every rank, each with a writer of its own. A rank publishes its shards, and rank 0 what all ranks hold.
     Put each batch's forward pass, backward pass and optimizer step inside `with mirror.step():`.
+    A collection whose columns sharding has reordered is refused, unless any_column_order says that it is read by key.
     """
     options = Options(every, dense_every, initial, extra_rows, on_published)
     if not isinstance(model, DistributedModelParallel):
@@ -80,6 +85,9 @@ def attach(
             raise ValueError(f"the module for table {name!r} has sharded tables inside it: give only its dense part")
         elif model._env.rank == 0:
             towers.append(track_layers(table, source))
+    if not any_column_order:
+        for each in collections:
+            check_column_order(model.module, each._collection)
     mirror = ShardedMirror(publisher, collections, shards, towers, options)
     mirror._tables = {name: publisher.table(name) for name in tables}  # Any rank may mark any of them.
     mirror._start()

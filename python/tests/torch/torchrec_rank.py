@@ -93,7 +93,7 @@ def main(rank, kind, folder, origins):
     tables = {name: name for name in model.tables if name != "by_column"} | {"tower": model.tower}
     with (
         freshet.Publisher(origins, f"rank-{rank}") as publisher,
-        freshet.torchrec.attach(publisher, sharded, tables, every=0) as mirror,
+        freshet.torchrec.attach(publisher, sharded, tables, every=0, any_column_order=True) as mirror,
     ):
         if model.pooled:
             with pytest.raises(ValueError, match="no rank has whole rows"):

@@ -17,9 +17,11 @@ from torch import nn
 
 from freshet.batch import Batch
 from freshet.errors import FencedError
+from freshet.formats import Format, decode, encode
 from freshet.grid import Grid
 from freshet.publisher import Publisher
-from freshet.table import Table
+from freshet.table import Precision, Table
+from freshet.torch.rounding import check_rounding
 
 #: The id of the row that has the layout of a dense table's row 0. That takes 128 weights, which are 0 or 1 so that any
 #: format holds them: the 64 bits of row 0's length, and then the 64 of the layout's digest. An earlier release's
@@ -75,6 +77,21 @@ class Layout:
     def names(self) -> list[str]:
         """Those of all its parameters and persistent buffers, whatever their types."""
         return list(self._named)
+
+    def by_name(self) -> dict[str, torch.Tensor]:
+        """The tensors that travel, in order, each under its least name."""
+        return {self._names[tensor][0]: tensor for tensor in self.tensors}
+
+    def check_format(self, table: Table) -> None:
+        """Refuses at once a table from which load_dense would refuse the module's present weights."""
+        if table.format is Format.FP32:
+            return
+        weights = torch.cat([tensor.detach().to("cpu", torch.float32).ravel() for tensor in self.tensors])
+        try:
+            rounded = decode(table.format, encode(table.format, weights[None]))[0]
+        except ValueError as error:
+            raise ValueError(f"the module for table {table.name!r}: {error}") from None
+        check_rounding(dataclasses.replace(table, precision=Precision.EXACT), self._module, self.by_name(), rounded)
 
     def state(self) -> list[torch.Tensor]:
         """The tensors that have those names."""

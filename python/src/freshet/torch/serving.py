@@ -1,4 +1,4 @@
-"""Modules that hold no weights, and look their rows up in a region."""
+"""Loads a dense table's weights into a ranker's module."""
 
 import contextlib
 import functools
@@ -7,86 +7,18 @@ from collections.abc import Sequence
 
 import torch
 from torch import nn
-from torch.nn import functional
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
 from freshet.torch.layout import LAYOUT_ID, Layout, seals_id, seals_in
+from freshet.torch.rounding import check_rounding
 
 #: How long load_dense waits for a seal that its weights have overtaken, and how often it looks.
 _SEAL_PATIENCE, _SEAL_PAUSE = 5.0, 0.02
-
-
-class _StandIn(nn.Module):
-    #: Has no elements. Casting the model casts it, and rows take its type.
-    _sample: torch.Tensor
-
-    def __init__(self, reader: Reader, table: str, *, max_norm: float | None = None, norm_type: float = 2.0) -> None:
-        super().__init__()
-        self.max_norm, self.norm_type = max_norm, norm_type
-        if reader.table(table).dense:
-            raise ValueError(f"table {table!r} is dense: use load_dense")
-        self.reader, self.table, self.embedding_dim = reader, table, reader.table(table).dimension
-        self.register_buffer("_sample", torch.empty(0), persistent=False)
-
-    def extra_repr(self) -> str:
-        return f"{self.table!r}, {self.embedding_dim}"
-
-    @torch.compiler.disable  # type: ignore[untyped-decorator]  # A lookup cannot be traced.
-    def _fetch(self, ids: torch.Tensor) -> torch.Tensor:
-        if torch.jit.is_tracing():  # type: ignore[attr-defined, no-untyped-call]
-            raise RuntimeError("a trace would keep this lookup's rows for all ids: use torch.compile instead")
-        return torch.from_numpy(self.reader.lookup(self.table, ids).weights()).to(ids.device, self._sample.dtype)
-
-
-class Embedding(_StandIn):
-    """Stands in for nn.Embedding. A row that was never published is zeros.
-
-    Give it the trainer's max_norm and norm_type. A step can take a row past that norm, and it is published so.
-    """
-
-    def forward(self, input: torch.Tensor) -> torch.Tensor:
-        ids, places = torch.unique(input, return_inverse=True)
-        return functional.embedding(places, self._fetch(ids), max_norm=self.max_norm, norm_type=self.norm_type)
-
-
-class EmbeddingBag(_StandIn):
-    """Stands in for nn.EmbeddingBag, with the same arguments. A row that was never published is zeros.
-
-    It has the options that affect a forward pass: give it the same as the trainer's.
-    padding_idx is an id: it does not count from the end when negative, since a table has no end.
-    """
-
-    def __init__(
-        self,
-        reader: Reader,
-        table: str,
-        *,
-        max_norm: float | None = None,
-        norm_type: float = 2.0,
-        mode: str = "mean",
-        include_last_offset: bool = False,
-        padding_idx: int | None = None,
-    ) -> None:
-        super().__init__(reader, table, max_norm=max_norm, norm_type=norm_type)
-        self.mode, self.include_last_offset, self.padding_idx = mode, include_last_offset, padding_idx
-
-    def forward(
-        self, input: torch.Tensor, offsets: torch.Tensor | None = None, per_sample_weights: torch.Tensor | None = None
-    ) -> torch.Tensor:
-        ids, places = torch.unique(input, return_inverse=True)
-        padding = [] if self.padding_idx is None else (ids == self.padding_idx).nonzero().flatten().tolist()
-        return functional.embedding_bag(
-            places,
-            self._fetch(ids),
-            offsets,
-            max_norm=self.max_norm,
-            norm_type=self.norm_type,
-            mode=self.mode,
-            per_sample_weights=per_sample_weights,
-            include_last_offset=self.include_last_offset,
-            padding_idx=padding[0] if padding else None,
-        )
+_UNSEALED = (
+    "were published as plain numbers, or by a version of Freshet that recorded no layouts: mirror or import the "
+    "module, or call freshet.torch.migrate_dense"
+)
 
 
 def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
@@ -95,8 +27,12 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     Call it as often as they should be fresh, but not while another thread runs the module.
     If it raises, the module is as it was.
     """
+    if not isinstance(module, nn.Module):
+        raise TypeError(f"got a {type(module).__name__} for table {table!r}: give an nn.Module")
+    if not reader.table(table).dense:
+        raise ValueError(f"table {table!r} is not dense: use a freshet.torch.Embedding or EmbeddingBag")
     layout = Layout(module)
-    layout.check("the module")
+    layout.check(f"the module for table {table!r}")
     rows, tensors = reader.lookup(table, [0]), layout.tensors
     if not rows.found[0]:
         raise FreshetError(f"the region has no weights of table {table!r} yet: try again once a trainer has published")
@@ -119,9 +55,9 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     elif not _has_seal(reader, table, seal):  # While a table changes size, that row may be for the other weights.
         raise FreshetError(
             f"the region has no weights of table {table!r} yet whose layout it knows: try again. If this lasts, they "
-            "were published as plain numbers, or imported by an earlier release: mirror or import the module with "
-            "those same weights"
+            f"{_UNSEALED}"
         )
+    check_rounding(reader.table(table), module, layout.by_name(), weights.numpy())
     _copy_all_or_none(tensors, torch.split(weights, sizes))
     return int(rows.versions[0])
 
@@ -137,7 +73,7 @@ def _wait_for_seal(reader: Reader, table: str, seal: bytes) -> None:
         if time.monotonic() > deadline:
             raise FreshetError(
                 f"the region has weights of table {table!r} whose layout it does not know yet: try again. If this "
-                "lasts, they were published as plain numbers, or by an earlier release: mirror or import the module"
+                f"lasts, they {_UNSEALED}"
             )
         time.sleep(_SEAL_PAUSE)
 

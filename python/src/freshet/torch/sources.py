@@ -237,6 +237,7 @@ class Layers:
         self._count = len(layout.tensors)
         self._digest = layout.digest
         self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in _integer_buffers(layout).items()}
+        layout.check_format(table)
         self.description: Description = LayoutRow(table, layout)
 
     def tensors(self) -> list[torch.Tensor]:

@@ -1,0 +1,112 @@
+"""A ranker that is a TorchRec trainer's own code, unsharded and with stand-ins, scores as the trainer does."""
+
+import subprocess
+import sys
+
+import pytest
+import torch
+import torch.distributed as dist
+import torchrec
+from safetensors.torch import save_file
+from torch import nn
+from torchrec.distributed import DistributedModelParallel, sharding_plan
+from torchrec.distributed.embeddingbag import EmbeddingBagCollectionSharder
+from torchrec.distributed.types import ShardingPlan
+from torchrec.models.dlrm import SparseArch
+from torchrec.modules import mc_modules
+from torchrec.modules.mc_embedding_modules import ManagedCollisionEmbeddingBagCollection
+
+import freshet.torch
+import freshet.torchrec
+from freshet.local import Cluster
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+NAMES = ["users", "cities", "videos"]
+#: Sharding puts cities last, since only that table is copied to every rank.
+SHARDED_ORDER = ["users", "videos", "cities"]
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    tables = [{"name": name, "format": "fp32", "dimension": 8} for name in [*NAMES, "shops"]]
+    with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}]) as cluster:
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def process_group(tmp_path, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo0" if sys.platform == "darwin" else "lo")
+    dist.init_process_group("gloo", init_method=f"file://{tmp_path}/store", rank=0, world_size=1)
+    yield
+    dist.destroy_process_group()
+
+
+class Model(nn.Module):
+    def __init__(self, names, reads):
+        super().__init__()
+        configs = [torchrec.EmbeddingBagConfig(50, 8, name=name, feature_names=[name]) for name in names]
+        bags = torchrec.EmbeddingBagCollection(configs, device=torch.device("meta"))
+        self.reads, self.tower = reads, nn.Linear(24, 1)
+        self.sparse = SparseArch(bags) if reads == "as DLRM" else bags
+        self.path = "sparse.embedding_bag_collection" if reads == "as DLRM" else "sparse"
+
+    def forward(self, features):
+        pooled = self.sparse(features)
+        if self.reads == "by key":
+            return self.tower(torch.cat([pooled[name] for name in NAMES], dim=1))
+        return self.tower(pooled.values() if self.reads == "by position" else pooled.flatten(1))
+
+
+def shard(model):
+    sharder, bags = EmbeddingBagCollectionSharder(), model.get_submodule(model.path)
+    ways = dict.fromkeys(NAMES, sharding_plan.table_wise(rank=0, compute_kernel="fused"))
+    ways["cities"] = sharding_plan.data_parallel()
+    plan = ShardingPlan({model.path: sharding_plan.construct_module_sharding_plan(bags, ways, sharder, 1, 1, "cpu")})
+    sharded = DistributedModelParallel(model, device=torch.device("cpu"), plan=plan, sharders=[sharder])
+    return sharded, {name: name for name in NAMES} | {"tower": model.tower}
+
+
+def test_a_collection_whose_columns_sharding_has_moved_is_refused(publisher):
+    with pytest.raises(ValueError, match=r"'sparse'.*\['users', 'videos', 'cities'\]"):
+        freshet.torchrec.attach(publisher, *shard(Model(NAMES, "by position")))
+
+
+@pytest.mark.parametrize(
+    ("names", "reads", "options"),
+    [(SHARDED_ORDER, "by position", {}), (NAMES, "by key", {"any_column_order": True}), (NAMES, "as DLRM", {})],
+)
+def test_each_remedy_gives_the_trainers_scores(publisher, reader, eventually, names, reads, options):
+    trained, tables = shard(Model(names, reads))
+    freshet.torchrec.attach(publisher, trained, tables, **options).close()
+    ranker = Model(names, reads)
+    bags = ranker.get_submodule(ranker.path).embedding_bags
+    for name in names:
+        bags[name] = freshet.torch.stand_in(reader, name, bags[name])
+    batch = torchrec.KeyedJaggedTensor(NAMES, torch.randint(50, (24,)), lengths=torch.full((12,), 2))
+
+    def check():
+        freshet.torch.load_dense(reader, "tower", ranker.tower)
+        return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
+
+    with torch.no_grad():
+        eventually(check)
+
+
+def test_managed_collisions_are_imported_as_the_manual_says(cluster, reader, eventually, tmp_path):
+    configs = [torchrec.EmbeddingBagConfig(100, 8, name="shops", feature_names=["shop"])]
+    slots = mc_modules.MCHManagedCollisionModule(100, torch.device("cpu"), mc_modules.LFU_EvictionPolicy(), 2)
+    bags = torchrec.EmbeddingBagCollection(configs)
+    model = ManagedCollisionEmbeddingBagCollection(
+        bags, mc_modules.ManagedCollisionCollection({"shops": slots}, configs)
+    )
+    seen = torch.randint(10**9, 10**15, (50,))
+    batch = torchrec.KeyedJaggedTensor(["shop"], seen, lengths=torch.ones(50, dtype=torch.long))
+    for _ in range(6):
+        model(batch)
+
+    used = slots._mch_sorted_raw_ids != torch.iinfo(torch.int64).max
+    rows = bags.embedding_bags["shops"].weight.detach()[slots._mch_remapped_ids_mapping[used]]
+    save_file({"shops.ids": slots._mch_sorted_raw_ids[used], "shops.weight": rows}, tmp_path / "shops.safetensors")
+
+    subprocess.run(["freshet", "import", tmp_path / "shops.safetensors", "--config", cluster.config], check=True)
+    eventually(lambda: torch.equal(freshet.torch.Embedding(reader, "shops")(seen), model.eval()(batch)[0].values()))
