@@ -33,6 +33,9 @@ A leader whose clock is [frozen](bugs/frozen-clock.md) extends every expiry.
 
 `TestAPublishThatWasGivenUpOnDoesNotLandLate`, its Python twin and `TestRowsNeedAStampAndAnExpiry` are new, as are cases for missing checksums.
 
+The audit's `unstamped`, and `upgrade` from the real `8be687e0`, were each run twice with seed 963862, side by side on four cores. The first time, builds and other tests shared those cores.
+Publishes in `unstamped` took 3 to 4 s, and both runs failed with a `hang`: the writer that gives up after 1 s was not acknowledged for 30 s. With the cores to themselves, as the audit requires, both held.
+
 | replaced | by |
 |---|---|
 | `TestAnUnstampedPublishIsNotPassedOnTwice` | `TestAPublishThatIsPassedOnTwiceLandsOnce`, with the same lost answer and the same check of the row. |
