@@ -1,5 +1,6 @@
 """Weights are read only by the trainer's thread, and only where an update is known to be over."""
 
+import concurrent.futures
 import contextlib
 import copy
 import io
@@ -15,6 +16,7 @@ from torch.utils.checkpoint import checkpoint
 
 import freshet.torch
 from freshet.local import Cluster
+from freshet.torch.moments import running_optimizer
 
 ROWS = 6
 IDS = torch.arange(ROWS)
@@ -363,3 +365,15 @@ def test_a_changed_integer_buffer_is_refused_by_its_name(publisher):
 def test_a_wrong_argument_is_named(publisher, optimizers, modules, message):
     with pytest.raises(TypeError, match=message):
         freshet.torch.attach(publisher, optimizers, modules)
+
+
+def test_an_optimizer_is_found_from_the_thread_that_runs_its_backward_pass():
+    """On a GPU, autograd has threads of its own."""
+
+    class Waiting(optim.SGD):
+        def step(self):
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                return pool.submit(running_optimizer, threading.get_ident()).result()
+
+    assert Waiting(Model().parameters()).step() == "Waiting"
+    assert running_optimizer(threading.get_ident()) is None

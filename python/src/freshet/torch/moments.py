@@ -7,7 +7,10 @@ No hook is put on a module, where it would be pickled, copied and scripted with 
 """
 
 import functools
+import gc
 import inspect
+import sys
+import threading
 import warnings
 from collections.abc import Callable
 from types import FrameType
@@ -66,12 +69,12 @@ def in_backward_pass() -> bool:
     return torch._C._current_graph_task_id() != -1
 
 
-def running_optimizer() -> str | None:
-    """The name of an optimizer that this thread is inside, and that may have moved weights for now, as SAM does.
+def running_optimizer(thread: int) -> str | None:
+    """The name of an optimizer that a thread is inside, and that may have moved weights for now, as SAM does.
 
     Hooks cannot tell: PyTorch calls none for most wrappers, nor at the end of a step that raises.
     """
-    frame: FrameType | None = inspect.currentframe()
+    frame = _innermost_frame(thread)
     while frame:
         code = frame.f_code
         if "step" in code.co_name and code.co_argcount:
@@ -80,6 +83,20 @@ def running_optimizer() -> str | None:
                 return type(owner).__name__
         frame = frame.f_back
     return None
+
+
+def _innermost_frame(thread: int) -> FrameType | None:
+    """The thread is this one, or one that is waiting for this one to run its backward pass."""
+    if thread == threading.get_ident():
+        return sys._getframe(2)
+    # Python 3.11 can crash if it collects garbage while it makes other threads' frame objects.
+    was_collecting = gc.isenabled()
+    gc.disable()
+    try:
+        return sys._current_frames().get(thread)
+    finally:
+        if was_collecting:
+            gc.enable()
 
 
 def _is_an_optimizer(owner: object) -> bool:

@@ -169,7 +169,7 @@ class OptimizerMirror(Mirror):
             return False
         if not are_the_same(self._tensors(), self._stepped_tensors):  # functional_call puts others in their place.
             return False
-        optimizer = moments.running_optimizer()
+        optimizer = moments.running_optimizer(self._trainer)
         if optimizer:
             self._sender.fail(
                 ValueError(
@@ -239,7 +239,8 @@ class OptimizerMirror(Mirror):
 
     def _is_mid_update(self) -> bool:
         awaits_an_optimizer = bool(self._steppers) and not self._are_all_optimizers(self._steppers)
-        return super()._is_mid_update() or self._in_step or awaits_an_optimizer or bool(moments.running_optimizer())
+        in_step = self._in_step or bool(moments.running_optimizer(threading.get_ident()))
+        return super()._is_mid_update() or in_step or awaits_an_optimizer
 
     def _are_all_optimizers(self, steppers: list[Optimizer]) -> bool:
         return not self._awaited(steppers)
