@@ -99,7 +99,8 @@ func TestTheJournalListsEveryEntry(t *testing.T) {
 	}
 }
 
-// An open bug has a test that is expected to fail, and the README's known issues name exactly those tests.
+// An open bug has a test that is expected to fail, and the README's known issues name those tests.
+// The fault model names the rest, which show faults that are outside the promises.
 func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	var marked []string
 	for name, source := range read(t, "_test.go") {
@@ -115,7 +116,8 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	}
 	_, issues, _ := strings.Cut(read(t, ".md")["README.md"], "\n## Known issues\n")
 	issues, _, _ = strings.Cut(issues, "\n## ")
-	named := find("`((?:Test|test_)\\w+)`", issues)
+	_, faultModel, _ := strings.Cut(read(t, ".md")["docs/guarantees.md"], "\n## Fault model\n")
+	named := find("`((?:Test|test_)\\w+)`", issues+faultModel)
 	for _, test := range marked {
 		if !slices.Contains(named, test) {
 			t.Errorf("%s is expected to fail: describe its bug under \"Known issues\" in README.md", test)
@@ -123,7 +125,7 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	}
 	for _, test := range named {
 		if !slices.Contains(marked, test) {
-			t.Errorf("README.md has %s as a known issue, but it is not expected to fail: if it is fixed, remove it there", test)
+			t.Errorf("the known issues or the fault model name %s, but it is not expected to fail: if it is fixed, remove it there", test)
 		}
 	}
 }
