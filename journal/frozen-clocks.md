@@ -36,6 +36,7 @@ Only the last was built.
 - A node that has lost more than a thousandth of the target closes its feed connections, and opens them again.
 
 `tangle`, which steps the clocks of origin nodes, relays and hosts by hours, passed at 12 MB: no bystander missed a probe, and no node took itself to have been frozen.
+`clock-step` passed at 16 MB, with one region.
 
 ## What is left
 

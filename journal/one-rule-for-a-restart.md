@@ -57,6 +57,9 @@ One run each of `freshet-lab run host-restart --size 32MB --regions 2`, measured
 
 No lookup failed in either. An earlier run of the new code shared its four cores with `tangle`, which left none idle. It took 648 s and failed lookups, with a mean staleness of 140 s.
 
+`rolling-restart --size 16MB --regions 1 --warm-up 5m` passed, on cores that were 86% busy. Each of its four relays took 7.7 to 8.5 model minutes from its SIGTERM, and each of its two hosts 7.3.
+That is 46 of the scenario's 50 minutes, so it now has little slack.
+
 ## Tests that were replaced or deleted
 
 | test | why it was wrong | now |
