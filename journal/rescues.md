@@ -77,3 +77,7 @@ A folder that was set aside says which of its rows may never have been committed
 
 If every copy that knew of a publish is gone or out of reach, nothing shows that it was lost. A region that returns after an override sets its rows aside.
 Terms from before the upgrade to this release have no id on record, and are compared by number.
+
+## Since then
+
+The merging in 2 and 6, and the choice of a history in 3, are gone: see [no-guess-between-histories.md](no-guess-between-histories.md).

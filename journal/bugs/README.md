@@ -149,7 +149,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A new cluster forgot that a salvage's last delete was another cluster's](foreign-delete-forgotten.md)
 - [An older copy brought back rows whose tombstones a newer one had dropped](forgotten-delete-between-salvages.md)
 - [A new cluster kept rows that a newer region had deleted and forgotten](forgotten-delete-in-a-new-cluster.md)
-- [A new cluster keeps deleted rows if the copy that loaded it is not salvaged again](forgotten-delete-without-the-first-copy.md) (open)
+- [A new cluster keeps deleted rows if the copy that loaded it is not salvaged again](forgotten-delete-without-the-first-copy.md)
 - [A host that is frozen with its clock serves rows that are past the bound](frozen-clock.md)
 - [A full mesh can pass the bound while a region changes its relays](full-mesh-changes-relays.md) (open)
 - [A module that `fully_shard` had gathered passed for a whole one](gathered-by-fsdp.md)
@@ -180,7 +180,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [The folders of an origin of four or more nodes counted as copies for ever](larger-origin-is-a-copy.md)
 - [A trainer could end with no error, though its tower's last changes were left out](last-changes-left-out.md)
 - [A paused sender's kernel resends after its share has moved](late-resends.md)
-- [A late salvage can undo what was published after an override, or leave lost rows out](late-salvage.md) (open)
+- [A late salvage can undo what was published after an override, or leave lost rows out](late-salvage.md)
 - [A ranker loaded the weights of a new layout under the digest of the old](layout-apart-from-weights.md)
 - [`load_dense` took weights of another layout while a table changed size](layout-during-a-resize.md)
 - [A new layout vouched for the weights that an earlier release had imported](layout-over-unknown-weights.md)
@@ -226,7 +226,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [The rows of a damaged member's log could be removed beside two restored members](orphan-with-unnamed-terms.md)
 - [An overdue layer took every turn of its connection, and a region refused for good](overdue-layer-takes-every-turn.md)
 - [An override stopped a quiet group before a busy one had heard the node that returned](override-before-a-group-has-heard.md)
-- [A wrong clock has an override give up the history that is in use](override-by-a-wrong-clock.md) (open)
+- [A wrong clock has an override give up the history that is in use](override-by-a-wrong-clock.md)
 - [A host says that the origin has lost publishes, just after the override that settled it](override-unannounced.md)
 - [A feed begins again and again while its sender has not heard of a drop](sender-behind-a-drop.md) (open)
 - [With a narrow way back, regions can still refuse for minutes](narrow-way-back-again.md) (open)
@@ -267,7 +267,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A member mixed two futures of one term](two-futures-of-one-term.md)
 - [A flipped bit in a sum kept a member out until an override](flipped-sum.md)
 - [After a stall, a deposed leader's last publishes kept acknowledged rows from being merged](renamed-tail.md)
-- [A new leader's unacknowledged publishes keep acknowledged rows from being merged](new-leaders-tail.md) (open)
+- [A new leader's unacknowledged publishes keep acknowledged rows from being merged](new-leaders-tail.md)
 - [No override helped a lone voter that had heard of a lost era](lone-voter-in-an-earlier-era.md)
 - [The old process of a relay that had moved took a full link over its budget](moved-relays-floor.md)
 - [No room is left for a moved relay's old process that is refused in its greeting](old-process-refused-in-its-greeting.md) (open)
@@ -298,7 +298,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [The PyTorch adapters passed over state that no row carries](state-that-no-row-carries.md)
 - [One stolen relay could halt the origin, by making its sibling a second witness](stolen-relay-makes-a-witness.md)
 - [`functional_call` had hosts serve another model's weights, and `torch.export` stopped the trainer](swapped-tensors.md)
-- [A replaced trainer's unanswered publish comes back with a returning disk](tail-that-may-be-acknowledged.md) (open)
+- [A replaced trainer's unanswered publish comes back with a returning disk](tail-that-may-be-acknowledged.md)
 - [A `TimeoutError` in `on_published` could keep a block from ever ending](timeout-in-on-published.md)
 - [Any caller could have a node hold 600 KiB a connection, uncounted](tls-message-after-the-handshake.md)
 - [Each replica of a `DMPCollection` published the same tables](torchrec-replicas.md)

@@ -1,6 +1,6 @@
 # A new cluster keeps deleted rows if the copy that loaded it is not salvaged again
 
-**Open.** A fix was tried, and lost rows. This is what remains of [a wider bug](forgotten-delete-in-a-new-cluster.md).
+**Closed: see the end.** A fix was tried, and lost rows. This is what remains of [a wider bug](forgotten-delete-in-a-new-cluster.md).
 
 **How it shows.** A new cluster is loaded from an export or a salvage of a lost one. A newer folder turns up, which has deleted some of those rows and dropped their tombstones, and is salvaged by itself.
 `redelete --doubtful take` counts the rows as `UNKNOWN TO THE SALVAGE`, and succeeds. They stay, and are served.
@@ -26,3 +26,5 @@ A tester saw its test fail without that change, and ran the other tests of a new
 **Test.** `TestANewClusterLosesForgottenRowsThoughItsFirstCopyIsGone` is marked as expected to fail.
 
 **Found by** the author of the fix for the wider bug.
+
+**Outcome.** `redelete` fails until it is given `--unknown keep` or `--unknown delete`. [The design](../no-guess-between-histories.md).

@@ -1,6 +1,6 @@
 # A late salvage can undo what was published after an override, or leave lost rows out
 
-**Open.** It is fixed for writes, however many. It is left for deletes: once a group has deleted over 524,288 rows since the override, and a partition over a sixteenth of its own,
+**Closed: see the end.** It is fixed for writes, however many. It is left for deletes: once a group has deleted over 524,288 rows since the override, and a partition over a sixteenth of its own,
 the salvaged rows which that partition lacks are in doubt. `--doubtful take` then brings deleted rows back, and `keep` leaves out rows that only the lost history had added.
 
 **How it showed.** A region was cut off through a restore, an override and the other region's salvage. The trainer went on. When the region returned, the guide said to import its rows with `--doubtful take`.
@@ -53,3 +53,5 @@ It does not know those ids until the salvage comes, nor whether one ever will, a
 - The origin could keep every tombstone until the operator says that nothing will come back, and refuse deletes when its room is full. That stops a trainer for the sake of a region that may never return. It was not built either.
 
 **Since then.** That record is gone. A salvage now [asks whenever the origin has been used](../no-guess-between-histories.md).
+
+**Outcome.** The records are gone. A late salvage changes nothing until the operator chooses, and the argument above stands as a limit of `--doubtful merge`. [The design](../no-guess-between-histories.md).

@@ -1,6 +1,6 @@
 # A new leader's unacknowledged publishes keep acknowledged rows from being merged
 
-**Open.** No fix has been tried. The rows are not lost: they stay in a folder that status names, and [`--doubtful take`](../../docs/origin.md#a-member-that-comes-back-after-an-override) brings them back.
+**Closed: see the end.** No fix has been tried. The rows are not lost: they stay in a folder that status names, and [`--doubtful take`](../../docs/origin.md#a-member-that-comes-back-after-an-override) brings them back.
 
 **How it shows.** A leader was elected, and cut off before its first publish. It logged one of 100 rows, which nobody acknowledged. The other two elected a leader, and acknowledged those rows anew.
 One of them then lost its disk, and the group was overridden on the first leader. When the other returned, all 100 rows stayed aside as doubtful, and the origin kept the unacknowledged values.
@@ -14,3 +14,5 @@ A term enters a history only with its first version, so each history has a term 
 **Test.** `TestANewLeadersTailKeepsNoLaterPublishFromBeingMerged` is expected to fail.
 
 **Found by** a tester of the fix for two futures of one term, from the code. Another showed it.
+
+**Outcome.** No tail is guessed at any more. Such rows are always the operator's to take. [The design](../no-guess-between-histories.md).

@@ -16,3 +16,5 @@ But here the other history began from a backup, and its writes were a rescue's, 
 The version goes in the spare bits of the entry's flags, which an earlier release ignores, and the group's image has one more number.
 
 **Left.** Overrides by an earlier release are judged as before. So is a lone survivor that has heard of no commit since the backup, whose log is just a deposed leader's.
+
+**Outcome.** A row that both histories may have changed is always in doubt. [The design](../no-guess-between-histories.md).

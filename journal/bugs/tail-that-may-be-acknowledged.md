@@ -1,6 +1,6 @@
 # A replaced trainer's unanswered publish comes back with a returning disk
 
-**Open.** Any fix breaks another promise, so none has been tried. This is what remains of [a fenced trainer's tail](fenced-tail-comes-back.md).
+**Closed: see the end.** Any fix breaks another promise, so none has been tried. This is what remains of [a fenced trainer's tail](fenced-tail-comes-back.md).
 
 **How it shows.** A leader logs a publish and stops. One follower was cut off, and the other loses its disk. The first is overridden, and the trainer is restarted.
 The leader's folder then returns, and the publish is merged into rows that nobody has written since. Nobody had acknowledged it, and `OpenWriter` promises that nothing of an earlier epoch is published once it has answered.
@@ -13,3 +13,5 @@ A returning disk must bring back acknowledged rows, and trainers are restarted a
 **Test.** `TestAnUnacknowledgedPublishIsNotMergedAfterItsTrainerHasRestarted` is expected to fail. Its control is the second run, and passes.
 
 **Found by** the author of the fix for a fenced trainer's tail.
+
+**Outcome.** Nothing is merged unasked, and an import asks once any writer has been opened. [The design](../no-guess-between-histories.md).
