@@ -26,6 +26,7 @@ Only the last was built.
 - A relay must tell its lost time to those that were frozen with it. If relays told each other everything, a correction could circle among three for ever. If they told only hosts, a sibling that cannot reach the origin served stale rows. So lost time is told only to later tiers.
 - We forgot a sender's clock after six targets. A relay that was frozen for longer then looked new, and when it added its lost time back, its healthy hosts took that for their own loss. The simulation found it.
 - The simulation also found that a thawed relay kept its lease on the region's budget, which its sibling had borrowed: together they might spend 1.45 of it. The leases now end when the freeze is found.
+- The audit's `clocks` found a host that passed `/readyz` between two refusals. Reading the code gave two ways to that: a second step began readiness's 3 s of grace again, and a lookup counted an overdue jump twice.
 
 ## What it costs
 

@@ -75,8 +75,8 @@ type Detector struct {
 	mu      sync.Mutex
 	senders map[string]*sender
 	lostBy  [Host]time.Duration
-	// senderJumpAt is when senderJump was first seen.
-	senderJumpAt time.Duration
+	// ownJump and senderJump have been above zero since these times.
+	ownJumpAt, senderJumpAt time.Duration
 }
 
 type duration struct{ nanos atomic.Int64 }
@@ -105,6 +105,10 @@ func (d *Detector) Tick(now time.Duration) {
 func (d *Detector) tick(now time.Duration) {
 	d.believeUncontradicted(now)
 	jump := d.readOwn(now)
+	if d.ownJump.load() == 0 {
+		d.ownJumpAt = jump.SeenAt
+	}
+	jump.SeenAt = d.ownJumpAt // a second step does not make a refusing node ready again
 	d.ownJump.store(jump.By)
 	d.usualOffset.store(d.medianOffset(now))
 

@@ -98,6 +98,11 @@ func TestAStepOfTheOwnClockShowsInReadinessOnlyIfNoMarkComes(t *testing.T) {
 	if jump := m.ForReadiness(); jump != time.Hour {
 		t.Errorf("with no mark, readiness counts %v", jump)
 	}
+	m.wall += time.Hour
+	m.run(time.Second)
+	if jump := m.ForReadiness(); jump != 2*time.Hour {
+		t.Errorf("after a second step, readiness counts %v", jump)
+	}
 	m.mark()
 	if jump := m.ForReadiness(); jump != 0 {
 		t.Errorf("after a mark, readiness counts %v", jump)

@@ -43,6 +43,7 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 
 // staleOnlyBy reports whether some copy is ready, and would not be if a jump were lost time.
 func (r *shardRows) staleOnlyBy(jump, now time.Duration) bool {
+	jump -= r.Node.Replica.Freezes().ForReadiness() // Ready adds that much itself
 	for _, p := range r.holds {
 		if r.copies[p].Ready(now+jump) != nil && r.copies[p].Ready(now) == nil {
 			return true
