@@ -34,6 +34,7 @@ Only the last was built.
 - About 20 bytes for each feed connection, and for each step of a wall clock.
 - If a jump would take the rows past the bound, lookups wait for the next mark: about a second. A caller's jump delays only that connection, once. A step of the host's own clock delays all its lookups, once.
 - If no mark comes, as in a cut, those lookups are refused until one does. A fast clock in a cut is the same, to the region, as having been frozen as a whole.
+- If a sender restarts with a wall clock that has jumped, and no other contradicts it within 10 s, the node takes the jump for a freeze. Its region then refuses until it has new proofs. That happened three times in one run of the audit's `clocks`, which restarts the whole origin among 86 steps.
 - A node that has lost more than a thousandth of the target closes its feed connections, and opens them again.
 
 `tangle`, which steps the clocks of origin nodes, relays and hosts by hours, passed at 12 MB: no bystander missed a probe, and no node took itself to have been frozen.
