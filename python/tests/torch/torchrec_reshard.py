@@ -63,7 +63,9 @@ def main(rank, folder, relay, origins):
             mirror.close()
         dist.barrier()
 
-        with freshet.torchrec.attach(publisher, sharded, TABLES, every=0.05) as mirror:
+        with pytest.raises(ValueError, match="columns come in the order"):  # Rank 0's table now comes first.
+            freshet.torchrec.attach(publisher, sharded, TABLES)
+        with freshet.torchrec.attach(publisher, sharded, TABLES, every=0.05, any_column_order=True) as mirror:
             mirror.flush()
             train(mirror, sharded)
             wait_until_served(reader, model)
