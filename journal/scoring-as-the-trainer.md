@@ -31,7 +31,7 @@ A sharded `EmbeddingBagCollection` groups its output by kind of sharding. A rank
 | watch whether the model calls `.values()` | `regroup` calls it and is right; a copy of the output escapes the watch and is wrong |
 | **`attach` refuses, and prints both orders** | a model that reads by key needs `any_column_order=True` |
 
-TorchRec's own DLRM is known to read by key, and passes. `torchrec_rank.py` and `torchrec_reshard.py` now give the keyword, since their models treat all tables alike, and lost no assertion.
+TorchRec's own DLRM is known to read by key, and passes. `torchrec_rank.py` and `torchrec_reshard.py` now give the keyword, since they compare weights and never scores. Neither lost an assertion.
 The second showed that `reshard` reorders the columns too.
 
 ## Options of an embedding
