@@ -5,7 +5,6 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 // A request that has been sent may lie in a buffer, or in a paused node, for any length of time. If the caller were told
@@ -15,9 +14,14 @@ import (
 // has been answered or has expired. By then it is in the leader's log or never will be, so it can land only ahead of a later publish.
 // No copy outlives the caller's deadline, so a deadline costs no wait. A cancellation waits only while the origin does not answer.
 
+var processStart = time.Now()
+
+// monotonicNow stands still while the machine is suspended. That only makes a request expire sooner, and its caller wait longer.
+func monotonicNow() time.Duration { return time.Since(processStart) }
+
 // beginCopy notes that a part is about to be sent, and returns when that copy must expire. The lock is held.
 func (l *lane) beginCopy(p *part) time.Duration {
-	now := clock.Now()
+	now := monotonicNow()
 	life := max(lanePatience, l.patience, 2*l.roundTrip)
 	if deadline, limited := p.ctx.Deadline(); limited {
 		life = min(life, time.Until(deadline))
@@ -68,10 +72,10 @@ func (l *lane) settle() {
 	})
 }
 
-// awaitTime releases the lock until a time on clock.Now, which a change may bring forward.
+// awaitTime releases the lock until a time on monotonicNow, which a change may bring forward.
 func (l *lane) awaitTime(until func() time.Duration) {
-	for end := until(); clock.Now() < end; end = until() {
-		ctx, cancel := context.WithTimeout(context.Background(), end-clock.Now())
+	for end := until(); monotonicNow() < end; end = until() {
+		ctx, cancel := context.WithTimeout(context.Background(), end-monotonicNow())
 		l.await(ctx, func() bool { return until() != end })
 		cancel()
 	}

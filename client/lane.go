@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
@@ -45,7 +44,7 @@ type part struct {
 	release  func() bool // stops watching ctx
 	lane     *lane
 
-	// These are times on clock.Now, under the lane's lock. Until inDoubtUntil, a copy that was sent may join
+	// These are times on monotonicNow, under the lane's lock. Until inDoubtUntil, a copy that was sent may join
 	// a log; see in_doubt.go. earlierCopiesExpire is the same without the newest copy, which went at sentAt.
 	inDoubtUntil, earlierCopiesExpire, sentAt time.Duration
 
@@ -339,7 +338,7 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 			err = errRestart
 		default:
 			l.leaderClock.Hear(answer.Now)
-			l.roundTrip = clock.Now() - l.parts[0].sentAt
+			l.roundTrip = monotonicNow() - l.parts[0].sentAt
 			l.remove(0, answer, nil)
 			l.patience, l.owedSince = 2*time.Since(l.owedSince), time.Now()
 		}
