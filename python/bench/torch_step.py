@@ -74,7 +74,7 @@ class Trainer(nn.Module):
 
 @functools.cache
 def start_one_rank() -> None:
-    torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)
+    torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)  # type: ignore[attr-defined]
 
 
 def sharded_table(rows: int) -> Any:
