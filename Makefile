@@ -78,13 +78,14 @@ verify-modules:
 	go mod tidy -diff
 	go -C tools mod tidy -diff
 
+# The underscore hides the folder from Go, whose linters may be running meanwhile.
 verify-generated: bin/.tools
-	rm -rf out/generated
-	bin/buf generate --output out/generated
-	@for file in $$( (cd out/generated && find . -type f; echo $(GENERATED) | tr ' ' '\n') | sort -u); do \
-		cmp $$file out/generated/$$file || { echo "run 'make generate'"; exit 1; }; \
+	rm -rf out/_generated
+	bin/buf generate --output out/_generated
+	@for file in $$( (cd out/_generated && find . -type f; echo $(GENERATED) | tr ' ' '\n') | sort -u); do \
+		cmp $$file out/_generated/$$file || { echo "run 'make generate'"; exit 1; }; \
 	done
-	rm -rf out/generated
+	rm -rf out/_generated
 
 verify-platforms:
 	for platform in $(PLATFORMS); do \

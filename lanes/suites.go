@@ -23,7 +23,7 @@ type lane struct {
 
 var (
 	// clusters is for real processes in real time, whose leases lapse if the cores are full.
-	clusters = &lane{name: "clusters", share: 21, load: 0.8, leastCores: 0.8, usual: timing{seconds: 60, cores: 1.2}}
+	clusters = &lane{name: "clusters", share: 21, load: 0.8, leastCores: 0.8, usual: timing{seconds: 60, cores: 1.25}}
 	// quiet is for tests that count what happens in real time, or that fill several cores themselves.
 	quiet = &lane{name: "quiet", share: 4, load: 0, leastCores: 1, usual: timing{seconds: 1, cores: 1}}
 	// python starts clusters too, without the race detector.
