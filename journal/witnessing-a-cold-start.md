@@ -23,6 +23,9 @@ Or an operator resumes or overrides. [`coldstart.go`](../internal/publishing/lin
 
 **Cost.** From starting three killed origin nodes to an acknowledged publish, with two relays up: a median of 2.8 s (2.7 to 5.7), against 1.3 s (1.2 to 3.5) before.
 That is seven restarts each, side by side on four busy cores. The leader asks only once it has its lease, and the question and the answer each wait for a ping.
+Behind budgets it is longer. In the lab's `origin-faults` (16 MB, two regions, busy cores) a group was witnessed 2 to 8 s after its election, and a new leader asks again.
+The audit's `power`, `failing-disks` and `restore-relays` held, once each with seed 7. `sick-relay --only slow-disk` passed, with no failed row and two changes of importer.
+`origin-faults` has no verdict: with the cores 98% busy, the hosts refused at its end both before and after this change, and both runs were cut short.
 
 ## A dead relay
 
