@@ -57,12 +57,34 @@ Under `initial=False` a tower now always goes out once. That made `LayoutRow.ado
 Marking each lookup again after the next step fixes only a pipeline of depth one. A hook on the lookup's result fires when the fused kernel trains those rows, at any depth, and needs no tracker.
 Tables that share a feature now get exact marks too, where they used to be compared whole.
 
+## Costs
+
+`python/bench/torch_step.py`, one run of each design, on three cores that the cluster shared, on a busy machine. The plain step itself differed by up to 20% between the two runs, so only the large Adam table shows a clear change.
+
+| optimizer | rows | before: plain, mirrored (ms) | after: plain, mirrored (ms) | longest mirrored step: before, after (ms) |
+|---|---|---|---|---|
+| sparse SGD | 20,000 | 8.6, 11.1 | 7.1, 8.0 | 41, 52 |
+| sparse SGD | 1,000,000 | 10.7, 13.6 | 9.8, 14.1 | 48, 73 |
+| Adam | 20,000 | 15.3, 18.4 | 15.6, 20.7 | 59, 81 |
+| Adam | 1,000,000 | 1,052, 1,534 | 1,133, 1,339 | 1,730, 1,556 |
+| TorchRec | 20,000 | 9.9, 13.6 | 9.9, 13.2 | 75, 65 |
+| TorchRec | 1,000,000 | 12.0, 20.8 | 10.5, 17.4 | 142, 131 |
+
+The old design failed on the benchmark's TorchRec model with an `AttributeError` from the tracker, and was measured with that attribute supplied.
+With a batch of 8 rows and a tower of six small tensors, the mirror adds 0.87 ms of the trainer thread's CPU time to a step, against 0.73 before. Much of it is walking and checking the modules, which could be cached.
+
+In a check that stops training with no flush, 1.3 to 1.5% of rows stayed behind: the last batch. With `mirror.step()` none did, and none in TorchRec's three pipelines.
+
+**No GPU was to be had.** The code for streams has run only against the model in `test_streams.py`, which fails without the wait for the trainer's stream, or for the copy's event.
+Capturing a graph beside the mirror's thread, the hook on `replay`, and all of `python/tests/gpu` have never run.
+
 ## Wrong guesses
 
-The old tests caught three faults in the first version:
+The old tests caught four faults in the first version:
 
 - Any training forward pass ended the update of every table. Training a second tower between the two optimizers of the first published half of the first.
 - An update counted as complete once each optimizer had stepped at some time. With no forward pass, `sys.exit` after first, second, first published a half.
+- Only a mirrored module's forward pass counted, so a mirror of a moving average alone stood still.
 - `torch.fx` calls global hooks while it traces, and the weights are then proxies.
 
 ## Tests that were replaced or deleted
