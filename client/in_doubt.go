@@ -5,6 +5,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
 // A request that has been sent may lie in a buffer, or in a paused node, for any length of time. If the caller were told
@@ -14,14 +15,9 @@ import (
 // has been answered or has expired. By then it is in the leader's log or never will be, so it can land only ahead of a later publish.
 // No copy outlives the caller's deadline, so a deadline costs no wait. A cancellation waits only while the origin does not answer.
 
-var processStart = time.Now()
-
-// monotonicNow stands still while the machine is suspended. That only makes a request expire sooner, and its caller wait longer.
-func monotonicNow() time.Duration { return time.Since(processStart) }
-
 // beginCopy notes that a part is about to be sent, and returns when that copy must expire. The lock is held.
 func (l *lane) beginCopy(p *part) time.Duration {
-	now := monotonicNow()
+	now := leader.Now()
 	life := max(lanePatience, l.patience, 2*l.roundTrip)
 	if deadline, limited := p.ctx.Deadline(); limited {
 		life = min(life, time.Until(deadline))
@@ -72,10 +68,10 @@ func (l *lane) settle() {
 	})
 }
 
-// awaitTime releases the lock until a time on monotonicNow, which a change may bring forward.
+// awaitTime releases the lock until a time on leader.Now, which a change may bring forward.
 func (l *lane) awaitTime(until func() time.Duration) {
-	for end := until(); monotonicNow() < end; end = until() {
-		ctx, cancel := context.WithTimeout(context.Background(), end-monotonicNow())
+	for end := until(); leader.Now() < end; end = until() {
+		ctx, cancel := context.WithTimeout(context.Background(), end-leader.Now())
 		l.await(ctx, func() bool { return until() != end })
 		cancel()
 	}

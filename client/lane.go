@@ -44,7 +44,7 @@ type part struct {
 	release  func() bool // stops watching ctx
 	lane     *lane
 
-	// These are times on monotonicNow, under the lane's lock. Until inDoubtUntil, a copy that was sent may join
+	// These are times on leader.Now, under the lane's lock. Until inDoubtUntil, a copy that was sent may join
 	// a log; see in_doubt.go. earlierCopiesExpire is the same without the newest copy, which went at sentAt.
 	inDoubtUntil, earlierCopiesExpire, sentAt time.Duration
 
@@ -338,7 +338,7 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 			err = errRestart
 		default:
 			l.leaderClock.Hear(answer.Now)
-			l.roundTrip = monotonicNow() - l.parts[0].sentAt
+			l.roundTrip = leader.Now() - l.parts[0].sentAt
 			l.remove(0, answer, nil)
 			l.patience, l.owedSince = 2*time.Since(l.owedSince), time.Now()
 		}

@@ -26,7 +26,7 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 	return f.PublishBefore(ctx, 0, request)
 }
 
-// PublishBefore is Publish for rows, which no leader takes after a deadline on clock.Now.
+// PublishBefore is Publish for rows, which no leader takes after a deadline on [Now].
 func (f *Finder) PublishBefore(ctx context.Context, deadline time.Duration, request *freshetv1.PublishToGroupRequest) (*freshetv1.PublishToGroupResponse, error) {
 	leaderClock := f.Clock(int(request.Group))
 	request.PassOn = true

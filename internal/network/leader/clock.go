@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 // ClockTrailer names the trailer in which a node that refuses an expired request gives its clock's id, a space, and its milliseconds.
@@ -16,6 +15,12 @@ const ClockTrailer = "freshet-clock"
 
 // slowestClock is the least that a leader's clock advances in a second of this machine's.
 const slowestClock = 0.99
+
+var processStart = time.Now()
+
+// Now is the caller's clock, on which every deadline in this package is given. It stands still while
+// the machine is suspended. That only makes a request expire sooner, and its caller wait longer.
+func Now() time.Duration { return time.Since(processStart) }
 
 // Clock is what a caller knows of the monotonic clock of one group's leader. It is safe for concurrent use.
 //
@@ -39,7 +44,7 @@ func (c *Clock) Hear(reading *freshetv1.ClockReading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reading = reading
-	c.heardAt = clock.Now()
+	c.heardAt = Now()
 }
 
 // HearRefusal takes the reading in a failed call's trailer, if it has one. It reports whether that
@@ -58,7 +63,7 @@ func (c *Clock) HearRefusal(trailer metadata.MD) (tooSlow bool) {
 	return tooSlow
 }
 
-// Before returns an expiry that the leader's clock will have passed by a deadline on [clock.Now].
+// Before returns an expiry that the leader's clock will have passed by a deadline on [Now].
 // Until a reading has been heard it is of no clock, and any leader refuses it.
 func (c *Clock) Before(deadline time.Duration) *freshetv1.ClockReading {
 	c.mu.Lock()

@@ -15,6 +15,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/answer"
+	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
@@ -61,6 +62,7 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 
 	ctx, cancel := context.WithTimeout(ctx, deadline-now)
 	defer cancel()
+	expires := leader.Now() + deadline - clock.Now()
 	var calls errgroup.Group
 	parts := whole.Split(o.shape, batch.MaxRows) // one part a group, since all carry the same sequence
 	rows, intact := sumParts(request.Rows, whole, parts)
@@ -70,7 +72,7 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	answers := make([]*freshetv1.PublishToGroupResponse, len(parts))
 	for i, part := range parts {
 		calls.Go(func() (err error) {
-			answers[i], err = o.leaders.PublishBefore(ctx, deadline, &freshetv1.PublishToGroupRequest{
+			answers[i], err = o.leaders.PublishBefore(ctx, expires, &freshetv1.PublishToGroupRequest{
 				Group: uint32(part.Group), Rows: rows[i], Stamp: request.Stamp,
 			})
 			return err

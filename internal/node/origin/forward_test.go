@@ -14,7 +14,6 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -60,7 +59,7 @@ func TestAPublishThatIsPassedOnTwiceLandsOnce(t *testing.T) {
 	defer leaders.Close()
 	whole := firstRequest(t, publishService(t, address), older)
 	request := &freshetv1.PublishToGroupRequest{Group: groupOfItem(older.IDs[0]), Rows: whole.Rows, Stamp: whole.Stamp}
-	if _, err := leaders.PublishBefore(t.Context(), clock.Now()+time.Minute, request); err != nil {
+	if _, err := leaders.PublishBefore(t.Context(), leader.Now()+time.Minute, request); err != nil {
 		t.Error(err)
 	}
 

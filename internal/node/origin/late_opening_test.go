@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -38,7 +37,7 @@ func TestAGroupThatLacksAWritersLastOpeningLetsNoReplacedTrainerIn(t *testing.T)
 	}
 	publish := func(epoch uint64) error {
 		stamp := &freshetv1.Stamp{Writer: "rank-0", Epoch: epoch, Sequence: 1}
-		_, err := leaders.PublishBefore(t.Context(), clock.Now()+time.Minute, &freshetv1.PublishToGroupRequest{Group: uint32(forgetful), Stamp: stamp, Rows: rows.ToRows("items")})
+		_, err := leaders.PublishBefore(t.Context(), leader.Now()+time.Minute, &freshetv1.PublishToGroupRequest{Group: uint32(forgetful), Stamp: stamp, Rows: rows.ToRows("items")})
 		return err
 	}
 	openElsewhere := func() uint64 {
