@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [What we took from QuickUpdate and Ekko, and what we did not](prior-work.md)
 - [The folders are the layers](layers-as-folders.md)
 - [One copy, three roles](one-copy-three-roles.md)
+- [A copy is named by release and partition](a-copys-id.md)
 - [The rebuilt region against its targets](the-region-against-its-targets.md)
 - [Every session begins by comparing](sessions-begin-by-comparing.md)
 - [Marks travel apart from the frontier](proof-of-freshness.md)

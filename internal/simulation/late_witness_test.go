@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	terms "github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // serveWhatABackupLacks has a host serve a publish, before any folder has its mark. It returns a backup from before that.
@@ -105,7 +106,7 @@ func TestASealThatWasPassedOnKeepsARestartedRelayWaitingOnlyIfItIsTrue(t *testin
 			w.restore(backup)
 			w.run(time.Second)
 			w.start(relay)
-			if !relay.replica.Copy(0).InDoubt() {
+			if !relay.replica.Copy(partition.FirstRelease.Copy(0)).InDoubt() {
 				w.fatalf("the relay would be restored by a mark that came before the origin had judged its seal")
 			}
 			w.run(target)

@@ -118,7 +118,9 @@ func (w *world) hearReports() {
 			report.first = old.first
 		}
 		report.Revision = n.replica.ConfirmedRevision()
-		report.Ready = slices.DeleteFunc(partition.All(partitions), func(p partition.ID) bool { return n.serving.Copy(p).Ready(w.clock(n)) != nil })
+		report.Ready = slices.DeleteFunc(partition.All(partitions), func(p partition.ID) bool {
+			return n.serving.Copy(partition.FirstRelease.Copy(p)).Ready(w.clock(n)) != nil
+		})
 		reports[n.Name] = report
 	}
 }
@@ -190,7 +192,7 @@ func (w *world) hostDials(host, relay *node) bool {
 	if w.membership == nil || !host.running() {
 		return true
 	}
-	return slices.Contains(host.serving.Copy(0).Holders().All, relay.Name) || w.chance(0.1) || w.membership.described
+	return slices.Contains(host.serving.Copy(partition.FirstRelease.Copy(0)).Holders().All, relay.Name) || w.chance(0.1) || w.membership.described
 }
 
 // checkImports fails if a relay takes rows from another site though its own catalog does not let it.
@@ -200,7 +202,7 @@ func (w *world) checkImports() {
 			continue
 		}
 		for held := range n.replica.Copies {
-			if holders, known := n.replica.Holders(held.ID); known && held.RemoteInbound() != nil && !slices.Contains(holders.Importers, n.Name) {
+			if holders, known := n.replica.Holders(held.ID.Partition); known && held.RemoteInbound() != nil && !slices.Contains(holders.Importers, n.Name) {
 				w.fatalf("%s imports partition %d, whose importers are %v", n.Name, held.ID, holders.Importers)
 			}
 		}
@@ -216,7 +218,7 @@ func (w *world) checkRestored() {
 		}
 		for _, p := range partition.All(partitions) {
 			key := [2]uint64{n.Incarnation, uint64(p)}
-			if n.serving.Copy(p).Restored() && !w.membership.restored[key] {
+			if n.serving.Copy(partition.FirstRelease.Copy(p)).Restored() && !w.membership.restored[key] {
 				w.membership.restored[key] = true
 				w.expectAllThatWasServed(n, p)
 			}

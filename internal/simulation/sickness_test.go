@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // largePacket is the size above which a path with a wrong MTU loses frames. The rows here are few and narrow.
@@ -74,7 +75,7 @@ func (n *node) source() string {
 	if n.replica == nil {
 		return home
 	}
-	return cmp.Or(n.replica.Copy(0).Status(0).ImportsFrom, home)
+	return cmp.Or(n.replica.Copy(partition.FirstRelease.Copy(0)).Status(0).ImportsFrom, home)
 }
 
 func anyNode(*node) bool { return true }

@@ -37,8 +37,8 @@ func (c *Copy) sealsFor(peer *replica.Peer) bool {
 
 // Subscription is a relay's request to be fed, as Options.Admit sees it.
 type Subscription struct {
-	Relay     string
-	Partition partition.ID
+	Relay string
+	Copy  partition.CopyID
 	// Theirs is the highest version that the relay has heard of, and Own is this copy's frontier.
 	Theirs, Own row.Version
 	// Diverged says that the relay has followed another log, and that no override covers it.
@@ -59,7 +59,7 @@ func (c *Copy) isBehind(now time.Duration, peer *replica.Peer, request *wire.Sub
 	if inOurTerm := !c.termEnded && term == own.Term(); !inOurTerm && term != (history.Term{}) {
 		theirs = max(theirs, position.Highest)
 	}
-	s := Subscription{Relay: peer.Remote.Name, Partition: c.ID, Theirs: theirs, Own: ours, Diverged: !own.MayFeed(position)}
+	s := Subscription{Relay: peer.Remote.Name, Copy: c.ID, Theirs: theirs, Own: ours, Diverged: !own.MayFeed(position)}
 	s.Known = replica.DecodeClaim(request.Known)
 	admitted := c.node.options.Admit == nil || c.node.options.Admit(now, s)
 	if admitted && !s.Diverged && theirs <= ours {

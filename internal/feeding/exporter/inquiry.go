@@ -37,7 +37,9 @@ func (c *Copy) Inquire(now time.Duration, id row.Table, key row.Key, relays []st
 	for _, peer := range c.Node.Peers() {
 		if peer.Remote.Role == replica.Relay && slices.Contains(relays, peer.Remote.Name) {
 			q.awaited = append(q.awaited, peer)
-			peer.PostIfRoom(&wire.Message{Partition: uint32(c.ID), Session: q.number, Body: &wire.Message_Question{Question: question}})
+			message := &wire.Message{Session: q.number, Body: &wire.Message_Question{Question: question}}
+			message.SetCopyID(c.ID)
+			peer.PostIfRoom(message)
 		}
 	}
 	if len(q.awaited) == 0 {

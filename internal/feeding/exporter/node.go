@@ -66,10 +66,12 @@ func (n *Node) followCatalog(recorded *catalog.Catalog) {
 }
 
 // Hold returns the node's copy of a partition, starting an empty one if it has none.
-func (n *Node) Hold(now time.Duration, id partition.ID) *Copy { return copyOf(n.Node.Hold(now, id)) }
+func (n *Node) Hold(now time.Duration, id partition.CopyID) *Copy {
+	return copyOf(n.Node.Hold(now, id))
+}
 
 // Copy returns the node's copy of a partition, or nil.
-func (n *Node) Copy(id partition.ID) *Copy { return copyOf(n.Node.Copy(id)) }
+func (n *Node) Copy(id partition.CopyID) *Copy { return copyOf(n.Node.Copy(id)) }
 
 func copyOf(base *replica.Copy) *Copy {
 	if base == nil {
@@ -90,7 +92,7 @@ func (n *Node) TablesHeld() (tables []row.Table, complete []partition.ID) {
 			}
 		}
 		if c.AsOf() != frontier.Never {
-			complete = append(complete, c.ID)
+			complete = append(complete, c.ID.Partition)
 		}
 		c.RUnlock()
 	}

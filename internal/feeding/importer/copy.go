@@ -26,9 +26,9 @@ type relayCopy struct {
 
 func newRelayCopy(now time.Duration, node *Node, base *replica.Copy) *relayCopy {
 	return &relayCopy{
-		Copy: serving.NewCopy(now, base, node.options.Relays(base.ID)), node: node,
+		Copy: serving.NewCopy(now, base, node.options.Relays(base.ID.Partition)), node: node,
 		sources: sources{choice: failover.NewImporter(now, base.Options.Target)},
-		reads:   reads{tally: tally.New(base.Options.Self.Incarnation + uint64(base.ID))},
+		reads:   reads{tally: tally.New(base.Options.Self.Incarnation + uint64(base.ID.Partition))},
 	}
 }
 

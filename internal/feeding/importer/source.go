@@ -84,7 +84,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 		}
 	}
 	c.hears = slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return peer.Remote.Role == replica.Origin && offers(peer) })
-	choice := c.node.options.Route(c.ID, view)
+	choice := c.node.options.Route(c.ID.Partition, view)
 	if c.awaitsLayer(now, current, choice.Site != view.Source && current != nil && offers(current.Peer)) {
 		choice.Site = view.Source
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // quietEndpoint adds nothing to frames, and keeps what arrives.
@@ -39,7 +40,7 @@ type busySession struct {
 
 func attachBusy(c *Conn) *busySession {
 	s := &busySession{}
-	s.stream = c.Attach(s)
+	s.stream = c.Attach(partition.FirstRelease.Copy(0), s)
 	s.stream.RequestTurns(true, false)
 	return s
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 const (
@@ -28,7 +29,7 @@ type laneSession struct {
 
 func attachLane(c *Conn, lane Lane, bytes int64, hot bool) *laneSession {
 	s := &laneSession{lane: lane, left: bytes, hot: hot}
-	s.stream = c.Attach(s)
+	s.stream = c.Attach(partition.FirstRelease.Copy(0), s)
 	s.request(0)
 	return s
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // Lane is one of the two queues in which streams wait. See lanes.go for which goes first.
@@ -36,8 +37,11 @@ type Session interface {
 	Take(turn Turn, messages []*wire.Message) []*wire.Message
 }
 
-// Stream is a session's place on a connection. Its fields are guarded by the connection's lock.
+// Stream is a session's place on a connection. Its private fields are guarded by the connection's lock.
 type Stream struct {
+	// Copy is the copy whose rows the session sends. It never changes.
+	Copy partition.CopyID
+
 	conn    *Conn
 	session Session
 	// waiting says whether the stream is in each lane's queue, and round when its turn there comes.
@@ -50,11 +54,11 @@ type Stream struct {
 	standing   Standing
 }
 
-// Attach adds a session, which gets a turn after every ping, and whenever it asks for one.
-func (c *Conn) Attach(session Session) *Stream {
+// Attach adds a copy's session, which gets a turn after every ping, and whenever it asks for one.
+func (c *Conn) Attach(id partition.CopyID, session Session) *Stream {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	stream := &Stream{conn: c, session: session}
+	stream := &Stream{Copy: id, conn: c, session: session}
 	c.streams = append(c.streams, stream)
 	return stream
 }

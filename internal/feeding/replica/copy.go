@@ -21,7 +21,7 @@ import (
 type Copy struct {
 	Node    *Node
 	Options *Options
-	ID      partition.ID
+	ID      partition.CopyID
 	Log     *slog.Logger
 	Policy  Policy
 
@@ -54,9 +54,9 @@ type Copy struct {
 	upkeep     upkeep
 }
 
-func newCopy(now time.Duration, node *Node, id partition.ID) *Copy {
+func newCopy(now time.Duration, node *Node, id partition.CopyID) *Copy {
 	c := &Copy{
-		Node: node, Options: &node.options, ID: id, Log: node.options.Log.With("partition", id),
+		Node: node, Options: &node.options, ID: id, Log: node.options.Log.With("partition", id.Partition),
 		retryAt: map[*Peer]time.Duration{}, stalls: map[*Peer]int{},
 	}
 	c.Contents = c.NewContents(rowset.New())

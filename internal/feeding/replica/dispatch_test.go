@@ -11,9 +11,9 @@ import (
 // lastDispatch says how the last message was dispatched.
 type lastDispatch string
 
-func (d *lastDispatch) Dispatch(partition.ID, func(*coding.Decoder)) { *d = "at once" }
+func (d *lastDispatch) Dispatch(partition.CopyID, func(*coding.Decoder)) { *d = "at once" }
 
-func (d *lastDispatch) DispatchRequest(_ partition.ID, mayDrop bool, _ func(*coding.Decoder)) {
+func (d *lastDispatch) DispatchRequest(_ partition.CopyID, mayDrop bool, _ func(*coding.Decoder)) {
 	*d = map[bool]lastDispatch{false: "may wait", true: "may be dropped"}[mayDrop]
 }
 
@@ -30,7 +30,7 @@ func TestOnlyCostlyRequestsWaitForTheAllowance(t *testing.T) {
 	} {
 		var got lastDispatch
 		peer := Peer{dispatcher: &got}
-		if peer.dispatch(0, message, nil); got != want {
+		if peer.dispatch(partition.FirstRelease.Copy(0), message, nil); got != want {
 			t.Errorf("%T: %s, and not: %s", message.Body, got, want)
 		}
 	}

@@ -94,8 +94,8 @@ func (c *Copy) InDoubt() bool {
 }
 
 // Known returns what a node's folder should remember: the highest mark that each of its copies has had.
-func (n *Node) Known() map[partition.ID]history.Claim {
-	known := map[partition.ID]history.Claim{}
+func (n *Node) Known() map[partition.CopyID]history.Claim {
+	known := map[partition.CopyID]history.Claim{}
 	for c := range n.Copies {
 		c.RLock()
 		if claim := c.known(); claim.Version != 0 {
@@ -107,7 +107,7 @@ func (n *Node) Known() map[partition.ID]history.Claim {
 }
 
 // Recall gives the copies what Known returned in an earlier life. Call it after they are loaded, and before the node connects to any peer.
-func (n *Node) Recall(now time.Duration, known map[partition.ID]history.Claim) {
+func (n *Node) Recall(now time.Duration, known map[partition.CopyID]history.Claim) {
 	for c := range n.Copies {
 		c.Lock()
 		claim := known[c.ID]

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/knownbug"
 )
@@ -18,13 +19,13 @@ func TestASenderThatIsBehindADropCodesAgainstNoRowThatItsReceiverIgnored(t *test
 	for _, dropped := range []row.Version{0, 100} {
 		p := newPair(t)
 		var log strings.Builder
-		p.relay.Copy(0).Log = slog.New(slog.NewTextHandler(&log, nil))
-		p.relay.Copy(0).DropTable(items, dropped)
+		p.relay.Copy(partition.FirstRelease.Copy(0)).Log = slog.New(slog.NewTextHandler(&log, nil))
+		p.relay.Copy(partition.FirstRelease.Copy(0)).DropTable(items, dropped)
 		for version := range row.Version(3) {
 			p.publish(5 + version)
 			p.run(t, 30, untouched)
 		}
-		if frontier := p.relay.Copy(0).Partition.Rows.Frontier; frontier != 7 {
+		if frontier := p.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier; frontier != 7 {
 			t.Fatalf("the relay's frontier is %d, not 7", frontier)
 		}
 		if strings.Contains(log.String(), coding.ErrBase.Error()) {

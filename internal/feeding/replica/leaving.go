@@ -24,7 +24,7 @@ type leaving struct {
 
 // Spare returns the copies that are not among the wanted ones, and may be released.
 // It asks for those to be set aside whose rows the origin may lack. It takes each copy's lock.
-func (n *Node) Spare(now time.Duration, wanted []partition.ID) (spare []partition.ID) {
+func (n *Node) Spare(now time.Duration, wanted []partition.CopyID) (spare []partition.CopyID) {
 	for c := range n.Copies {
 		if slices.Contains(wanted, c.ID) {
 			c.Lock()
@@ -37,7 +37,7 @@ func (n *Node) Spare(now time.Duration, wanted []partition.ID) (spare []partitio
 	return spare
 }
 
-func (c *Copy) mayLeave(now time.Duration, wanted []partition.ID) bool {
+func (c *Copy) mayLeave(now time.Duration, wanted []partition.CopyID) bool {
 	c.Lock()
 	if held := c.heldClaim(); held != c.leaving.claim {
 		c.leaving = leaving{held, now}

@@ -46,17 +46,17 @@ func TestACopyIsLetGoOnlyOnceItsRowsAreSafe(t *testing.T) {
 			options.Partitions, options.Groups, options.Target = 4, 2, time.Minute
 			n := New(options, Hooks{NewPolicy: func(time.Duration, *Copy) Policy { return restoredOrNot{restored: c.marked == 0} }})
 			defer n.Close()
-			old := n.Hold(0, 0)
+			old := n.Hold(0, partition.FirstRelease.Copy(0))
 			old.TakeHistory(own)
 			old.Partition.Rows.RaiseCeiling(150)
 			for _, p := range c.keeps {
-				n.Hold(0, p)
+				n.Hold(0, partition.FirstRelease.Copy(p))
 			}
 			got, aside := "held", false
 			for now := time.Minute; now < 2*time.Minute && got == "held"; now += time.Second {
-				n.Copy(c.marked).TakeHistory(c.log)
-				n.Copy(c.marked).Partition.Timeline.Add(frontier.Mark{Version: c.mark, AsOf: now})
-				if slices.Contains(n.Spare(now, c.keeps), 0) {
+				n.Copy(partition.FirstRelease.Copy(c.marked)).TakeHistory(c.log)
+				n.Copy(partition.FirstRelease.Copy(c.marked)).Partition.Timeline.Add(frontier.Mark{Version: c.mark, AsOf: now})
+				if slices.Contains(n.Spare(now, partition.FirstRelease.Copies(c.keeps)), partition.FirstRelease.Copy(0)) {
 					got = map[bool]string{false: "released", true: "set aside"}[aside]
 				}
 				_ = old.SetAsideIfWanted(func(string, string) error { aside = true; return nil })
@@ -75,7 +75,7 @@ func leaveWholeGroup(t *testing.T, from Role, heard history.Claim) (aside bool) 
 	options.Partitions, options.Groups, options.Target = 4, 2, time.Minute
 	n := New(options, Hooks{NewPolicy: func(time.Duration, *Copy) Policy { return restoredOrNot{} }})
 	defer n.Close()
-	old := n.Hold(0, 0)
+	old := n.Hold(0, partition.FirstRelease.Copy(0))
 	old.TakeHistory(history.History{}.Begin(history.Term{ID: 1}))
 	old.Partition.Rows.RaiseCeiling(150)
 	n.RecallSeals(map[int]history.Seals{0: {Direct: history.Seal{Claim: history.Claim{Term: 1, Version: 150}}}})

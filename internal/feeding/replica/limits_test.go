@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -85,7 +86,7 @@ func TestAHostCannotFloodTheLinkWithHurries(t *testing.T) {
 func TestAReceiverThatNeverAnswersKeepsOnlySoManyTombstones(t *testing.T) {
 	for deleted, kept := range map[int]int{100: 100, 5000: 0} {
 		p := newPair(t)
-		held := p.origin.Copy(0)
+		held := p.origin.Copy(partition.FirstRelease.Copy(0))
 		if err := receiveFrame(p.toRelay, 0, subscription()); err != nil {
 			t.Fatal(err)
 		}

@@ -51,7 +51,7 @@ type Node struct {
 	options   Options
 	hooks     Hooks
 	memory    feed.Memory
-	copies    []atomic.Pointer[Copy] // by partition
+	copies    []atomic.Pointer[Copy] // see slot
 	sessions  atomic.Uint64          // the last session number used
 	offer     atomic.Pointer[Offer]
 	reach     atomic.Int32
@@ -90,26 +90,37 @@ func (n *Node) Options() Options { return n.options }
 func (n *Node) NewSessionNumber() uint64 { return n.sessions.Add(1) }
 
 // Hold returns the node's copy of a partition, starting an empty one if it has none.
-func (n *Node) Hold(now time.Duration, id partition.ID) *Copy {
+// The id must be of the first release, and of one of the cluster's partitions.
+func (n *Node) Hold(now time.Duration, id partition.CopyID) *Copy {
 	if held := n.Copy(id); held != nil {
 		return held
 	}
 	c := newCopy(now, n, id)
-	n.copies[id].Store(c)
+	n.slot(id).Store(c)
 	return c
 }
 
 // Copy returns the node's copy of a partition, or nil.
-func (n *Node) Copy(id partition.ID) *Copy {
-	if int(id) >= len(n.copies) {
+func (n *Node) Copy(id partition.CopyID) *Copy {
+	slot := n.slot(id)
+	if slot == nil {
 		return nil
 	}
-	return n.copies[id].Load()
+	return slot.Load()
+}
+
+// slot returns where the node keeps a copy, or nil if the cluster has no such release or partition.
+// A lookup comes here for each partition that it touches, which is nearly for each row, so this uses no map and no lock.
+func (n *Node) slot(id partition.CopyID) *atomic.Pointer[Copy] {
+	if id.Release != partition.FirstRelease || int(id.Partition) >= len(n.copies) {
+		return nil
+	}
+	return &n.copies[id.Partition]
 }
 
 // Release frees a partition's copy, if the node has one. Calls on that copy do nothing afterwards.
-func (n *Node) Release(id partition.ID) {
-	if c := n.copies[id].Swap(nil); c != nil {
+func (n *Node) Release(id partition.CopyID) {
+	if c := n.slot(id).Swap(nil); c != nil {
 		c.close()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -49,6 +50,6 @@ func servedVersion(host *serving.Node, now time.Duration) row.Version {
 	if host.Ready(now) != nil {
 		return 0
 	}
-	rows := host.Copy(0).Partition.Rows
+	rows := host.Copy(partition.FirstRelease.Copy(0)).Partition.Rows
 	return rows.Get(rows.Table(hotTable), hotTable.Key(0)).Version
 }

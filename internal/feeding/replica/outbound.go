@@ -14,7 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// Session is one subscription of one partition, on one connection.
+// Session is one subscription of one copy, on one connection.
 type Session struct {
 	Peer *Peer
 	// Number is chosen by the receiver, and tells the session's messages from those of an earlier one.
@@ -33,7 +33,8 @@ func (c *Copy) SessionOf(peer *Peer, message *wire.Message) Session {
 }
 
 func (s Session) address(message *wire.Message) *wire.Message {
-	message.Partition, message.Session = uint32(s.copy.ID), s.Number
+	message.SetCopyID(s.copy.ID)
+	message.Session = s.Number
 	return message
 }
 
@@ -88,7 +89,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 		return
 	}
 	c.Outbound = append(c.Outbound, out)
-	out.stream = s.Peer.Attach(out)
+	out.stream = s.Peer.Attach(c.ID, out)
 	s.Peer.fed.Store(true)
 	out.Sender = out.Feed.Open(now, request)
 	if out.Region == nil {

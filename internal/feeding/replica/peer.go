@@ -74,22 +74,22 @@ type Peer struct {
 }
 
 // Dispatcher decides where a connection's messages are handled. It must call each handle once, with a decoder
-// that nothing else is using. It may do so later and in another goroutine, but a partition's calls must keep their
-// order and not overlap. Partitions are independent of each other, and a frame's header may come early.
+// that nothing else is using. It may do so later and in another goroutine, but a copy's calls must keep their
+// order and not overlap. Copies are independent of each other, and a frame's header may come early.
 type Dispatcher interface {
-	Dispatch(p partition.ID, handle func(*coding.Decoder))
-	// DispatchRequest is Dispatch for a message with which a receiver can cause much work under the partition's lock.
+	Dispatch(id partition.CopyID, handle func(*coding.Decoder))
+	// DispatchRequest is Dispatch for a message with which a receiver can cause much work under the copy's lock.
 	// It may hold the message back, to bound that work. It may drop one if mayDrop is set, or the connection has failed.
-	DispatchRequest(p partition.ID, mayDrop bool, handle func(*coding.Decoder))
+	DispatchRequest(id partition.CopyID, mayDrop bool, handle func(*coding.Decoder))
 }
 
 // inPlace handles each message before Receive returns.
 type inPlace struct{ decoder coding.Decoder }
 
-func (d *inPlace) Dispatch(_ partition.ID, handle func(*coding.Decoder)) { handle(&d.decoder) }
+func (d *inPlace) Dispatch(_ partition.CopyID, handle func(*coding.Decoder)) { handle(&d.decoder) }
 
-func (d *inPlace) DispatchRequest(p partition.ID, _ bool, handle func(*coding.Decoder)) {
-	d.Dispatch(p, handle)
+func (d *inPlace) DispatchRequest(id partition.CopyID, _ bool, handle func(*coding.Decoder)) {
+	d.Dispatch(id, handle)
 }
 
 // SetDispatcher comes before the first Receive. Without it, each message is handled before Receive returns.
@@ -272,20 +272,21 @@ func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.
 		}
 	}
 	for _, message := range frame.Messages {
-		if c := p.node.Copy(partition.ID(message.Partition)); c != nil {
+		if c := p.node.Copy(message.CopyID()); c != nil {
 			p.dispatch(c.ID, message, func(decoder *coding.Decoder) {
 				c.handle(p.Peer, feed.Context{Now: now, PingSent: pingSent, Decoder: decoder}, frame.Incarnation, message)
 			})
 		} else if message.GetSubscribe() != nil {
 			refusal := endMessage()
-			refusal.Partition, refusal.Session = message.Partition, message.Session
+			refusal.SetCopyID(message.CopyID())
+			refusal.Session = message.Session
 			p.Post(refusal)
 		}
 	}
 	return nil
 }
 
-func (p *Peer) dispatch(id partition.ID, message *wire.Message, handle func(*coding.Decoder)) {
+func (p *Peer) dispatch(id partition.CopyID, message *wire.Message, handle func(*coding.Decoder)) {
 	switch message.Body.(type) {
 	case *wire.Message_Reads:
 		p.dispatcher.DispatchRequest(id, true, handle) // it changes only the order of rows

@@ -11,7 +11,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // A relay believes the marks and rows of any relay that feeds it. So they cannot show the origin that it has lost
@@ -214,7 +213,7 @@ func (p *Peer) SealRows(frame *wire.Frame, newest NewestSeals) {
 	var sealed []int
 	for _, m := range frame.Messages {
 		hasVersions := m.GetRows() != nil || m.GetPiece() != nil || m.GetGone() != nil || m.GetForwarded() != nil || len(m.GetProgress().GetMarkVersions()) > 0
-		if group := partition.ID(m.Partition).Group(p.node.options.Shape().Groups); hasVersions && !slices.Contains(sealed, group) {
+		if group := m.CopyID().Group(p.node.options.Shape().Groups); hasVersions && !slices.Contains(sealed, group) {
 			sealed = append(sealed, group)
 			p.writeSeal(frame, group, newest(group))
 		}

@@ -18,9 +18,9 @@ type Status struct {
 
 // CopyStatus is one partition's copy.
 type CopyStatus struct {
-	Partition partition.ID
-	Group     int
-	Frontier  row.Version
+	ID       partition.CopyID
+	Group    int
+	Frontier row.Version
 	// Ceiling is the highest version that has come to the copy.
 	Ceiling row.Version
 	// Age is the frontier's proved age, or UnknownAge.
@@ -86,7 +86,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	defer c.RUnlock()
 	frontier := c.Partition.Rows.Frontier
 	status := CopyStatus{
-		Partition: c.ID, Group: c.ID.Group(c.Node.options.Shape().Groups),
+		ID: c.ID, Group: c.ID.Group(c.Node.options.Shape().Groups),
 		Frontier: frontier, Ceiling: c.Partition.Rows.Ceiling(), Age: c.Age(now),
 		Audits: c.audits, Mended: c.Partition.Mended, BaseBytes: c.Partition.BaseBytes(),
 	}

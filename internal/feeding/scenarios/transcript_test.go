@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -78,7 +79,7 @@ func (c *cluster) view(n *node) view {
 		v.receiving[in.Peer.Remote.Name] = in.Receiver.State()
 	}
 	if n.serving != nil {
-		v.state = n.serving.Copy(0).State(c.now)
+		v.state = n.serving.Copy(partition.FirstRelease.Copy(0)).State(c.now)
 	}
 	return v
 }

@@ -10,7 +10,7 @@ import (
 // Holders returns the region's relays of this partition, by the catalog. Until
 // the node has one, they are those that its file or a relay's description named.
 func (c *Copy) Holders() placement.Holders {
-	if recorded, known := c.Node.Holders(c.ID); known {
+	if recorded, known := c.Node.Holders(c.ID.Partition); known {
 		return recorded
 	}
 	return placement.Holders{Importers: c.firstRelays, All: c.firstRelays}

@@ -57,10 +57,12 @@ func NewNode(options replica.Options, hooks replica.Hooks) *Node {
 }
 
 // Hold returns the node's copy of a partition, starting an empty one if it has none.
-func (n *Node) Hold(now time.Duration, id partition.ID) *Copy { return copyOf(n.Node.Hold(now, id)) }
+func (n *Node) Hold(now time.Duration, id partition.CopyID) *Copy {
+	return copyOf(n.Node.Hold(now, id))
+}
 
 // Copy returns the node's copy of a partition, or nil.
-func (n *Node) Copy(id partition.ID) *Copy { return copyOf(n.Node.Copy(id)) }
+func (n *Node) Copy(id partition.CopyID) *Copy { return copyOf(n.Node.Copy(id)) }
 
 // Ready returns nil if every copy may answer, and otherwise the first *NotReady.
 func (n *Node) Ready(now time.Duration) error {
@@ -89,7 +91,7 @@ func NewCopy(now time.Duration, base *replica.Copy, relays []string) *Copy {
 		Copy:        base,
 		firstRelays: relays,
 		readiness:   readiness{recovery: restoring, started: now},
-		sampling:    sampling{sampler: tally.NewSampler(base.Options.Self.Incarnation + uint64(base.ID))},
+		sampling:    sampling{sampler: tally.NewSampler(base.Options.Self.Incarnation + uint64(base.ID.Partition))},
 	}
 }
 

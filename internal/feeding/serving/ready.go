@@ -141,7 +141,7 @@ func (c *Copy) ready(now time.Duration) error {
 	if state == Ready {
 		return nil
 	}
-	return &NotReady{Partition: c.ID, Reason: state, Age: c.Age(now)}
+	return &NotReady{Copy: c.ID, Reason: state, Age: c.Age(now)}
 }
 
 // NoExpiry is the expiry of an answer while the bound is off.
@@ -159,7 +159,7 @@ func (c *Copy) expiry() time.Duration {
 
 // NotReady is a copy's refusal to answer.
 type NotReady struct {
-	Partition partition.ID
+	Copy partition.CopyID
 	// Reason is any state but Ready.
 	Reason State
 	// Age is that of the frontier, or replica.UnknownAge.
@@ -169,13 +169,13 @@ type NotReady struct {
 func (e *NotReady) Error() string {
 	switch {
 	case e.Reason == Stopped:
-		return fmt.Sprintf("partition %d is no longer held here", e.Partition)
+		return fmt.Sprintf("partition %v is no longer held here", e.Copy)
 	case e.Reason == Restoring:
-		return fmt.Sprintf("partition %d is catching up after a start", e.Partition)
+		return fmt.Sprintf("partition %v is catching up after a start", e.Copy)
 	case e.Reason == Repairing:
-		return fmt.Sprintf("partition %d is fetching rows that were damaged in memory", e.Partition)
+		return fmt.Sprintf("partition %v is fetching rows that were damaged in memory", e.Copy)
 	case e.Age == replica.UnknownAge:
-		return fmt.Sprintf("partition %d has no proof of freshness yet", e.Partition)
+		return fmt.Sprintf("partition %v has no proof of freshness yet", e.Copy)
 	}
-	return fmt.Sprintf("partition %d may be %v stale", e.Partition, e.Age.Round(time.Second))
+	return fmt.Sprintf("partition %v may be %v stale", e.Copy, e.Age.Round(time.Second))
 }

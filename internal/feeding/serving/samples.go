@@ -30,7 +30,7 @@ func (c *Copy) TakeSamples(now time.Duration) []*wire.Reads {
 		return nil
 	}
 	interval := max(c.Options.Target/reportsPerTarget, 1)
-	offset := interval * time.Duration(c.ID) / time.Duration(c.Options.Partitions) // so that partitions take turns
+	offset := interval * time.Duration(c.ID.Partition) / time.Duration(c.Options.Partitions) // so that partitions take turns
 	c.nextReport = (now - offset).Truncate(interval) + offset + interval
 	c.RLock()
 	limit := max(c.ReportLimit()/2, leastSamples)

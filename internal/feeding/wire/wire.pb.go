@@ -1001,7 +1001,7 @@ func (x *Backing) GetList() uint64 {
 	return 0
 }
 
-// Offer says what a node can do with each partition.
+// Offer says what a node can do with its copy of each partition in release 0.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bit for each partition that the node can feed to other sites.
@@ -1084,8 +1084,10 @@ func (x *Offer) GetCongested() []byte {
 }
 
 type Message struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two name a copy; see partition.CopyID. Release 0 takes no bytes.
+	Partition uint32 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Release   uint32 `protobuf:"varint,16,opt,name=release,proto3" json:"release,omitempty"`
 	// Chosen by the receiver. Messages of an earlier session are ignored.
 	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// On a Subscribe, and from a sender whenever it has entered another term.
@@ -1154,6 +1156,13 @@ func (*Message) Descriptor() ([]byte, []int) {
 func (x *Message) GetPartition() uint32 {
 	if x != nil {
 		return x.Partition
+	}
+	return 0
+}
+
+func (x *Message) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
 	}
 	return 0
 }
@@ -3751,9 +3760,10 @@ const file_wire_proto_rawDesc = "" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
 	"\x05hears\x18\x04 \x01(\fR\x05hears\x12\x1d\n" +
-	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\"\xca\t\n" +
+	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\"\xe4\t\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
+	"\arelease\x18\x10 \x01(\rR\arelease\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x122\n" +
 	"\bposition\x18) \x01(\v2\x16.freshet.wire.PositionR\bposition\x12+\n" +
 	"\x11position_checksum\x18* \x01(\aR\x10positionChecksum\x127\n" +

@@ -96,9 +96,9 @@ type dispatcher struct {
 }
 
 // DispatchRequest implements [replica.Dispatcher].
-func (d *dispatcher) DispatchRequest(p partition.ID, mayDrop bool, handle func(*coding.Decoder)) {
+func (d *dispatcher) DispatchRequest(id partition.CopyID, mayDrop bool, handle func(*coding.Decoder)) {
 	d.core.Release() // other connections must not wait for it through a rest
-	d.Dispatch(p, func(decoder *coding.Decoder) {
-		d.allowances[p].spend(d.ctx, mayDrop, func() { handle(decoder) })
+	d.Dispatch(id, func(decoder *coding.Decoder) {
+		d.allowances[id.Partition].spend(d.ctx, mayDrop, func() { handle(decoder) })
 	})
 }

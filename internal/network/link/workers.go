@@ -57,12 +57,12 @@ func newWorkers(count int) *workers {
 }
 
 // Dispatch is part of [replica.Dispatcher].
-func (w *workers) Dispatch(p partition.ID, handle func(*coding.Decoder)) {
+func (w *workers) Dispatch(id partition.CopyID, handle func(*coding.Decoder)) {
 	if len(w.all) < 2 {
 		handle(&w.decoder)
 		return
 	}
-	chosen := w.all[int(p)%len(w.all)]
+	chosen := w.all[int(id.Partition)%len(w.all)]
 	if !w.shared && chosen.pending.Load() == 0 {
 		handle(&w.decoder)
 		return

@@ -108,7 +108,7 @@ func (s *Service) Refuse(reason error) error {
 	}
 	detail := &freshetv1.NotReady{Host: s.name, Reason: reason.Error()}
 	if notReady, ok := errors.AsType[*serving.NotReady](reason); ok {
-		detail.Partition, detail.Age = uint32(notReady.Partition), durationpb.New(max(notReady.Age, 0))
+		detail.Partition, detail.Age = uint32(notReady.Copy.Partition), durationpb.New(max(notReady.Age, 0))
 		detail.ReadyPartitions = s.readyPartitions()
 	}
 	refusal, err := status.Newf(codes.Unavailable, "host %s is not ready: %v", s.name, reason).WithDetails(detail)
@@ -157,7 +157,7 @@ func (b *batch) readRows(ctx context.Context, table row.Table, response *freshet
 	if err != nil {
 		return err
 	}
-	return b.reader.Lookup(b.clock.now, table, b.keys, func(i int, r row.Row) {
+	return b.reader.Lookup(b.clock.now, partition.FirstRelease, table, b.keys, func(i int, r row.Row) {
 		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
 		into := response.Values[i*width:][:width]
 		clear(into[copy(into, r.Value):])
@@ -170,7 +170,7 @@ func (b *batch) readRows(ctx context.Context, table row.Table, response *freshet
 func (b *batch) readLayers(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
 	layers, size := make([][]byte, len(response.Versions)), 0
 	response.Lengths = make([]uint32, len(layers))
-	if err := b.reader.Lookup(b.clock.now, table, b.keys, func(i int, r row.Row) {
+	if err := b.reader.Lookup(b.clock.now, partition.FirstRelease, table, b.keys, func(i int, r row.Row) {
 		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
 		layers[i], response.Lengths[i] = r.Value, uint32(len(r.Value))
 		size += len(r.Value)

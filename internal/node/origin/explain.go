@@ -34,7 +34,8 @@ func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest)
 		relays = append(relays, cluster.RelaysOf(region, p).Names()...)
 	}
 	var inquiry *exporter.Inquiry
-	if err := o.useConfirmed(ctx, p, func(held *exporter.Copy) { inquiry = held.Inquire(clock.Now(), table.ID(), key, relays) }); err != nil {
+	inquire := func(held *exporter.Copy) { inquiry = held.Inquire(clock.Now(), table.ID(), key, relays) }
+	if err := o.useConfirmed(ctx, partition.FirstRelease.Copy(p), inquire); err != nil {
 		return nil, asStatus(err)
 	}
 	select {

@@ -25,7 +25,7 @@ import (
 
 // admit keeps out a relay that holds publishes which this origin has lost.
 func (o *origin) admit(now time.Duration, s exporter.Subscription) bool {
-	return o.ledgers[s.Partition.Group(o.shape.Groups)].Refusals().Admit(now, s)
+	return o.ledgers[s.Copy.Group(o.shape.Groups)].Refusals().Admit(now, s)
 }
 
 func (o *origin) sealFor(group int, relay replica.Identity, heard time.Duration) history.Seal {

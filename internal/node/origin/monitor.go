@@ -38,7 +38,7 @@ func (o *origin) trouble() error {
 func (o *origin) reportGroups() (groups []*report.Group) {
 	versions := make([]uint64, o.shape.Groups)
 	for _, held := range o.replica.Status(clock.Now()).Copies {
-		versions[held.Partition.Group(o.shape.Groups)] = uint64(held.Frontier)
+		versions[held.ID.Group(o.shape.Groups)] = uint64(held.Frontier)
 	}
 	for _, s := range o.groups.status() {
 		setAside := o.asides.describe(s.Group)

@@ -69,7 +69,7 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, request *fres
 			return nil, err
 		}
 		var sum answer.Sum
-		if !view.Read(table, keys[number], func(i int, r row.Row) {
+		if !view.Read(partition.FirstRelease, table, keys[number], func(i int, r row.Row) {
 			at := places[number][i]
 			response.Versions[at], response.Values[at] = uint64(r.Version), slices.Clone(r.Value)
 			sum.Add(table, r)
@@ -100,9 +100,9 @@ func (o *origin) checkNotWithheld(number int) error {
 }
 
 // useConfirmed lends one partition's copy from a confirmedView.
-func (o *origin) useConfirmed(ctx context.Context, p partition.ID, use func(*exporter.Copy)) error {
-	view, err := o.confirmedView(ctx, p.Group(o.shape.Groups))
-	if err == nil && !view.Use(p, use) {
+func (o *origin) useConfirmed(ctx context.Context, id partition.CopyID, use func(*exporter.Copy)) error {
+	view, err := o.confirmedView(ctx, id.Group(o.shape.Groups))
+	if err == nil && !view.Use(id, use) {
 		return group.ErrNotLeader
 	}
 	return err

@@ -80,13 +80,13 @@ func (o *origin) isRedundant(folder disk.FS, number int) (redundant bool, _ erro
 		return redundant, nil
 	}
 	for p := partition.ID(number); int(p) < o.shape.Partitions; p += partition.ID(o.shape.Groups) {
-		err := checkpoint.ReadPartition(folder, o.asides.owner, o.cluster.ID(), p, func(r io.Reader) error {
+		err := checkpoint.ReadPartition(folder, o.asides.owner, o.cluster.ID(), partition.FirstRelease.Copy(p), func(r io.Reader) error {
 			rows, err := rowset.Load(r)
 			if err != nil {
 				return err
 			}
 			defer rows.Close()
-			redundant = o.ledgers[number].View().Contains(p, rows)
+			redundant = o.ledgers[number].View().Contains(partition.FirstRelease.Copy(p), rows)
 			_, err = io.Copy(io.Discard, r) // what the regions lacked
 			return err
 		})

@@ -14,40 +14,40 @@ func (n *Node) Holds() []partition.ID { return *n.holds.Load() }
 
 // adjustCopies makes the copies those of the last SetHolds, and calls added with each new one.
 // It keeps one that may be the last of some publishes; see replica/leaving.go. It must not run beside a load or a save.
-func (n *Node) adjustCopies(added func(partition.ID)) {
-	wanted := n.Holds()
-	for _, p := range wanted {
-		if n.Replica.Copy(p) == nil {
-			n.Replica.Hold(clock.Now(), p)
-			added(p)
+func (n *Node) adjustCopies(added func(partition.CopyID)) {
+	wanted := partition.FirstRelease.Copies(n.Holds())
+	for _, id := range wanted {
+		if n.Replica.Copy(id) == nil {
+			n.Replica.Hold(clock.Now(), id)
+			added(id)
 		}
 	}
-	for _, p := range n.Replica.Spare(clock.Now(), wanted) {
-		n.log.Info("no longer holding a partition", "partition", p)
-		n.Cache.Remove(p)
-		n.Replica.Release(p)
+	for _, id := range n.Replica.Spare(clock.Now(), wanted) {
+		n.log.Info("no longer holding a partition", "partition", id.Partition)
+		n.Cache.Remove(id)
+		n.Replica.Release(id)
 	}
 }
 
 // holdLeftovers is for a relay that was stopped before it could give up some partitions. They are loaded, and judged like any other.
 func (n *Node) holdLeftovers() {
-	for _, p := range n.Cache.Saved() {
-		if n.Replica.Copy(p) == nil {
-			n.Replica.Hold(clock.Now(), p)
+	for _, id := range n.Cache.Saved() {
+		if n.Replica.Copy(id) == nil {
+			n.Replica.Hold(clock.Now(), id)
 		}
 	}
 }
 
 // beginSaving is for a copy that is added while the node runs. Its feeds may have begun, so no file is loaded into it.
-func (n *Node) beginSaving(p partition.ID) {
-	n.log.Info("holding another partition", "partition", p)
-	n.Cache.Add(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Pacer})
+func (n *Node) beginSaving(id partition.CopyID) {
+	n.log.Info("holding another partition", "partition", id.Partition)
+	n.Cache.Add(clock.Now(), id, pacedCopy{n.Replica.Copy(id), n.options.Pacer})
 }
 
-// held lists the partitions of which the node has a copy.
-func (n *Node) held() (partitions []partition.ID) {
+// held lists the node's copies.
+func (n *Node) held() (ids []partition.CopyID) {
 	for held := range n.Replica.Copies {
-		partitions = append(partitions, held.ID)
+		ids = append(ids, held.ID)
 	}
-	return partitions
+	return ids
 }

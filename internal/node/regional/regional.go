@@ -65,7 +65,7 @@ type Node struct {
 	loaded  atomic.Bool
 	holds   atomic.Pointer[[]partition.ID]
 	// recalled is what the copies knew once they were loaded.
-	recalled map[partition.ID]history.Claim
+	recalled map[partition.CopyID]history.Claim
 	// unreadMarks is why the load has not begun, while it waits for a file that the system will not read.
 	unreadMarks atomic.Pointer[error]
 	// lostRowsTrouble is from the last saveLostRows.
@@ -89,7 +89,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.SetHolds(options.Holds)
 	for _, p := range options.Holds {
-		n.Replica.Hold(clock.Now(), p)
+		n.Replica.Hold(clock.Now(), partition.FirstRelease.Copy(p))
 	}
 	shape := partition.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica.Node, options.Replica.Options().Self, shape, log)

@@ -62,16 +62,16 @@ func (n *Node) load(ctx context.Context) {
 		return
 	}
 	start := clock.Now()
-	n.adjustCopies(func(partition.ID) {})
+	n.adjustCopies(func(partition.CopyID) {})
 	if n.options.Saving == SaveAlways {
 		n.holdLeftovers()
 	}
 	var loads errgroup.Group
 	loads.SetLimit(runtime.GOMAXPROCS(0))
-	for _, p := range n.held() {
+	for _, id := range n.held() {
 		loads.Go(func() error {
 			if ctx.Err() == nil {
-				n.Cache.Load(clock.Now(), p, pacedCopy{n.Replica.Copy(p), n.options.Pacer})
+				n.Cache.Load(clock.Now(), id, pacedCopy{n.Replica.Copy(id), n.options.Pacer})
 			}
 			return ctx.Err()
 		})

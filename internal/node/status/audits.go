@@ -10,7 +10,7 @@ import (
 
 // auditLog notes when each of a node's copies last finished an audit.
 // One age then stands for any number of copies and hosts.
-type auditLog map[partition.ID]lastAudit
+type auditLog map[partition.CopyID]lastAudit
 
 type lastAudit struct {
 	count int
@@ -20,12 +20,12 @@ type lastAudit struct {
 func (l auditLog) observe(now time.Duration, copies []replica.CopyStatus) *report.Audits {
 	sum := &report.Audits{}
 	for _, held := range copies {
-		if held.Audits != l[held.Partition].count {
-			l[held.Partition] = lastAudit{held.Audits, now}
+		if held.Audits != l[held.ID].count {
+			l[held.ID] = lastAudit{held.Audits, now}
 		}
 		one := &report.Audits{Age: unknownAge, RowsMended: uint64(held.Mended)}
 		if held.Audits > 0 {
-			one.Age = inAgeUnits(now - l[held.Partition].seen)
+			one.Age = inAgeUnits(now - l[held.ID].seen)
 		}
 		addAudits(sum, one, 0)
 	}

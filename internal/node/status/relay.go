@@ -73,13 +73,13 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	served := r.hosts.served(now, r.partitions)
 	var unserved []partition.ID
 	for _, held := range state.Copies {
-		said.Partitions = append(said.Partitions, uint32(held.Partition))
+		said.Partitions = append(said.Partitions, uint32(held.ID.Partition))
 		said.Ages = append(said.Ages, inAgeUnits(held.Age))
 		said.Rows = append(said.Rows, uint64(held.Rows))
 		said.Ready = append(said.Ready, held.NotReady == nil)
-		said.Served = append(said.Served, served[held.Partition])
-		if !served[held.Partition] {
-			unserved = append(unserved, held.Partition)
+		said.Served = append(said.Served, served[held.ID.Partition])
+		if !served[held.ID.Partition] {
+			unserved = append(unserved, held.ID.Partition)
 		}
 	}
 	r.unserved.Store(&unserved)

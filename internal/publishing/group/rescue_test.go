@@ -178,7 +178,7 @@ func (p *process) setAside(now time.Duration, aside group.Aside) error {
 		name += "-guessed"
 	}
 	return checkpoint.Write(p.folder, name, asidePrefix, func(w io.Writer) error {
-		from, err := p.watchers[aside.Group].SetAside(now, aside, func(_ partition.ID, save func(io.Writer) error) error {
+		from, err := p.watchers[aside.Group].SetAside(now, aside, func(_ partition.CopyID, save func(io.Writer) error) error {
 			var image bytes.Buffer
 			if err := save(&image); err != nil {
 				return err
@@ -427,7 +427,7 @@ func (r *rescues) checkRows(leader *machine, keptFolders int) {
 	for _, w := range r.writes {
 		var got []byte
 		if leader != nil {
-			leader.process.watchers[0].View().Read(table, []row.Key{table.Key(w.id)}, func(_ int, found row.Row) { got = bytes.Clone(found.Value) })
+			leader.process.watchers[0].View().Read(partition.FirstRelease, table, []row.Key{table.Key(w.id)}, func(_ int, found row.Row) { got = bytes.Clone(found.Value) })
 		}
 		switch {
 		case !w.owed, bytes.Equal(got, w.value), w.later != nil && bytes.Equal(got, w.later.value):

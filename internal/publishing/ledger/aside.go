@@ -17,7 +17,7 @@ import (
 
 // SetAside applies the rest of a log that the group has gone on without, and passes the image of each
 // partition to save. It must be called on the lane, and the ledger must be dropped afterwards.
-func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(p partition.ID, image func(io.Writer) error) error) (from Provenance, err error) {
+func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(copyID partition.CopyID, image func(io.Writer) error) error) (from Provenance, err error) {
 	if aside.Orphan != nil {
 		if from, err = l.guess(now, aside.Orphan); err != nil {
 			return from, err
@@ -33,7 +33,7 @@ func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(p part
 		return from, group.ErrMemory
 	}
 	for i, held := range l.copies {
-		err := save(l.partition(i), func(w io.Writer) error {
+		err := save(l.copyID(i), func(w io.Writer) error {
 			_, err := held.Save(w)
 			return err
 		})
@@ -46,8 +46,8 @@ func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(p part
 
 // SetAsideIn is SetAside into an empty folder, in the format of a relay's.
 func (l *Ledger) SetAsideIn(now time.Duration, aside group.Aside, folder disk.FS, owner disk.Identity, id clusterid.ID) error {
-	from, err := l.SetAside(now, aside, func(p partition.ID, image func(io.Writer) error) error {
-		return checkpoint.WritePartition(folder, owner, id, p, image)
+	from, err := l.SetAside(now, aside, func(copyID partition.CopyID, image func(io.Writer) error) error {
+		return checkpoint.WritePartition(folder, owner, id, copyID, image)
 	})
 	if err != nil {
 		return err
@@ -56,9 +56,9 @@ func (l *Ledger) SetAsideIn(now time.Duration, aside group.Aside, folder disk.FS
 }
 
 // Contains reports whether the group's log is proved to have every change in a partition's rows that were set aside.
-func (v View) Contains(p partition.ID, aside *rowset.Set) bool {
+func (v View) Contains(copyID partition.CopyID, aside *rowset.Set) bool {
 	var fork row.Version
-	ok := v.Use(p, func(held *exporter.Copy) {
+	ok := v.Use(copyID, func(held *exporter.Copy) {
 		held.RLock()
 		defer held.RUnlock()
 		rows := held.Partition.Rows

@@ -119,7 +119,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.record(saved.Catalog)
 	for i, held := range l.copies {
 		if err := held.Load(now, &sectionReader{r: r}); err != nil {
-			return fmt.Errorf("partition %d: %w", l.partition(i), err)
+			return fmt.Errorf("partition %v: %w", l.copyID(i), err)
 		}
 	}
 	l.setHistory(saved.History, saved.NextTerm)

@@ -82,7 +82,7 @@ type Ledger struct {
 
 	// swapping is held to change copies or incarnation, and read-held by those that use them off the lane.
 	swapping sync.RWMutex
-	// copies are the group's partitions in rising order, or nil while the ledger is dropped.
+	// copies are the first release's copies of the group's partitions, in rising order, or nil while the ledger is dropped.
 	copies []*exporter.Copy
 	// incarnation counts resets and loads, which end any Image or View made before them.
 	incarnation int
@@ -93,12 +93,15 @@ func New(node *exporter.Node, shape partition.Shape, group int) *Ledger {
 	return &Ledger{node: node, shape: shape, group: group, sampler: precision.NewSampler(0)}
 }
 
-func (l *Ledger) partition(i int) partition.ID { return partition.ID(l.group + i*l.shape.Groups) }
+// copyID names the copy at a place in copies.
+func (l *Ledger) copyID(i int) partition.CopyID {
+	return partition.FirstRelease.Copy(partition.ID(l.group + i*l.shape.Groups))
+}
 
-// copyOf returns the place of a partition in copies.
-func (l *Ledger) copyOf(p partition.ID) (int, bool) {
-	i := int(p) / l.shape.Groups
-	return i, p.Group(l.shape.Groups) == l.group && i < len(l.copies)
+// copyOf returns the place of a copy in copies, and whether the ledger has it. It runs for each row that is committed.
+func (l *Ledger) copyOf(id partition.CopyID) (int, bool) {
+	i := int(id.Partition) / l.shape.Groups
+	return i, id.Release == partition.FirstRelease && id.Group(l.shape.Groups) == l.group && i < len(l.copies)
 }
 
 func (l *Ledger) setVersion(version row.Version) { l.version, l.versionCopy = version, version }
@@ -117,8 +120,8 @@ func (l *Ledger) Reset(now time.Duration) {
 	l.Drop()
 	l.swapping.Lock()
 	defer l.swapping.Unlock()
-	for i := 0; int(l.partition(i)) < l.shape.Partitions; i++ {
-		l.copies = append(l.copies, l.node.Hold(now, l.partition(i)))
+	for i := 0; int(l.copyID(i).Partition) < l.shape.Partitions; i++ {
+		l.copies = append(l.copies, l.node.Hold(now, l.copyID(i)))
 	}
 	l.setVersion(0)
 	l.missedEntry.Store(false)
@@ -131,7 +134,7 @@ func (l *Ledger) Drop() {
 	l.swapping.Lock()
 	defer l.swapping.Unlock()
 	for i := range l.copies {
-		l.node.Release(l.partition(i))
+		l.node.Release(l.copyID(i))
 	}
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.catalog.Store(nil)
@@ -190,7 +193,7 @@ func (l *Ledger) Apply(now time.Duration, entry []byte) (uint64, error) {
 		return 0, nil
 	case kindNotes:
 		for p, note, rest, ok := cutNote(body); ok; p, note, rest, ok = cutNote(rest) {
-			if i, ok := l.copyOf(p); ok {
+			if i, ok := l.copyOf(partition.FirstRelease.Copy(p)); ok {
 				l.copies[i].ApplyNote(now, note)
 			}
 		}
@@ -292,7 +295,7 @@ func (l *Ledger) sortWrites(p publish) error {
 			write.Importance = math.Float32frombits(binary.LittleEndian.Uint32(p.importance[4*n:]))
 		}
 		write.Sum = row.SumOf(write.Table, write.Key, xxh3.Hash(write.Value))
-		i, ok := l.copyOf(partition.Of(write.Key, l.shape.Partitions))
+		i, ok := l.copyOf(l.shape.CopyOf(partition.FirstRelease, write.Key))
 		if !ok {
 			return errMalformed
 		}
@@ -376,7 +379,7 @@ func (l *Ledger) takeNotes(now time.Duration) (notes []byte) {
 	for turn := 0; turn < len(l.copies) && len(notes) < maxNoteBytes; turn++ {
 		l.nextNote = (l.nextNote + 1) % len(l.copies)
 		if note := l.copies[l.nextNote].TakeNote(); note != nil {
-			notes = appendNote(notes, l.partition(l.nextNote), note)
+			notes = appendNote(notes, l.copyID(l.nextNote).Partition, note)
 		}
 	}
 	if notes != nil && len(notes) < smallNoteBytes {

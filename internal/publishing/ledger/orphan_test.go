@@ -35,11 +35,11 @@ func TestAGuessLeavesOutWhatItsLogShowsToHaveChangedNothing(t *testing.T) {
 				}
 			}
 		}}
-		from, err := f.SetAside(0, group.Aside{Orphan: orphan}, func(partition.ID, func(io.Writer) error) error { return nil })
+		from, err := f.SetAside(0, group.Aside{Orphan: orphan}, func(partition.CopyID, func(io.Writer) error) error { return nil })
 		if err != nil {
 			t.Fatal(err)
 		}
-		f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, found row.Row) {
+		f.View().Read(partition.FirstRelease, table, []row.Key{table.Key(1)}, func(_ int, found row.Row) {
 			if found.Value[0] != c.want || !from.Guessed() {
 				t.Errorf("%s: got %d, with the provenance %v", name, found.Value[0], from)
 			}

@@ -50,7 +50,7 @@ func (l *Ledger) sample(now time.Duration, p publish) {
 	width := p.Table.Width()
 	for _, n := range l.sampler.Count(size) {
 		sample := precision.Sample{Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:])), New: slices.Clone(p.values[n*width : (n+1)*width])}
-		i, _ := l.copyOf(partition.Of(sample.Key, l.shape.Partitions)) // sortWrites has checked the key
+		i, _ := l.copyOf(l.shape.CopyOf(partition.FirstRelease, sample.Key)) // sortWrites has checked the key
 		sample.Old, sample.Usage = l.copies[i].Usage(now, p.Table, sample.Key)
 		l.sampler.Add(p.Table, sample)
 	}

@@ -108,7 +108,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from Salvage) ([]Judgem
 	judgements := make([]Judgement, len(salvaged))
 	forks := map[int]row.Version{}
 	for n, r := range salvaged {
-		i, ok := l.copyOf(partition.Of(r.Key, l.shape.Partitions))
+		i, ok := l.copyOf(l.shape.CopyOf(partition.FirstRelease, r.Key))
 		if !ok || v.incarnation != l.incarnation {
 			return nil, false
 		}

@@ -19,14 +19,14 @@ func (l *Ledger) View() View {
 	return View{l, l.incarnation}
 }
 
-// Read calls found with the applied state of each key, whose value is good only
+// Read calls found with the applied state of each key in a release, whose value is good only
 // during that call. It reports false if the view has ended, a key is another group's, or rows are damaged.
-func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)) bool {
+func (v View) Read(release partition.Release, table row.Table, keys []row.Key, found func(i int, r row.Row)) bool {
 	l := v.ledger
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
 	for n, key := range keys {
-		i, ok := l.copyOf(partition.Of(key, l.shape.Partitions))
+		i, ok := l.copyOf(l.shape.CopyOf(release, key))
 		if !ok || v.incarnation != l.incarnation || l.missedEntry.Load() {
 			return false
 		}
@@ -38,13 +38,13 @@ func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)
 	return true
 }
 
-// Use lends the copy of a partition. It reports false, and what was read must not be
-// used, if the view has ended, the partition is another group's, or its rows are damaged.
-func (v View) Use(p partition.ID, use func(*exporter.Copy)) bool {
+// Use lends a copy. It reports false, and what was read must not be
+// used, if the view has ended, the ledger has no such copy, or its rows are damaged.
+func (v View) Use(id partition.CopyID, use func(*exporter.Copy)) bool {
 	l := v.ledger
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
-	i, ok := l.copyOf(p)
+	i, ok := l.copyOf(id)
 	if !ok || v.incarnation != l.incarnation || l.missedEntry.Load() {
 		return false
 	}

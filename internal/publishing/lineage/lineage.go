@@ -50,8 +50,8 @@ type Refusals struct {
 
 // subscriber is one relay's copy of a partition.
 type subscriber struct {
-	relay     string
-	partition partition.ID
+	relay string
+	copy  partition.CopyID
 }
 
 type refusal struct {
@@ -70,7 +70,7 @@ func (l *Refusals) Forget() {
 
 // Admit reports whether a subscriber may be fed.
 func (l *Refusals) Admit(now time.Duration, s exporter.Subscription) bool {
-	who, theirs, own := subscriber{relay: s.Relay, partition: s.Partition}, s.Theirs, s.Own
+	who, theirs, own := subscriber{relay: s.Relay, copy: s.Copy}, s.Theirs, s.Own
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	earlier := l.refusals[who]

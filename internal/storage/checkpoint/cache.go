@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -51,21 +52,21 @@ type Cache struct {
 	signed bool
 
 	// known and seals are what the files of those names hold. Only their loads and saves use them.
-	known     map[partition.ID]history.Claim
+	known     map[partition.CopyID]history.Claim
 	seals     map[int]history.Seals
 	addresses map[string]bool
 
 	mu     sync.Mutex // guards the fields below, and each file's failure
-	files  []*file    // by partition; nil where none is held
+	files  map[partition.CopyID]*file
 	totals Totals
 	// unsigned is why the folder's identity could not be written, until it is.
 	unsigned error
 }
 
 type file struct {
-	name      string
-	partition partition.ID
-	copy      Copy
+	name   string
+	copyID partition.CopyID
+	copy   Copy
 	schedule
 	// failure is why the last save failed, if it did.
 	failure error
@@ -89,7 +90,7 @@ func OpenCache(folder disk.FS, self disk.Identity, target time.Duration, log *sl
 	if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", folder, err)
 	}
-	c := &Cache{folder: folder, self: self, target: target, log: log, lock: lock, files: make([]*file, self.Partitions)}
+	c := &Cache{folder: folder, self: self, target: target, log: log, lock: lock, files: map[partition.CopyID]*file{}}
 	c.id, err = disk.ReadClusterID(folder, filePrefix)
 	if errors.Is(err, disk.ErrUnknownCluster) {
 		err = c.setAside(err)
@@ -166,20 +167,25 @@ func (c *Cache) sign() error {
 // Close unlocks the folder.
 func (c *Cache) Close() error { return c.lock.Close() }
 
-// held lists the file of each partition that is held now.
+// held lists the file of each copy that is held now, in order of id.
 func (c *Cache) held() []*file {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.files), func(f *file) bool { return f == nil })
+	return c.sortedFiles()
+}
+
+// sortedFiles lists the files in order of id. The caller has locked c.mu.
+func (c *Cache) sortedFiles() []*file {
+	return slices.SortedFunc(maps.Values(c.files), func(a, b *file) int { return a.copyID.Compare(b.copyID) })
 }
 
 // Load fills a copy from its checkpoint, if there is a whole one, and from that checkpoint's log.
-func (c *Cache) Load(now time.Duration, p partition.ID, copy Copy) {
-	f := &file{name: fileName(p), partition: p, copy: copy, schedule: schedule{last: now}}
-	f.withoutID = c.savedWithoutID(p)
+func (c *Cache) Load(now time.Duration, copyID partition.CopyID, copy Copy) {
+	f := &file{name: fileName(copyID), copyID: copyID, copy: copy, schedule: schedule{last: now}}
+	f.withoutID = c.savedWithoutID(copyID)
 	err := fs.ErrNotExist
 	if !f.withoutID {
-		err = ReadPartition(c.folder, c.self, c.ClusterID(), p, func(r io.Reader) error { return copy.Load(now, r) })
+		err = ReadPartition(c.folder, c.self, c.ClusterID(), copyID, func(r io.Reader) error { return copy.Load(now, r) })
 	}
 	switch {
 	case err == nil:
@@ -191,7 +197,7 @@ func (c *Cache) Load(now time.Duration, p partition.ID, copy Copy) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.files[p] = f
+	c.files[copyID] = f
 }
 
 func (c *Cache) discard(name string, cause error) {
@@ -301,7 +307,7 @@ func (c *Cache) write(f *file) (written uint64, err error) {
 		return 0, err
 	}
 	var frontier row.Version
-	err = Write(c.folder, f.name, label(c.self, id, f.partition), func(w io.Writer) (err error) {
+	err = Write(c.folder, f.name, label(c.self, id, f.copyID), func(w io.Writer) (err error) {
 		frontier, err = f.copy.Save(countingWriter{w, &written})
 		return err
 	})
@@ -315,8 +321,8 @@ func (c *Cache) write(f *file) (written uint64, err error) {
 func (c *Cache) Trouble() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, f := range c.files {
-		if f != nil && f.failure != nil {
+	for _, f := range c.sortedFiles() {
+		if f.failure != nil {
 			return fmt.Errorf("cannot write checkpoints (%w): rows are still served, but a restart will be slow and tombstones are kept; free or replace the disk", f.failure)
 		}
 	}
@@ -338,8 +344,8 @@ type countingWriter struct {
 	count *uint64
 }
 
-func (w countingWriter) Write(p []byte) (int, error) {
-	n, err := w.Writer.Write(p)
+func (w countingWriter) Write(copyID []byte) (int, error) {
+	n, err := w.Writer.Write(copyID)
 	*w.count += uint64(n)
 	return n, err
 }

@@ -9,24 +9,25 @@ import (
 
 // A relay's partitions can change while it runs. None of these calls may run beside a save.
 
-// Saved lists the partitions of which the folder has a file.
-func (c *Cache) Saved() []partition.ID {
+// Saved lists the copies of which the folder has a file.
+func (c *Cache) Saved() []partition.CopyID {
 	names, _ := c.folder.List() // Trouble reports a disk that fails
-	return slices.DeleteFunc(partition.All(c.self.Partitions), func(p partition.ID) bool { return !slices.Contains(names, fileName(p)) })
+	all := partition.FirstRelease.Copies(partition.All(c.self.Partitions))
+	return slices.DeleteFunc(all, func(id partition.CopyID) bool { return !slices.Contains(names, fileName(id)) })
 }
 
 // Add keeps a copy saved from now on. Unlike Load, it puts nothing into the copy.
-func (c *Cache) Add(now time.Duration, p partition.ID, copy Copy) {
+func (c *Cache) Add(now time.Duration, id partition.CopyID, copy Copy) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.files[p] = &file{name: fileName(p), partition: p, copy: copy, schedule: schedule{last: now}, log: logging{interrupted: true}}
+	c.files[id] = &file{name: fileName(id), copyID: id, copy: copy, schedule: schedule{last: now}, log: logging{interrupted: true}}
 }
 
-// Remove stops saving a partition, and deletes its files, unless they were never loaded; see legacy.go.
-func (c *Cache) Remove(p partition.ID) {
+// Remove stops saving a copy, and deletes its files, unless they were never loaded; see legacy.go.
+func (c *Cache) Remove(id partition.CopyID) {
 	c.mu.Lock()
-	f := c.files[p]
-	c.files[p] = nil
+	f := c.files[id]
+	delete(c.files, id)
 	c.mu.Unlock()
 	if f != nil && c.setAsideIfWithoutID(f) == nil {
 		c.finishLog(f)

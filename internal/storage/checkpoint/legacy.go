@@ -14,14 +14,14 @@ import (
 // It is filled by its peers instead, and renames the file before it saves another, since that may be some cluster's last copy.
 
 // savedWithoutID reports whether a partition has such a file.
-func (c *Cache) savedWithoutID(p partition.ID) bool {
+func (c *Cache) savedWithoutID(copyID partition.CopyID) bool {
 	if id := c.ClusterID(); id != clusterid.Legacy && !id.Upgraded() {
 		return false
 	}
-	if Read(c.folder, fileName(p), label(c.self, clusterid.Legacy, p), readFirstByte) != nil {
+	if Read(c.folder, fileName(copyID), label(c.self, clusterid.Legacy, copyID), readFirstByte) != nil {
 		return false
 	}
-	c.log.Warn("not loading a file that does not say which cluster it is of; its rows will be fetched again", "file", fileName(p))
+	c.log.Warn("not loading a file that does not say which cluster it is of; its rows will be fetched again", "file", fileName(copyID))
 	return true
 }
 

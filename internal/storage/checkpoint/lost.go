@@ -33,11 +33,13 @@ const (
 	maxSetAside = 8
 )
 
-func (c *Cache) labelOf(file string) string { return label(c.self, c.ClusterID(), 0) + ": " + file }
+func (c *Cache) labelOf(file string) string {
+	return label(c.self, c.ClusterID(), partition.FirstRelease.Copy(0)) + ": " + file
+}
 
 // Marks is what SaveKnown and SaveSeals last wrote. Each is nil if its file is absent or damaged.
 type Marks struct {
-	Known map[partition.ID]history.Claim
+	Known map[partition.CopyID]history.Claim
 	Seals map[int]history.Seals
 }
 
@@ -49,7 +51,7 @@ func (c *Cache) LoadMarks() (Marks, error) {
 }
 
 // SaveKnown durably writes the partitions' newest marks, if they have changed. It may run beside a save, but not beside itself.
-func (c *Cache) SaveKnown(known map[partition.ID]history.Claim) error {
+func (c *Cache) SaveKnown(known map[partition.CopyID]history.Claim) error {
 	return saveMap(c, knownFile, &c.known, known)
 }
 
@@ -121,9 +123,9 @@ func saveMap[K, V comparable](c *Cache, file string, saved *map[K]V, newest map[
 
 // Keep saves a partition of a node that writes no rows as it runs, unless its file is up to date. It is a save.
 // It reports whether the file is up to date then.
-func (c *Cache) Keep(p partition.ID) (saved bool) {
+func (c *Cache) Keep(copyID partition.CopyID) (saved bool) {
 	for _, f := range c.held() {
-		if f.partition != p {
+		if f.copyID != copyID {
 			continue
 		}
 		// After a save that failed, Expire has the copy count its changes as saved.
@@ -136,9 +138,9 @@ func (c *Cache) Keep(p partition.ID) (saved bool) {
 
 // SetAside writes a partition into the first folder "set-aside-N" that has no file of it, or has the state outgrown,
 // unless one has this state of it already. open returns a folder inside the cache's own. It is a save.
-func (c *Cache) SetAside(p partition.ID, state, outgrown string, copy Copy, open func(name string) (disk.FS, error)) error {
+func (c *Cache) SetAside(copyID partition.CopyID, state, outgrown string, copy Copy, open func(name string) (disk.FS, error)) error {
 	// The note is written last. Its name says that the partition's file is whole, and of which state.
-	notePrefix := fmt.Sprintf("state-%04d-", p)
+	notePrefix := "state-" + copyInName(copyID) + "-"
 	for number := 1; number <= maxSetAside; number++ {
 		folder, err := open(fmt.Sprint(setAsidePrefix, number))
 		if err != nil {
@@ -151,28 +153,28 @@ func (c *Cache) SetAside(p partition.ID, state, outgrown string, copy Copy, open
 			return err
 		case slices.Contains(names, notePrefix+state):
 			return nil
-		case slices.Contains(names, fileName(p)) && !replaces:
+		case slices.Contains(names, fileName(copyID)) && !replaces:
 			continue
 		}
 		id := c.ClusterID()
 		if err := errors.Join(disk.Sign(folder, c.self), disk.WriteClusterID(folder, id)); err != nil {
 			return err
 		}
-		err = Write(folder, fileName(p), label(c.self, id, p), func(w io.Writer) error {
+		err = Write(folder, fileName(copyID), label(c.self, id, copyID), func(w io.Writer) error {
 			_, err := copy.Save(w)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		c.log.Warn("set aside rows that the origin lacks; `freshet salvage` can read them", "partition", p, "folder", folder.String())
+		c.log.Warn("set aside rows that the origin lacks; `freshet salvage` can read them", "partition", copyID.Partition, "folder", folder.String())
 		err = disk.WriteNote(folder, notePrefix+state, "The name of this file says which state of a partition was set aside here.")
 		if err == nil && replaces {
 			_ = folder.Remove(notePrefix + outgrown) // if it stays, no harm is done: the file has those rows, or later ones
 		}
 		return err
 	}
-	return fmt.Errorf("partition %d is set aside %d times already: salvage what you need of the folders %s*, and delete them", p, maxSetAside, setAsidePrefix)
+	return fmt.Errorf("partition %v is set aside %d times already: salvage what you need of the folders %s*, and delete them", copyID, maxSetAside, setAsidePrefix)
 }
 
 // SetAsideFolders names the folders in which rows are set aside.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -22,18 +23,18 @@ func TestOnlySoManyStatesOfAPartitionAreSetAside(t *testing.T) {
 	}
 	n.write(1, rows)
 	for state := range 3 * maxSetAside {
-		if err := n.SetAside(0, fmt.Sprint(state), "", n.copy, open); (err == nil) != (state < maxSetAside) {
+		if err := n.SetAside(partition.FirstRelease.Copy(0), fmt.Sprint(state), "", n.copy, open); (err == nil) != (state < maxSetAside) {
 			t.Fatalf("state %d: %v", state, err)
 		}
 	}
 	if len(folders) != maxSetAside {
 		t.Errorf("there are %d folders", len(folders))
 	}
-	if err := n.SetAside(0, "0", "", n.copy, open); err != nil {
+	if err := n.SetAside(partition.FirstRelease.Copy(0), "0", "", n.copy, open); err != nil {
 		t.Errorf("a state that is safe already: %v", err)
 	}
 	delete(folders, setAsidePrefix+"2")
-	if err := n.SetAside(0, "new", "", n.copy, open); err != nil {
+	if err := n.SetAside(partition.FirstRelease.Copy(0), "new", "", n.copy, open); err != nil {
 		t.Errorf("after a folder was deleted: %v", err)
 	}
 }
@@ -43,12 +44,12 @@ func TestLostRowsThatCouldNotBeSavedAreTriedAgain(t *testing.T) {
 	n := start(t, folder, owner)
 	n.write(1, rows)
 	folder.SetCapacity(4 << 10)
-	if n.Keep(0) {
+	if n.Keep(partition.FirstRelease.Copy(0)) {
 		t.Fatal("the rows are said to be saved on a full disk")
 	}
 	n.Expire(0)
 	folder.SetCapacity(1 << 20)
-	if saved := n.Keep(0); !saved || start(t, folder.Clone(), owner).version(t) != 1 {
+	if saved := n.Keep(partition.FirstRelease.Copy(0)); !saved || start(t, folder.Clone(), owner).version(t) != 1 {
 		t.Errorf("the folder lacks the rows, or Keep says so: %v", saved)
 	}
 }
@@ -78,13 +79,13 @@ func TestAFolderThatWasRenamedForASalvageTakesNoMoreRows(t *testing.T) {
 	open := func(name string) (disk.FS, error) { return disk.OS(filepath.Join(path, name)) }
 	const first, renamed = setAsidePrefix + "1", setAsidePrefix + "1-monday"
 	rename := func() error { return os.Rename(filepath.Join(path, first), filepath.Join(path, renamed)) }
-	if n.SetAside(0, "state", "", interruptedCopy{n.copy, rename}, open) == nil {
+	if n.SetAside(partition.FirstRelease.Copy(0), "state", "", interruptedCopy{n.copy, rename}, open) == nil {
 		t.Fatal("the rows count as safe, in a folder that a salvage may have read already")
 	}
-	if err := n.SetAside(0, "state", "", n.copy, open); err != nil {
+	if err := n.SetAside(partition.FirstRelease.Copy(0), "state", "", n.copy, open); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := os.Stat(filepath.Join(path, first, fileName(0))); err != nil {
+	if _, err := os.Stat(filepath.Join(path, first, fileName(partition.FirstRelease.Copy(0)))); err != nil {
 		t.Error(err)
 	}
 	if named := n.SetAsideFolders(); !slices.Equal(named, []string{first, renamed}) {

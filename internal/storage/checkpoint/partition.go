@@ -17,11 +17,19 @@ const (
 	asidePrefix = "unknown-"
 )
 
-func fileName(p partition.ID) string { return fmt.Sprintf("%s%04d", filePrefix, p) }
+func fileName(copyID partition.CopyID) string { return filePrefix + copyInName(copyID) }
+
+// copyInName is how a file's name spells a copy: "0007" in the first release, or "0007-release-2".
+func copyInName(copyID partition.CopyID) string {
+	if copyID.Release == partition.FirstRelease {
+		return fmt.Sprintf("%04d", copyID.Partition)
+	}
+	return fmt.Sprintf("%04d-release-%d", copyID.Partition, copyID.Release)
+}
 
 // label binds a file to its cluster, so that one copied in from another cluster's folder fails its checksums.
-func label(owner disk.Identity, id clusterid.ID, p partition.ID) string {
-	text := fmt.Sprintf("%s: partition %d of %d in %d groups", owner.Cluster, p, owner.Partitions, owner.Groups)
+func label(owner disk.Identity, id clusterid.ID, copyID partition.CopyID) string {
+	text := fmt.Sprintf("%s: partition %v of %d in %d groups", owner.Cluster, copyID, owner.Partitions, owner.Groups)
 	if id == clusterid.Legacy {
 		return text
 	}
@@ -29,14 +37,14 @@ func label(owner disk.Identity, id clusterid.ID, p partition.ID) string {
 }
 
 // WritePartition writes what ReadPartition reads.
-func WritePartition(folder disk.FS, owner disk.Identity, id clusterid.ID, p partition.ID, save func(io.Writer) error) error {
-	return Write(folder, fileName(p), label(owner, id, p), save)
+func WritePartition(folder disk.FS, owner disk.Identity, id clusterid.ID, copyID partition.CopyID, save func(io.Writer) error) error {
+	return Write(folder, fileName(copyID), label(owner, id, copyID), save)
 }
 
 // ReadPartition is Read for the file of one partition in a relay's or host's folder.
-func ReadPartition(folder disk.FS, owner disk.Identity, id clusterid.ID, p partition.ID, load func(io.Reader) error) error {
+func ReadPartition(folder disk.FS, owner disk.Identity, id clusterid.ID, copyID partition.CopyID, load func(io.Reader) error) error {
 	readAs := func(id clusterid.ID, load func(io.Reader) error) error {
-		return Read(folder, fileName(p), label(owner, id, p), load)
+		return Read(folder, fileName(copyID), label(owner, id, copyID), load)
 	}
 	// An upgraded cluster's file keeps its old label until it is next saved, and a salvage may need it. The first chunk shows which it has.
 	if id.Upgraded() && errors.Is(readAs(id, readFirstByte), disk.ErrDamaged) {
@@ -46,8 +54,8 @@ func ReadPartition(folder disk.FS, owner disk.Identity, id clusterid.ID, p parti
 }
 
 // ReplayPartition calls apply with each batch in the log of the file that ReadPartition reads. There may be no log.
-func ReplayPartition(folder disk.FS, p partition.ID, apply func(batch []byte) error) error {
-	_, err := replayLog(folder, fileName(p), apply)
+func ReplayPartition(folder disk.FS, copyID partition.CopyID, apply func(batch []byte) error) error {
+	_, err := replayLog(folder, fileName(copyID), apply)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -65,7 +65,7 @@ func (f *Folders) mergeExport(into *mergedPartition, at listing, id row.Table) e
 			return err
 		}
 		for _, part := range parts {
-			into.outlived = append(into.outlived, mergePiece(into.Copy(at.partition).Partition.Rows, id, part.Piece, part.Rows)...)
+			into.outlived = append(into.outlived, mergePiece(into.Copy(at.copyID()).Partition.Rows, id, part.Piece, part.Rows)...)
 			into.exported = append(into.exported, snapshot.Span{From: part.From, First: part.First, Last: part.Last})
 		}
 	}

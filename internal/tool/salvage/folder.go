@@ -27,14 +27,15 @@ func (f *Folders) newNode() *exporter.Node {
 // The error is fs.ErrNotExist if the folder has no such copy.
 func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
 	node := f.newNode()
-	held := node.Hold(0, p)
-	if err := checkpoint.ReadPartition(folder, f.owner(), f.id, p, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
+	copyID := partition.FirstRelease.Copy(p)
+	held := node.Hold(0, copyID)
+	if err := checkpoint.ReadPartition(folder, f.owner(), f.id, copyID, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
 		node.Close()
 		return nil, err
 	}
 	// A relay that was killed has its latest rows in its log. If a part of that is bad, what came before is still good.
 	// But one that the system will not read may be whole.
-	if err := checkpoint.ReplayPartition(folder, p, held.Replay); checkpoint.Unreadable(err) {
+	if err := checkpoint.ReplayPartition(folder, copyID, held.Replay); checkpoint.Unreadable(err) {
 		node.Close()
 		return nil, fmt.Errorf("%w: mend that and salvage again, or give a copy of the folder without that log, which will lack its rows", err)
 	} else if err != nil {
@@ -49,7 +50,8 @@ func (f *Folders) reload(described held, p partition.ID) (*exporter.Node, error)
 	if err != nil {
 		return nil, err
 	}
-	if rows := node.Copy(p).Partition.Rows; rows.Frontier < described.frontier || rows.Ceiling() < described.position.Highest {
+	rows := node.Copy(partition.FirstRelease.Copy(p)).Partition.Rows
+	if rows.Frontier < described.frontier || rows.Ceiling() < described.position.Highest {
 		node.Close()
 		return nil, fmt.Errorf("partition %d of %s has fewer changes than when it was first read: copy the folder to a sound disk, and salvage the copy", p, described.folder)
 	}

@@ -94,6 +94,8 @@ type listing struct {
 	partition partition.ID
 }
 
+func (l listing) copyID() partition.CopyID { return partition.FirstRelease.Copy(l.partition) }
+
 // Open locks the folders, and reads them through to find the copies of each partition.
 // It fails unless they are of one cluster, and have followed one history.
 func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders, error) {
@@ -192,7 +194,7 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 			return fmt.Errorf("it has rows of table %s, which the configuration does not list in that shape: give the one that the cluster ran with", table)
 		}
 	}
-	found := describe(folder, node.Copy(p).Partition.Rows)
+	found := describe(folder, node.Copy(partition.FirstRelease.Copy(p)).Partition.Rows)
 	if found.from, err = ledger.ReadProvenance(folder); err != nil {
 		return err
 	}
@@ -287,7 +289,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	}
 	page := &freshetv1.ListResponse{}
 	var sum answer.Sum
-	next, frontier := node.Copy(at.partition).List(id, row.Key(request.From), limit, func(r row.Row) {
+	next, frontier := node.Copy(at.copyID()).List(id, row.Key(request.From), limit, func(r row.Row) {
 		if !r.Deleted() {
 			page.Ids, page.Versions = append(page.Ids, id.ID(r.Key)), append(page.Versions, uint64(r.Version))
 			page.Values = append(page.Values, r.Value...)
@@ -298,10 +300,10 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	page.Checksum = sum.OfList(request, page)
 	var deletes snapshot.Deletes
 	if next == 0 {
-		deletes = deletesOf(node.Copy(at.partition).Partition.Rows, id, node.outlived)
+		deletes = deletesOf(node.Copy(at.copyID()).Partition.Rows, id, node.outlived)
 		deletes.Forgotten, deletes.Exported = max(deletes.Forgotten, f.exportedUpTo(at)), node.exported
 	}
-	if node.Copy(at.partition).Damaged() {
+	if node.Copy(at.copyID()).Damaged() {
 		node.Close()
 		return nil, errDamaged
 	}
@@ -344,9 +346,10 @@ func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
 
 // loadMerged returns a node that holds a partition, with the newest state that any folder has of each row of one table.
 func (f *Folders) loadMerged(p partition.ID, table row.Table) (*mergedPartition, error) {
+	copyID := partition.FirstRelease.Copy(p)
 	if len(f.copies[p]) == 0 {
 		empty := f.newNode()
-		empty.Hold(0, p)
+		empty.Hold(0, copyID)
 		return &mergedPartition{Node: empty}, nil
 	}
 	first, err := f.reload(f.copies[p][0], p)
@@ -357,8 +360,8 @@ func (f *Folders) loadMerged(p partition.ID, table row.Table) (*mergedPartition,
 	for _, other := range f.copies[p][1:] {
 		node, err := f.reload(other, p)
 		if err == nil {
-			merged.outlived = append(merged.outlived, merge(merged.Copy(p).Partition.Rows, node.Copy(p).Partition.Rows, table)...)
-			if node.Copy(p).Damaged() {
+			merged.outlived = append(merged.outlived, merge(merged.Copy(copyID).Partition.Rows, node.Copy(copyID).Partition.Rows, table)...)
+			if node.Copy(copyID).Damaged() {
 				err = errDamaged
 			}
 			node.Close()
