@@ -77,6 +77,35 @@ So other rows do not wait. Two of their publishes may overtake each other, and t
 A lab that fell behind used to count as a violation, which blamed Freshet for the machine. It is now `void`, and still fails.
 Calling every run void whose cores were over 80% busy was rejected: a run at its highest rate is that busy, and if it met every limit it had cores enough.
 
+## The runs of 8be687e0
+
+`cost` at `62fd7946`, whose product differs from `8be687e0` only in comments. These are all the runs, from three machines of one kind. None had a violation or a failed row.
+
+| precision | folders | speed | outcome | rows a second | µs a row: origin | relay | host | lab | publish p99, ms | mean staleness, s | cores busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| exact | memory | 16 | passed | 246,243 | 34.45 | 3.12 | 1.99 | 10.9 | 59 | 25.6 | 61% |
+| exact | memory | 16 | passed | 246,243 | 32.29 | 2.99 | 1.89 | 10.4 | 53 | 25.6 | 60% |
+| exact | memory | 18 | failed (a) | 271,256 | 38.15 | 3.12 | 2.11 | 11.4 | 1,730 | 27.1 | 75% |
+| exact | memory | 20 | failed | 307,696 | 34.66 | 2.79 | 1.81 | 9.7 | 1,367 | 27.4 | 72% |
+| auto | memory | 12 | passed (a) | 184,727 | 47.98 | 5.16 | 3.72 | 13.6 | 77 | 0.055 | 74% |
+| auto | memory | 14 | passed | 215,435 | 46.08 | 4.76 | 3.41 | 12.3 | 98 | 0.083 | 78% |
+| auto | memory | 15 | void (b) | 238,287 | 45.79 | 4.52 | 3.40 | 11.1 | 4,424 | 7.6 | 81% |
+| auto | memory | 15 | passed | 230,810 | 45.37 | 4.49 | 3.25 | 11.5 | 529 | 0.31 | 78% |
+| auto | memory | 15 | failed | 233,716 | 44.89 | 4.47 | 3.32 | 11.2 | 1,315 | 1.0 | 80% |
+| exact | disk | 6 | passed (a) | 92,374 | 48.21 | 7.83 | 4.45 | 25.6 | 293 | 19.2 | 47% |
+| exact | disk | 8 | passed | 123,170 | 34.48 | 4.78 | 2.96 | 17.2 | 240 | 22.2 | 41% |
+| exact | disk | 10 | failed | 146,732 | 35.13 | 4.14 | 2.66 | 15.0 | 7,699 | 29.2 | 47% |
+| auto | disk | 6 | passed | 92,374 | 45.94 | 7.54 | 4.78 | 21.0 | 292 | 0.056 | 44% |
+
+(a) The machine's own host was busy: its cores waited 540 to 840 s in all, and under 100 s in other runs. So speed 18 may pass on a calm machine.
+(b) At `1457ab16`, which differs only in how it works out `published_share`. A rate above the speed's own is a backlog from the warm-up being cleared.
+
+The disk took 2 GB of plain writes at 1.6 GB a second. In the run that failed, the nodes wrote 0.46 GB a second to it, with their syncs.
+
+To try the lab at its own goal against real servers, one run had twelve origin nodes, exact rows, and
+`--speed 66 --regions 1 --copies 2 --warm-up 20m --measure 30m`. The lab offered 1.02 million rows a second, was never over 53 ms late, and took 4.5 µs a row.
+The cluster acknowledged 932,000 a second on cores that were 88% busy, so the run was void.
+
 ## Tests and benchmarks replaced
 
 | was | is | why |
