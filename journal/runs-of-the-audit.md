@@ -302,6 +302,7 @@ Five were judged false alarms: `override-intact` and `lost-history` (`absent`), 
 At 756a4b8 and da0fe87, 4 of 25 runs failed: `tangle` 88217 on rows that expired at a lookup's deadline, `override` 88210 on a false alarm of `absent`, and `bulk-delete-chaos` 88203 and probably `power` 88218 on one of `partial`.
 
 At a173961, 7 of the 41 scenarios of that time failed. At 2aa5757 and 5cb9631, 19 of 70 failed, with none of `published`, `forward`, `budget` or `fresh` broken.
+The promises that a173961 broke were P1 (bug 18), P4 (24), P10, P20 and P44 (48), P21 (1), P23 (73), P33 (15 to 21), P34 (14, 17, 22 and 24) and P40 (25). P30 failed once, when a node that was still sick was put on trial.
 
 ## History
 
