@@ -72,7 +72,9 @@ func TestOneRelayKeepsARestoredOriginFromAcknowledging(t *testing.T) {
 	c.awaitEqualOn(trainer, c.Relays["europe"])
 	c.stopAll(c.Relays["europe"]...)
 	c.restartOn(backups, c.Origins...)
-	c.startAll(c.Relays["europe"][0], c.Relays["asia"][0], c.Relays["asia"][1])
+	c.startAll(c.Relays["asia"]...)
+	c.resume() // or the wait for Europe's other relay would stop publishes by itself
+	c.startAll(c.Relays["europe"][0])
 	c.awaitStatus(`europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	for range 3 {
 		c.expectNoAcknowledgement(trainer.publisher)

@@ -434,3 +434,45 @@ A mirror's `close` promises two origin disks and no host. The limit of 60 s, the
 - `TestASiteThatIsGivenNoNetworksServesACallerThatNothingPlaces` asserted another bug. It now expects the refusal.
 - `TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile` made its own listener. Where the kernel has multipath TCP, Go gives it such a socket, which takes no filter, and the test always failed. It now listens as a node does.
 - `TestDedicatedRelaysDoNotSublease` held an exception that served only peers of an older protocol. It now expects them to sublease like any relay.
+
+## Changes since 8be687e0
+
+**Checked** by a tester who wrote none of them, commit by commit: every test, transcript, lab scenario, part of the audit and mutant that was changed or deleted, up to b15cc472.
+That includes the four above. The authors' own lists end the entries on [restarts](one-rule-for-a-restart.md), [frozen clocks](frozen-clocks.md), [cold starts](witnessing-a-cold-start.md),
+[rescues](no-guess-between-histories.md), [the mirror](copying-at-safe-moments.md), [expiries](every-publish-expires.md), [older peers](one-version-at-a-time.md), [imports](importing-what-the-files-say.md) and [the lab](a-faster-lab.md).
+The check was by reading, except where a run is named. The whole set of mutants was not run again.
+
+### Weaker, and made strict again
+
+Most were of one kind. A cold start now stops everything, so a test of some later defence passes without reaching it.
+
+| test | what it had lost | now |
+|---|---|---|
+| The controls of `TestNoHostGoesBackwardAfterEveryCopyThatKnewIsGone` and `TestNoRelayGoesBackwardWhileTheOnlyHostThatKnowsIsOutOfReach` | Their origin feeds nobody now, so they no longer showed that one folder, or one host, is enough. That still matters after a false `resume`. | They are back as `TestNoHostGoesBackwardOnAResumedBackupWhileOneFolderKnows` and `TestNoRelayGoesBackwardOnAResumedBackupWhileAHostKnows`. Each fails without that folder or host. We guessed that they guard `replica/doubts.go`, but both pass with its doubts and claims taken out. |
+| `TestOneRelayKeepsARestoredOriginFromAcknowledging` | The wait for the absent relay stopped publishes, whatever the present one's seal did. | The origin is resumed before that relay starts. |
+| `restoreAmidFaults`, in the simulation | It resumed any origin that still waited, which would hide a wait that should end by itself. | It resumes only in place of emptied relays, and within the old time. |
+| `TestImagesThatAreSavedAmidOverridesHideNoChange` | It was deleted with its file. But an image still has to keep what the group has changed, and no case of `TestASalvagedRowIsJudgedFromTheFork` saves one amid writes. | It is back with its 40 seeds, and requires every changed row to be a conflict. It fails if an override does not note the last write before it. |
+| `test_a_thread_that_ends_during_a_collection_crashes_no_look_at_its_stack` | It was deleted when the mirror stopped reading other threads' stacks. 2dbdbea7 reads one again. | It is back as `test_a_thread_that_ends_during_a_collection_crashes_no_look_at_a_stack`. Without `gc.disable` it had not ended after 100 s. |
+| `TestExactRowsPayNothingForGrids` | It summed three samples, so a gain in one could hide a loss in another. | Each has its own size, measured again on 8be687e0. The 10.67 of the test of abbreviations was confirmed there too. |
+| `test_a_signal_between_two_updates_loses_neither_or_says_so` | A second `close` no longer had to succeed. | It must again, wherever the first does. |
+
+### Weaker, and left so
+
+| test | what changed | verdict |
+|---|---|---|
+| `TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport`, and the end of the test before it | Deleted. | **This gives up a property, and not only a test.** If an older salvage is imported first, rows that a later lost history knew to be deleted come back, and `redelete` no longer counts them. [recovery.md](../docs/recovery.md#salvaging-a-regions-rows) now gives the order. |
+| The three tests that an open update holds back no other tower | The other tower had to be published. Now it waits, and then the trainer gets an error. | Less availability, and no wrong answer. It follows from one safe moment for the whole mirror. [trainers.md](../docs/trainers.md#safe-moments) now says so. |
+| The audit's `override-intact` | Its trainers are stopped while the disk returns and crashes. | A lighter workload. `rescued` excuses no row, which needs `--doubtful take`, and that is right only if no trainer has run. `lost-history` still has a member return under load, but nothing audits a merge of its rows. |
+| The audit's operator | It resumes for a relay whose folder was harmed at any earlier time in the run. | A later, needless wait for that same relay would pass. A wait for any other still fails. |
+| The mutant `new-relays-import-unconfirmed` | A test of the stages catches it, and no longer a host that goes backward. | Narrower, since a restarted host no longer rests on its relays. |
+| The cases of rolled-back machines, and of a crash before a save | Deleted. | They were expected to fail, and are now [outside the fault model](../docs/guarantees.md#fault-model). Their controls stand. |
+
+### As strict, or forced
+
+- **The lab.** `host-restart` has the three limits of `restart-behind-relay`, and keeps `dropouts`. No other scenario's file has changed, so `clock-step` and `tangle` keep theirs. Only `cost` judges a sample.
+  A seed gives other rows than before, from the same distributions. The lag that is now `void` is the one that the tests of `stage` already excused.
+- **Seeds.** `TestFaultsWhileLongMessagesGoInParts` lost a draw with the flag that it chose, and worlds with seals begin with a cold start. So their seeds play other faults. No list of seeds has changed.
+- **Deleted tests and mutants** are otherwise of removed code: the quick restart, the mark on folders, the records for merging, older peers, adopted towers, and reads of the model by the mirror's thread.
+- **Steps that were added,** such as `resume`, `reopen`, `--from`, a choice for rows in doubt, a stamp or a forward pass, are those that the new rules ask of a user. The rows that are checked are the same.
+- **Lanes** ask each test program for its tests, examples and fuzz targets, and a target's job runs its seeds. Every test under a build tag matches its suite's pattern, and every Python file is found.
+  The race detector covers the same packages, from the same four cores up. Two things differ: the runner's timeout is 30 minutes for a test, where it was 10 to 60 for a package, and nodes under the race detector mostly run with `GOMAXPROCS=4 GOGC=400`.

@@ -155,6 +155,17 @@ func TestNoHostGoesBackwardAfterItLostPowerAndItsRelaysTheirFolders(t *testing.T
 	}
 }
 
+// The origin feeds its backup at once, as after a false `freshet resume`. Only a host can keep the emptied relays from going backward.
+func TestNoRelayGoesBackwardOnAResumedBackupWhileAHostKnows(t *testing.T) {
+	w := newWorldWithRestores(t, oneRegionSeed(t))
+	w.restore(w.loseSomePublishes())
+	for _, name := range []string{"east-relay-0", "east-relay-1", "east-host-1"} {
+		w.wipe(name)
+	}
+	w.run(target)
+	w.serveAllEverywhere()
+}
+
 // The only copy that knows is a host's, and the relays start empty. They cannot witness the cold start, so nobody is fed.
 func TestNoRelayGoesBackwardWhileTheOnlyHostThatKnowsIsOutOfReach(t *testing.T) {
 	for name, paused := range map[string]bool{"in reach": false, "out of reach": true} {

@@ -303,13 +303,22 @@ func (w *world) restoreAmidFaults() {
 	}
 	w.run(bound, w.train, w.maybeFault)
 	w.heal()
-	if w.cold {
-		w.mustResume() // a relay may have lost its folder
-	}
-	w.run(target, w.train)
+	w.run(target, w.train, w.resumeForEmptiedRelays)
 	w.converge()
+	w.expectWitnessed()
 	w.serveAllEverywhere()
 	w.checkSetAside(lost)
+}
+
+// resumeForEmptiedRelays is an operator who stands in only for relays that have lost their folders. Any other wait must end by itself.
+func (w *world) resumeForEmptiedRelays() {
+	if !w.cold || w.leader == nil {
+		return
+	}
+	_, wait := w.leader.lineage.ColdStart()
+	if len(wait.Emptied) > 0 && len(wait.Absent) == 0 {
+		w.mustResume()
+	}
 }
 
 // twoRegions returns the first such world that is small.
@@ -508,20 +517,32 @@ func TestALyingHostKeepsNoRestartedNodeWaitingWhileARelayIsRestored(t *testing.T
 	}
 }
 
+// The origin feeds its backup at once, as after a false `freshet resume`. Only one relay's folder can keep the region from going backward.
+func TestNoHostGoesBackwardOnAResumedBackupWhileOneFolderKnows(t *testing.T) {
+	w := newWorldWithRestores(t, oneRegionSeed(t))
+	w.restore(w.loseSomePublishes())
+	w.restartRegionsEmptyBut("east-relay-1")
+	w.run(3 * bound)
+}
+
+func (w *world) restartRegionsEmptyBut(kept string) {
+	for _, n := range w.withRole(replica.Relay, replica.Host) {
+		w.stop(n)
+		if n.Name == kept {
+			w.start(n)
+		} else {
+			w.wipe(n.Name)
+		}
+	}
+}
+
 // Nothing is left that could show the loss. But nor can anything show that there was none, so the origin waits for the operator.
 func TestNoHostGoesBackwardAfterEveryCopyThatKnewIsGone(t *testing.T) {
 	for name, kept := range map[string]string{"one folder is left": "east-relay-1", "none is": ""} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorldWithRestores(t, oneRegionSeed(t)).withSeals()
 			w.restore(w.loseSomePublishes())
-			for _, n := range w.withRole(replica.Relay, replica.Host) {
-				w.stop(n)
-				if n.Name == kept {
-					w.start(n)
-				} else {
-					w.wipe(n.Name)
-				}
-			}
+			w.restartRegionsEmptyBut(kept)
 			w.run(3 * bound)
 			w.override(0)
 			w.converge()

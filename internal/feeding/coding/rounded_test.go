@@ -145,15 +145,18 @@ func TestRoundedRowsWithoutBasesGainFromTheGrid(t *testing.T) {
 
 func TestExactRowsPayNothingForGrids(t *testing.T) {
 	// What these rows take with an encoder that does not look for grids.
-	withoutGrids := map[row.Format]int{row.FP16: 39448, row.BF16: 27218, row.FP32: 93027, row.Int8: 22798}
+	withoutGrids := map[row.Format][]int{
+		row.FP16: {18384, 17273, 3791},
+		row.BF16: {12424, 11251, 3543},
+		row.FP32: {44396, 43294, 5337},
+		row.Int8: {10124, 9024, 3650},
+	}
 	for _, format := range formats {
-		size := 0
-		for _, steps := range []stepper{mixedSteps, heavySteps, sparseSteps} {
+		for i, steps := range []stepper{mixedSteps, heavySteps, sparseSteps} {
 			blocks, _ := newSample(format, synthetic(500, 32, steps)).blocks(new(Encoder))
-			size += len(slices.Concat(blocks...))
-		}
-		if size > withoutGrids[format] {
-			t.Errorf("%v: %d bytes, and %d without grids", format, size, withoutGrids[format])
+			if size := len(slices.Concat(blocks...)); size > withoutGrids[format][i] {
+				t.Errorf("%v, sample %d: %d bytes, and %d without grids", format, i, size, withoutGrids[format][i])
+			}
 		}
 	}
 }

@@ -297,6 +297,8 @@ def test_a_signal_between_two_updates_loses_neither_or_says_so(publisher, interr
             forward(tower)
         interrupt(handle)
     assert seen[-1] == ({0} if after == "step" else {1})
+    if after != "step":
+        mirror.close()
 
 
 @pytest.mark.usefixtures("interrupt")
