@@ -216,7 +216,7 @@ func (d *Detector) correct(lost time.Duration, shownBy Tier) {
 	d.lost.store(d.lost.load() + lost)
 	d.lostBy[shownBy] += lost
 	for _, s := range d.senders {
-		if s.showsJump {
+		if s.jump > 0 {
 			s.measured = false // it was first measured after the freeze, by a clock that was behind
 		}
 	}

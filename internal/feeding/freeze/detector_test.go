@@ -46,8 +46,10 @@ func (m *machine) mark() {
 	m.run(100 * time.Millisecond)
 }
 
+// reading is of a sender whose machine has booted again for each incarnation.
 func (m *machine) reading(name string, incarnation uint64, wrongBy time.Duration) Reading {
-	return Reading{Name: name, Incarnation: incarnation, Upstream: true, Boot: m.real, Wall: m.real + wrongBy, After: m.boot, Before: m.boot}
+	boot := m.real - time.Duration(incarnation)*24*time.Hour
+	return Reading{Name: name, Incarnation: incarnation, Upstream: true, Boot: boot, Wall: m.real + wrongBy, After: m.boot, Before: m.boot}
 }
 
 func (m *machine) hear(name string, incarnation uint64, wrongBy time.Duration) {

@@ -45,15 +45,32 @@ func (d *Detector) Observe(c *Clock, now, reading time.Duration) Jump {
 	return d.observeChange(c, now, lead)
 }
 
+// observeBetween is Observe for a reading that was made between two times, of which the first may be frontier.Never.
+//
+// It takes the time that fits the accepted offset best. Otherwise a ping that had waited 8 s for a paused
+// process would pass for a clock that has gone back, and the next one for a jump of 8 s.
+func (d *Detector) observeBetween(c *Clock, after, before, reading time.Duration) Jump {
+	c.mu.Lock()
+	d.expectUsualIfNew(c)
+	c.mu.Unlock()
+	expectedAt := reading - d.lost.load() - c.accepted.load()
+	return d.Observe(c, min(max(expectedAt, after), before), reading)
+}
+
+// expectUsualIfNew is called under the clock's lock.
+func (d *Detector) expectUsualIfNew(c *Clock) {
+	if !c.read {
+		c.read = true
+		c.accepted.store(d.usualOffset.load())
+	}
+}
+
 func (d *Detector) observeChange(c *Clock, now, lead time.Duration) Jump {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	markedAt := d.markedAt.load()
 	lost := d.lost.load() // after markedAt, so that it has every correction that came before that mark
-	if !c.read {
-		c.read = true
-		c.accepted.store(d.usualOffset.load())
-	}
+	d.expectUsualIfNew(c)
 	if c.pending && markedAt > c.pendingAt {
 		c.pending = false
 		c.accepted.store(c.pendingLead - lost)

@@ -35,13 +35,16 @@ type sender struct {
 	upstream    bool
 	heardAt     time.Duration
 	wall        Clock
-	// showsJump says that its wall clock is among those behind Detector.senderJump.
-	showsJump bool
+	// jump is what its wall clock showed when it was met. Detector.senderJump is the largest of these.
+	// Without that jump, its wall clock would be ahead of its boot clock by leadWithoutJump.
+	jump, leadWithoutJump time.Duration
 
 	// Once measured, the offset of its boot clock lay between low and high at measuredAt.
 	measured   bool
 	low, high  time.Duration
 	measuredAt time.Duration
+	// measuredWithoutJump says that there is a range, and that it is not from after a freeze which has yet to be counted.
+	measuredWithoutJump bool
 	// behind says that its readings have been below that range since behindAt.
 	behind   bool
 	behindAt time.Duration
@@ -64,30 +67,58 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) {
 		s = new(sender)
 		d.senders[reading.Name] = s
 	}
-	jump := d.Observe(&s.wall, now, reading.Wall)
+	jump := d.observeBetween(&s.wall, reading.After, reading.Before, reading.Wall)
 	s.heardAt = now
-	if !s.measured || s.incarnation != reading.Incarnation {
+	if s.incarnation != reading.Incarnation {
+		s.incarnation = reading.Incarnation
+		s.measured = false
+		s.leadWithoutJump = reading.Wall - reading.Boot - s.jump // it may have another boot clock
+	}
+	if !s.measured && d.sameBootClock(s, reading) {
+		s.measured = true
+		d.dropJumpOf(s)
+	}
+	if !s.measured {
 		d.meet(s, reading, jump)
 	}
+	if s.jump > 0 && reading.Wall-reading.Boot <= s.leadWithoutJump+d.tolerance {
+		d.dropJumpOf(s) // its wall clock has gone back again
+	}
 	d.compareBootClocks(s, reading)
+}
+
+// sameBootClock reports whether an origin node's new process has a boot clock that reads what the last one's would.
+// Only the process has then restarted, and this node has lost no time, whatever the wall clock says.
+//
+// A relay's boot clock proves no such thing. It may have been frozen with ours, and its new process would not know.
+func (d *Detector) sameBootClock(s *sender, reading Reading) bool {
+	if reading.Tier != Origin || !s.measuredWithoutJump {
+		return false
+	}
+	slack := frontier.Drift(reading.Before-s.measuredAt) + d.tolerance
+	low := reading.Boot - reading.Before - d.lost.load()
+	high := low
+	if reading.After != frontier.Never {
+		high += reading.Before - reading.After
+	}
+	return low <= s.high+slack && high >= s.low-slack
 }
 
 // meet takes the first reading of a process. Its boot clock shows nothing yet, so its wall clock must stand in:
 // all of a node's senders may have restarted while it was frozen.
 //
 // If that clock shows a jump, marks settle nothing for now, since they have not come past a comparison of boot clocks.
-// The jump is dropped once another upstream sender shows none, and otherwise believed.
+// The jump is dropped once that clock goes back or another upstream sender shows none, and otherwise believed.
 func (d *Detector) meet(s *sender, reading Reading, jump Jump) {
 	now := reading.Before
-	if jump.By > 0 && d.knowsUpstream() {
+	if jump.By > s.jump && d.knowsUpstream() {
 		if d.senderJump.load() == 0 {
 			d.senderJumpAt = now
 		}
 		d.senderJump.store(max(d.senderJump.load(), jump.By))
-		s.showsJump = true
+		s.jump = jump.By
+		s.leadWithoutJump = reading.Wall - reading.Boot - jump.By
 	}
-	s.incarnation = reading.Incarnation
-	s.measured = false
 }
 
 func (d *Detector) knowsUpstream() bool {
@@ -108,8 +139,17 @@ func (d *Detector) believeUncontradicted(now time.Duration) {
 func (d *Detector) clearSenderJump() {
 	d.senderJump.store(0)
 	for _, s := range d.senders {
-		s.showsJump = false
+		s.jump = 0
 	}
+}
+
+func (d *Detector) dropJumpOf(s *sender) {
+	s.jump = 0
+	var largest time.Duration
+	for _, other := range d.senders {
+		largest = max(largest, other.jump)
+	}
+	d.senderJump.store(largest)
 }
 
 // compareBootClocks narrows the range of a sender's offset, or finds that the offset has left it.
@@ -144,8 +184,9 @@ func (d *Detector) compareBootClocks(s *sender, reading Reading) {
 	s.measured = true
 	s.upstream = reading.Upstream
 	s.low, s.high, s.measuredAt = low, high, now
+	s.measuredWithoutJump = s.jump == 0
 
-	if s.upstream && !s.showsJump && reading.After >= d.senderJumpAt {
+	if s.upstream && s.jump == 0 && reading.After >= d.senderJumpAt {
 		d.clearSenderJump()
 	}
 }
