@@ -12,13 +12,16 @@ import (
 // wall is the true time since 1970.
 func (w *world) wall() time.Duration { return 57*365*24*time.Hour + w.now }
 
-// lookupClock is a node's clock as a lookup reads it. Each lookup on a thawed node comes from
-// a new caller whose clock is right. Other nodes must do without their callers' clocks.
+// lookupClock is a node's clock as a lookup reads it. A thawed node has two callers whose clocks are right: one that is new, and
+// one that connected at the thaw, whose jump a mark can settle. Neither may be served stale rows. Other nodes must do without their callers' clocks.
 func (w *world) lookupClock(n *node) time.Duration {
 	if !n.thawed {
 		return w.clock(n)
 	}
-	return w.clock(n) + n.replica.Freezes().ForCaller(new(freeze.Clock), w.clock(n), w.wall()).By
+	jumpOf := func(caller *freeze.Clock) time.Duration {
+		return n.replica.Freezes().ForCaller(caller, w.clock(n), w.wall()).By
+	}
+	return w.clock(n) + min(jumpOf(new(freeze.Clock)), jumpOf(n.caller))
 }
 
 // eachWithWallClocks is eachLoaded, with nodes that show each other their clocks.
@@ -53,6 +56,7 @@ func (w *world) freeze(length time.Duration, nodes []*node, meanwhile func()) {
 		n.wallError -= w.now - began
 		n.paused = false
 		n.thawed = true
+		n.caller = new(freeze.Clock)
 	}
 }
 
@@ -71,6 +75,8 @@ func TestNodesThatWereFrozenWithTheirClocksServeNothingPastTheBound(t *testing.T
 	host, relays := []string{"east-host-0"}, []string{"east-relay-0", "east-relay-1"}
 	for name, c := range map[string]struct {
 		frozen, restarted []string
+		// restartedAfter start again once they have thawed, with their wall clocks still behind.
+		restartedAfter []string
 		// stranded cannot reach the other sites even after the cut.
 		stranded string
 	}{
@@ -81,6 +87,8 @@ func TestNodesThatWereFrozenWithTheirClocksServeNothingPastTheBound(t *testing.T
 		"both, while a host restarts":      {frozen: relays, restarted: host},
 		"a host and its relays":            {frozen: slices.Concat(host, relays)},
 		"the same, with a relay stranded":  {frozen: slices.Concat(host, relays), stranded: relays[1]},
+		"the same, and the relays restart": {frozen: slices.Concat(host, relays), restartedAfter: relays},
+		"the same, and one relay restarts": {frozen: slices.Concat(host, relays), restartedAfter: relays[:1]},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachWithWallClocks(t, func(w *world) {
@@ -100,6 +108,9 @@ func TestNodesThatWereFrozenWithTheirClocksServeNothingPastTheBound(t *testing.T
 						w.wipe(name)
 					}
 				})
+				for _, name := range c.restartedAfter {
+					w.wipe(name)
+				}
 				rate := w.rate
 				w.rate = min(rate, 4000)
 				w.run(bound, func() {
@@ -132,6 +143,18 @@ func TestOnlyTheRelayThatWasFrozenCountsTheTimeAsLost(t *testing.T) {
 			if (lost > 0) != (n.Name == "east-relay-0") {
 				w.fatalf("%s counts %v as lost", n.Name, lost)
 			}
+		}
+	})
+}
+
+func TestARelayThatRestartsAmongSteppedWallClocksCostsItsHostsNoReadiness(t *testing.T) {
+	eachWithWallClocks(t, func(w *world) {
+		host := w.named("east-host-0")
+		for _, relay := range []string{"east-relay-0", "east-relay-1"} {
+			w.named(relay).wallError += time.Hour
+			host.wallError += 5 * time.Hour
+			w.wipe(relay)
+			w.run(2*bound, func() { w.expectReady(host) })
 		}
 	})
 }

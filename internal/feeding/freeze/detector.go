@@ -10,6 +10,7 @@
 // A wall clock, be it the node's own, a receiver's or a caller's, may just be wrong. So its jump is only a suspicion:
 // the node adds the jump to the age of its proofs, until it has a mark that the origin made after the jump was seen (jump.go).
 // That mark has come past a comparison of boot clocks at every hop, so any lost time has been counted by then.
+// A relay that has just restarted has had nothing to compare with, so its marks do not count yet; see Detector.Marked.
 // Marks come about twice a second anyway, so a suspicion causes no traffic. The jump of a caller's or a
 // receiver's clock counts only in the answers to that caller or receiver.
 //
@@ -63,8 +64,11 @@ type Detector struct {
 	// lost is all the time that the node's clock is known to have missed, and corrections is how often that has grown.
 	lost        duration
 	corrections atomic.Uint64
-	// markedAt is the time of the newest mark that the node has had, for any partition.
-	markedAt duration
+	// newestMark is the time of the newest mark that the node has had, for any partition.
+	// markedAt is the same for the marks that can settle a jump.
+	newestMark, markedAt duration
+	// oldestProof is from SetOldestProof.
+	oldestProof duration
 	// usualOffset is the offset of a wall clock that is right; see Clock. It is the median of the node's own and its senders'.
 	usualOffset duration
 	// ownJump is what the node's wall clock showed at the last tick, and senderJump what a sender's shows; see senders.go.
@@ -87,7 +91,9 @@ func (d *duration) store(v time.Duration) { d.nanos.Store(int64(v)) }
 // New returns a detector. It judges no clock before the first call of Tick or Epoch.
 func New(options Options) *Detector {
 	d := &Detector{options: options, tolerance: max(options.Target/toleranceParts, minTolerance), senders: map[string]*sender{}}
+	d.newestMark.store(frontier.Never)
 	d.markedAt.store(frontier.Never)
+	d.oldestProof.store(frontier.Never)
 	d.usualOffset.store(Micros(maxMicros))
 	return d
 }
@@ -133,9 +139,21 @@ func (d *Detector) readOwn(now time.Duration) Jump {
 	return jump
 }
 
-// Marked says that the node has a mark which the origin made at some time.
-func (d *Detector) Marked(asOf time.Duration) {
+// SetOldestProof says that none of the node's answers rests on a mark from before some time.
+func (d *Detector) SetOldestProof(asOf time.Duration) { d.oldestProof.store(asOf) }
+
+// Marked says that a sender has brought a mark which the origin made at some time. metAfter is from ObserveSender.
+//
+// Say that a host is frozen together with its relay, and the relay then restarts. The new process cannot know of the
+// lost time, so nobody ages the host's old marks. Its own marks therefore settle a jump only once the old ones are out of use.
+func (d *Detector) Marked(asOf, metAfter time.Duration) {
 	// Two partitions may race here. The earlier time may then win, until the next mark.
+	if asOf > d.newestMark.load() {
+		d.newestMark.store(asOf)
+	}
+	if metAfter != frontier.Never && d.oldestProof.load() <= metAfter {
+		return
+	}
 	if d.senderJump.load() == 0 && asOf > d.markedAt.load() {
 		d.markedAt.store(asOf)
 	}

@@ -3,6 +3,8 @@ package freeze
 import (
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 )
 
 // machine is a node with a detector. Its clocks run with real time, unless it is frozen.
@@ -42,7 +44,7 @@ func (m *machine) freeze(length time.Duration) { m.real += length }
 // mark has a new mark arrive, between two ticks.
 func (m *machine) mark() {
 	m.run(100 * time.Millisecond)
-	m.Marked(m.boot)
+	m.Marked(m.boot, frontier.Never)
 	m.run(100 * time.Millisecond)
 }
 
@@ -195,6 +197,23 @@ func TestANewSendersWallClockIsBelievedUnlessAnotherContradictsIt(t *testing.T) 
 		m.expectAged(name, c.frozen)
 		m.expectJump(name+": in the end", new(Clock), 0, 0)
 	}
+}
+
+func TestARestartedRelaysMarksSettleAJumpOnlyOnceEarlierProofsAreOutOfUse(t *testing.T) {
+	m := newMachine(t)
+	m.SetOldestProof(m.boot - time.Second)
+	reading := m.reading("a", 2, 0)
+	reading.Tier = OwnRegion
+	metAfter := m.ObserveSender(m.Epoch(m.boot), reading)
+	caller := new(Clock)
+	m.expectJump("at first", caller, time.Hour, time.Hour)
+
+	m.run(time.Second)
+	m.Marked(m.boot, metAfter)
+	m.expectJump("with a proof from before the restart", caller, time.Hour, time.Hour)
+	m.SetOldestProof(reading.Before)
+	m.Marked(m.boot, metAfter)
+	m.expectJump("with none", caller, time.Hour, 0)
 }
 
 func TestLostTimeIsNotPassedBackTowardItsSource(t *testing.T) {

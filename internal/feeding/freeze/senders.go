@@ -35,6 +35,8 @@ type sender struct {
 	upstream    bool
 	heardAt     time.Duration
 	wall        Clock
+	// metAfter is for ObserveSender to return.
+	metAfter time.Duration
 	// jump is what its wall clock showed when it was met. Detector.senderJump is the largest of these.
 	// Without that jump, its wall clock would be ahead of its boot clock by leadWithoutJump.
 	jump, leadWithoutJump time.Duration
@@ -52,11 +54,14 @@ type sender struct {
 
 // ObserveSender takes a reading that came over a connection of some epoch. Call it before taking the marks that came with it.
 // If it shows that the node has lost time, the node's proofs are aged, and the epoch ends.
-func (d *Detector) ObserveSender(epoch Epoch, reading Reading) {
+//
+// It returns the time of the node's last mark from before it met the sender's process, which may not know of a freeze that followed.
+// For an origin node, whose clocks are not frozen, that is frontier.Never.
+func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.Ended(epoch) {
-		return
+		return d.newestMark.load()
 	}
 	now := reading.Before
 	s := d.senders[reading.Name]
@@ -64,13 +69,14 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) {
 		if len(d.senders) >= manySenders {
 			maps.DeleteFunc(d.senders, func(_ string, other *sender) bool { return d.longAgo(now, other.heardAt) })
 		}
-		s = new(sender)
+		s = &sender{metAfter: d.newestMark.load()}
 		d.senders[reading.Name] = s
 	}
 	jump := d.observeBetween(&s.wall, reading.After, reading.Before, reading.Wall)
 	s.heardAt = now
 	if s.incarnation != reading.Incarnation {
 		s.incarnation = reading.Incarnation
+		s.metAfter = d.newestMark.load()
 		s.measured = false
 		s.leadWithoutJump = reading.Wall - reading.Boot - s.jump // it may have another boot clock
 	}
@@ -85,6 +91,10 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) {
 		d.dropJumpOf(s) // its wall clock has gone back again
 	}
 	d.compareBootClocks(s, reading)
+	if reading.Tier == Origin {
+		return frontier.Never
+	}
+	return s.metAfter
 }
 
 // sameBootClock reports whether an origin node's new process has a boot clock that reads what the last one's would.

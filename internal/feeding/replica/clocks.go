@@ -25,6 +25,8 @@ type peerClocks struct {
 	remote   atomic.Pointer[wire.Clocks]
 	// receiver follows the remote's wall clock, for the marks that it is sent.
 	receiver freeze.Clock
+	// metAfter is the time.Duration that freeze.Detector.ObserveSender last returned.
+	metAfter atomic.Int64
 }
 
 // Freezes returns the node's detector.
@@ -48,6 +50,25 @@ func (n *Node) ageProofs(lost time.Duration) {
 	if n.hooks.ClockMissed != nil {
 		n.hooks.ClockMissed()
 	}
+}
+
+// noteOldestProof tells the detector which marks are still in use. One that is past the bound is not.
+func (n *Node) noteOldestProof(now time.Duration) {
+	if n.hooks.MakesMarks {
+		return
+	}
+	oldest := now
+	for c := range n.Copies {
+		c.RLock()
+		oldest = min(oldest, c.AsOf())
+		c.RUnlock()
+	}
+	n.freezes.SetOldestProof(max(oldest, now-n.Bound()))
+}
+
+// noteMark tells the detector that the peer has brought a copy's marks up to some time.
+func (p *Peer) noteMark(asOf time.Duration) {
+	p.node.freezes.Marked(asOf, time.Duration(p.clocks.metAfter.Load()))
 }
 
 func (p *Peer) tier() freeze.Tier {
@@ -84,12 +105,13 @@ func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Du
 	opened := p.clocks.remote.Load()
 	if opened != nil && frame.Ping != 0 && p.sendsMarks() {
 		since := mux.SinceOpening(frame.Ping)
-		p.node.freezes.ObserveSender(p.clocks.epoch, freeze.Reading{
+		metAfter := p.node.freezes.ObserveSender(p.clocks.epoch, freeze.Reading{
 			Name: p.Remote.Name, Incarnation: p.Remote.Incarnation,
 			Tier: p.tier(), Upstream: p.direction == Upstream || !p.Local(),
 			Boot: freeze.Micros(opened.BootUs) + since, Wall: freeze.Micros(opened.WallUs) + since,
 			After: pingSent, Before: now,
 		})
+		p.clocks.metAfter.Store(int64(metAfter))
 	}
 	if p.predatesFreeze() {
 		return ErrFrozen

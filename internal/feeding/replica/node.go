@@ -150,6 +150,7 @@ func (n *Node) TickEvery() time.Duration {
 // Tick does all that depends on time passing. It must not run beside itself.
 func (n *Node) Tick(now time.Duration) {
 	n.freezes.Tick(now)
+	n.noteOldestProof(now)
 	peers := n.Peers()
 	sources := slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return p.Remote.Role == Host })
 	next := &Offer{}
