@@ -16,8 +16,8 @@ type Rate float64
 // MinimumBudget leaves room for rows beside the pings and reports on a link.
 const MinimumBudget Rate = 100e3
 
-// ratePattern matches a number, a prefix, and the "b" or "B" with which the unit begins.
-var ratePattern = regexp.MustCompile(`(?i)^\s*(\d+\.?\d*|\.\d+)\s*([kmgt]?)(b)(?:ps|/s|its?/s)\s*$`)
+// ratePattern matches a number, a prefix, and the unit's "b" or "B", unless "bit" is spelled out.
+var ratePattern = regexp.MustCompile(`(?i)^\s*(\d+\.?\d*|\.\d+)\s*([kmgt]?)(?:(b)(?:ps|/s)|bits?/s)\s*$`)
 
 var ratePrefixes = map[string]float64{"": 1, "k": 1e3, "m": 1e6, "g": 1e9, "t": 1e12}
 

@@ -7,7 +7,7 @@ import (
 
 func TestARateMeansWhatWasTyped(t *testing.T) {
 	for text, want := range map[string]Rate{
-		"100Mbps": 100e6, "100mbps": 100e6, "100 mbps": 100e6, " 100 Mbit/s ": 100e6, "100Mb/s": 100e6, "100mbits/s": 100e6,
+		"100Mbps": 100e6, "100mbps": 100e6, "100 mbps": 100e6, " 100 Mbit/s ": 100e6, "100Mb/s": 100e6, "100mbits/s": 100e6, "100 MBit/s": 100e6,
 		"10Gbps": 10e9, "10gbps": 10e9, ".5Gbps": 500e6, "500kbps": 500e3, "500Kbps": 500e3, "1.5tbps": 1.5e12, "800000bps": 800e3,
 	} {
 		if got, err := ParseRate(text); err != nil || got != want {
