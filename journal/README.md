@@ -135,6 +135,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Planted bugs, and what survived](planted-bugs.md)
 - [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
 - [A node that was frozen with its clock](frozen-clocks.md)
+- [One try at breaking restarts, expiries, budgets, frozen clocks and rates](tries-against-restarts-clocks-and-budgets.md)
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
 - [Flipping bits at random](random-flips.md)
 - [Witnessing a cold start, and doing without a dead relay](witnessing-a-cold-start.md)

@@ -42,6 +42,8 @@ Only the last was built.
 
 ## What is left
 
+[A later try at breaking this](tries-against-restarts-clocks-and-budgets.md) found a wrong answer and three false alarms, and lists what their fixes leave.
+
 - If every clock that a node can see has stopped with it, an hour looks like a second. A new caller whose clock is slow by as much as the freeze shows nothing either.
 - An origin node's boot clock is the reference. If that is frozen, the marks that it made earlier look young to a region that still needs them. To correct it by the relays' clocks would let one region age another's proofs.
 - Until a sender's clock shows the freeze, a relay believes in its lease, for at most its 2 s.
