@@ -101,7 +101,7 @@ func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
 
 // The same job tries a host on an empty folder, whose relays are down. So does a probe of the host's own site, from another subnet.
 func TestAHostThatHasHeardFromNoRelayKeepsItsCallersWithinTheBudget(t *testing.T) {
-	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(400e3, wireToEurope)})
+	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(400e3, wireToEurope), regionNetworks: true})
 	relays := r.in("europe")
 	for _, relay := range relays {
 		relay.Kill()

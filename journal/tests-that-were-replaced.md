@@ -433,6 +433,7 @@ A mirror's `close` promises two origin disks and no host. The limit of 60 s, the
 - `TestMistakesNameTheFieldAndTheFix` expected `10mbps` to be too small a budget, which was [the bug](budgets-by-default.md#rates). It now gives `10kbps`.
 - `TestASiteThatIsGivenNoNetworksServesACallerThatNothingPlaces` asserted another bug. It now expects the refusal.
 - `TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile` made its own listener. Where the kernel has multipath TCP, Go gives it such a socket, which takes no filter, and the test always failed. It now listens as a node does.
+- `TestAHostThatHasHeardFromNoRelayKeepsItsCallersWithinTheBudget` expected a probe from an unlisted subnet to be served. Its file now has `networks`.
 - `TestDedicatedRelaysDoNotSublease` held an exception that served only peers of an older protocol. It now expects them to sublease like any relay.
 
 ## Changes since 8be687e0
