@@ -62,3 +62,12 @@ The last three gain a little, but change the timing or the disks that fault test
 
 Lanes run in turn, and clusters without the detector, as [before](tests-on-two-cores.md). `GOMAXPROCS=4 make test` insists on the detector, in place of `CLUSTER_RACE`.
 The `units` lane was run on two cores from a clean clone, and six jobs of `clusters`, which took 83 s. The whole was not. By these figures CI would take about two hours there.
+
+## The first whole run
+
+At b15cc472 it took 1,267 s, on guessed timings, and with six tests that waited out their four minutes. Linting took 53 s, building the tests 128 s, and the tests 24,000 core-seconds.
+So the suites are now built side by side, and the slow linters run at idle priority beside the tests.
+
+`TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed` filled only 75% and 83% of their links.
+They ran beside a test that was guessed at 1.2 cores and took 5.5. Outside the lane they gave 99% and 98%, as 8be687e0 does.
+Crowding is the likely cause, and not a proven one: relays now also wait for a slow disk. Both tests are unchanged, and have moved to the quiet lane.

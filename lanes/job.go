@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 type outcome string
@@ -53,23 +55,27 @@ func (j *job) has(wanted outcome) bool {
 
 // prepare builds the suites into a folder, and returns their jobs.
 func prepare(suites []suite, folder string) ([]*job, error) {
-	var all []*job
-	for _, s := range suites {
-		own, err := os.MkdirTemp(folder, s.name)
-		if err != nil {
-			return nil, err
-		}
-		jobs, err := s.source.jobs(own)
-		if err != nil {
-			return nil, fmt.Errorf("prepare the suite %s: %w", s.name, err)
-		}
-		for _, j := range jobs {
-			j.suite = s.name
-			j.lane = s.lane
-		}
-		all = append(all, jobs...)
+	jobs := make([][]*job, len(suites))
+	var builds errgroup.Group
+	for i, s := range suites {
+		builds.Go(func() error {
+			own, err := os.MkdirTemp(folder, s.name)
+			if err != nil {
+				return err
+			}
+			jobs[i], err = s.source.jobs(own)
+			if err != nil {
+				return fmt.Errorf("prepare the suite %s: %w", s.name, err)
+			}
+			for _, j := range jobs[i] {
+				j.suite = s.name
+				j.lane = s.lane
+			}
+			return nil
+		})
 	}
-	return all, nil
+	err := builds.Wait()
+	return slices.Concat(jobs...), err
 }
 
 // run runs the job under its queue's launcher, and fills in its results.

@@ -60,7 +60,7 @@ var (
 	withAssembly = []string{"./internal/feeding/coding/...", "./internal/model/weight"}
 
 	// isolated matches the end-to-end tests that need their cores to themselves. Each says why.
-	isolated = regexp.MustCompile(`^Test(KeyUpdatesFromAStolenHostFolder|DamagedDisksAreRefilled|AFullLinkFavours)`)
+	isolated = regexp.MustCompile(`^Test(KeyUpdatesFromAStolenHostFolder|DamagedDisksAreRefilled|AFullLinkFavours|ASiblingFillsALink|TwoRelaysStillFillTheLink)`)
 )
 
 // coresForRacingClusters is the least on which whole clusters run under the race detector.
