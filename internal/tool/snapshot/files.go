@@ -145,7 +145,7 @@ const (
 // checkFolder refuses a folder that is still being copied, or whose model is in another format.
 func checkFolder(folder string, names []string) error {
 	if partial := matching(names, partialName); len(partial) > 0 {
-		return fmt.Errorf("%s is from an export or a copy that has not finished: run the export again, finish the copy, or remove that file", filepath.Join(folder, partial[0]))
+		return fmt.Errorf("%s is from a copy that has not finished: finish it, or remove that file. If `freshet export` left it, run the export again", filepath.Join(folder, partial[0]))
 	}
 	if len(matching(names, safetensorsName)) > 0 {
 		return nil
