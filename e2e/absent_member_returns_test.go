@@ -123,11 +123,13 @@ func TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders(t *testing.T
 	c.SetCut("europe", c.Origins, true)
 	backups := c.moveAway(c.Origins...)
 	c.restartOn(backups, c.Origins...)
+	c.resume()
 	for id := range uint64(500) {
 		c.publishUsers(trainer, 2, []uint64{id}, nil)
 	}
 	newer := c.moveAway(c.Origins...)
 	c.restartOn(backups, c.Origins...)
+	c.resume()
 	c.awaitWhole()
 
 	returned := c.Origins[2]
@@ -242,6 +244,7 @@ func TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows(t *testing.T) {
 
 			c.SetCut("europe", c.Origins, true) // or it would stop the publishes
 			c.restartOn(backups, c.Origins...)
+			c.resume()
 			for range 250 { // enough for three rounds of checkpoints
 				_, err := trainer.publisher.Publish(c.ctx, client.Batch{Table: "tower", IDs: []uint64{0}, Values: make([]byte, 1<<20)})
 				c.must(err)

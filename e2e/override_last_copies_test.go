@@ -56,6 +56,8 @@ func TestAnOverrideKeepsWhatAnIntactDiskBringsBack(t *testing.T) {
 			c.awaitWhole()
 			if override {
 				c.mustCommand("import", c.salvageReturned(c.Origins[2]))
+			} else {
+				c.resume()
 			}
 			origin := c.origin()
 			if err := c.passesWithin(20*time.Second, func() error { return c.originHas(origin, trainer, "users", ids) }); err != nil {
@@ -203,9 +205,11 @@ func TestRowsThatCannotBeMergedStayAsideForSalvage(t *testing.T) {
 	c.SetCut("europe", c.Origins, true)
 	backups := c.moveAway(c.Origins...)
 	c.restartOn(backups, c.Origins...)
+	c.resume()
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 	newer := c.moveAway(c.Origins...)
 	c.restartOn(backups, c.Origins...)
+	c.resume()
 	restarted := newTrainer(c.publisher("restarted"))
 	c.publishUsers(restarted, 3, hundredUsers(0), nil)
 

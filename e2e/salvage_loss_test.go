@@ -213,6 +213,7 @@ func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
 	c.expectNothingToMend()
 	c.SetCut("europe", c.Origins, true)
 	c.restartOn(backups, c.Origins...)
+	c.resume()
 	c.publishUsers(newTrainer(c.publisher("restarted")), 3, onOrigin, nil)
 	c.SetCut("europe", c.Origins, false)
 	c.awaitWhole()

@@ -56,3 +56,4 @@ They now keep their seats until that history has a leader. A group that has a le
 | `TestAnImportKeepsToItsRateWithRowsThatItCountsAsUnchanged` | No such row is published. Now `TestTheImportOfASalvageKeepsToItsRate`. |
 | `TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport`, and the end of the test before it | Deleted. They counted rows as unknown because a lost history had imported their deletes. If the operator loads an older salvage first, those rows now stay uncounted. |
 | The audit's rescues | They reopen, and `verify` comes after that. `override-ahead` takes, and `restore-host` and `restore-relays` merge. `override-intact` salvages the disk, and its trainers now wait until then, which is a lighter workload: `TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer` has a trainer that ran. |
+| Five e2e tests that restart the origin while its region is cut off | They add `freshet resume`, which a cold start needs, and check the same. |
