@@ -38,6 +38,8 @@ The third also failed `TestALossIsSeenWhateverTheClockSaid` in CI, which now pas
 The last fix is not for relays. A relay's boot clock may have been frozen with the host's, and then its wall clock is the only sign.
 We did not use the kernel's boot id: it needs a field on the wire, and two time namespaces can share one. A rebooted machine passes for the old one only if its uptime matches to within about a round trip.
 
+With all four fixes, `tangle` passed at 12 MB on cores that were 95% busy: no bystander missed a probe, and no node logged a freeze. We did not run `origin-faults`, `clock-step` or the audit's `clocks` again.
+
 ### Left
 
 - **Stale rows, after three faults at once.** Both relays are frozen. One restarts with its wall clock still behind, and the other can reach no other site. That one never finds out, and the new one passes its marks on, even to a host that was not frozen.
