@@ -118,3 +118,58 @@ func TestAMemberThatWakesTakesNoOldAnswerForNew(t *testing.T) {
 		}
 	})
 }
+
+// Neither of the other two can tell, when it hears of the restart, that the third is still running. They can once they meet.
+func TestOneRestartBesideAMemberThatIsOutOfReachIsNoColdStart(t *testing.T) {
+	faults := map[string]func(*world, *machine){
+		"cut off": func(w *world, m *machine) { w.isolate(m, 10*time.Second) },
+		"paused":  func(w *world, m *machine) { m.process.pausedUntil = w.now + 10*time.Second },
+	}
+	for name, putOutOfReach := range faults {
+		t.Run(name, func(t *testing.T) {
+			playChecked(t, func(w *world, r *rescues) {
+				for i, absent := range w.machines {
+					restarted := w.machines[(i+1)%3]
+					putOutOfReach(w, absent)
+					w.run(5 * time.Second)
+					restarted.keepDown()
+					w.run(time.Second)
+					restarted.bringUp()
+					w.run(6 * time.Second)
+					r.awaitWhole()
+					for _, m := range w.machines {
+						if !m.process.node.Checked(0) {
+							w.violate("only %s has restarted, and %s is not checked", restarted.name, m.name)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+// The first to restart hears that the group is checked, but the second goes before it has caught up.
+// So what only those two had may be gone, though the first and the third both outlive the second's restart.
+func TestAMemberThatHadNotCaughtUpIsNoSurvivorOfTheNextRestart(t *testing.T) {
+	playChecked(t, func(w *world, r *rescues) {
+		first, second, third := w.machines[0], w.machines[1], w.machines[2]
+		w.isolate(third, 15*time.Second)
+		first.keepDown()
+		w.run(time.Second) // so short that the second still counts on the third
+		first.bringUp()
+		w.run(4 * time.Second)
+		if !first.process.node.Checked(0) {
+			w.violate("the story did not unfold")
+		}
+		second.keepDown()
+		w.run(time.Second)
+		second.bringUp()
+		w.run(12 * time.Second)
+		r.awaitWhole()
+		for _, m := range w.machines {
+			if m.process.node.Checked(0) {
+				w.violate("two members have restarted, and %s takes the group for checked", m.name)
+			}
+		}
+	})
+}

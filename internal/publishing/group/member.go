@@ -59,6 +59,8 @@ type member struct {
 	// that it helps to elect only logs that reach floor. See rejoin.go.
 	admitted bool
 	floor    position
+	// survived says that it was a voter, caught up, when it last heard of a restart while the group was checked. See checked.go.
+	survived bool
 
 	// ledAt is the last tick at which it knew of a leader, or zero.
 	ledAt time.Duration

@@ -75,6 +75,8 @@ type answer struct {
 	Reach int
 	// Unchecked is the opposite of Node.Checked.
 	Unchecked bool `json:",omitempty"`
+	// Survivor says that the member has run, with all that it ever acknowledged, since the group was last checked.
+	Survivor bool `json:",omitempty"`
 	// Unfit says that the node should not lead this group if another can.
 	Unfit bool `json:",omitempty"`
 	// Digest is the member's last. Uncompared says that it has none, and is ready for a round.

@@ -115,6 +115,7 @@ func (g *group) standing(now time.Duration) *answer {
 		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared() || m.aheadOfLeader(), m.copiedFrom
 		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)
 		a.Eligible, a.HasRivals = m.eligible(), len(m.rivals(now)) > 0
+		a.Survivor = m.isSurvivor()
 		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {
 			a.Pending = append(a.Pending, p.roster)
@@ -140,6 +141,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	}
 	g.answers[from] = h
 	g.learnChecked(h)
+	g.meetSurvivor(h)
 	if g.believes(now, h) {
 		g.learn(a.Roster)
 	}
