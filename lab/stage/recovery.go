@@ -153,6 +153,7 @@ func (r *review) meanInflow(regions []string, from time.Duration) float64 {
 }
 
 func (r *review) reviewOrigin(began time.Duration) {
+	r.set("operator_resumes", float64(r.resumes))
 	var before, growth int64
 	for _, s := range r.snapshots {
 		if s.at < began {

@@ -25,6 +25,7 @@ func (s *stage) resumeIfAsked(ctx context.Context, status *freshetv1.StatusRespo
 			}
 		}
 		if s.cluster.Resume(ctx) == nil { // otherwise the next status asks again
+			s.resumes++
 			s.say("the operator has resumed the origin without %s", match[1])
 		}
 	}

@@ -89,6 +89,7 @@ type stage struct {
 	tombstones    report.Figures
 	coresBusy     float64  // the share of their time, or zero if that is unknown
 	harmedFolders sync.Map // has the name of each node whose folder a fault has destroyed or filled
+	resumes       int      // how often the operator has resumed the origin; written only by monitor
 
 	mutex      sync.Mutex
 	notes      []string
