@@ -62,13 +62,17 @@ func (c *Copy) isBehind(now time.Duration, peer *replica.Peer, request *wire.Sub
 	s := Subscription{Relay: peer.Remote.Name, Copy: c.ID, Theirs: theirs, Own: ours, Diverged: !own.MayFeed(position)}
 	s.Known = replica.DecodeClaim(request.Known)
 	admitted := c.node.options.Admit == nil || c.node.options.Admit(now, s)
-	if admitted && !s.Diverged && theirs <= ours {
+	ahead := s.Diverged || theirs > ours
+	if admitted && !ahead {
 		return false
 	}
 	if now-c.AsOf() < lagging && now >= c.nextWarning {
 		c.nextWarning = now + time.Minute
-		c.Log.Warn("a region has versions that this leader lacks, and is not fed; if that lasts, see `freshet status`",
-			"relay", peer.Remote.Name, "theirs", theirs.Time(), "ours", ours.Time())
+		problem := "a relay is not fed yet"
+		if ahead {
+			problem = "a region has versions that this leader lacks, and is not fed"
+		}
+		c.Log.Warn(problem+"; if that lasts, see `freshet status`", "relay", peer.Remote.Name, "theirs", theirs.Time(), "ours", ours.Time())
 	}
 	return true
 }
