@@ -139,6 +139,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
 - [Flipping bits at random](random-flips.md)
 - [Witnessing a cold start, and doing without a dead relay](witnessing-a-cold-start.md)
+- [One restart is no cold start](one-restart-is-no-cold-start.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
 - [No clock and no guess chooses between two histories](no-guess-between-histories.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
