@@ -153,6 +153,16 @@ func beside(name, tensorType string, first uint64, shape ...int64) func(string) 
 	for i := 0; tensorType == "I64" && i < len(data)/8; i++ {
 		binary.LittleEndian.PutUint64(data[8*i:], first+uint64(i))
 	}
+	return addTensor(name, tensorType, shape, data)
+}
+
+// integers adds a file with one I64 tensor.
+func integers(name string, values ...int64) func(string) error {
+	data, _ := binary.Append(nil, binary.LittleEndian, values)
+	return addTensor(name, "I64", []int64{int64(len(values))}, data)
+}
+
+func addTensor(name, tensorType string, shape []int64, data []byte) func(string) error {
 	header := safetensors.Header{Tensors: []safetensors.Tensor{{Name: name, Type: tensorType, Shape: shape, Bytes: int64(len(data))}}}
 	return write("more"+suffix, string(append(header.Encode(), data...)))
 }
@@ -219,6 +229,7 @@ func TestAModelGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 		"an optimizer's state": {saved: attempt{folder: "plain", change: beside("users.weight.exp_avg", "F32", 0, 10, 8), job: onlyUsers}, want: plainUsers},
 		"another module":       {saved: attempt{folder: "plain", change: beside("users_scale.weight", "F32", 0, 10, 1), job: onlyUsers}, want: plainUsers},
 		"unrelated integers":   {saved: attempt{folder: "plain", change: beside("cross.order", "I64", 5, 4), job: onlyUsers}, want: plainUsers},
+		"many large integers":  {saved: attempt{folder: "plain", change: beside("bucket_edges", "I64", 500, 99), job: onlyUsers}, want: plainUsers},
 		"an ignored companion": {saved: attempt{folder: "plain", change: beside("labels", "I64", 5, 10), job: Import{Ignore: []string{"lab*"}}}, want: plain},
 		"FBGEMM's int8":        {saved: attempt{folder: "fbgemm"}, want: attempt{folder: "fbgemm-lookups"}, tolerance: 1e-6},
 		"TorchRec's int8": {
@@ -244,6 +255,10 @@ func TestAModelGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 
 func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.T) {
 	slotsAsIDs := Import{Tables: []string{"shops"}, Renames: map[string]string{managedBag: "shops", sortedIDs: "shops.ids"}}
+	twoTablesOfKeys := Import{Renames: map[string]string{"users-values": "users", "users-keys": "users.ids", "users-context": "shops"}}
+	secondMatrix := func(job Import) attempt {
+		return attempt{folder: "hash-table", change: beside("users-context", "F32", 0, 10, 8), job: job}
+	}
 	besideUsers := func(change func(string) error) attempt {
 		return attempt{folder: "plain", change: change, job: onlyUsers}
 	}
@@ -287,6 +302,13 @@ func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.
 		"ids under any name":       {besideUsers(beside("customers", "I64", 5, 10)), "numbered from 0", "--rename customers=users.ids"},
 		"ids in another file":      {besideUsers(beside("users.ids", "I64", 5, 10)), "users.ids has no weights", "same file"},
 		"a map from ids to rows":   {besideUsers(beside("id_to_row", "I64", 5, 99)), "numbered from 0", "--ignore id_to_row"},
+		"a map under any name":     {besideUsers(integers("user2idx", -1, 7, -1, 2, 9, 0, -1, 1, 3, 8, 4, -1, 6, 5)), "numbered from 0", "--ignore user2idx"},
+		"no id for a padding row":  {besideUsers(beside("customers", "I64", 500, 9)), "numbered from 0", "--ignore customers"},
+		"pairs of id and row":      {besideUsers(beside("index", "I64", 500, 10, 2)), "numbered from 0", "--ignore index"},
+		"loose ids as floats":      {besideUsers(beside("customer_ids", "F64", 0, 10)), "customer_ids", "ids as I64"},
+		"loose ids as bytes":       {besideUsers(beside("ids", "U8", 0, 10)), "with ids", "ids as I64"},
+		"keys of another matrix":   {secondMatrix(only("users-context", "shops")), "numbered from 0", "--rename users-keys=shops.ids"},
+		"keys of two tables":       {secondMatrix(twoTablesOfKeys), "numbered from 0", "--table shops"},
 		"a key-value table's ids":  {besideUsers(beside("users.weight_id", "I64", 5, 10, 1)), "numbered from 0", "--rename users.weight_id=users.ids"},
 		"keys that are floats":     {besideUsers(beside("users_keys", "F32", 0, 10)), "users_keys", "ids as I64"},
 		"scales":                   {besideUsers(beside("users.weight.absmax", "F32", 0, 1)), "users.weight.absmax", "as F32"},

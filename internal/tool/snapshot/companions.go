@@ -21,6 +21,8 @@ var (
 	wrappedWeight = regexp.MustCompile(`\.(base_layer\.weight|original_module\.weight|parametrizations\.weight\.original\d*|weight_orig|weight_v)$`)
 	// weightSuffix is the end of a matrix's name, which its companions replace: items.weight and items.keys, or items-values and items-keys.
 	weightSuffix = regexp.MustCompile(`[-_./](weights?|values?|vectors|embeddings?)$`)
+	// idSuffix is the end of the name of a tensor of ids.
+	idSuffix = regexp.MustCompile(`[-_./](ids?|keys?)$`)
 
 	idWord    = wordPattern("ids?|keys?|vocab|vocabulary|remap|remapping|mapping|identities")
 	scaleWord = wordPattern("q?scales?|qbias|zero_points?|absmax")
@@ -57,6 +59,9 @@ func (a *assignment) checkCompanions() error {
 			return err
 		}
 		if err := a.checkNamesakes(b); err != nil {
+			return err
+		}
+		if err := a.checkSharedIDs(b); err != nil {
 			return err
 		}
 		if err := b.checkLoose(loose); err != nil {
@@ -121,6 +126,29 @@ func (a *assignment) checkNamesakes(b *block) error {
 	return nil
 }
 
+// checkSharedIDs looks for ids that go with several matrices, as item_ids does with item_embeddings and item_biases.
+func (a *assignment) checkSharedIDs(b *block) error {
+	if b.ids != nil {
+		return nil
+	}
+	suspects := a.around(b)
+	for _, ids := range a.ids {
+		suspects = append(suspects, ids...)
+	}
+	for _, t := range suspects {
+		if !holdsIDs(t) || !b.hasARowForEach(t) {
+			continue
+		}
+		if _, found := afterStem(b.weights.Name, idSuffix.ReplaceAllString(t.Name, "")); !found {
+			continue
+		}
+		if err := b.checkNotIDs(t); err != nil {
+			return fmt.Errorf("%w. If another table needs them too, import this one by itself, with --table %s", err, b.table.Name)
+		}
+	}
+	return nil
+}
+
 // looseTensors returns the foreign tensors that are not named after any matrix, and so might go with any.
 func (a *assignment) looseTensors() []*tensor {
 	stems := map[string]bool{}
@@ -150,16 +178,51 @@ func (b *block) checkLoose(loose []*tensor) error {
 		if onePerRow && scaleWord.MatchString(word) {
 			return b.refuseWithout(t)
 		}
-		if b.ids != nil || !holdsIDs(t) || statisticWord.MatchString(word) {
+		if b.ids != nil || statisticWord.MatchString(word) {
 			continue
 		}
-		if onePerRow || idWord.MatchString(word) && volume(t.Shape) > 1 {
-			if err := b.checkNotIDs(t); err != nil {
-				return err
+		if !holdsIDs(t) {
+			if onePerRow && idWord.MatchString(word) { // NumPy and pandas readily turn ids into floats.
+				return b.refuseWithout(t)
 			}
+			continue
+		}
+		isSuspect, err := b.mayBeNumberedBy(t)
+		if err == nil && isSuspect {
+			err = b.checkNotIDs(t)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// mayBeNumberedBy reports whether some integers may be a list of the rows' ids, or a map from ids to rows.
+func (b *block) mayBeNumberedBy(t *tensor) (bool, error) {
+	count := volume(t.Shape)
+	if b.hasARowForEach(t) || count > 1 && idWord.MatchString(lastPart(t.Name)) {
+		return true, nil
+	}
+	if len(b.weights.Shape) == 0 {
+		return false, nil
+	}
+	rows := b.weights.Shape[0]
+	// Rows for padding or for unknown ids have no id. A list may also pair each id with its row.
+	isForMostRows := func(length int64) bool { return rows/2 < length && length <= rows }
+	if isForMostRows(count) || isForMostRows(t.Shape[0]) && count == 2*t.Shape[0] {
+		return true, nil
+	}
+	if count < rows {
+		return false, nil
+	}
+	// A map has a row's number for each id in use, and as a rule 0, -1 or the number of rows for the others.
+	var greatest int64
+	areRows, err := allIntegers(t, func(number int64) bool {
+		greatest = max(greatest, number)
+		return number <= rows
+	})
+	return areRows && greatest > 1, err
 }
 
 // hasARowForEach reports whether the weights have as many rows as t has elements.
@@ -185,17 +248,24 @@ func (b *block) checkNotIDs(t *tensor) error {
 }
 
 func countsFromZero(t *tensor) (bool, error) {
-	next := uint64(0)
+	last := int64(-1)
+	return allIntegers(t, func(number int64) bool {
+		last++
+		return number == last
+	})
+}
+
+// allIntegers reports whether each of a tensor's elements passes a test. It goes in order, and stops at the first that fails.
+func allIntegers(t *tensor, passes func(int64) bool) (bool, error) {
 	for first := int64(0); first < t.Shape[0] && t.Bytes > 0; first += chunkRows {
 		packed, err := t.readRows(first, min(chunkRows, t.Shape[0]-first))
 		if err != nil {
 			return false, t.errorf("cannot be read: %w", err)
 		}
 		for _, number := range widen(t.Type, packed) {
-			if number != next {
+			if !passes(int64(number)) {
 				return false, nil
 			}
-			next++
 		}
 	}
 	return true, nil
