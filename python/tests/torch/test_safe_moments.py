@@ -162,6 +162,39 @@ def test_weights_that_are_swapped_in_for_an_evaluation_are_not_published(publish
         eventually(lambda: seen == both(0, 1))
 
 
+def test_an_evaluation_that_takes_gradients_is_no_safe_moment(publisher, eventually):
+    """As when attributions are computed with a moving average swapped in."""
+    model = Model()
+    optimizer = optim.SGD(model.parameters(), lr=1)
+    mirror, seen = attach(publisher, optimizer, model)
+    with mirror:
+        model(IDS).backward()
+        optimizer.step()
+        model.add(100)
+        model.eval()(IDS).backward()
+        time.sleep(0.15)
+        model.add(-100)
+        model.train().without_calling_a_module(IDS).backward()
+        eventually(lambda: 1 in seen["users"] and 1 in seen["tower"])
+    assert seen == both(0, 1)
+
+
+@pytest.mark.usefixtures("impatient")
+def test_modules_may_be_called_one_by_one_while_a_listed_optimizer_waits_for_its_phase(publisher):
+    model = Model()
+    model.tower = nn.Sequential(model.tower)
+    model.tower.forward = lambda: -sum(weight.sum() for weight in model.tower.parameters())
+    warm_up, later = optim.SGD(model.parameters(), lr=1), optim.Adam(model.parameters())
+    mirror, seen = attach(publisher, [warm_up, later], model)
+    with mirror:
+        for _ in range(30):
+            model.zero_grad()
+            (model.tower() - model.users(IDS).sum()).backward()
+            warm_up.step()
+            time.sleep(0.01)
+    assert {0, 30} <= seen["users"] | seen["tower"] <= set(range(31))
+
+
 class Sharpness:
     """Like SAM, it takes a second gradient at weights that it has moved for now. PyTorch calls no hook for it."""
 
@@ -233,6 +266,42 @@ def test_weights_that_keep_changing_with_no_safe_moment_raise(publisher, how):
     with pytest.raises(ValueError, match=r"table '\w+' keeps changing.*mirror\.step"), mirror:
         train()
     assert seen == both(0)
+
+
+@pytest.mark.usefixtures("impatient")
+def test_a_moving_average_of_a_model_whose_optimizer_is_not_listed_raises(publisher):
+    model, average = Model(), Model()
+    optimizer = optim.SGD(model.parameters(), lr=1)
+    mirror, seen = attach(publisher, [], average)
+
+    def train():
+        for _ in range(200):
+            model(IDS).backward()
+            optimizer.step()
+            average.users.weight.data.lerp_(model.users.weight.data, 0.1)
+            time.sleep(0.01)
+
+    with pytest.raises(ValueError, match="table 'users' keeps changing"), mirror:
+        train()
+    assert seen == both(0)
+
+
+@pytest.mark.usefixtures("impatient")
+def test_one_long_step_of_lbfgs_raises_nothing(publisher):
+    model = Model()
+    optimizer = optim.LBFGS(model.parameters(), lr=0.01)
+
+    def closure():
+        optimizer.zero_grad()
+        loss = (model(IDS) + 100) ** 2
+        loss.backward()
+        time.sleep(0.02)
+        return loss
+
+    mirror, seen = attach(publisher, optimizer, model)
+    with mirror:
+        optimizer.step(closure)
+    assert seen["users"] == {0, *model.users.weight.flatten().tolist()}
 
 
 @pytest.mark.usefixtures("impatient")

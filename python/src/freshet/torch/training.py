@@ -100,10 +100,16 @@ class OptimizerMirror(Mirror):
         self._steppers: list[Optimizer] = []  # It is open while there are any.
         self._steppers_since_backward: list[Optimizer] = []
         self._stepped_tensors: list[torch.Tensor] = []  # those that the modules had at the last step
+        self._stepped_in_training_mode: list[nn.Module] = []
+        self._called_since_step: set[nn.Module] = set()  # in a training forward pass
         self._in_step = False  # A step has begun and not ended. One that raises calls no hook.
 
     def before_step(self, optimizer: Optimizer, has_closure: bool) -> None:
-        if self._device.is_recording() or not self._trains_the_model(optimizer):
+        if self._device.is_recording():
+            return
+        if not self._trains_the_model(optimizer):
+            if threading.get_ident() == self._trainer:  # The mirrored modules may be a moving average of its model.
+                self._note_training()
             return
         self._check()
         self._note_training()
@@ -124,6 +130,8 @@ class OptimizerMirror(Mirror):
             _add(self._steppers, optimizer)
             _add(self._steppers_since_backward, optimizer)
             self._stepped_tensors = self._tensors()
+            self._stepped_in_training_mode = [module for module in self._modules if module.training]
+            self._called_since_step.clear()
             if not moments.in_backward_pass():
                 self._trainer = threading.get_ident()
             moments.wait_for_forward(self)
@@ -133,7 +141,10 @@ class OptimizerMirror(Mirror):
         if threading.get_ident() != self._trainer:
             return
         called = self._mirrored_in(module)
-        if called is None or any(self._is_partly_stepped(other) for other in self._modules if other not in called):
+        if called is None:
+            return
+        self._called_since_step.update(called)
+        if any(self._is_partly_stepped(other) for other in self._modules if other not in self._called_since_step):
             return
         if self._open_blocks:
             self._close_update()
@@ -156,12 +167,19 @@ class OptimizerMirror(Mirror):
     def _begin_backward_pass(self) -> None:
         if self._device.is_recording() or self._open_blocks:
             return
+        if self._is_evaluating():
+            self._note_training()
+            return
         # A backward pass between two optimizers may belong to a forward pass from before the first.
         steppers, self._steppers_since_backward = self._steppers_since_backward, []
         if steppers and self._are_all_optimizers(steppers) and self._can_read():
             self._safe_moment()
-        else:
+        elif not self._in_step:  # One step of LBFGS may move the weights many times, over minutes.
             self._note_training()
+
+    def _is_evaluating(self) -> bool:
+        """Whether the trainer has called eval() since the open update's step. It may have swapped other weights in."""
+        return bool(self._steppers) and not all(module.training for module in self._stepped_in_training_mode)
 
     def _can_read(self) -> bool:
         """Whether a pass that the trainer is making shows the weights that the open update has ended with."""
