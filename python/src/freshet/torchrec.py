@@ -86,8 +86,11 @@ def attach(
         elif model._env.rank == 0:
             towers.append(track_layers(table, source))
     if not any_column_order:
-        for each in collections:
-            check_column_order(model.module, each._collection)
+        has_tower = any(isinstance(source, nn.Module) for source in tables.values())  # It may read any collection.
+        mirrored = [each._collection for each in collections]
+        for _, collection in _collections(model.module, ""):
+            if has_tower or collection in mirrored:
+                check_column_order(model.module, collection)
     mirror = ShardedMirror(publisher, collections, shards, towers, options)
     mirror._tables = {name: publisher.table(name) for name in tables}  # Any rank may mark any of them.
     mirror._start()

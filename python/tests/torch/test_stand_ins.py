@@ -59,6 +59,12 @@ def test_a_bag_with_any_options(reader, mode, include_last_offset):
                 assert torch.equal(served(*arguments), trained(nn.EmbeddingBag, **options)(*arguments)), options
 
 
+def test_rows_of_16_bits_take_per_sample_weights_of_32_as_in_a_sharded_trainer(reader):
+    served = freshet.torch.stand_in(reader, "items", trained(nn.EmbeddingBag, mode="sum", dtype=torch.bfloat16))
+    weights = torch.rand(4, 4)
+    assert torch.equal(served(BAGS, None, weights), trained(nn.EmbeddingBag, mode="sum")(BAGS, None, weights))
+
+
 def test_jagged_ids(reader):
     ids = jagged(BAGS)
     assert torch.equal(freshet.torch.EmbeddingBag(reader, "items")(ids), trained(nn.EmbeddingBag)(ids))

@@ -71,6 +71,12 @@ def test_a_collection_whose_columns_sharding_has_moved_is_refused(publisher):
         freshet.torchrec.attach(publisher, *shard(Model(NAMES, "by position")))
 
 
+def test_a_tower_is_refused_too_if_the_moved_columns_are_of_tables_that_were_imported(publisher):
+    trained, tables = shard(Model(NAMES, "by position"))
+    with pytest.raises(ValueError, match=r"'sparse'.*\['users', 'videos', 'cities'\]"):
+        freshet.torchrec.attach(publisher, trained, {"tower": tables["tower"]}).close()
+
+
 @pytest.mark.parametrize(
     ("names", "reads", "options"),
     [(SHARDED_ORDER, "by position", {}), (NAMES, "by key", {"any_column_order": True}), (NAMES, "as DLRM", {})],

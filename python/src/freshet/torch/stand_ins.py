@@ -152,6 +152,8 @@ class EmbeddingBag(_StandIn):
             input = input.values()
             per_sample_weights = None if per_sample_weights is None else per_sample_weights.values()
         ids, places, rows = self._look_up(input)
+        if per_sample_weights is not None:  # TorchRec's kernels weigh rows of 16 bits in float32.
+            rows = rows.to(torch.promote_types(rows.dtype, per_sample_weights.dtype))
         return functional.embedding_bag(
             places,
             rows,
