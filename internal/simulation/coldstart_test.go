@@ -164,6 +164,25 @@ func TestARelayWhoseSealsAreDamagedIsNoWitness(t *testing.T) {
 	w.converge()
 }
 
+func TestARestoreIsSeenThoughEveryFileOfMarksIsDamaged(t *testing.T) {
+	t.Parallel()
+	w := newWorldWithRestores(t, oneRegionSeed(t)).withSeals()
+	backup := w.loseSomePublishes()
+	regional := w.withRole(replica.Relay, replica.Host)
+	for _, n := range regional {
+		w.stop(n)
+		n.disk.FlipBit("known", 800)
+	}
+	w.restore(backup)
+	for _, n := range regional {
+		w.start(n)
+	}
+	w.run(2*target, w.serveAllEverywhere)
+	if !w.cold || w.resume() == nil {
+		w.fatalf("the loss was not seen")
+	}
+}
+
 // A member that is cut off from the other two keeps its connections to the relays, and what they said before the lost publishes.
 func TestWhatRelaysSaidBeforeAColdStartDoesNotEndIt(t *testing.T) {
 	t.Parallel()
@@ -202,6 +221,24 @@ func TestALossOfPowerDoesWithoutRelaysThatWereLongDead(t *testing.T) {
 	w.restartOriginOn(w.backUp())
 	w.run(target)
 	w.expectWaitFor(lineage.Wait{Absent: []string{"east-relay-0"}})
+}
+
+// The origin outlives its connections, as when the relays are shut down first, or its site's routers lose power before it does.
+func TestALongDeadRelayIsNotAwaitedThoughTheOthersStoppedBeforeTheOrigin(t *testing.T) {
+	t.Parallel()
+	w := twoRegions(t, true).withSeals()
+	w.stopAll("east-relay-0")
+	w.run(longAbsence, w.train)
+	others := []string{"east-relay-1", "west-relay-0", "west-relay-1"}
+	for _, name := range others {
+		w.stopAll(name)
+		w.run(500 * time.Millisecond)
+	}
+	w.run(longAbsence)
+	w.restartOriginOn(w.backUp())
+	w.startAll(others...)
+	w.run(2*target, w.train)
+	w.expectWitnessed()
 }
 
 // The backup has a relay as suspended. If it were fed while no other is up, a restore would do without the only one that knew.

@@ -30,6 +30,9 @@ import (
 const (
 	// suspendAfter is how long a relay is absent before it is suspended. It only keeps quick restarts out of the log.
 	suspendAfter = 15 * time.Second
+	// recallAfter is how long too few others are connected before a dead relay is recalled. If the rest go
+	// meanwhile, as in a shutdown, none could witness the recall, and it would only make the next cold start wait.
+	recallAfter = 5 * time.Second
 	// askAgainAfter spaces out the questions about a recall's seal, and a return that takes over stuckAfter is reported.
 	askAgainAfter = 2 * time.Second
 	stuckAfter    = 10 * time.Second
@@ -84,6 +87,8 @@ func TakesVersion(transitions []Transition) bool {
 type registrar struct {
 	// absentSince and returningSince say when this leader first saw a relay absent, or connected and not fed.
 	absentSince, returningSince map[string]time.Duration
+	// neededSince says since when a suspended relay could not be spared, with a witness to its recall still in reach.
+	neededSince map[string]time.Duration
 	// due is what the last Advance found that the log should record. It is nil if nothing is.
 	due []Transition
 	// readmitted has the recalls that an operator has let pass without a witness.
@@ -130,6 +135,7 @@ func (l *Refusals) keepRegister(now time.Duration, relays Relays) (askSince time
 		r.due = []Transition{}
 	}
 	absentSince, returningSince := map[string]time.Duration{}, map[string]time.Duration{}
+	neededSince := map[string]time.Duration{}
 	since := func(earlier map[string]time.Duration, name string) time.Duration {
 		if at, found := earlier[name]; found {
 			return at
@@ -144,24 +150,30 @@ func (l *Refusals) keepRegister(now time.Duration, relays Relays) (askSince time
 		} else if !entry.State.MayBeFed() {
 			returningSince[name] = since(r.returningSince, name)
 		}
-		if next := l.nextState(name, longAbsent, relays); next != entry.State {
+		longNeeded := false
+		if entry.State == Suspended && !l.canSpare(name, relays) && l.reachesAnActiveRelay(relays) {
+			neededSince[name] = since(r.neededSince, name)
+			longNeeded = now-neededSince[name] >= recallAfter
+		}
+		if next := l.nextState(name, longAbsent, longNeeded, relays); next != entry.State {
 			r.due = append(r.due, Transition{Relay: name, From: entry, To: next})
 		} else if next == Returning {
 			askSince = max(now-askAgainAfter, 1)
 		}
 	}
 	r.absentSince, r.returningSince = absentSince, returningSince
+	r.neededSince = neededSince
 	return askSince
 }
 
-func (l *Refusals) nextState(name string, longAbsent bool, relays Relays) RelayState {
+func (l *Refusals) nextState(name string, longAbsent, longNeeded bool, relays Relays) RelayState {
 	entry := l.register[name]
 	_, listed := relays.Regions[name]
 	_, connected := relays.Connected[name]
 	switch entry.State {
 	case Suspended:
 		// One that has left the cluster is recalled too before it is forgotten, since its name may be listed again.
-		if connected || !listed || !l.canSpare(name, relays) {
+		if connected || !listed || longNeeded {
 			return Returning
 		}
 	case Returning:
@@ -192,6 +204,10 @@ func (l *Refusals) canSpare(name string, relays Relays) bool {
 		}
 	}
 	return others >= 2 && (len(regions) >= 2 || regions[relays.Regions[name]])
+}
+
+func (l *Refusals) reachesAnActiveRelay(relays Relays) bool {
+	return l.isSavedByAnActiveRelay(0, relays)
 }
 
 func (l *Refusals) isSavedByAnActiveRelay(version row.Version, relays Relays) bool {

@@ -1,0 +1,55 @@
+package lineage
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Neither one relay's unsealed word nor a host's halts a running group. But each keeps a cold start from ending.
+func TestAColdStartLastsWhileAnyoneIsAheadEvenWithoutASeal(t *testing.T) {
+	const term, logged = 3, 50
+	for name, c := range map[string]struct {
+		kind    wire.Claim_Kind
+		version row.Version
+		ahead   []string
+	}{
+		"nobody":         {wire.Claim_KIND_KNOWN, logged, nil},
+		"a relay's mark": {wire.Claim_KIND_KNOWN, logged + 1, []string{"relay"}},
+		"a relay's rows": {wire.Claim_KIND_HELD, logged + 1, []string{"relay"}},
+		"a host":         {wire.Claim_KIND_HOSTS, logged + 1, []string{HostOf + "relay"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var l Refusals
+			l.Load(history.Position{}, Saved{})
+			l.Issue(history.History{}.Begin(history.Term{ID: term}), logged)
+			l.AddKey(Key{1})
+			l.EndTerm()
+			l.SetWitnessed(false)
+			l.SetLeading(true)
+			relays := Relays{
+				Regions:   map[string]string{"relay": "europe"},
+				Connected: map[string]exporter.Testifier{"relay": {HasSeal: true, AskedAt: time.Second, AnsweredAt: 2 * time.Second}},
+			}
+			l.Advance(time.Second, relays)
+			l.Confirm(logged, 3*time.Second)
+			l.Review(3*time.Second, []exporter.Testimony{{
+				Relay: "relay", Region: "europe", Kind: c.kind, Claim: history.Claim{Term: term, Version: c.version}, Hearsay: true, Heard: 2 * time.Second,
+			}})
+			l.Advance(time.Hour, relays)
+
+			state, wait := l.ColdStart()
+			if (state == Witnessed) != (c.ahead == nil) || !slices.Equal(wait.Ahead, c.ahead) {
+				t.Errorf("the state is %v, and %v are ahead", state, wait.Ahead)
+			}
+			if _, err := l.Resume(false); (err == nil) != (c.ahead == nil) {
+				t.Errorf("a resume gives %v", err)
+			}
+		})
+	}
+}
