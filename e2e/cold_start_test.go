@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
@@ -73,4 +74,60 @@ func TestRelaysThatHaveNeverRunWitnessANewCluster(t *testing.T) {
 	c.startAll(c.Processes()...)
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.awaitEqual(trainer)
+}
+
+// The relays have lost their folders, and the host that has the newer rows is stopped, so nobody in reach is ahead.
+func TestAnOverrideWithoutWitnessesClosesTheOriginForASalvage(t *testing.T) {
+	c := start(t, smallest())
+	trainer, ids, host := newTrainer(c.publisher("trainer")), hundredUsers(0), c.Hosts[0]
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids, nil)
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.restartOn(backups, slices.Concat(c.Origins, c.Relays["europe"])...)
+	c.awaitStatus("empty or damaged folders of europe-relay-1, europe-relay-2")
+	c.overrideWithoutReopening()
+
+	rescued := t.TempDir()
+	if output, err := c.salvage(rescued, host.Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.mustCommand("import", rescued)
+	if output := c.mustCommand("reopen"); strings.Count(output, ": reopened") != 3 {
+		t.Errorf("some group was open to trainers and regions before the salvage:\n%s", output)
+	}
+	c.must(c.originHas(c.origin(), trainer, "users", ids))
+}
+
+// The survivor never restarts, so it still has what the relays claimed before it was cut off from its group.
+func TestAnOverrideAsksTheRelaysWhatTheLostMembersFedThem(t *testing.T) {
+	plan := smallest()
+	plan.Copies = 0
+	c := start(t, plan)
+	survivor, others := c.Origins[0], c.Origins[1:]
+	var cables []*tcpCable
+	for _, node := range c.Origins {
+		cables = append(cables, c.cableTo(node.Address))
+	}
+	c.restartEdited(c.Origins[:1], others[0].Address, cables[1].address, others[1].Address, cables[2].address)
+	c.restartEdited(others, survivor.Address, cables[0].address)
+	c.awaitWhole()
+	for _, cable := range cables {
+		cable.setCut(true)
+	}
+	c.awaitNotReady(survivor, "freshet override")
+	publisher, err := client.NewPublisher(c.ctx, []string{others[0].Address}, "trainer", c.As(trust.Trainer))
+	c.must(err)
+	defer publisher.Close()
+	trainer := newTrainer(publisher)
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqualOn(trainer, c.Relays["europe"])
+
+	others[0].Kill()
+	others[1].Kill()
+	outcomes, err := client.Override(c.ctx, []string{survivor.Address}, nil, c.As(trust.Operator))
+	if err == nil || !strings.Contains(err.Error(), "being set aside") || len(outcomes) > 0 {
+		t.Errorf("the override did not notice that the region is ahead (%v): %v", err, outcomes)
+	}
 }

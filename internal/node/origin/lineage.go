@@ -83,6 +83,9 @@ func (o *origin) unsafeRegions(number int, code codes.Code) error {
 // For those, status has named the relays, so the override only has to wait, even if the lead moves meanwhile.
 // For the others it fails: the operator cannot have known, and may prefer to wait for the absent members.
 func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int, led map[uint32]uint64) (refusal error) {
+	if len(numbers) > 0 {
+		o.refreshClaims(ctx)
+	}
 	const patience = 4 * time.Second
 	for end := clock.Now() + patience; ; {
 		refusal = nil

@@ -82,6 +82,8 @@ type origin struct {
 	// rescuing has a lock for each group, with which a rescue holds publishes back between its comparison
 	// and its entry. That only spares it from comparing again: the ledger refuses a rescue that was overtaken.
 	rescuing []sync.RWMutex
+	// claimsAskedAt is when refreshClaims last began, on clock.Now.
+	claimsAskedAt atomic.Int64
 	// leaders passes on the calls of clients that do not find leaders themselves.
 	leaders  *leader.Finder
 	intake   *intake

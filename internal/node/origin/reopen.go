@@ -8,15 +8,40 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
+// claimsTimeout is how long an override waits for the relays' answers. If one is missing then, the override closes its groups.
+const claimsTimeout = 2 * time.Second
+
+// refreshClaims asks the connected relays how far they have got. One that is being fed says so unasked only every
+// ten minutes, so a member that was cut off from its group would not know what the other two have fed since.
+func (o *origin) refreshClaims(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, claimsTimeout)
+	defer cancel()
+	askedAt := clock.Now()
+	o.claimsAskedAt.Store(int64(askedAt))
+	for {
+		o.replica.AskForClaims(askedAt)
+		allAnswered := true
+		for _, relay := range o.replica.Testifiers(0) { // an answer covers every group
+			allAnswered = allAnswered && relay.AskedAt >= askedAt
+		}
+		if allAnswered || !clock.Sleep(ctx, 50*time.Millisecond) {
+			return
+		}
+	}
+}
+
 // regionsMayBeAhead reports whether an override from this node's log of a group could take a host back to older values.
-// It could not if every relay is connected, and the log has all that they and their hosts claim. See ledger/closed.go.
+// It could not if every relay has answered refreshClaims from its own folder, and the log has all that they and their hosts claim.
+// See ledger/closed.go.
 func (o *origin) regionsMayBeAhead(number int) bool {
+	if len(o.awaitedRelays(number)) > 0 {
+		return true // one that is emptied claims nothing, whatever it has passed on to its hosts
+	}
 	heard := o.replica.Testifiers(number)
-	for _, region := range o.watcher.Current().Regions {
-		for _, relay := range region.Relays.Names() {
-			if _, connected := heard[relay]; !connected {
-				return true
-			}
+	askedAt := time.Duration(o.claimsAskedAt.Load())
+	for name := range o.listedRelays() {
+		if relay, connected := heard[name]; !connected || relay.AskedAt < askedAt {
+			return true
 		}
 	}
 	refusals := o.ledgers[number].Refusals()

@@ -181,15 +181,17 @@ func (l *Refusals) survey(now time.Duration, relays Relays) (wait Wait, allJudge
 	allJudged = true
 	for _, name := range l.register.namesWith(relays) {
 		relay, connected := relays.Connected[name]
-		answered := relay.AskedAt >= l.start.askedAt && relay.AnsweredAt < l.reviewed
+		answered := relay.AskedAt >= l.start.askedAt
+		judged := answered && relay.AnsweredAt < l.reviewed
 		switch {
 		case l.register[name].State == Suspended:
 		case !connected, !answered && now-l.start.askedAt >= stuckAfter:
 			wait.Absent = append(wait.Absent, name)
-		case !answered:
-			allJudged = false
-		case l.hasLostItsSeals(name, relay):
+		case answered && l.hasLostItsSeals(name, relay):
 			wait.Emptied = append(wait.Emptied, name)
+			allJudged = allJudged && judged
+		case !judged:
+			allJudged = false
 		}
 	}
 	if l.confirmed.Get() != 0 { // before that, it is only this member's replay that is behind
