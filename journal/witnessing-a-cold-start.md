@@ -41,7 +41,7 @@ snapshot was restored. If the origin ever feeds D with no other relay's knowledg
 | **The log suspends D, and D's return takes a version whose seal another relay must save first** | any number of relays that were dead 15 s earlier | nothing while all is well; a suspended relay that returns while every active one is away must wait | built |
 
 [`register.go`](../internal/publishing/lineage/register.go) has the argument. Relays store nothing new: a backup from before the return lacks that version, which is an ordinary loss.
-To keep the cost rare, a relay is suspended only while two others are connected that do not hang on one other region's link, and is recalled, dead or not, as soon as that ends.
+To keep the cost rare, a relay is suspended only while two others are connected that do not hang on one other region's link, and is recalled, dead or not, [5 s after](tries-against-cold-starts-and-rescues.md) that ends.
 So relays that die one after another strand nobody. Only losing all the active ones at one moment does, and `freshet resume` frees that.
 
 **Not covered:** a relay that dies with the origin, a cluster of two relays, and a cut-off region in a cluster of two regions. Those need the operator.
