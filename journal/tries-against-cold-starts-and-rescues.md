@@ -51,3 +51,5 @@ By reading, no clock orders two histories in `Judge`, in the removal of a redund
 - Relays that are stopped slowly, before the origin, still recall a dead one. [cold-start.md](../docs/cold-start.md) says to stop the origin first.
 - After a false `resume`, publishes go on beside hosts that are ahead. [recovery.md](../docs/recovery.md) says so.
 - `freshet reopen` advises restarting trainers even if there was no override.
+- **Open:** with twelve clusters on four cores, a group was waiting again just after a `resume` had succeeded, in the control of `TestAnOverrideKeepsWhatAnIntactDiskBringsBack`.
+  Three other tests that resume behind a cut hung in the same run. That was before 0877aec6. A resume is kept only in memory, so a restart that is noticed late may undo it. That cause is a guess. All four passed after it, with five clusters at once.
