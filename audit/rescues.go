@@ -369,10 +369,33 @@ func overrideIntactDisk(r *run) {
 	}
 	r.awaitReady("P33", limit, nodes...)
 	r.awaitWarning("P33", limit, "member_waiting", false)
-	r.importSalvage(r.salvage(get(filepath.Glob(filepath.Join(r.folder(intact), "aside-group-*"))), "--partial"), "take")
+	r.importSalvage(r.salvageReturned(intact), "take")
 	r.mustHaveKept(acknowledged)
 	r.startWriters()
 	r.awaitPublishes("P33", 30*second)
+}
+
+// overrideAndMerge is overrideIntactDisk with trainers that run on. A merge may leave out rows of which the origin cannot tell,
+// so the lost rows are not counted. What the trainers publish after the override is held to every checker.
+func overrideAndMerge(r *run) {
+	nodes := shuffled(r.random, r.origins())
+	laggard, lost, intact := nodes[0], nodes[1], nodes[2]
+	r.leaveLaggard(laggard, 6, 10)
+	r.empty(lost)
+	r.start(lost)
+	time.Sleep(5 * second)
+	r.acceptLoss()
+	r.awaitPublishes("P33", 30*second)
+	time.Sleep(between(r.random, 0, 5))
+	r.recover()
+	r.awaitWarning("P33", limit, "member_waiting", false)
+	r.importSalvage(r.salvageReturned(intact), "merge")
+	time.Sleep(15 * second)
+}
+
+// salvageReturned salvages what an origin node set aside when it came back after an override.
+func (r *run) salvageReturned(n *node) string {
+	return r.salvage(get(filepath.Glob(filepath.Join(r.folder(n), "aside-group-*"))), "--partial")
 }
 
 // lostHistory overrides without the member that has the longest log, which then returns. Once it says that it has

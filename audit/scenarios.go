@@ -96,6 +96,8 @@ var scenarios = []scenario{
 		r.chaos(length*3/4, 3, []mischief{crashLoop("origin")}, []mischief{crashLoop("relay")}, []mischief{crashLoop("host", "relay")})
 	}},
 	{name: "lopsided", about: "the way back to the origin has a twelfth of the budget, through restarts and cuts", layout: with(direct, lopsided), play: strainLinks},
+	{name: "cold-starts", about: "the origin loses power after a relay has died, and together with one; it must wait only for the second", layout: with(either, small, disks, longBound), play: coldStarts},
+	{name: "restore-hidden", about: "the origin is restored while the only region that is ahead is down; it may acknowledge nothing until it is reopened", layout: with(direct, small, disks, longBound), play: restoreHidden},
 	{name: "restore-and-wipe", about: "the origin is restored from an older backup, and then one relay or host at a time loses its folder", layout: with(either, small), play: restoreAndWipe},
 	{name: "restore-unseen", about: "the origin is restored from an older backup, and a relay loses its folder while its sibling is away", layout: with(either, small), play: restoreUnseen},
 	{name: "restore-host", about: "the origin is restored and the relays lose their folders; a plain host crashes, and keeps its own", layout: with(direct, small, longBound), play: restoreHost},
@@ -113,6 +115,7 @@ var scenarios = []scenario{
 	{name: "override-cut", about: "an override is given behind a cut, while the majority goes on; nothing may be lost", layout: with(either, small, threeOrigins, longBound), play: overrideBehindCut},
 	{name: "override-loading", about: "an override is given while the node with every row is loading; nothing may be lost", layout: with(direct, threeOrigins, longBound, ballast(1_500_000)), play: overrideLoading, large: true},
 	{name: "override-intact", about: "an intact origin disk returns after an override, and its rows must come back", layout: with(either, small, threeOrigins, disks, longBound), play: overrideIntactDisk},
+	{name: "override-merge", about: "as override-intact, but the trainers run on, and the merge may overwrite none of their writes", layout: with(either, small, threeOrigins, disks, longBound), play: overrideAndMerge},
 	{name: "override-ahead", about: "two origin disks are lost while a region has their rows, which an override must not destroy", layout: with(either, small, threeOrigins, longBound), play: overrideRegionAhead},
 	{name: "override-relays", about: "an override loses a change of relays; the region must keep those that it has", layout: with(either, small, threeOrigins, longBound), play: overrideRelays},
 	{name: "bulk-delete", about: "most of a large table is deleted behind a cut, and the regions are catching up when the tombstones expire", layout: with(direct, threeOrigins, twoServingRelays, bulky, ballast(2_000_000)), play: bulkDelete, large: true},
