@@ -68,11 +68,11 @@ func (l *lane) settle() {
 	})
 }
 
-// awaitTime releases the lock until a time on leader.Now, which a change may bring forward.
+// awaitTime releases the lock until a time on leader.Now, which a change may bring forward, or until the lane is fenced.
 func (l *lane) awaitTime(until func() time.Duration) {
-	for end := until(); leader.Now() < end; end = until() {
+	for end := until(); !l.fenced && leader.Now() < end; end = until() {
 		ctx, cancel := context.WithTimeout(context.Background(), end-leader.Now())
-		l.await(ctx, func() bool { return until() != end })
+		l.await(ctx, func() bool { return l.fenced || until() != end })
 		cancel()
 	}
 }

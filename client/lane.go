@@ -97,6 +97,8 @@ type lane struct {
 	roundTrip time.Duration
 	// failedInDoubtUntil is the latest inDoubtUntil of the parts that have left with an error.
 	failedInDoubtUntil time.Duration
+	// fenced says that the group has refused this epoch. No copy of any part can land from then on, so none is in doubt.
+	fenced bool
 }
 
 // push queues a part once there is room, or else finishes it with an error.
@@ -170,8 +172,11 @@ func (l *lane) announce() {
 
 func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error) {
 	p := l.parts[i]
-	if err == nil || errors.Is(err, ErrFenced) {
-		p.inDoubtUntil = 0 // any other copy is a repeat, or is fenced too
+	if err == nil {
+		p.inDoubtUntil = 0 // any other copy is a repeat
+	}
+	if errors.Is(err, ErrFenced) {
+		l.fenced = true
 	}
 	l.failedInDoubtUntil = max(l.failedInDoubtUntil, p.inDoubtUntil)
 	p.finish(answer, err)

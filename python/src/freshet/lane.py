@@ -148,6 +148,7 @@ class Lane:
         self._reading, self._read_at = ClockReading(), time.monotonic()  # the leader's clock, and when that came
         self._round_trip = 0.0  # how long the last answer took, with its wait behind the parts before it
         self._failed_expired_at = -math.inf  # the latest expired_at of the parts that have left with an error
+        self._fenced = False  # the group has refused this epoch, so no copy of any part can land
         self._sending = True  # until stop_sending
         self._closed = False
         #: Why the origin was last unavailable, unless it has acknowledged a part since.
@@ -201,7 +202,7 @@ class Lane:
     def settle_all(self) -> None:
         """Follows stop_sending. Waits until every request that was sent has been answered or has expired."""
         with self._changed:
-            while not self._closed:
+            while not self._closed and not self._fenced:
                 expired_at = max([self._failed_expired_at, *(part.expired_at for part in self._parts)])
                 if time.monotonic() >= expired_at:
                     return
@@ -354,6 +355,7 @@ class Lane:
                 refusal = _refusal(error)
                 if isinstance(refusal, FencedError):
                     part.expired_at = -math.inf  # Any other copy is fenced too.
+                    self._fenced = True
                 self._fail(self._parts.pop(0), refusal)
                 self._sent = max(self._sent - 1, 0)
                 self._changed.notify_all()
