@@ -10,7 +10,7 @@ import (
 )
 
 // This file has the scenarios of a cluster's longer life: trainers that rest, leaders that
-// keep changing, names and regions that come back, and a new release.
+// keep changing, names and regions that come back, and an upgrade.
 
 // idle has the writers work in bursts, so that most faults find nothing in flight, and tombstones expire in silence.
 func idle(r *run) {
@@ -161,7 +161,7 @@ func upgrade(r *run) {
 	roll(otherRelays)
 }
 
-// upgradeInChaos has the earlier release lose power everywhere. This one starts on what that left, and later on its older folders.
+// upgradeInChaos has the earlier program lose power everywhere. This one starts on what that left, and later on its older folders.
 func upgradeInChaos(r *run) {
 	nodes := r.find(anySite)
 	hold(between(r.random, 1, 10), func() { r.backUp(nodes...) })

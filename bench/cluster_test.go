@@ -95,7 +95,7 @@ func load(b *testing.B, p plan) *cluster {
 	return c
 }
 
-// begin does as `freshet init`, unless the release that is measured is from before that command.
+// begin does as `freshet init`, unless the program that is measured is from before that command.
 func (c *cluster) begin() {
 	ctx, cancel := context.WithTimeout(c.b.Context(), patience)
 	defer cancel()

@@ -8,7 +8,7 @@ import (
 )
 
 // precisions has the grid that `precision: auto` settles on for the reference workload. The benchmarks
-// round to it themselves, so that they need not wait for it, and can measure a release that has no grids.
+// round to it themselves, so that they need not wait for it, and can measure a program that has no grids.
 var precisions = []struct {
 	name string
 	grid grid.Grid

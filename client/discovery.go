@@ -21,7 +21,7 @@ import (
 
 // forgetAfter is how long a host that no relay lists remains a last resort.
 // Hosts go on serving while their relays restart. One that has answered remains until ready hosts have taken its place,
-// since it serves until the bound, though its relays may refuse its release or be cut off from it.
+// since it serves until the bound, though its relays may refuse its protocol or be cut off from it.
 const forgetAfter = time.Minute
 
 // refusalRest is how long a relay that has placed the reader in another site is left alone.

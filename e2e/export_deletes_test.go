@@ -153,7 +153,7 @@ func TestRedeleteTakesADeleteThatWasMadeBetweenAnExportsPages(t *testing.T) {
 	c.must(<-done)
 	rescued := c.rescueFromExport(backups, exported, host.Data)
 
-	// An earlier release's file says only that its pages are from between two versions.
+	// An earlier Freshet's file says only that its pages are from between two versions.
 	c.restartOn(backups, c.Origins...)
 	c.joinFirstSpans(rescued)
 	if output, err := c.command("redelete", rescued); err == nil || !strings.Contains(output, "20 rows were kept that the salvage lacks") {

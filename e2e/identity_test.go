@@ -283,7 +283,7 @@ func TestEmptyOriginNodesNeverFoundAGroupAnew(t *testing.T) {
 	c.awaitEqual(trainer)
 }
 
-// foldersWithoutIDs has the folders of a stopped cluster of smallest(), from a release
+// foldersWithoutIDs has the folders of a stopped cluster of smallest(), from a version of Freshet
 // without cluster ids. Its users 0 to 99 are {id, 1, 2, 3}, but for user 7, which was deleted.
 const foldersWithoutIDs = "testdata/folders-without-ids"
 

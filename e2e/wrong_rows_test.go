@@ -135,7 +135,7 @@ func TestAClientTakesNoAnswerThatHasPassedTheBoundOnItsWay(t *testing.T) {
 	}
 }
 
-// foreignHost is a host's folder from 5d53c00, the last release without ids. It belongs to another
+// foreignHost is a host's folder from 5d53c00, the last version of Freshet without ids. It belongs to another
 // cluster than foldersWithoutIDs, of the same name. Its users 50 to 149 are {-1, -1, -1, -1}.
 const foreignHost = "testdata/host-of-another-cluster"
 

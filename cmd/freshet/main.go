@@ -14,7 +14,7 @@ import (
 )
 
 type commandLine struct {
-	Version kong.VersionFlag `help:"Show which release this is."`
+	Version kong.VersionFlag `help:"Show which version of Freshet this is."`
 
 	Demo demoCommand `cmd:"" help:"Run a whole cluster on this machine, and watch it."`
 
@@ -58,14 +58,14 @@ func main() {
 		kong.Name("freshet"),
 		kong.Description("Freshet keeps serving hosts in distant regions close to a model in training, within a fixed budget of bandwidth."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"version": release()},
+		kong.Vars{"version": softwareVersion()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	command.FatalIfErrorf(plain(command.Run()))
 }
 
-// release is the tag or the commit that Go stamped on this build.
-func release() string {
+// softwareVersion is the tag or the commit that Go stamped on this build.
+func softwareVersion() string {
 	if build, ok := debug.ReadBuildInfo(); ok {
 		return "freshet " + build.Main.Version
 	}

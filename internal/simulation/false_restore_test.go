@@ -114,15 +114,15 @@ func (w *world) loseWhatANeighbourSent() {
 }
 
 // The relays have been given the region's first link to another, and the origin nodes have not yet.
-func TestARelayOfAnEarlierReleaseCannotMakeAHostGoBackward(t *testing.T) {
-	for name, earlier := range map[string]bool{"control": false, "earlier release": true} {
+func TestARelayOfAnEarlierFreshetCannotMakeAHostGoBackward(t *testing.T) {
+	for name, earlier := range map[string]bool{"control": false, "earlier version of Freshet": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newLevelWorldOf(t, 2, (*world).recordRelays)
 			w.stopWithAllSaved(w.relay("east", 0)) // it is being upgraded
 			w.restartRelaysWithLinks(func(n *node) {
 				if earlier {
-					// An earlier release decodes the catalog without the fields that it does not know.
+					// An earlier version of Freshet decodes the catalog without the fields that it does not know.
 					decided := w.membership.decided
 					known := *decided
 					known.Settings = catalog.Settings{Bound: decided.Bound, Relays: decided.Relays}

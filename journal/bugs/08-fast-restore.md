@@ -26,7 +26,7 @@ So the feed protocol is now 3, and nodes of protocol 2 are refused with an error
 
 ## Tests
 
-`TestAnOriginFromBeforeTheFirstLinkCannotMakeAHostGoBackward`, `TestARelayOfAnEarlierReleaseCannotMakeAHostGoBackward` and `TestANodeOfFeedProtocolTwoIsRefused`.
+`TestAnOriginFromBeforeTheFirstLinkCannotMakeAHostGoBackward`, `TestARelayOfAnEarlierFreshetCannotMakeAHostGoBackward` and `TestANodeOfFeedProtocolTwoIsRefused`.
 `TestFaultsOfEveryKindWhileNodesAreRestored` and `TestFaultsInBurstsWhileNodesAreRestored` hold every restored copy to all that its region had.
 The tests of fences, leases and direct regions went with that code, and so did six mutants.
 

@@ -8,7 +8,7 @@
 A writer whose opening was lost is unknown, and so refused. A late opening in an epoch from before group 0's last override is refused too.
 The entry has a new word of flags for this. Without it, the replay of an older log would refuse publishes that had been acknowledged.
 
-**Tests.** `TestAnOverrideLetsNoReplacedTrainerBackIn`, `TestAnOverrideFencesEveryWriterUntilItIsOpenedAgain`, `TestAnOverrideOfAnEarlierReleaseIsReplayedAsItWasApplied`.
+**Tests.** `TestAnOverrideLetsNoReplacedTrainerBackIn`, `TestAnOverrideFencesEveryWriterUntilItIsOpenedAgain`, `TestAnOverrideOfAnEarlierFreshetIsReplayedAsItWasApplied`.
 
 **Cost.** Every trainer must be restarted after an override, which the documents already asked for. An earlier release cannot apply the new entry, so upgrade all origin nodes before an override.
 

@@ -16,7 +16,7 @@ So the log's steps stand for the same ranges as before. A member reads at most 8
 A digest is a sum over rows. So when a publish replaces a row that is owed, the member adds the old row and takes off the new.
 The result is the number that an earlier release gets, and no entry has changed, so members of both releases can be compared.
 
-**Tests.** `TestChosenIDsMakeNoLongStepOfADigest` and `TestADigestThatIsReadInPiecesIsThatOfAnEarlierRelease`.
+**Tests.** `TestChosenIDsMakeNoLongStepOfADigest` and `TestADigestThatIsReadInPiecesIsThatOfAnEarlierFreshet`.
 At first a piece was sized by its table's width, which is zero for dense layers, so any number of those were still one step. A tester found that by reading.
 Each layer now counts for its own bytes: `TestLayersWithChosenIDsMakeNoLongStepOfADigest`, in which one step read all 28 MiB.
 

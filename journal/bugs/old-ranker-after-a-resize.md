@@ -19,7 +19,7 @@ The real client of 294155b was run beside mirrors and imports that went from one
 
 **Not chosen.** With the current layout first in one list, such a ranker would refuse the right module too, for good.
 
-**Tests.** `test_an_earlier_releases_ranker_refuses_another_shape_after_a_resize`, and the others of `test_layouts_across_changes.py`. The function `is_listed` of `test_layouts.py` now reads both rows.
+**Tests.** `test_an_earlier_freshets_ranker_refuses_another_shape_after_a_resize`, and the others of `test_layouts_across_changes.py`. The function `is_listed` of `test_layouts.py` now reads both rows.
 
 **Cost.** A new row, whose id no ordinary layer may have. One more publish when a table changes size, and a few more reads for each dense table of an import.
 

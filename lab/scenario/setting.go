@@ -44,7 +44,7 @@ type Setting struct {
 	// NoBound lets a peer that cannot hold the bound be measured, where its hosts would refuse. It gains no speed. It is off by default
 	// because the bound is a promise. Turn it on for raw rows or top-k at the reference budget. See journal/a-fair-top-k.md.
 	NoBound bool `json:"no_bound" yaml:"no_bound"`
-	// The top-k policy releases the part TopKShare of all rows every TopKEvery. Zero leaves each to Freshet.
+	// The top-k policy selects the part TopKShare of all rows every TopKEvery. Zero leaves each to Freshet.
 	TopKEvery Span    `json:"top_k_every,omitzero" yaml:"top_k_every"`
 	TopKShare float64 `json:"top_k_share,omitempty" yaml:"top_k_share"`
 

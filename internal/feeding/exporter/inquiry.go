@@ -66,7 +66,7 @@ func (c *Copy) HandleOther(peer *replica.Peer, _ feed.Context, message *wire.Mes
 		return
 	}
 	for _, q := range c.inquiries {
-		if q.number == message.Session && q.release(peer) {
+		if q.number == message.Session && q.stopAwaiting(peer) {
 			q.answers[peer.Remote.Name] = answer
 		}
 	}
@@ -75,12 +75,12 @@ func (c *Copy) HandleOther(peer *replica.Peer, _ feed.Context, message *wire.Mes
 // HandleDisconnect is part of replica.Policy.
 func (c *Copy) HandleDisconnect(peer *replica.Peer) {
 	for _, q := range c.inquiries {
-		q.release(peer)
+		q.stopAwaiting(peer)
 	}
 }
 
-// release stops waiting for a peer, and reports whether it was awaited. The copy's lock is held.
-func (q *Inquiry) release(peer *replica.Peer) bool {
+// stopAwaiting stops waiting for a peer, and reports whether it was awaited. The copy's lock is held.
+func (q *Inquiry) stopAwaiting(peer *replica.Peer) bool {
 	if !slices.Contains(q.awaited, peer) {
 		return false
 	}

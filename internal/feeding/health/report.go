@@ -103,7 +103,7 @@ type Peer struct {
 	Name, Site  string
 	Incarnation uint64
 	Reading     Reading
-	// Report is the last that the peer sent. It is nil if the peer's release sends none. Such
+	// Report is the last that the peer sent. It is nil if the peer's software sends none. Such
 	// a peer does not echo every ping either, so its reading means nothing, and it is never blamed.
 	Report *Report
 	// Late: some rows that this node has for the peer have missed the staleness target.

@@ -52,7 +52,7 @@ func BenchmarkFreshness(b *testing.B) {
 }
 
 // BenchmarkTopKRounds searches for the rounds that suit TopK best on the reference link, with raw rows as in QuickUpdate.
-// A load of 1 releases as many rows as the link carries.
+// A load of 1 selects as many rows as the link carries.
 func BenchmarkTopKRounds(b *testing.B) {
 	const rowsInSecond = 0.025 / 60 * payload * 256 / (256 + 10) // as a share of all rows
 	raw := reference("raw", func(w *workload) { w.raw = true })

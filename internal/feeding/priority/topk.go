@@ -8,10 +8,10 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/paged"
 )
 
-// Rounds says how often the TopK policy releases rows, and how many.
+// Rounds says how often the TopK policy selects rows, and how many.
 type Rounds struct {
 	Every time.Duration
-	// Share is the part of all rows that a round releases, at most.
+	// Share is the part of all rows that a round selects, at most.
 	Share float64
 }
 
@@ -21,16 +21,16 @@ func DefaultRounds(target time.Duration) Rounds {
 	return Rounds{Every: target / 40, Share: 0.01}
 }
 
-// snapshotTargets is how many targets pass between the rounds that release every row: QuickUpdate's 6 hours.
+// snapshotTargets is how many targets pass between the rounds that select every row: QuickUpdate's 6 hours.
 const snapshotTargets = 36
 
 // The lists of a topK.
 const (
 	held = iota
-	released
+	selected
 )
 
-// topK is the TopK policy. In each round it releases the rows that moved most.
+// topK is the TopK policy. In each round it selects the rows that moved most.
 // It sorts the backlog to find them, as the system that it stands for does.
 //
 // Two things favour it: its snapshots leave out unchanged rows, and rows that
@@ -50,7 +50,7 @@ func (q *topK) Put(_ time.Duration, ticket Ticket, item Item) {
 	if !q.lists.holds(ticket) {
 		*moved = 0
 		if item.New {
-			q.lists.push(released, ticket)
+			q.lists.push(selected, ticket)
 		} else {
 			q.lists.push(held, ticket)
 		}
@@ -83,16 +83,16 @@ func (q *topK) Pop(now time.Duration, _ float64) (Ticket, bool) {
 	}
 	if now >= q.nextRound {
 		q.nextRound = max(q.nextRound+q.planner.rounds.Every, now)
-		q.release(now)
+		q.selectRows(now)
 	}
-	ticket, found := q.lists.first(released)
+	ticket, found := q.lists.first(selected)
 	return ticket, found && q.lists.remove(ticket)
 }
 
-func (q *topK) release(now time.Duration) {
+func (q *topK) selectRows(now time.Duration) {
 	if now >= q.nextSnapshot {
 		q.nextSnapshot = now + snapshotTargets*q.planner.target
-		q.lists.splice(held, released)
+		q.lists.splice(held, selected)
 		return
 	}
 	var backlog []Ticket
@@ -106,7 +106,7 @@ func (q *topK) release(now time.Duration) {
 	top := q.planner.rounds.Share * float64(q.planner.rows())
 	for rank, ticket := range backlog {
 		if float64(rank) < top {
-			q.lists.push(released, ticket)
+			q.lists.push(selected, ticket)
 		} else {
 			q.lists.push(held, ticket)
 		}

@@ -120,7 +120,7 @@ func (c *Copy) close() {
 	c.closed = true
 }
 
-// Closed reports whether the node has released the copy. It then has no rows and no sessions.
+// Closed reports whether the node has closed the copy. It then has no rows and no sessions.
 func (c *Copy) Closed() bool { return c.closed }
 
 // tick is given the peers that are not hosts, and adds this partition to the node's next offer.

@@ -112,7 +112,7 @@ func (n *Node) Recall(now time.Duration, known map[partition.CopyID]history.Clai
 		c.Lock()
 		claim := known[c.ID]
 		if rows := c.Partition.Rows; claim.Version == 0 {
-			claim = rows.History.ClaimOf(rows.Frontier) // the folder is of an earlier release, or has lost that file
+			claim = rows.History.ClaimOf(rows.Frontier) // the folder is of an earlier version of Freshet, or has lost that file
 		}
 		c.doubting.known = history.Keep(claim)
 		c.addDoubt(doubt{Doubt: Doubt{c.Options.Self.Site, claim}, source: fromFolder, heard: now})

@@ -17,7 +17,7 @@ import (
 // receiver judges it before every message. The origin also judges those that subscribe, in order to report them.
 //
 // Invariant: a copy's history, unless it is empty, names the term that issued its highest version.
-// So a copy takes on the history of whichever sender raises that version, even an empty one from an older release.
+// So a copy takes on the history of whichever sender raises that version, even an empty one from older software.
 
 const (
 	// retryAfterDiverged is how long a receiver waits to ask a sender of another history again.

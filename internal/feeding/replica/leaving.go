@@ -22,7 +22,7 @@ type leaving struct {
 	since time.Duration
 }
 
-// Spare returns the copies that are not among the wanted ones, and may be released.
+// Spare returns the copies that are not among the wanted ones, and may be closed.
 // It asks for those to be set aside whose rows the origin may lack. It takes each copy's lock.
 func (n *Node) Spare(now time.Duration, wanted []partition.CopyID) (spare []partition.CopyID) {
 	for c := range n.Copies {

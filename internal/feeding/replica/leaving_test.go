@@ -33,8 +33,8 @@ func TestACopyIsLetGoOnlyOnceItsRowsAreSafe(t *testing.T) {
 		keeps  []partition.ID
 		want   string
 	}{
-		"in touch with the origin":        {0, own, 140, nil, "released"},
-		"the group's log has its rows":    {2, elected, 200, []partition.ID{2}, "released"},
+		"in touch with the origin":        {0, own, 140, nil, "closed"},
+		"the group's log has its rows":    {2, elected, 200, []partition.ID{2}, "closed"},
 		"the group is on a backup":        {2, own, 100, []partition.ID{2}, "set aside"},
 		"the backup has taken publishes":  {2, restored, 200, []partition.ID{2}, "set aside"},
 		"the group has been overridden":   {2, overridden, 200, []partition.ID{2}, "set aside"},
@@ -57,7 +57,7 @@ func TestACopyIsLetGoOnlyOnceItsRowsAreSafe(t *testing.T) {
 				n.Copy(partition.FirstRelease.Copy(c.marked)).TakeHistory(c.log)
 				n.Copy(partition.FirstRelease.Copy(c.marked)).Partition.Timeline.Add(frontier.Mark{Version: c.mark, AsOf: now})
 				if slices.Contains(n.Spare(now, partition.FirstRelease.Copies(c.keeps)), partition.FirstRelease.Copy(0)) {
-					got = map[bool]string{false: "released", true: "set aside"}[aside]
+					got = map[bool]string{false: "closed", true: "set aside"}[aside]
 				}
 				_ = old.SetAsideIfWanted(func(string, string) error { aside = true; return nil })
 			}

@@ -118,17 +118,17 @@ func (n *Node) slot(id partition.CopyID) *atomic.Pointer[Copy] {
 	return &n.copies[id.Partition]
 }
 
-// Release frees a partition's copy, if the node has one. Calls on that copy do nothing afterwards.
-func (n *Node) Release(id partition.CopyID) {
+// CloseCopy frees a partition's copy, if the node has one. Calls on that copy do nothing afterwards.
+func (n *Node) CloseCopy(id partition.CopyID) {
 	if c := n.slot(id).Swap(nil); c != nil {
 		c.close()
 	}
 }
 
-// Close releases every copy.
+// Close frees every copy.
 func (n *Node) Close() {
 	for c := range n.Copies {
-		n.Release(c.ID)
+		n.CloseCopy(c.ID)
 	}
 }
 

@@ -177,7 +177,7 @@ func TestARegionAheadOfTheOriginGoesStale(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	p.origin.Release(partition.FirstRelease.Copy(0))
+	p.origin.CloseCopy(partition.FirstRelease.Copy(0))
 	p.origin.Hold(p.now, partition.FirstRelease.Copy(0)).SetLeading(true)
 	for range 3 {
 		p.publish(5)

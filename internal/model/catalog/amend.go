@@ -205,7 +205,7 @@ func (p Poll) bound() (bound time.Duration, agreed bool) {
 
 // shapeOf returns what to record for a name that the files want to add.
 //
-// A cluster that began under a release without a catalog holds rows of tables that are not recorded.
+// A cluster that began under a version of Freshet without a catalog holds rows of tables that are not recorded.
 // Those rows carry their shape, and it prevails over the files': otherwise an edit made along with the
 // upgrade would hide them for good. If they come in several shapes, only the files can pick one.
 func (p Poll) shapeOf(name string, inFiles row.Table) (table row.Table, certain bool) {

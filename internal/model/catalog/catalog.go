@@ -120,7 +120,7 @@ func (c *Catalog) Merge(other *Catalog) *Catalog {
 	return c.mergeUnstamped(other)
 }
 
-// mergeUnstamped replays the logs of earlier releases, which added tables under
+// mergeUnstamped replays the logs of earlier versions of Freshet, which added tables under
 // one revision. Where the two give one name different shapes, c prevails.
 func (c *Catalog) mergeUnstamped(other *Catalog) *Catalog {
 	merged := &Catalog{Tables: map[string]row.Table{}, Revision: c.Revision, Settings: c.Settings}

@@ -29,7 +29,7 @@ type Stamp struct {
 	Hash     uint32 `json:"h"`
 }
 
-// stamped reports whether the catalog has a lineage. One from a file, or from an earlier release, has none.
+// stamped reports whether the catalog has a lineage. One from a file, or from an earlier version of Freshet, has none.
 func (c *Catalog) stamped() bool { return c != nil && len(c.Lineage) > 0 }
 
 // stamp gives a catalog that is not shared yet its revision, and a lineage that has all of its parents'.

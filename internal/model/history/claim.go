@@ -5,7 +5,7 @@ import "github.com/larkfeed/freshet/internal/model/row"
 // Claim says that a term once issued a version. It is all that a node must remember, or
 // tell another, to show later that a log has lost something. The zero Claim says nothing.
 type Claim struct {
-	// Term is the term's id, or zero if the version came from an older release.
+	// Term is the term's id, or zero if the version came from older software.
 	Term    uint64
 	Version row.Version
 }
@@ -38,7 +38,7 @@ func (p Position) Covers(claim Claim) bool {
 	case claim.Version > p.Highest:
 		return false
 	case claim.Term == 0 || p.TermOf(claim.Version) == Term{} && len(p.Terms) < MaxTerms:
-		return true // an older release did not record that term
+		return true // an older version of Freshet did not record that term
 	}
 	return p.TermOf(claim.Version).ID == claim.Term
 }

@@ -27,7 +27,7 @@ type Term struct {
 	After row.Version
 }
 
-// History is the newest terms of a log. It is empty where the versions came from an older release.
+// History is the newest terms of a log. It is empty where the versions came from older software.
 // It is a value: no method changes it.
 type History struct {
 	// Terms is in order, with none left out.
@@ -115,7 +115,7 @@ func (p Position) For(highest row.Version) Position {
 func (p Position) MayFeed(receiver Position) bool {
 	shared := min(p.Highest, receiver.Highest)
 	ours, theirs := p.TermOf(shared), receiver.TermOf(shared)
-	// A history that is not full lacks only the terms of an older release, or those that its reader had no need of.
+	// A history that is not full lacks only the terms of an older version of Freshet, or those that its reader had no need of.
 	unrecorded := theirs == Term{} || ours == Term{} && len(p.Terms) < MaxTerms
 	return ours == theirs || unrecorded || receiver.Highest < p.Restamped
 }

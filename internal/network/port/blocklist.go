@@ -39,7 +39,7 @@ type blocklist struct {
 	mu      sync.Mutex
 	refused map[netip.Addr]*refusedCaller
 	blocked []netip.Addr
-	// nodes is those of them that were a node's at the last release.
+	// nodes is those of them that were a node's at the last call of unblock.
 	nodes []netip.Addr
 }
 
@@ -86,8 +86,8 @@ func (b *blocklist) count(caller, called netip.Addr, now time.Time, countsFor ti
 	return entry.refusals <= freeRefusals
 }
 
-// release forgets the callers whose time is up, and those that would now be served.
-func (b *blocklist) release(now time.Time, served func(caller, called netip.Addr) bool) {
+// unblock forgets the callers whose time is up, and those that would now be served.
+func (b *blocklist) unblock(now time.Time, served func(caller, called netip.Addr) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.refused, func(caller netip.Addr, entry *refusedCaller) bool {
@@ -101,8 +101,8 @@ func (b *blocklist) release(now time.Time, served func(caller, called netip.Addr
 	}
 }
 
-// keepReleasing runs until ctx ends.
-func (p *Port) keepReleasing(ctx context.Context) {
+// keepUnblocking runs until ctx ends.
+func (p *Port) keepUnblocking(ctx context.Context) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
@@ -110,7 +110,7 @@ func (p *Port) keepReleasing(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case now := <-ticker.C:
-			p.blocklist.release(now, func(caller, called netip.Addr) bool {
+			p.blocklist.unblock(now, func(caller, called netip.Addr) bool {
 				return !p.Sites.TooEarlyFor(caller, called) && p.Sites.Place(caller, called) == p.Sites.Own()
 			})
 		}

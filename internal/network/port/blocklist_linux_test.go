@@ -74,13 +74,13 @@ func TestOnlyACallerThatKeepsTryingIsBlockedAndOnlyForAWhile(t *testing.T) {
 			t.Fatal(err)
 		}
 
-		b.release(now.Add(blockFor-time.Second), nobody)
+		b.unblock(now.Add(blockFor-time.Second), nobody)
 		wantBlocked()
-		b.release(now, func(placed, _ netip.Addr) bool { return placed == caller })
+		b.unblock(now, func(placed, _ netip.Addr) bool { return placed == caller })
 		connect("once it is placed in this site")
 		refuse(caller, freeRefusals)
 		wantBlocked()
-		b.release(now.Add(blockFor), nobody)
+		b.unblock(now.Add(blockFor), nobody)
 		connect("after its time")
 	}
 }
@@ -150,7 +150,7 @@ func TestASteadyProberThatCannotBePlacedYetIsNeverBlocked(t *testing.T) {
 				}
 			}
 			now = now.Add(time.Second)
-			b.release(now, func(_, _ netip.Addr) bool { return false })
+			b.unblock(now, func(_, _ netip.Addr) bool { return false })
 		}
 		return count
 	}

@@ -67,7 +67,7 @@ func newGuard(security Security, metrics *prometheus.Registry) *guard {
 func (g *guard) check(caller trust.Identity, call string) error {
 	switch allowed, listed := access[call]; {
 	case !listed:
-		return status.Errorf(codes.Unimplemented, "this node's table of access has no %.100q: run the same release on both ends", call)
+		return status.Errorf(codes.Unimplemented, "this node's table of access has no %.100q: run the same version of Freshet on both ends", call)
 	case g.Credentials == nil || slices.Contains(allowed, caller.Role) || slices.Contains(allowed, anyone):
 		return nil
 	case caller.Role == anyone:

@@ -196,7 +196,7 @@ func (p *Port) Serve(ctx context.Context) error {
 	tasks.Go(func() error { p.keepHealthPublished(ctx); return nil })
 	if p.Sites != nil {
 		tasks.Go(func() error { p.Sites.Run(ctx, p.placeAgain); return nil })
-		tasks.Go(func() error { p.keepReleasing(ctx); return nil })
+		tasks.Go(func() error { p.keepUnblocking(ctx); return nil })
 	}
 	tasks.Go(func() error {
 		<-ctx.Done()

@@ -25,7 +25,7 @@ func (n *Node) adjustCopies(added func(partition.CopyID)) {
 	for _, id := range n.Replica.Spare(clock.Now(), wanted) {
 		n.log.Info("no longer holding a partition", "partition", id.Partition)
 		n.Cache.Remove(id)
-		n.Replica.Release(id)
+		n.Replica.CloseCopy(id)
 	}
 }
 

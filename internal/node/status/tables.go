@@ -52,7 +52,7 @@ func (m *merger) addTables() {
 	}
 }
 
-// appendIfNew leaves out a node that is down, or whose release reports no tables.
+// appendIfNew leaves out a node that is down, or whose software reports no tables.
 func (m *merger) appendIfNew(reports []*report.ReportResponse, name string) []*report.ReportResponse {
 	if origin := m.origins[name]; len(origin.GetTables()) > 0 && !slices.Contains(reports, origin) {
 		return append(reports, origin)

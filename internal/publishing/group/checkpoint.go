@@ -128,9 +128,9 @@ type imageHeader struct {
 	Term uint64
 	// CopiedFrom is the member's; see compare.go.
 	CopiedFrom string
-	// Runs are the terms up to At. An earlier release kept none.
+	// Runs are the terms up to At. An earlier version of Freshet kept none.
 	Runs []termRun `json:",omitempty"`
-	// Sums and Told are the member's sums.termEnds and sums.told. An earlier release kept none.
+	// Sums and Told are the member's sums.termEnds and sums.told. An earlier version of Freshet kept none.
 	Sums []summed            `json:",omitempty"`
 	Told map[string][]summed `json:",omitempty"`
 }

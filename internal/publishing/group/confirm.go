@@ -103,8 +103,8 @@ func (m *member) takeConfirmations(now time.Duration, states []raft.ReadState) {
 	}
 }
 
-// releaseConfirmations passes on those whose entries the machine has been handed.
-func (m *member) releaseConfirmations() {
+// deliverConfirmations passes on those whose entries the machine has been handed.
+func (m *member) deliverConfirmations() {
 	for len(m.confirmed) > 0 && m.confirmed[0].index <= m.handed.Index {
 		c := m.confirmed[0]
 		m.confirmed = m.confirmed[1:]

@@ -107,7 +107,7 @@ func (m *member) drive(now time.Duration) {
 		if !m.resting() {
 			m.applyCommitted()
 		}
-		m.releaseConfirmations()
+		m.deliverConfirmations()
 	}
 }
 

@@ -181,7 +181,7 @@ func (m *member) tick(now time.Duration) {
 		return
 	}
 	m.poll(now)
-	m.releaseEntries()
+	m.evictEntries()
 	if !m.admitted {
 		return
 	}
@@ -204,8 +204,8 @@ func (m *member) tick(now time.Duration) {
 	m.drive(now)
 }
 
-// releaseEntries leaves to the disk what has been applied, and sent to every member that is keeping up.
-func (m *member) releaseEntries() {
+// evictEntries leaves to the disk what has been applied, and sent to every member that is keeping up.
+func (m *member) evictEntries() {
 	done := m.handed.Index
 	if m.leadership != nil {
 		for _, progress := range m.progress() {
@@ -214,7 +214,7 @@ func (m *member) releaseEntries() {
 			}
 		}
 	}
-	m.storage.release(done)
+	m.storage.evictThrough(done)
 }
 
 func (m *member) poll(now time.Duration) {

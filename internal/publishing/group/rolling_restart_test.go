@@ -47,7 +47,7 @@ func TestALeaderHurriesOnlyTheRoundThatAMemberWaitsFor(t *testing.T) {
 	})
 }
 
-// In an upgrade, the lead can pass in mid-round to a member of the earlier release, which sat that round out and so never ends it.
+// In an upgrade, the lead can pass in mid-round to a member that runs the older software, which sat that round out and so never ends it.
 func TestAMemberInARoundThatItsLeaderSatOutAsksForAnother(t *testing.T) {
 	script(t, 3, 1, func(w *world) {
 		for _, m := range w.machines { // or an audit would soon begin a round anyway

@@ -128,8 +128,8 @@ func (s *storage) append(stored []wal.Entry, entries []*raftpb.Entry) {
 	}
 }
 
-// release drops the data of entries up to an index from memory.
-func (s *storage) release(index uint64) {
+// evictThrough drops the data of entries up to an index from memory.
+func (s *storage) evictThrough(index uint64) {
 	if count := slices.IndexFunc(s.cache, func(e *raftpb.Entry) bool { return e.GetIndex() > index }); count >= 0 {
 		s.evict(count)
 	} else {

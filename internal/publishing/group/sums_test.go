@@ -76,7 +76,7 @@ func TestSumsAreTheSameAfterARestartWhereverTheLogWasTrimmed(t *testing.T) {
 			if got := sumsOf(base, stored[trimmed:], whole.termEnds(whole.log[saved].Index)); !slices.Equal(got, want) {
 				t.Errorf("%d saved, %d trimmed: got %v, want %v", saved, trimmed, got, want)
 			}
-			// An earlier release's checkpoint has none.
+			// An earlier Freshet's checkpoint has none.
 			for i, got := range sumsOf(base, stored[trimmed:], nil) {
 				if got.Term == base.Term && got.Sum != 0 || got.Term != base.Term && got != want[i] {
 					t.Errorf("%d trimmed, with no sums saved: got %v for %v", trimmed, got, want[i])

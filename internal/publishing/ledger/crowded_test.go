@@ -52,8 +52,8 @@ func TestChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
 	}
 }
 
-// An earlier release reads each range whole at its step, and stops proposing steps when it has had the last.
-func TestADigestThatIsReadInPiecesIsThatOfAnEarlierRelease(t *testing.T) {
+// An earlier version of Freshet reads each range whole at its step, and stops proposing steps when it has had the last.
+func TestADigestThatIsReadInPiecesIsThatOfAnEarlierFreshet(t *testing.T) {
 	wide := row.NewTable("wide", row.FP32, 16<<10)
 	for seed := range uint64(4) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)

@@ -134,7 +134,7 @@ func (l *Ledger) Drop() {
 	l.swapping.Lock()
 	defer l.swapping.Unlock()
 	for i := range l.copies {
-		l.node.Release(l.copyID(i))
+		l.node.CloseCopy(l.copyID(i))
 	}
 	l.copies, l.leading, l.digesting = nil, false, digesting{}
 	l.catalog.Store(nil)

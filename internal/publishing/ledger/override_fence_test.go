@@ -29,7 +29,7 @@ func TestAnOverrideFencesEveryWriterUntilItIsOpenedAgain(t *testing.T) {
 	}
 }
 
-func TestAnOverrideOfAnEarlierReleaseIsReplayedAsItWasApplied(t *testing.T) {
+func TestAnOverrideOfAnEarlierFreshetIsReplayedAsItWasApplied(t *testing.T) {
 	f := newFixture(t)
 	f.apply(stamp(5, 0), 0, nil)
 	if _, err := f.Apply(0, OverrideEntry(noon, 1, 0)[:1+24]); err != nil {

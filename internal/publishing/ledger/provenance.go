@@ -26,7 +26,7 @@ func (p Provenance) Write(folder disk.FS) error {
 	return checkpoint.Write(folder, provenanceFile, provenanceFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(p) })
 }
 
-// ReadProvenance returns zero for the folder of a relay or host, or one that an earlier release set aside.
+// ReadProvenance returns zero for the folder of a relay or host, or one that an earlier version of Freshet set aside.
 // If the file is damaged, no row is known to have been published.
 func ReadProvenance(folder disk.FS) (p Provenance, err error) {
 	err = checkpoint.Read(folder, provenanceFile, provenanceFile, func(r io.Reader) error { return json.NewDecoder(r).Decode(&p) })

@@ -7,7 +7,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// kindTerm is followed by 8 bytes: the id. It takes no version, so a member of an older release can skip it.
+// kindTerm is followed by 8 bytes: the id. It takes no version, so a member that runs older software can skip it.
 // Once upgraded, such a member knows only the later terms, which makes it lenient and never wrong.
 const kindTerm = 15
 
@@ -19,7 +19,7 @@ func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byt
 func RegisteringTermEntry(id uint64) []byte { return append(TermEntry(id), 1) }
 
 // TermID makes a random number into an id, which is never zero. It is even for a term that is after
-// a restart, in the sense of group.Options.TermEntry. An earlier release made only odd ones.
+// a restart, in the sense of group.Options.TermEntry. An earlier version of Freshet made only odd ones.
 func TermID(random uint64, afterRestart bool) uint64 {
 	if afterRestart {
 		return random&^1 | 2

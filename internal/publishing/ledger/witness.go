@@ -9,7 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
-// kindWitness is followed by a lineage.Witness, as JSON. It takes no version, so a member of an older release can skip it.
+// kindWitness is followed by a lineage.Witness, as JSON. It takes no version, so a member that runs older software can skip it.
 const kindWitness = 16
 
 // kindKey is followed by a lineage.Key. It takes no version either.

@@ -17,7 +17,7 @@ import (
 // backup, and in no relay. A good seal of a version that the log lacks proves a loss, whoever shows it.
 
 const (
-	// maxKeys bounds the record. A member of an earlier release skips a key, and makes another if it leads once upgraded.
+	// maxKeys bounds the record. A member that runs older software skips a key, and makes another if it leads once upgraded.
 	maxKeys = 8
 )
 

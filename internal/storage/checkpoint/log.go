@@ -23,7 +23,7 @@ import (
 // tore, but it need not be told from damage: any prefix of the log leads to a state that the copy was in.
 //
 // On top of any other checkpoint the log would claim rows that are not there. So it names its own,
-// and is ignored beside one that a crash, a backup or an earlier release has put in its place.
+// and is ignored beside one that a crash, a backup or an earlier version of Freshet has put in its place.
 
 const (
 	logMagic          = "redolog\x01"

@@ -39,7 +39,7 @@ type Identity struct {
 	Node       string `json:"node"`
 	Partitions int    `json:"partitions"`
 	Groups     int    `json:"groups"`
-	// Region is set for a relay, and absent from its folder until this release has signed that. A host's Node names its region.
+	// Region is set for a relay, and absent from its folder until this version of Freshet has signed that. A host's Node names its region.
 	Region string `json:"region,omitempty"`
 }
 
@@ -145,7 +145,7 @@ func RaiseFormat(folder FS) error {
 func (s signature) admit(self Identity) error {
 	switch {
 	case s.Format < format || s.Format > newestFormat(s.Role):
-		return fmt.Errorf("it is in format %d, and this freshet reads format %d: run the release that wrote it, or %w",
+		return fmt.Errorf("it is in format %d, and this freshet reads format %d: run the version of Freshet that wrote it, or %w",
 			s.Format, newestFormat(s.Role), ErrForeign)
 	case s.Cluster != self.Cluster:
 		return fmt.Errorf("it belongs to cluster %q, not %q: %w", s.Cluster, self.Cluster, ErrForeign)

@@ -51,13 +51,13 @@ func TestSnapshotRoundTrip(t *testing.T) {
 	}
 }
 
-// withoutCeiling makes an image into one of an earlier release.
+// withoutCeiling makes an image into one of an earlier version of Freshet.
 func withoutCeiling(image []byte) []byte {
 	const ceilingAt, endAt = 32, 16 // from the end
 	return slices.Delete(image, len(image)-ceilingAt, len(image)-endAt)
 }
 
-func TestAnImageOfAnEarlierReleaseTakesItsCeilingFromItsRows(t *testing.T) {
+func TestAnImageOfAnEarlierFreshetTakesItsCeilingFromItsRows(t *testing.T) {
 	set, err := Load(bytes.NewReader(withoutCeiling(sample(t, 30))))
 	if err != nil {
 		t.Fatal(err)

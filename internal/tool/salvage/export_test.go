@@ -16,7 +16,7 @@ func TestAnExportGivesAPositionOnlyIfItsFilesAreOfOneHistory(t *testing.T) {
 		"an election between":       {"a:0", "a:0 b:15", true},
 		"a restore between":         {"a:0", "a:0 b:5", false},
 		"too many terms between":    {"a:0", "c:15", false},
-		"an earlier release's file": {"", "", false},
+		"an earlier Freshet's file": {"", "", false},
 	} {
 		position, ok := furthestOf([]snapshot.Piece{{Last: 20, Terms: c.later}, {Last: 10, Terms: c.earlier}}, history.Position{})
 		if ok != c.ok || ok != (position.Highest == 20) {

@@ -166,8 +166,8 @@ func TestADroppedTableDoesNotStopARollback(t *testing.T) {
 	}
 }
 
-// asEarlierRelease takes out of a snapshot's files what that release did not write.
-func asEarlierRelease(t *testing.T, folder string) {
+// asEarlierFreshet takes out of a snapshot's files what an earlier version of Freshet did not write.
+func asEarlierFreshet(t *testing.T, folder string) {
 	paths, _ := filepath.Glob(filepath.Join(folder, "*"+suffix))
 	for _, path := range paths {
 		data, _ := os.ReadFile(path)
@@ -184,13 +184,13 @@ func asEarlierRelease(t *testing.T, folder string) {
 
 func TestASnapshotThatMayBeAnOldSalvageIsNotTakenForTheWholeModel(t *testing.T) {
 	path := exportOf(t, 1, items)
-	asEarlierRelease(t, path)
+	asEarlierFreshet(t, path)
 	for others, refused := range map[Others]bool{Auto: true, Keep: false, Delete: false} {
 		files, err := Import{Paths: []string{path}, Others: others}.survey([]client.Table{items})
 		if err == nil {
 			err = files.sources[0].verify()
 		}
-		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "earlier release") {
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "earlier version of Freshet") {
 			t.Errorf("--others %s: %v", others, err)
 		}
 	}

@@ -170,7 +170,7 @@ func (m Import) checkDeletes(ctx context.Context, files *contents) error {
 			return err
 		})
 	case m.Redelete:
-		return fmt.Errorf("%s is no salvage, or is from a release that recorded no deletes: give a folder that this release's `freshet salvage` wrote", m.Paths[0])
+		return fmt.Errorf("%s is no salvage, or is from a version of Freshet that recorded no deletes: give a folder that this version's `freshet salvage` wrote", m.Paths[0])
 	}
 	return nil
 }

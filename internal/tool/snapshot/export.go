@@ -190,7 +190,7 @@ func (e Export) inherit(name string, from uint64) (piece Piece, usable bool, _ e
 	if err != nil || json.Unmarshal([]byte(header.Metadata[pieceKey]), &piece) != nil {
 		return piece, false, nil
 	}
-	// A file of an earlier release has no checksum of its header, so it is never inherited.
+	// A file of an earlier version of Freshet has no checksum of its header, so it is never inherited.
 	sum, summed := header.Metadata[headerChecksumKey]
 	switch {
 	case summed && sum != headerChecksum(header):

@@ -153,7 +153,7 @@ func (e *Exported) Read(table client.Table, piece Piece) (_ []Part, err error) {
 		return nil, err
 	}
 	if s.header.Metadata[headerChecksumKey] == "" {
-		return nil, errors.New("it is from an earlier release, which wrote exports and salvages alike, so it may lack rows: import it by itself")
+		return nil, errors.New("it is from an earlier version of Freshet, which wrote exports and salvages alike, so it may lack rows: import it by itself")
 	}
 	_, err = Import{}.findBlocks([]*source{s}, map[string]client.Table{table.Name: table})
 	if err := cmp.Or(s.verify(), err); err != nil {

@@ -24,7 +24,7 @@ import (
 //
 // Python's freshet/torch/layout.py keeps the same rows, with the same digests.
 const (
-	// layoutID has the layout of layer 0, alone. An earlier release's load_dense checks nothing
+	// layoutID has the layout of layer 0, alone. An earlier Freshet's load_dense checks nothing
 	// unless this row is for as many weights, so it is brought up to date before each layer 0.
 	layoutID = 1<<63 - 1
 	// historyID has all the layouts, once there have been several. A layout is in it before it leaves layoutID.
@@ -94,7 +94,7 @@ func readLayouts(ctx context.Context, origin *client.Origin, table client.Table)
 	return layoutList{decodeLayouts(table.Format, current), decodeLayouts(table.Format, history)}, err
 }
 
-// all joins the rows. If they disagree, an earlier release has written the current one since.
+// all joins the rows. If they disagree, an earlier version of Freshet has written the current one since.
 func (list layoutList) all() []moduleLayout {
 	if len(list.current) == 0 {
 		return nil

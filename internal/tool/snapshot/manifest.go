@@ -16,19 +16,19 @@ import (
 const (
 	manifestName = "manifest.json"
 	suffix       = ".safetensors"
-	// A salvage has a layout of its own, so that no earlier release imports it as the whole model.
+	// A salvage has a layout of its own, so that no earlier version of Freshet imports it as the whole model.
 	layout, salvageLayout = 1, 2
 
 	// The keys of an exported file's metadata.
 	pieceKey    = "freshet.piece"
 	checksumKey = "freshet.xxh3." // and a tensor's name
-	// headerChecksumKey covers the rest of the header. Files of earlier releases lack it.
+	// headerChecksumKey covers the rest of the header. Files of earlier versions of Freshet lack it.
 	headerChecksumKey = "freshet.header.xxh3"
 	// roundedKey is present if the table's precision was not exact.
 	roundedKey = "freshet.rounded"
 	// layoutKey, and a tensor's name, gives the layout under which a layer 0 was sealed.
 	layoutKey = "freshet.layout."
-	// pagesKey gives each page's first key and version, as FROM:VERSION with spaces between, if the versions differ. Earlier releases left it out.
+	// pagesKey gives each page's first key and version, as FROM:VERSION with spaces between, if the versions differ. Earlier versions of Freshet left it out.
 	pagesKey = "freshet.pages"
 	// salvagedKey is present if the rows were read from data folders.
 	salvagedKey = "freshet.salvaged"
@@ -56,7 +56,7 @@ type Piece struct {
 	// Each row is in the state that it had at some version from First to Last.
 	First uint64 `json:"first_version,string"`
 	Last  uint64 `json:"last_version,string"`
-	// Terms has the last terms up to Last, as ID:AFTER with spaces between. Earlier releases did not record them.
+	// Terms has the last terms up to Last, as ID:AFTER with spaces between. Earlier versions of Freshet did not record them.
 	Terms string `json:"terms,omitempty"`
 	// From is where in the partition's listing it begins. Next is where that goes on, or zero if this is its last piece.
 	From uint64 `json:"from,string"`
@@ -107,7 +107,7 @@ func parseManifest(text []byte) (*Manifest, error) {
 		return nil, errors.New("it is not the manifest of an export: if another program wrote it, name the safetensors files or their index")
 	}
 	if m.Layout != layout && m.Layout != salvageLayout {
-		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d and %d: use the release that wrote it", m.Layout, layout, salvageLayout)
+		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d and %d: use the version of Freshet that wrote it", m.Layout, layout, salvageLayout)
 	}
 	if (m.Layout == salvageLayout) != (m.Salvage != nil) || m.Salvage != nil && len(m.Salvage.Partitions) != max(m.Partitions, 1) {
 		return nil, fmt.Errorf("its layout is %d, which does not fit what it says of a salvage: copy the file again", m.Layout)

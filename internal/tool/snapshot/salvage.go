@@ -27,11 +27,11 @@ import (
 type Salvage struct {
 	ClusterID  clusterid.ID        `json:"cluster_id"`
 	Partitions []SalvagedPartition `json:"partitions"`
-	// HasDeletes says that each table has a file of Deletes for each partition. An earlier release wrote none.
+	// HasDeletes says that each table has a file of Deletes for each partition. An earlier version of Freshet wrote none.
 	HasDeletes bool `json:"has_deletes,omitempty"`
 	// HasExport says that an export was among the copies, and that each of those files has another beside it for Deletes.Exported.
 	HasExport bool `json:"has_export,omitempty"`
-	// HasOutlived says that each file of Deletes has one for Deletes.Outlived beside it. An earlier release wrote none that would be empty.
+	// HasOutlived says that each file of Deletes has one for Deletes.Outlived beside it. An earlier version of Freshet wrote none that would be empty.
 	HasOutlived bool `json:"has_outlived,omitempty"`
 	// TakeDeletes is for Export, which calls it once it has listed those rows.
 	TakeDeletes func(table string, partition int) Deletes `json:"-"`
@@ -78,7 +78,7 @@ func (m Import) checkSalvage(files *contents) error {
 				return fmt.Errorf("%s was salvaged, and may be older than the origin's rows: import the salvage's folder, and choose tables with --table", s.path)
 			}
 			if files.whole && m.Others == Auto && s.header.Metadata[headerChecksumKey] == "" {
-				return fmt.Errorf("%s is from an earlier release, which wrote exports and salvages alike. If it is an export, add --others delete to roll back to it. "+
+				return fmt.Errorf("%s is from an earlier version of Freshet, which wrote exports and salvages alike. If it is an export, add --others delete to roll back to it. "+
 					"If it is a salvage, salvage its folders again: --others keep would delete nothing, but would write over newer rows", m.Paths[0])
 			}
 		}

@@ -54,7 +54,7 @@ def distrust(error: grpc.RpcError) -> str | None:
     if "Hostname Verification" in details:
         return (
             "its certificate names another role or region: give a Publisher origin nodes, and a Reader one region's "
-            "relays. If it is from an earlier release, run `freshet certs` again and copy the folder"
+            "relays. If it is from an earlier version of Freshet, run `freshet certs` again and copy the folder"
         )
     return None
 

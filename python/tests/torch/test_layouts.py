@@ -198,12 +198,12 @@ def expect_not_to_load(reader, table, module, other):
         raise OtherLayoutError
 
 
-def test_load_dense_takes_no_earlier_releases_import_for_the_listed_layout(publisher, reader, eventually):
+def test_load_dense_takes_no_earlier_freshets_import_for_the_listed_layout(publisher, reader, eventually):
     other = matrix(8, 4)
     mirror(publisher, "overwritten", matrix(4, 8))
     eventually(lambda: reader.lookup("overwritten", [LAYOUT_ID]).found[0])
     weights = other.weight.detach().ravel()
-    publisher.publish("overwritten", [0], weights)  # as an earlier release's import
+    publisher.publish("overwritten", [0], weights)  # as an earlier Freshet's import
     eventually(lambda: np.array_equal(reader.lookup("overwritten", [0]).weights().ravel(), weights))
     expect_not_to_load(reader, "overwritten", matrix(4, 8), other)
 

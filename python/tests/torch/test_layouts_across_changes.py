@@ -44,12 +44,12 @@ def expect_a_seal(publisher, name, module):
         raise NoSealError
 
 
-def test_an_earlier_releases_ranker_refuses_another_shape_after_a_resize(publisher):
+def test_an_earlier_freshets_ranker_refuses_another_shape_after_a_resize(publisher):
     for rows in (4, 8):
         freshet.torch.attach(publisher, [], {"resized": nn.Linear(8, rows, bias=False)}).close()
     theirs = publisher._read(publisher.table("resized"), LAYOUT_ID, lambda: True) > 0.5
     ours = Layout(nn.Linear(4, 16, bias=False))._bits()
-    if not np.array_equal(theirs[:64], ours[:64]) or np.array_equal(theirs, ours):  # that release's whole check
+    if not np.array_equal(theirs[:64], ours[:64]) or np.array_equal(theirs, ours):  # that version's whole check
         raise NoCheckError
 
 
@@ -62,7 +62,7 @@ def read(publisher, table, id):
 
 
 def is_described(publisher, table, module):
-    """Only then does an earlier release's ranker take this module, and refuse every other of its size."""
+    """Only then does an earlier Freshet's ranker take this module, and refuse every other of its size."""
     return np.array_equal(read(publisher, table, LAYOUT_ID), Layout(module)._bits())
 
 
@@ -98,7 +98,7 @@ def test_the_described_layout_follows_resizes_and_a_rollback(cluster, publisher,
     assert len(read(publisher, way, HISTORY_ID)) == 3 * 128
 
 
-def test_a_list_that_an_earlier_release_kept_in_one_row_is_moved(publisher, way, write):
+def test_a_list_that_an_earlier_freshet_kept_in_one_row_is_moved(publisher, way, write):
     table, modules = f"listed_{way}", [matrix(4, 8), matrix(8, 8)]
     publisher.publish(table, [LAYOUT_ID], np.concatenate([Layout(module)._bits() for module in modules]).astype("f"))
     write(table, modules[1])
@@ -138,7 +138,7 @@ def test_a_ranker_loads_the_old_weights_until_those_of_a_new_size_come(publisher
 
 def test_a_mirror_seals_the_tower_that_the_cluster_already_has(publisher):
     tower = nn.Linear(8, 4, bias=False)
-    publisher.publish("frozen", [0], tower.weight.detach().ravel())  # as an earlier release's mirror
+    publisher.publish("frozen", [0], tower.weight.detach().ravel())  # as an earlier Freshet's mirror
     freshet.torch.attach(publisher, [], {"frozen": tower}, initial=False).close()
     expect_a_seal(publisher, "frozen", tower)
 
@@ -161,9 +161,9 @@ def test_a_mirror_replaces_other_weights_that_the_cluster_has(publisher):
     assert len(seals_in(read(publisher, "foreign", seals_id(table, publisher._partitions)))) == 1
 
 
-def test_a_rollback_to_an_earlier_releases_export_seals_its_tower(cluster, publisher, tmp_path):
+def test_a_rollback_to_an_earlier_freshets_export_seals_its_tower(cluster, publisher, tmp_path):
     tower = matrix(4, 8)
-    publisher.submit_batch(Layout(tower).row(publisher.table("exported"))).wait()  # as an earlier release's mirror
+    publisher.submit_batch(Layout(tower).row(publisher.table("exported"))).wait()  # as an earlier Freshet's mirror
     publisher.publish("exported", [0], tower.weight.detach().ravel())
     run(cluster, "export", "--table=exported", tmp_path / "saved")
     freshet.torch.attach(publisher, [], {"exported": matrix(4, 8)}).close()

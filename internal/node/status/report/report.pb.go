@@ -29,7 +29,7 @@ const (
 type Keeping int32
 
 const (
-	// It has no sign of a loss, or its release does not say.
+	// It has no sign of a loss, or its software does not say.
 	Keeping_KEEPING_UNSPECIFIED Keeping = 0
 	Keeping_KEEPING_DONE        Keeping = 1
 	Keeping_KEEPING_UNFINISHED  Keeping = 2
@@ -413,7 +413,7 @@ type ReportResponse struct {
 	SilentRelays []*Relay `protobuf:"bytes,4,rep,name=silent_relays,json=silentRelays,proto3" json:"silent_relays,omitempty"`
 	// For how many tenths of a second the node has been listening.
 	Uptime int32 `protobuf:"zigzag32,5,opt,name=uptime,proto3" json:"uptime,omitempty"`
-	// Absent if the node's release has no cluster ids.
+	// Absent if the node's software has no cluster ids.
 	Enrolment *Enrolment `protobuf:"bytes,40,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
 	// The tables in the node's file.
 	Tables []*Table `protobuf:"bytes,60,rep,name=tables,proto3" json:"tables,omitempty"`
@@ -874,7 +874,7 @@ type Group struct {
 	UnfedRelays []string `protobuf:"bytes,63,rep,name=unfed_relays,json=unfedRelays,proto3" json:"unfed_relays,omitempty"`
 	// For each folder in which the node has set rows of the group aside: where it is, and what to do.
 	SetAside []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	// The node is no member, and reports the group only for those folders. It also says so in waiting, for an earlier release.
+	// The node is no member, and reports the group only for those folders. It also says so in waiting, for an earlier version of Freshet.
 	Seatless      bool `protobuf:"varint,43,opt,name=seatless,proto3" json:"seatless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

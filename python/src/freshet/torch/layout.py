@@ -24,7 +24,7 @@ from freshet.table import Precision, Table
 from freshet.torch.rounding import check_rounding
 
 #: The id of the row that has the layout of a dense table's row 0. That takes 128 weights, which are 0 or 1 so that any
-#: format holds them: the 64 bits of row 0's length, and then the 64 of the layout's digest. An earlier release's
+#: format holds them: the 64 bits of row 0's length, and then the 64 of the layout's digest. An earlier Freshet's
 #: load_dense checks nothing unless this row is for as many weights, so it is brought up to date before each row 0.
 LAYOUT_ID = 2**63 - 1
 #: The id of the row that lists all the layouts of a table, once it has had several. A layout is in it before it leaves
@@ -162,7 +162,7 @@ def _listed(row: NDArray[np.float32] | None) -> NDArray[np.bool_]:
 
 
 def whole_list(current: NDArray[np.float32] | None, history: NDArray[np.float32] | None) -> NDArray[np.float32]:
-    """Joins the rows LAYOUT_ID and HISTORY_ID. If they disagree, an earlier release has written the first since."""
+    """Joins the rows LAYOUT_ID and HISTORY_ID. If they disagree, an earlier Freshet has written the first since."""
     entries = [*_listed(history), *_listed(current)] if len(_listed(current)) else []
     by_length = {entry[:64].tobytes(): entry for entry in entries}
     return np.array(list(by_length.values()), np.float32).ravel()
