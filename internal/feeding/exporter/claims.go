@@ -42,8 +42,8 @@ type testifier struct {
 	listed bool
 	// firstHeard is when the connection's first claims came.
 	firstHeard time.Duration
-	// lacked is the claims whose rows the relay is about to be told to set aside.
-	lacked []*wire.Claim
+	// lost is the claims whose rows the relay is about to be told to set aside.
+	lost []*wire.Claim
 	// wanted says that the relay is about to be asked for its claims. open is the question that it has yet
 	// to answer, if any, and answered the last that it did, at answeredAt.
 	wanted     bool
@@ -82,8 +82,8 @@ func (n *Node) claimHooks() replica.PeerHooks {
 		WriteHeader: func(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {
 			t.mu.Lock()
 			relay := t.byPeer[peer]
-			if relay != nil && relay.lacked != nil && frame.Ping != 0 {
-				frame.Claims, relay.lacked = &wire.Claims{Claims: relay.lacked}, nil
+			if relay != nil && relay.lost != nil && frame.Ping != 0 {
+				frame.Claims, relay.lost = &wire.Claims{Claims: relay.lost}, nil
 			}
 			t.mu.Unlock()
 			peer.WriteSeals(turn, frame, n.sealsFor(peer))
@@ -227,8 +227,8 @@ func (n *Node) writeQuestion(now time.Duration, peer *replica.Peer, frame *wire.
 func (n *Node) AskToSetAside(group int, held Testimony) {
 	n.eachTestifier(func(name string, relay *testifier) {
 		asked := func(claim *wire.Claim) bool { return int(claim.Group) == group && claim.Term == held.Term }
-		if name == held.Relay && !slices.ContainsFunc(relay.lacked, asked) {
-			relay.lacked = append(relay.lacked, &wire.Claim{Group: uint32(group), Term: held.Term})
+		if name == held.Relay && !slices.ContainsFunc(relay.lost, asked) {
+			relay.lost = append(relay.lost, &wire.Claim{Group: uint32(group), Term: held.Term})
 		}
 	})
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/paged"
 )
 
-// lack is a row whose newest value the receiver does not have.
-type lack struct {
+// pendingRow is a row whose newest value the receiver does not have.
+type pendingRow struct {
 	ref priority.Ref
 	// floor: the receiver holds this row's changes up to this version.
 	floor row.Version
@@ -33,7 +33,7 @@ type lack struct {
 
 func parityOfRef(ref priority.Ref) uint8 { return uint8(bits.OnesCount32(ref.Table^ref.Slot) % 2) }
 
-func (l *lack) currentParity() uint8 {
+func (l *pendingRow) currentParity() uint8 {
 	return uint8(bits.OnesCount64(uint64(l.floor)^uint64(l.counted)) % 2)
 }
 
@@ -42,8 +42,8 @@ func (l *lack) currentParity() uint8 {
 type backlog struct {
 	// byTable has a map for each slotsInMap slots of each table.
 	byTable [][]ticketMap
-	lacks   paged.Array[lack] // by ticket
-	// importances is the sum of what the trainer gave a row's lacked changes. It is empty until the trainer gives any.
+	entries paged.Array[pendingRow] // by ticket
+	// importances is the sum of what the trainer gave a row's pending changes. It is empty until the trainer gives any.
 	importances paged.Array[float32]
 	tickets     tickets
 	floors      frontier.Floors
@@ -67,10 +67,10 @@ func (b *backlog) mapOf(ref priority.Ref) *ticketMap {
 	return &b.byTable[ref.Table][ref.Slot/slotsInMap]
 }
 
-func (b *backlog) at(ticket priority.Ticket) *lack { return b.lacks.At(uint32(ticket)) }
+func (b *backlog) at(ticket priority.Ticket) *pendingRow { return b.entries.At(uint32(ticket)) }
 
 // checked returns a copy of an entry. If a bit of its floor has flipped, that is zero.
-func (b *backlog) checked(ticket priority.Ticket) lack {
+func (b *backlog) checked(ticket priority.Ticket) pendingRow {
 	entry := *b.at(ticket)
 	if entry.refParity != parityOfRef(entry.ref) {
 		b.damaged = true
@@ -92,7 +92,7 @@ func (b *backlog) recountFloors() {
 }
 
 // put stores an entry, and counts its floor.
-func (b *backlog) put(ticket priority.Ticket, entry lack) {
+func (b *backlog) put(ticket priority.Ticket, entry pendingRow) {
 	entry.counted = b.floors.Add(entry.floor)
 	entry.parity, entry.refParity = entry.currentParity(), parityOfRef(entry.ref)
 	*b.at(ticket) = entry
@@ -144,8 +144,8 @@ func (b *backlog) has(ticket priority.Ticket) bool {
 
 // from yields the entries from a ticket on. The loop's body may change the backlog.
 // Only a caller that stops early may use it under the copy's lock; see walk.go.
-func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
-	return func(yield func(priority.Ticket, lack) bool) {
+func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, pendingRow] {
+	return func(yield func(priority.Ticket, pendingRow) bool) {
 		for ticket := first; ticket < b.tickets.end(); ticket++ {
 			if b.has(ticket) && !yield(ticket, b.checked(ticket)) {
 				return
@@ -154,7 +154,7 @@ func (b *backlog) from(first priority.Ticket) iter.Seq2[priority.Ticket, lack] {
 	}
 }
 
-func (b *backlog) add(entry lack) priority.Ticket {
+func (b *backlog) add(entry pendingRow) priority.Ticket {
 	ticket := b.tickets.take()
 	b.put(ticket, entry)
 	for int(entry.ref.Table) >= len(b.byTable) {
@@ -198,6 +198,6 @@ func (b *backlog) remove(ticket priority.Ticket) {
 
 // trim frees the memory of tickets from end on.
 func (b *backlog) trim(end priority.Ticket) {
-	b.lacks.Trim(uint32(end))
+	b.entries.Trim(uint32(end))
 	b.importances.Trim(uint32(end))
 }

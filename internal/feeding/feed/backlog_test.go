@@ -20,7 +20,7 @@ func TestABacklogFindsItsRowsAsItGrowsAndShrinks(t *testing.T) {
 				t.Fatalf("found %v as %d (%t), want %d (%t)", ref, ticket, found, wanted, waiting)
 			}
 			if add := random.Float64() < addChance; add && !found {
-				want[ref] = b.add(lack{ref: ref})
+				want[ref] = b.add(pendingRow{ref: ref})
 			} else if !add && found {
 				b.remove(ticket)
 				delete(want, ref)
@@ -43,7 +43,7 @@ func TestABacklogThatNeverEmptiesGivesBackWhatALoadNeeded(t *testing.T) {
 	var b backlog
 	var waiting []priority.Ticket
 	for slot := range uint32(load) {
-		waiting = append(waiting, b.add(lack{ref: priority.Ref{Slot: slot}}))
+		waiting = append(waiting, b.add(pendingRow{ref: priority.Ref{Slot: slot}}))
 	}
 	slices.Reverse(waiting[load/2:])
 	for slot := uint32(load); slot < 2*load; slot++ {
@@ -51,7 +51,7 @@ func TestABacklogThatNeverEmptiesGivesBackWhatALoadNeeded(t *testing.T) {
 			b.remove(waiting[0])
 			waiting = waiting[1:]
 		}
-		waiting = append(waiting, b.add(lack{ref: priority.Ref{Slot: slot}}))
+		waiting = append(waiting, b.add(pendingRow{ref: priority.Ref{Slot: slot}}))
 	}
 	if end, cells := b.tickets.end(), len(b.byTable[0][0].cells); end > 2*steady || cells > 4*(steady+spareCells+1) {
 		t.Errorf("%d waiting rows take %d tickets and %d cells", b.rows, end, cells)

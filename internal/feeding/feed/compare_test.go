@@ -198,7 +198,7 @@ func TestAComparisonOfChosenKeysTakesBoundedStepsAndMissesNoRow(t *testing.T) {
 	if atSender, atReceiver := p.mostRowsCompared(p.to.Subscribe()); max(atSender, atReceiver) > 2*maxDigestRows {
 		t.Errorf("one message had the sender read %d rows, and the receiver %d", atSender, atReceiver)
 	}
-	if lacked, _ := p.feed.Backlog(); lacked != rows/1000+1 {
-		t.Errorf("it found %d of the %d rows that the receiver lacks", lacked, rows/1000+1)
+	if pending, _ := p.feed.Backlog(); pending != rows/1000+1 {
+		t.Errorf("it found %d of the %d rows that the receiver lacks", pending, rows/1000+1)
 	}
 }

@@ -62,13 +62,13 @@ func (f *Feed) born(floor row.Version) time.Duration {
 	return f.hints.AsOf(floor)
 }
 
-// LackedSince returns when the deadlines of the oldest waiting row began, or frontier.Never.
-func (f *Feed) LackedSince() time.Duration { return f.born(f.backlog.floors.Lowest(f.spill.lowest())) }
+// PendingSince returns when the deadlines of the oldest waiting row began, or frontier.Never.
+func (f *Feed) PendingSince() time.Duration { return f.born(f.backlog.floors.Lowest(f.spill.lowest())) }
 
 // requeue ends a standby, and begins to queue the backlog. A feed that was not on standby goes through its rows again only if
 // the new session's hints are the first to date them. wasDated says that our marks or the last hints dated the oldest.
 func (f *Feed) requeue(now time.Duration, wasDated bool) {
-	if f.standby || !wasDated && f.LackedSince() != frontier.Never {
+	if f.standby || !wasDated && f.PendingSince() != frontier.Never {
 		f.queuesAll = f.standby || f.queuesAll && f.walks.queuing.running()
 		f.walks.queuing.begin(&f.backlog)
 	}

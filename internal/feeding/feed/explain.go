@@ -6,8 +6,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// Lacks reports whether the receiver is believed to lack a row, and when its deadlines began, which may be frontier.Never.
-func (f *Feed) Lacks(id row.Table, key row.Key) (since time.Duration, lacks bool) {
+// IsPending reports whether the receiver is believed to lack a row, and when its deadlines began, which may be frontier.Never.
+func (f *Feed) IsPending(id row.Table, key row.Key) (since time.Duration, pending bool) {
 	table := f.partition.Rows.Existing(id)
 	if table == nil {
 		return 0, false
@@ -16,6 +16,6 @@ func (f *Feed) Lacks(id row.Table, key row.Key) (since time.Duration, lacks bool
 	if !present {
 		return 0, false
 	}
-	entry, lacks := f.lacking(refOf(table, slot))
-	return f.born(entry.floor), lacks
+	entry, pending := f.findPending(refOf(table, slot))
+	return f.born(entry.floor), pending
 }

@@ -112,7 +112,7 @@ func (f *Feed) continueImitating(now time.Duration, left *work) {
 		}
 		*left -= changeWork
 		// A row that has changed since this feed began has an entry already, which knows nothing of the earlier change.
-		if own, lacked := f.lacking(entry.ref); lacked && own.floor <= entry.floor || !f.admits(entry.ref, entry.floor) {
+		if own, pending := f.findPending(entry.ref); pending && own.floor <= entry.floor || !f.admits(entry.ref, entry.floor) {
 			continue
 		}
 		f.forget(entry.ref)
@@ -128,7 +128,7 @@ func (f *Feed) continueImitating(now time.Duration, left *work) {
 }
 
 // adopt adds an entry that was made elsewhere, and shares its base. It does not queue the row.
-func (f *Feed) adopt(entry lack) priority.Ticket {
+func (f *Feed) adopt(entry pendingRow) priority.Ticket {
 	if entry.base != 0 && !f.partition.bases.retain(entry.ref.Table, entry.base) {
 		entry.base = 0
 	}
@@ -145,7 +145,7 @@ type closedBacklog struct {
 func (f *Feed) Close() {
 	p := f.partition
 	if f.delta {
-		closed := &closedBacklog{backlog: backlog{lacks: f.backlog.lacks, tickets: f.backlog.tickets}}
+		closed := &closedBacklog{backlog: backlog{entries: f.backlog.entries, tickets: f.backlog.tickets}}
 		closed.releasing.begin(&closed.backlog)
 		p.closed = append(p.closed, closed)
 		left := p.step
@@ -201,7 +201,7 @@ func (f *Feed) forgetAll() {
 	f.layers, f.walks, f.imitated = layerQueue{}, walks{}, nil
 }
 
-func (f *Feed) add(entry lack) priority.Ticket {
+func (f *Feed) add(entry pendingRow) priority.Ticket {
 	ticket := f.backlog.add(entry)
 	f.reserve(ticket)
 	if f.partition.table(entry.ref).ID().Dense() {
@@ -270,7 +270,7 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	// is 100. Then relay B takes over this feed, with frontier 60. If the entry held nothing above 60, B's
 	// comparison would match and the floor would stay: B would be promised 100 while it lacks the change
 	// at 80. Since the entry says 100, the digests differ, and the floor is worked out again from B's frontier.
-	f.enter(now, lack{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
+	f.enter(now, pendingRow{ref: ref, floor: floor, held: floor, heldDeleted: held.deleted})
 }
 
 // noteAhead remembers no more rows than the feed has room for, since only the receiver says that they exist.
@@ -287,7 +287,7 @@ func (f *Feed) noteAhead(name rowName, version row.Version) {
 }
 
 // enter adds and queues a row that has no base.
-func (f *Feed) enter(now time.Duration, entry lack) {
+func (f *Feed) enter(now time.Duration, entry pendingRow) {
 	table := f.partition.table(entry.ref).ID()
 	item := priority.Item{Ref: entry.ref, Born: f.born(entry.floor), Bytes: f.bytesWithoutBase(table, f.partition.row(entry.ref))}
 	f.schedule(now, f.add(entry), item)

@@ -10,15 +10,15 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
-// lackedBelow counts the rows of which the receiver lacks a change up to a version.
-func (p deltaPair) lackedBelow(version row.Version) (lacked int) {
+// pendingBelow counts the rows of which the receiver lacks a change up to a version.
+func (p deltaPair) pendingBelow(version row.Version) (pending int) {
 	sent := p.from.Rows.Table(deltaTable)
 	for slot := range sent.Scan(row.Range{}.Keys()) {
 		if want := sent.Row(slot); want.Version <= version && p.to.Rows.Get(p.to.Rows.Table(deltaTable), want.Key).Version < want.Version {
-			lacked++
+			pending++
 		}
 	}
-	return lacked
+	return pending
 }
 
 // The flips come once the opening comparison is over, so that only the belief says what is left to send.
@@ -67,8 +67,8 @@ func TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired(t *testing.T) {
 							_ = sender.HandleDifferences(0, reply)
 						}
 					}
-					if lacked := p.lackedBelow(p.feed.Frontier()); lacked > 0 {
-						t.Fatalf("the frontier has passed %d rows that were not sent", lacked)
+					if pending := p.pendingBelow(p.feed.Frontier()); pending > 0 {
+						t.Fatalf("the frontier has passed %d rows that were not sent", pending)
 					}
 					if p.from.Step(0); sender.Idle() || p.from.Rows.Damaged() {
 						return
@@ -90,7 +90,7 @@ func TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired(t *testing.T) {
 				p.from.DiscardDamaged()
 				p.session(newest)
 			}
-			if p.from.Step(0); p.from.Rows.Damaged() || p.feed.Frontier() != p.from.Rows.Frontier || p.lackedBelow(math.MaxUint64) > 0 {
+			if p.from.Step(0); p.from.Rows.Damaged() || p.feed.Frontier() != p.from.Rows.Frontier || p.pendingBelow(math.MaxUint64) > 0 {
 				t.Errorf("the frontier stays at %d of %d", p.feed.Frontier(), p.from.Rows.Frontier)
 			}
 		})

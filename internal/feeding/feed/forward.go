@@ -60,7 +60,7 @@ const (
 func (s *Sender) Forwarding() bool { return s.forwarding == forwarding }
 
 // CatchingUp reports whether the session has raw rows to send, and will forward blocks once it has sent them all.
-func (s *Sender) CatchingUp() bool { return s.forwarding == catchingUp && s.feed.lacksRows() }
+func (s *Sender) CatchingUp() bool { return s.forwarding == catchingUp && s.feed.hasPendingRows() }
 
 // OwesRows reports whether a turn for rows should find something to send. Spilled rows
 // do not count while a layer is as old as they are: with no room, unspill has them wait for it.
@@ -69,13 +69,13 @@ func (s *Sender) OwesRows() bool {
 	return f.backlog.rows > f.layers.len() || f.spill.rows > 0 && f.backlog.floors.Below(f.spill.lowest()+1) == 0
 }
 
-// lacksRows reports whether the backlog has anything but dense layers.
-func (f *Feed) lacksRows() bool { return f.backlog.rows+f.spill.rows > f.layers.len() }
+// hasPendingRows reports whether the backlog has anything but dense layers.
+func (f *Feed) hasPendingRows() bool { return f.backlog.rows+f.spill.rows > f.layers.len() }
 
 // chooseForwarding begins a run of forwarding, if the receiver has caught up.
 func (s *Sender) chooseForwarding(now time.Duration) {
 	f := s.feed
-	if s.forwarding == catchingUp && !f.lacksRows() && s.state != Checking && !s.opening.filling() && now >= s.retryAt {
+	if s.forwarding == catchingUp && !f.hasPendingRows() && s.state != Checking && !s.opening.filling() && now >= s.retryAt {
 		log := &f.partition.log
 		s.forwarding = forwarding
 		s.cursor = cursor{began: log.end(), beganAt: now, unacknowledged: log.end(), next: log.end()}
@@ -109,7 +109,7 @@ func (f *Feed) recordBlock(now time.Duration, block loggedBlock) {
 			continue // its tombstone was dropped, so the session is BelowHorizon
 		}
 		ref := refOf(block.table, slot)
-		if entry, lacked := f.lacking(ref); !lacked || entry.floor > floor {
+		if entry, pending := f.findPending(ref); !pending || entry.floor > floor {
 			f.believe(now, ref, holding{}, floor)
 		}
 	}
@@ -118,7 +118,7 @@ func (f *Feed) recordBlock(now time.Duration, block loggedBlock) {
 // HasOnlyBlocks reports whether the session has logged blocks to send, and nothing else.
 // Like AppendBlocks, it changes nothing but the session, and so may run while others read the partition.
 func (s *Sender) HasOnlyBlocks(restored bool) bool {
-	return s.hasBlocksToSend() && s.lacksOnlyBlocks() && !s.Auditing() && !s.HasNews(restored)
+	return s.hasBlocksToSend() && s.onlyBlocksPending() && !s.Auditing() && !s.HasNews(restored)
 }
 
 // AppendBlocks appends about a message's worth of the blocks that the receiver has not been sent.
@@ -187,7 +187,7 @@ func (s *Sender) hasCaughtUp(restored bool) (drained, sinceRestored bool) {
 		return s.Idle(), restored && s.Idle()
 	}
 	at := &s.cursor
-	if s.lacksOnlyBlocks() {
+	if s.onlyBlocksPending() {
 		end := s.feed.partition.log.end()
 		if at.drainedAt == 0 {
 			at.drainedAt = end

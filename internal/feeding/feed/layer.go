@@ -130,13 +130,13 @@ func (s *Sender) RowDemand(now time.Duration) priority.Demand {
 	f := s.feed
 	pacer, paces := f.queue.(priority.Pacer)
 	switch {
-	case !f.lacksRows() || f.policy == priority.TopK: // which has no deadlines
+	case !f.hasPendingRows() || f.policy == priority.TopK: // which has no deadlines
 		return priority.Demand{}
 	case paces:
 		return pacer.Demand(now)
 	}
 	_, bytes := f.Backlog()
-	return f.partition.planner.Demand(f.LackedSince(), max(bytes-f.layers.bytes, 1))
+	return f.partition.planner.Demand(f.PendingSince(), max(bytes-f.layers.bytes, 1))
 }
 
 // NextPiece returns the next piece of a dense layer. HasLayer must be true.

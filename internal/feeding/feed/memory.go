@@ -32,7 +32,7 @@ const (
 
 	// entryBytes is the most that a waiting row takes in one feed, with the collector's tenth.
 	// A follower is charged for a place in a queue too, since it may come to lead.
-	entryBytes                  = (int64(unsafe.Sizeof(lack{})) + importanceBytes + queueBytes + mapBytes) * 11 / 10
+	entryBytes                  = (int64(unsafe.Sizeof(pendingRow{})) + importanceBytes + queueBytes + mapBytes) * 11 / 10
 	importanceBytes, queueBytes = 4, 48
 	// mapBytes is a row's part of a ticketMap and of the one that it replaced.
 	mapBytes = 28
@@ -148,7 +148,7 @@ func (p *Partition) dropBase(ref priority.Ref, name base) {
 }
 
 // Settle gives back the room that has fallen out of use. Call it now and then. If
-// room is short, rows that have been lacked since before overdue give way to newer ones.
+// room is short, rows that have been pending since before overdue give way to newer ones.
 func (p *Partition) Settle(overdue row.Version) {
 	p.overdue = overdue
 	p.shed()
@@ -158,7 +158,7 @@ func (p *Partition) Settle(overdue row.Version) {
 		used += int64(f.reserved)*entryBytes + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()
 	}
 	for _, closed := range p.closed {
-		used += int64(closed.backlog.tickets.end()) * int64(unsafe.Sizeof(lack{}))
+		used += int64(closed.backlog.tickets.end()) * int64(unsafe.Sizeof(pendingRow{}))
 	}
 	rows, _, bytes := p.Rows.Size()
 	p.account.set(used, max(bytes, int64(rows)*leastRowBytes))

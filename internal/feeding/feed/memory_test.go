@@ -55,8 +55,8 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 	if grown := weigh(p.from) - before; grown > limit || grown < limit/2 {
 		t.Errorf("feeds took %d bytes, with a limit of %d", grown, limit)
 	}
-	if lacked, _ := p.feed.Backlog(); lacked != rows || p.feed.Spilled() == 0 || p.feed.Frontier() != 1 {
-		t.Errorf("%d rows are lacked, %d spilled, and the frontier is %d", lacked, p.feed.Spilled(), p.feed.Frontier())
+	if pending, _ := p.feed.Backlog(); pending != rows || p.feed.Spilled() == 0 || p.feed.Frontier() != 1 {
+		t.Errorf("%d rows are pending, %d spilled, and the frontier is %d", pending, p.feed.Spilled(), p.feed.Frontier())
 	}
 	for _, feed := range cut {
 		feed.Close()

@@ -68,7 +68,7 @@ func (f *Feed) prefetchWrites(table *rowset.Table, slots []store.Slot) (made int
 }
 
 func (f *Feed) prefetchEntry(ticket priority.Ticket) {
-	f.backlog.lacks.Prefetch(uint32(ticket))
+	f.backlog.entries.Prefetch(uint32(ticket))
 	if !f.standby {
 		f.queue.Prefetch(ticket)
 	}
@@ -82,14 +82,14 @@ func (f *Feed) prefetchBases(table *rowset.Table, slots []store.Slot, whole bool
 	}
 }
 
-// prefetchLacks asks for the entries of those of some rows that are waiting.
-func (f *Feed) prefetchLacks(table *rowset.Table, slots []store.Slot) {
+// prefetchPending asks for the entries of those of some rows that are waiting.
+func (f *Feed) prefetchPending(table *rowset.Table, slots []store.Slot) {
 	if f.backlog.rows <= cachedRows {
 		return
 	}
 	for _, slot := range slots {
 		if ticket, waiting := f.backlog.find(refOf(table, slot)); waiting {
-			f.backlog.lacks.Prefetch(uint32(ticket))
+			f.backlog.entries.Prefetch(uint32(ticket))
 		}
 	}
 }
@@ -118,13 +118,13 @@ func (s *Sender) PrefetchReads(id row.Table, firsts []row.Key) {
 	}
 }
 
-func (f *Feed) prefetchForSending(entry lack) {
+func (f *Feed) prefetchForSending(entry pendingRow) {
 	f.partition.table(entry.ref).PrefetchRow(store.Slot(entry.ref.Slot), true)
 	f.partition.bases.prefetch(entry.ref.Table, entry.base, true)
 	f.backlog.prefetch(entry.ref)
 }
 
-func (f *Feed) prefetchForSaving(entry *lack) {
+func (f *Feed) prefetchForSaving(entry *pendingRow) {
 	f.partition.table(entry.ref).PrefetchRow(store.Slot(entry.ref.Slot), false)
 	f.backlog.prefetch(entry.ref)
 	// Most bases are shared, and go with the first feed.

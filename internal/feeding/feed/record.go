@@ -56,7 +56,7 @@ func (f *Feed) record(c *change) {
 			f.spill.add(c.ref, f.partition.Rows.Frontier, f.spilledBytes(c.ref))
 			return
 		}
-		ticket = f.add(f.firstLack(c, ahead))
+		ticket = f.add(f.newPendingRow(c, ahead))
 		if c.table.Dense() {
 			f.rememberLayer(c.ref, c.old)
 		}
@@ -76,9 +76,9 @@ func (f *Feed) record(c *change) {
 	f.schedule(c.Now, ticket, item)
 }
 
-// firstLack is the entry for a change to a row that the receiver did not lack. ahead is from Feed.ahead, or zero.
-func (f *Feed) firstLack(c *change, ahead row.Version) lack {
-	entry := lack{
+// newPendingRow is the entry for a change to a row that the receiver did not lack. ahead is from Feed.ahead, or zero.
+func (f *Feed) newPendingRow(c *change, ahead row.Version) pendingRow {
+	entry := pendingRow{
 		ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
 		bytes: uint32(rawBytes(c.new)),
 	}

@@ -71,7 +71,7 @@ type Pace struct {
 // every table with a change up to its frontier: a copy takes on each table that its own sender compares.
 func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
-	wasDated := f.LackedSince() != frontier.Never
+	wasDated := f.PendingSince() != frontier.Never
 	f.ahead, f.hints = nil, hintsOf(now, request)
 	f.claimed, f.unknownKeysUpTo = frontier.NewFloor(theirs), max(f.unknownKeysUpTo, theirs)
 	f.catchUp(theirs)
@@ -283,10 +283,10 @@ func (s *Sender) RepeatMarks() {
 }
 
 // Idle reports whether the receiver has been sent all that this copy holds.
-func (s *Sender) Idle() bool { return s.lacksOnlyBlocks() && !s.hasBlocksToSend() }
+func (s *Sender) Idle() bool { return s.onlyBlocksPending() && !s.hasBlocksToSend() }
 
-// lacksOnlyBlocks reports whether the receiver has been sent all that this copy holds, but for what is in the log.
-func (s *Sender) lacksOnlyBlocks() bool {
+// onlyBlocksPending reports whether the receiver has been sent all that this copy holds, but for what is in the log.
+func (s *Sender) onlyBlocksPending() bool {
 	return !s.Comparing() && len(s.outbox) == 0 && len(s.transfers) == 0 && s.feed.backlog.rows+s.feed.spill.rows == 0 && !s.feed.damaged()
 }
 

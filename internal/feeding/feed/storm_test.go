@@ -123,7 +123,7 @@ func (s *storm) run(length time.Duration) {
 }
 
 func (s *storm) staleness(region *stormRegion) time.Duration {
-	return s.now - region.feed.LackedSince()
+	return s.now - region.feed.PendingSince()
 }
 
 // The limit is what a large model's default comes to for so many rows. The default's floor would hide the bug.

@@ -115,19 +115,19 @@ func (c *comparison) verified(now time.Duration, f *Feed, ref priority.Ref, curr
 		c.verification.noteTheirs(theirs, f.partition.Rows.Frontier)
 		return theirs.version <= f.partition.Rows.Frontier
 	}
-	entry, lacked := f.lacking(ref)
-	if theirs == c.holding(current) || lacked && theirs.version == 0 {
+	entry, pending := f.findPending(ref)
+	if theirs == c.holding(current) || pending && theirs.version == 0 {
 		return false // it has nothing wrong to serve
 	}
 	if !f.partition.table(ref).ID().Dense() {
 		f.delivered(now, ref, scope{}.holding(current))
 		return true
 	}
-	if lacked && theirs.version == entry.held && slices.Contains(f.heldLayers[ref], theirs) {
+	if pending && theirs.version == entry.held && slices.Contains(f.heldLayers[ref], theirs) {
 		return false
 	}
 	// A layer that holds the frontier back is under way, or is next. The version that crosses is above its floor, and so replaces theirs.
-	if lacked && !f.eager && theirs.version <= entry.floor && entry.floor <= f.sender.promised {
+	if pending && !f.eager && theirs.version <= entry.floor && entry.floor <= f.sender.promised {
 		c.verification.awaited = max(c.verification.awaited, entry.floor+1)
 		return false
 	}

@@ -57,7 +57,7 @@ func (f *Feed) states(id row.Table, keys row.Range) iter.Seq2[row.Row, row.Row] 
 		for slot := range table.Scan(keys.Keys()) {
 			present := f.partition.Rows.Read(table, slot)
 			believed := present
-			if entry, lacked := f.lacking(refOf(table, slot)); lacked && (entry.base != 0 || entry.heldDeleted) {
+			if entry, pending := f.findPending(refOf(table, slot)); pending && (entry.base != 0 || entry.heldDeleted) {
 				believed = row.Row{Key: present.Key, Version: entry.held, Value: f.partition.bases.value(table.Number, entry.base)}
 			}
 			if !yield(present, believed) {

@@ -183,8 +183,8 @@ func (n *Node) claimHooks() replica.PeerHooks {
 				if frame.AsksForClaims {
 					c.hearQuestion(now, peer)
 				}
-				for _, lacked := range frame.Claims.GetClaims() {
-					n.setAside(lacked)
+				for _, lost := range frame.Claims.GetClaims() {
+					n.setAside(lost)
 				}
 			}
 		},
@@ -192,10 +192,10 @@ func (n *Node) claimHooks() replica.PeerHooks {
 }
 
 // setAside follows an origin node's word that it lacks what this relay has claimed to hold.
-func (n *Node) setAside(lacked *wire.Claim) {
+func (n *Node) setAside(lost *wire.Claim) {
 	for held := range n.Copies {
-		if held.ID.Group(n.options.Shape().Groups) == int(lacked.Group) {
-			held.AskToSetAside(lacked.Term)
+		if held.ID.Group(n.options.Shape().Groups) == int(lost.Group) {
+			held.AskToSetAside(lost.Term)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func waitOf(change func(*Planner, *Item), during func(t *trial, ref Ref, ticket 
 	t.sum()
 	item := Item{Ref: Ref{Slot: uint32(slot)}, Born: t.now(), Bytes: 150, Distance: 1e-6, HasBase: true}
 	change(t.planner, &item)
-	t.rows[slot] = lack{waiting: true, born: t.now(), drift: 1e-6}
+	t.rows[slot] = pendingRow{waiting: true, born: t.now(), drift: 1e-6}
 	t.queue.Put(t.now(), Ticket(slot), item)
 	for t.rows[slot].waiting {
 		during(t, item.Ref, Ticket(slot))

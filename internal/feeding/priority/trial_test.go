@@ -13,7 +13,7 @@ type trial struct {
 	planner *Planner
 	queue   Queue
 	leader  Queue // sends in the queue's place until the takeover
-	rows    []lack
+	rows    []pendingRow
 	second  int
 	credit  float64
 	cut     bool
@@ -24,8 +24,8 @@ type trial struct {
 	worst                    float64
 }
 
-// lack is what the receiver lacks of a row. A row's ticket is its slot.
-type lack struct {
+// pendingRow is what the receiver lacks of a row. A row's ticket is its slot.
+type pendingRow struct {
 	waiting, missing bool
 	born             time.Duration
 	drift            float64
@@ -39,7 +39,7 @@ const (
 )
 
 func newTrial(w workload, policy Policy, rows int, seed uint64) *trial {
-	t := &trial{population: newPopulation(w, rows, seed), planner: NewPlanner(target, bound), rows: make([]lack, rows)}
+	t := &trial{population: newPopulation(w, rows, seed), planner: NewPlanner(target, bound), rows: make([]pendingRow, rows)}
 	t.queue = t.planner.NewQueue(policy)
 	if w.takeoverAt > 0 {
 		t.leader = t.planner.NewQueue(policy)
@@ -74,7 +74,7 @@ func (t *trial) put(slot int) {
 func (t *trial) publish(slot, writes int) {
 	row := &t.rows[slot]
 	if !row.waiting {
-		*row = lack{waiting: true, born: t.now()}
+		*row = pendingRow{waiting: true, born: t.now()}
 	}
 	row.drift += float64(writes) * t.step[slot]
 	t.planner.Written(t.now(), Ref{Slot: uint32(slot)})
@@ -110,7 +110,7 @@ func (t *trial) send(now time.Duration) {
 		if t.reading > 0 {
 			t.worst = max(t.worst, (now - row.born).Seconds())
 		}
-		*row = lack{}
+		*row = pendingRow{}
 	}
 }
 
@@ -185,7 +185,7 @@ func (t *trial) empty() {
 		t.advance(true, false)
 	}
 	for _, slot := range t.random.Perm(len(t.rows)) {
-		t.rows[slot] = lack{waiting: true, missing: true, born: math.MinInt64 / 2}
+		t.rows[slot] = pendingRow{waiting: true, missing: true, born: math.MinInt64 / 2}
 		t.put(slot)
 	}
 }

@@ -276,7 +276,7 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 	case message.GetProgress() != nil:
 		c.endBelowHorizon()
 	case c.Partition.Changed != changed:
-		c.notifyLacking()
+		c.notifyPending()
 	}
 	if c.Partition.Changed != changed {
 		c.endIfBasesChanged(in)

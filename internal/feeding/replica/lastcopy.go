@@ -19,11 +19,11 @@ const marksStoppedAfter = 3 * time.Second
 
 // lastCopy is what a host's copy knows of whether anybody else has its rows.
 //
-// Invariant: only a mark that is later than lackedAt, and no lower than lacked, ends the suspicion.
+// Invariant: only a mark that is later than suspectedAt, and no lower than suspected, ends the suspicion.
 type lastCopy struct {
-	// lacked is the copy's ceiling when a relay last seemed to be below it, at lackedAt. It is zero if there is no suspicion.
-	lacked   row.Version
-	lackedAt time.Duration
+	// suspected is the copy's ceiling when a relay last seemed to be below it, at suspectedAt. It is zero if there is no suspicion.
+	suspected   row.Version
+	suspectedAt time.Duration
 	// unconfirmed says that there is one, and that no mark is on its way to end it.
 	unconfirmed bool
 	// signed says that a tick has seen hasSign, and signAt since when.
@@ -59,7 +59,7 @@ func (in *Inbound) hearAnswer(now time.Duration, sender history.Position, messag
 	}
 	ceiling, start := c.Partition.Rows.Ceiling(), message.GetStart()
 	if message.GetEnd() != nil || start != nil && max(sender.Highest, row.Version(start.Frontier)) < ceiling {
-		c.lastCopy.lacked, c.lastCopy.lackedAt = ceiling, now
+		c.lastCopy.suspected, c.lastCopy.suspectedAt = ceiling, now
 	}
 }
 
@@ -68,12 +68,12 @@ func (c *Copy) tickLastCopy(now time.Duration) {
 	if newest := timeline.AsOf(math.MaxUint64); newest > l.newestMark {
 		l.newestMark, l.markCame = newest, now
 	}
-	answered := l.newestMark > l.lackedAt
-	if answered && timeline.Newest() >= min(l.lacked, c.Partition.Rows.Ceiling()) {
-		l.lacked = 0
+	answered := l.newestMark > l.suspectedAt
+	if answered && timeline.Newest() >= min(l.suspected, c.Partition.Rows.Ceiling()) {
+		l.suspected = 0
 	}
 	stopped := now-l.markCame >= marksStoppedAfter
-	l.unconfirmed = l.lacked != 0 && (answered || stopped)
+	l.unconfirmed = l.suspected != 0 && (answered || stopped)
 	if !l.signed {
 		l.signAt = now
 	}
@@ -137,7 +137,7 @@ func (c *Copy) keeping() Keeping {
 	switch {
 	case c.lastCopy.kept && c.Partition.Changed == c.upkeep.saved:
 		return Kept
-	case c.holdsLostRows() || c.lastCopy.lacked != 0:
+	case c.holdsLostRows() || c.lastCopy.suspected != 0:
 		return NotYetKept
 	}
 	for _, d := range c.doubting.doubts {

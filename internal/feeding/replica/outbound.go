@@ -258,8 +258,8 @@ func (c *Copy) NotifyAll() {
 	}
 }
 
-// notifyLacking wakes only the sessions that have something to send, and so not the one back to the rows' sender.
-func (c *Copy) notifyLacking() {
+// notifyPending wakes only the sessions that have something to send, and so not the one back to the rows' sender.
+func (c *Copy) notifyPending() {
 	for _, out := range c.Outbound {
 		if !out.Sender.Idle() {
 			out.notify()
@@ -385,7 +385,7 @@ func (out *Outbound) noteLateness(now time.Duration) {
 	}
 	c := out.copy
 	step := max(1, (c.Bound()-c.Options.Target)/(2*mux.LateSteps))
-	late := now - c.Options.Target - out.Feed.LackedSince()
+	late := now - c.Options.Target - out.Feed.PendingSince()
 	steps := min(max(late/step, 0), mux.LateSteps)
 	out.stream.SetLateness(int(steps), len(c.Regions) == 1)
 	out.stream.SetDemand(mux.RowLane, out.Sender.RowDemand(now))

@@ -61,7 +61,7 @@ func (c *Copy) DescribeRow(now time.Duration, question *wire.Question, regions [
 	held := rows.Get(rows.Existing(id), key)
 	answer := &wire.Answer{Version: uint64(held.Version), Found: !held.Deleted(), AgeMs: c.Age(now).Milliseconds()}
 	for _, region := range regions {
-		if since, lacks := region.Feed.Lacks(id, key); lacks {
+		if since, pending := region.Feed.IsPending(id, key); pending {
 			answer.Waits = append(answer.Waits, &wire.Wait{Region: region.Site, AgeMs: ageSince(now, since).Milliseconds()})
 		}
 	}
