@@ -94,15 +94,15 @@ func (r *run) countBallast(kept int) {
 // bulkDelete deletes three quarters of the ballast while the regions are cut off. Each comes back at a moment of its own,
 // on a thin link, so that it is catching up when the origin drops the tombstones, two bounds after the delete.
 func bulkDelete(r *run) {
-	var mends []func()
+	var heals []func()
 	r.changeBudget(300_000, 0)
 	for site := 1; site <= r.layout.regions; site++ {
-		mends = append(mends, r.cut(r.find(site), r.abroad(site)))
+		heals = append(heals, r.cut(r.find(site), r.abroad(site)))
 	}
 	r.deleteBallast(0, 12)
 	time.Sleep(2*r.layout.bound - 10*second)
-	for _, mend := range mends {
-		hold(between(r.random, 1, 3), mend)
+	for _, heal := range heals {
+		hold(between(r.random, 1, 3), heal)
 	}
 	time.Sleep(3 * r.layout.target)
 	r.ballastArrives(12)

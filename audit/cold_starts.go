@@ -48,7 +48,7 @@ func coldStarts(r *run) {
 func restoreHidden(r *run) {
 	site := r.anyRegion(r.random)
 	ahead := r.find(site, "relay")
-	mend := r.cut(r.origins(), without(r.find(anySite, "relay"), ahead...))
+	heal := r.cut(r.origins(), without(r.find(anySite, "relay"), ahead...))
 	time.Sleep(second)
 	since := r.now()
 	r.backUp(r.origins()...)
@@ -58,7 +58,7 @@ func restoreHidden(r *run) {
 	for _, n := range r.origins() {
 		r.restore(n, n.backups[0])
 	}
-	mend()
+	heal()
 	r.mustNotPublish("P61", func() {
 		startOrigin()
 		r.awaitWarning("P61", 30*second, "origin_unchecked", true)

@@ -293,7 +293,7 @@ func beginAgain(r *run) {
 	r.mustHaveKept(r.acknowledgedRows())
 
 	pair := r.siblings(pick(r.random, r.find(site, "relay")))
-	mend := r.cut(pair[:1], pair[1:]) // The siblings are left with different rows.
+	heal := r.cut(pair[:1], pair[1:]) // The siblings are left with different rows.
 	time.Sleep(between(r.random, 3, 8))
 	emptyOrigin()
 	r.stopWriters()
@@ -301,7 +301,7 @@ func beginAgain(r *run) {
 	r.lost(0)
 	served := r.servedRows(r.find(site)...)
 	rescued := r.salvageStopped(r.find(site, "relay"))
-	mend()
+	heal()
 	r.succeed("P35", "init", "--abandon-regions")
 	r.importSalvage(rescued, "ask")
 	r.mustHaveKept(served)
@@ -320,20 +320,20 @@ func beginAgain(r *run) {
 func (r *run) leaveLaggard(laggard *node, least, most float64) {
 	others := without(r.origins(), laggard)
 	since := r.now() - 2*second // The laggard may be a little behind already.
-	mend := r.cut(one(laggard), others)
+	heal := r.cut(one(laggard), others)
 	time.Sleep(between(r.random, least, most))
 	r.kill(others...)
 	r.lost(since)
-	mend()
+	heal()
 }
 
 // overrideRegionAhead leaves the last copies in the regions, one of which may be cut off at the override.
 func overrideRegionAhead(r *run) {
 	nodes, site := shuffled(r.random, r.origins()), r.anyRegion(r.random)
 	r.leaveLaggard(nodes[0], 8, 14)
-	mend := func() {}
+	heal := func() {}
 	if r.random.IntN(2) == 0 {
-		mend = r.cut(r.find(site), r.abroad(site))
+		heal = r.cut(r.find(site), r.abroad(site))
 	}
 	r.stopWriters()
 	r.empty(nodes[1])
@@ -342,7 +342,7 @@ func overrideRegionAhead(r *run) {
 	time.Sleep(6 * second)
 	served, deleted := r.servedRows(r.find(anySite)...), r.deletedRows(r.find(anySite)...)
 	r.overrideAlone()
-	mend()
+	heal()
 	r.awaitWarning("P33", limit, "member_waiting", false)
 	r.importSetAside("take") // The survivor may have led, and logged publishes that nobody acknowledged.
 	r.mustHaveKept(served, deleted)
@@ -466,7 +466,7 @@ func overrideBehindCut(r *run) {
 		if r.random.IntN(2) == 0 {
 			others = without(r.find(anySite), lone)
 		}
-		mend, unmute := r.cut(one(lone), others), r.mute(lone)
+		heal, unmute := r.cut(one(lone), others), r.mute(lone)
 		time.Sleep(between(r.random, 5, 8))
 		r.fault("override")
 		r.commandAt(lone, 40*second, "override", "--accept-data-loss")
@@ -474,7 +474,7 @@ func overrideBehindCut(r *run) {
 			unmute()
 		}
 		end := r.published("P28", 10*second)
-		hold(between(r.random, 10, 15), end, mend, unmute)
+		hold(between(r.random, 10, 15), end, heal, unmute)
 		time.Sleep(10 * second)
 		r.stopWriters()
 		r.overridden()
@@ -488,10 +488,10 @@ func overrideBehindCut(r *run) {
 func overrideLoading(r *run) {
 	nodes := shuffled(r.random, r.origins())
 	laggard, gone, loading := nodes[0], nodes[1], nodes[2]
-	mend := r.cut(one(laggard), nodes[1:])
+	heal := r.cut(one(laggard), nodes[1:])
 	time.Sleep(between(r.random, 4, 8))
 	r.kill(gone, loading)
-	mend()
+	heal()
 	time.Sleep(6 * second)
 	r.start(loading)
 	r.await(loading.name+" answers", "P44", limit, func() string {
@@ -583,12 +583,12 @@ func (r *run) extraTableIsServed() {
 func overrideRelays(r *run) {
 	nodes, site := shuffled(r.random, r.origins()), r.anyRegion(r.random)
 	since := r.now() - 2*second
-	mend := r.cut(nodes[:1], nodes[1:])
+	heal := r.cut(nodes[:1], nodes[1:])
 	old := r.find(site, "relay")
 	r.swapRelays([]*node{r.newRelay(site, old[0].shard), r.newRelay(site, old[0].shard)}, old)
 	r.kill(nodes[1:]...)
 	r.lost(since)
-	mend()
+	heal()
 	r.empty(nodes[1])
 	r.empty(nodes[2])
 	r.start(nodes...)

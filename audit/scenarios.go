@@ -49,7 +49,7 @@ var scenarios = []scenario{
 	{name: "override", about: "two origin nodes are lost, and the third goes on after freshet override", layout: with(either, threeOrigins), play: override},
 	{name: "override-stuck", about: "one origin node is gone and another has restarted; the override may lose nothing", layout: with(either, threeOrigins, small, disks, longBound), play: overrideStuck},
 	{name: "override-early", about: "as override-stuck, but the two nodes that are up have only just stopped being cut from each other", layout: with(either, threeOrigins, small, disks, longBound), play: func(r *run) {
-		overrideBeside(r, func(mend func()) { hold(between(r.random, 6, 14), mend) })
+		overrideBeside(r, func(heal func()) { hold(between(r.random, 6, 14), heal) })
 	}},
 	{name: "two-disks", about: "two origin nodes come back on bad folders; what the third had may not be lost", layout: with(either, threeOrigins, small, longBound), play: twoDisks},
 	{name: "replace", about: "an origin node is lost, and freshet replace moves its seats", layout: with(either, disks, threeOrigins), play: replace},
@@ -58,9 +58,9 @@ var scenarios = []scenario{
 	{name: "siblings-cut", about: "siblings are cut only from each other, and no lookup may fail", layout: with(either, roomyBound), play: siblingsCut},
 	{name: "halves", about: "siblings are cut from each other until each can serve only half, and then their plain host dies", layout: with(direct, small, tightBound, twoServingRelays), play: func(r *run) {
 		pair := r.find(1, "relay")
-		mend := r.cut(pair[:1], pair[1:])
+		heal := r.cut(pair[:1], pair[1:])
 		time.Sleep(r.layout.bound + 5*second)
-		hold(15*second, r.kill(r.hostsOf(pair[0])...), mend)
+		hold(15*second, r.kill(r.hostsOf(pair[0])...), heal)
 	}},
 	{name: "slow-link", about: "a link carries less than its budget", layout: with(either, tightBound), play: slowLink},
 	{name: "round-slow-link", about: "in a mesh with room to spare, one link carries a small part of its budget, and no lookup may fail", layout: with(mesh, roomyBound, spare), play: func(r *run) {
@@ -357,10 +357,10 @@ func lateResends(r *run) {
 			led[g.Leader]++
 		}
 		leader := slices.MaxFunc(r.origins(), func(a, b *node) int { return led[a.name] - led[b.name] })
-		mend := r.cutOneWay(one(leader), r.find(1))
+		heal := r.cutOneWay(one(leader), r.find(1))
 		time.Sleep(between(r.random, 0.7, 1))
 		resume := r.pause(leader)
-		hold(between(r.random, 1.4, 2.2), there, back, mend)
+		hold(between(r.random, 1.4, 2.2), there, back, heal)
 		hold(14*second, resume)
 	}
 }
@@ -420,7 +420,7 @@ func lateAnswers(r *run) {
 	for site := 1; site <= r.layout.regions; site++ {
 		readers := []func(int, []int32){r.goReader(site, time.Minute), r.pythonReader(site, time.Minute)}
 		for range 2 {
-			mends := []func(){r.cut(r.find(site), r.abroad(site))}
+			heals := []func(){r.cut(r.find(site), r.abroad(site))}
 			var lookups sync.WaitGroup
 			lookUp := func(d time.Duration) {
 				for until := time.Now().Add(d); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
@@ -432,10 +432,10 @@ func lateAnswers(r *run) {
 			}
 			lookUp(r.layout.bound - between(r.random, 2, 4))
 			for _, n := range r.find(site) {
-				mends = append(mends, r.mute(n))
+				heals = append(heals, r.mute(n))
 			}
 			lookUp(second)
-			hold(between(r.random, 3, 5), mends...)
+			hold(between(r.random, 3, 5), heals...)
 			lookups.Wait()
 			r.recover()
 			time.Sleep(3 * second)
@@ -555,20 +555,20 @@ func badPath(r *run) {
 			from, to = to, from
 		}
 		end := r.served(map[string]string{"origin": "P30", "relay": "P27"}[n.role])
-		var mend func()
+		var heal func()
 		switch r.random.IntN(5) {
 		case 0:
-			mend = r.cut(from, to)
+			heal = r.cut(from, to)
 		case 1:
-			mend = r.cutOneWay(from, to)
+			heal = r.cutOneWay(from, to)
 		case 2:
-			mend = r.loseLarge(from, to)
+			heal = r.loseLarge(from, to)
 		case 3:
-			mend = r.loseLargeOneWay(from, to)
+			heal = r.loseLargeOneWay(from, to)
 		case 4:
-			mend = r.lose(from, to, 15+r.random.IntN(30))
+			heal = r.lose(from, to, 15+r.random.IntN(30))
 		}
-		hold(45*second, mend, end)
+		hold(45*second, heal, end)
 		r.recover()
 		time.Sleep(5 * second)
 	}
@@ -580,12 +580,12 @@ func siblingsCut(r *run) {
 	hold(70*second, r.anyCut(r.random, pair[:1], pair[1:]))
 	hold(20*second, end)
 	// Then again, with restarts on either side.
-	mend := r.anyCut(r.random, pair[:1], pair[1:])
+	heal := r.anyCut(r.random, pair[:1], pair[1:])
 	r.chaos(30*second, 3, []mischief{func(r *run, random *rand.Rand) {
 		n := pick(random, append(r.hostsOf(pair[0]), pair...))
 		using(one(n), func() { hold(moments(random, 6), r.down(random, n)) })
 	}})
-	mend()
+	heal()
 }
 
 func storm(r *run) {
@@ -668,9 +668,9 @@ func restoreOrigin(r *run) {
 		since := r.now()
 		r.backUp(origins...)
 		time.Sleep(between(r.random, 2, 20))
-		mend := func() {}
+		heal := func() {}
 		if site := r.anyRegion(r.random); r.random.IntN(3) == 0 {
-			mend = r.cut(r.find(site), r.abroad(site))
+			heal = r.cut(r.find(site), r.abroad(site))
 		}
 		start := r.kill(origins...)
 		r.lost(since)
@@ -686,7 +686,7 @@ func restoreOrigin(r *run) {
 		r.chaos(between(r.random, 1, 35), 4, []mischief{restart("host"), restart("relay"), cutSiblings})
 		if r.random.IntN(3) > 0 {
 			r.acceptLoss()
-			mend()
+			heal()
 			continue
 		}
 		// The newer folders turn up again. A region that was fed from the backup then needs an override in its turn.
@@ -697,7 +697,7 @@ func restoreOrigin(r *run) {
 		}
 		r.onBackup.Store(false)
 		start()
-		mend()
+		heal()
 		time.Sleep(10 * second)
 		if slices.ContainsFunc(r.status().GetWarnings(), func(w *freshetv1.Warning) bool { return w.Code == "origin_behind" }) {
 			r.acceptLoss()
@@ -806,14 +806,14 @@ func override(r *run) {
 		origins := shuffled(r.random, r.origins())
 		survivor, gone := origins[:1], origins[1:]
 		since := r.now() - 2*second // The survivor may be a little behind.
-		mend := r.cut(survivor, gone)
+		heal := r.cut(survivor, gone)
 		time.Sleep(between(r.random, 0, 8))
-		mendRegion := func() {}
+		healRegion := func() {}
 		if site := r.anyRegion(r.random); r.random.IntN(3) == 0 {
-			mendRegion = r.cut(r.find(site), r.abroad(site))
+			healRegion = r.cut(r.find(site), r.abroad(site))
 		}
 		start := r.kill(gone...)
-		mend()
+		heal()
 		time.Sleep(between(r.random, 3, 10))
 		r.lost(since)
 		r.overrideAndRestartWriters()
@@ -823,14 +823,14 @@ func override(r *run) {
 			}
 		}
 		if r.random.IntN(2) == 0 { // They come back unable to reach the survivor, and must not go on by themselves.
-			mend := r.cut(survivor, gone)
+			heal := r.cut(survivor, gone)
 			start()
-			hold(8*second, mend)
+			hold(8*second, heal)
 		}
 		hold(between(r.random, 0, 4), start)
 		r.reopen()
 		r.chaos(25*second, 3, []mischief{restart("host", "relay"), badFolder("host", "relay")})
-		mendRegion()
+		healRegion()
 		r.recover()
 		r.awaitWarning("P33", limit, "member_waiting", false)
 	}
@@ -838,22 +838,22 @@ func override(r *run) {
 
 // overrideStuck has the restarted node hold rows that the one which never stopped lacks.
 func overrideStuck(r *run) {
-	overrideBeside(r, func(mend func()) {
-		mend()
+	overrideBeside(r, func(heal func()) {
+		heal()
 		time.Sleep(between(r.random, 1, 8))
 	})
 }
 
 // overrideBeside leaves it to wait when to end the cut between the two nodes that are up. The override follows.
-func overrideBeside(r *run, wait func(mend func())) {
+func overrideBeside(r *run, wait func(heal func())) {
 	for range 2 {
 		nodes := shuffled(r.random, r.origins())
 		laggard, gone, restarted := nodes[0], nodes[1], nodes[2]
-		mend := r.cut(one(laggard), nodes[1:])
+		heal := r.cut(one(laggard), nodes[1:])
 		time.Sleep(between(r.random, 4, 8))
 		back := r.powerOff(gone)
 		r.powerOff(restarted)()
-		wait(mend)
+		wait(heal)
 		r.acceptLoss()
 		r.awaitPublishes("P33", 30*second)
 		if r.random.IntN(2) == 0 {
@@ -877,9 +877,9 @@ func twoDisks(r *run) {
 		for _, n := range nodes[1:] {
 			r.spoil(n, r.random)
 		}
-		mend := r.cut(nodes[:1], nodes[1:])
+		heal := r.cut(nodes[:1], nodes[1:])
 		start()
-		hold(between(r.random, 0, 6), mend)
+		hold(between(r.random, 0, 6), heal)
 		time.Sleep(10 * second)
 		if slices.ContainsFunc(r.status().GetWarnings(), func(w *freshetv1.Warning) bool { return w.Code == "no_leader" || w.Code == "origin_behind" }) {
 			r.acceptLoss()
@@ -994,14 +994,14 @@ func replaceAll(r *run) {
 	site, hosts := old[0].site, r.hostsOf(old[0])
 	r.backUp(hosts...)
 	added := []*node{r.newRelay(site, old[0].shard), r.newRelay(site, old[0].shard)}
-	mend := func() {}
+	heal := func() {}
 	switch r.random.IntN(3) {
 	case 0:
 		r.powerOff(old...)
 	case 1:
-		mend = r.cut(old, without(r.find(anySite), slices.Concat(old, hosts)...))
+		heal = r.cut(old, without(r.find(anySite), slices.Concat(old, hosts)...))
 	case 2: // In a mesh they are still fed.
-		mend = r.cut(old, slices.Concat(r.origins(), added))
+		heal = r.cut(old, slices.Concat(r.origins(), added))
 	}
 	r.fault("change-relays", "add", added, "remove", old)
 	for _, n := range old {
@@ -1018,7 +1018,7 @@ func replaceAll(r *run) {
 		})
 	}
 	r.chaos(60*second, 5, []mischief{local})
-	mend()
+	heal()
 	r.chaos(15*second, 2, []mischief{local})
 	r.awaitReady("P37", limit, added...)
 	r.awaitWarning("P37", limit, "relays_changing", false)
@@ -1032,7 +1032,7 @@ func replaceAhead(r *run) {
 		pair := shuffled(r.random, r.siblings(pick(r.random, r.find(site, "relay"))))
 		ahead, behind, hosts := pair[0], pair[1:], r.hostsOf(pair[0])
 		r.backUp(hosts...)
-		mend := r.cut(behind, pick(r.random, [][]*node{one(ahead), without(r.find(anySite), behind...)}))
+		heal := r.cut(behind, pick(r.random, [][]*node{one(ahead), without(r.find(anySite), behind...)}))
 		time.Sleep(between(r.random, 3, 10))
 		if r.random.IntN(2) == 0 {
 			r.powerOff(ahead)
@@ -1045,7 +1045,7 @@ func replaceAhead(r *run) {
 		r.configure(without(r.find(anySite), ahead)...)
 		r.start(young)
 		time.Sleep(moments(r.random, 3))
-		mend()
+		heal()
 		for range 4 {
 			for _, n := range hosts {
 				end := r.kill(n)

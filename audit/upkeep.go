@@ -180,10 +180,10 @@ func forbiddenFiles(r *run) {
 func unlistedHosts(r *run) {
 	defer r.served("P23")()
 	relays := r.find(anySite, "relay")
-	mend := r.cut(relays, r.find(anySite, "host"))
+	heal := r.cut(relays, r.find(anySite, "host"))
 	time.Sleep(between(r.random, 5, 20))
 	r.down(r.random, shuffled(r.random, relays)[:1+r.random.IntN(len(relays))]...)()
-	hold(70*second, mend)
+	hold(70*second, heal)
 	time.Sleep(10 * second)
 }
 
@@ -199,7 +199,7 @@ func moveRelays(r *run) {
 			record.Hosts = append(record.Hosts, Host{Name: eitherOf(young.alias), Amnesiac: true, Retired: true})
 		})
 		old.listed.Store(false)
-		mend := r.cut(one(old), pick(r.random, [][]*node{without(r.find(anySite), append(hosts, old)...), r.origins(), one(young)}))
+		heal := r.cut(one(old), pick(r.random, [][]*node{without(r.find(anySite), append(hosts, old)...), r.origins(), one(young)}))
 		time.Sleep(moments(r.random, 8))
 		r.fault("move-relay", old, "to", young)
 		r.configure(without(r.find(anySite), old)...)
@@ -211,15 +211,15 @@ func moveRelays(r *run) {
 		local := func(r *run, random *rand.Rand) {
 			n := pick(random, hosts)
 			using(one(n), func() {
-				mend := r.cut(one(n), pick(random, [][]*node{one(young), without(r.siblings(old), old), one(old)}))
+				heal := r.cut(one(n), pick(random, [][]*node{one(young), without(r.siblings(old), old), one(old)}))
 				end := r.kill(n)
 				r.spoil(n, random)
 				end()
-				hold(moments(random, 8), mend)
+				hold(moments(random, 8), heal)
 			})
 		}
 		r.chaos(30*second, 2, []mischief{local}, []mischief{restart("origin"), cutRelayLink})
-		mend()
+		heal()
 		r.chaos(10*second, 2, []mischief{local})
 		r.awaitReady("P37", limit, young)
 		r.awaitWarning("P37", limit, "relays_changing", false)

@@ -212,7 +212,7 @@ func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server
 }
 
 // likeliest picks among hosts of which none is well, and which may be more than a lookup can try. First come
-// those that are not known to refuse the partition, and then the one that has had the longest to mend.
+// those that are not known to refuse the partition, and then the one that has had the longest to recover.
 func likeliest(hosts []*server, p partition.ID) []*server {
 	var likely, rested []*server
 	var since time.Time

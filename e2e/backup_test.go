@@ -21,7 +21,7 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 	c.restartOn(backups, c.Origins...)
 	c.publishUsers(trainer, 2, lost, nil)
 	c.awaitEqual(trainer)
-	c.expectNothingToMend() // by its end, the region's frontier has passed those rows
+	c.expectNothingToRepair() // by its end, the region's frontier has passed those rows
 
 	// Publishing takes the origin's versions past the region's, and a restart has it forget all but its disk.
 	// It takes those publishes only because the region is out of its reach, and the operator vouches for it.
@@ -81,7 +81,7 @@ func TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks(t *testing.T) {
 	c.restartOn(backups, c.Origins...)
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.awaitEqual(trainer)
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 
 	// The relays start empty, so the origin meets nobody who is ahead of it.
 	c.resumeOnBackupsAndEmptyRelays(backups)
@@ -163,7 +163,7 @@ func TestAHostKeepsTheLastCopyWhileARestoredOriginIsIdle(t *testing.T) {
 	c.restartOn(backups, c.Origins...)
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.awaitEqual(trainer)
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 
 	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)

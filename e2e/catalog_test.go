@@ -131,7 +131,7 @@ func TestNoFileReshapesATable(t *testing.T) {
 	c.writeEdited(path)
 	c.awaitStatus("All is well")
 	checkAnswers()
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 }
 
 func TestATableIsRecordedOnlyAsMostOriginNodesHaveIt(t *testing.T) {

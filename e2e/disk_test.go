@@ -102,7 +102,7 @@ func damageEachDisk(t *testing.T) {
 		if extra := c.crossed() - crossed - float64(trainer.bytes-published); extra > bulkBytes/4 {
 			t.Errorf("%.0f more bytes crossed into the region than were published", extra)
 		}
-		c.expectNothingToMend()
+		c.expectNothingToRepair()
 	}
 }
 
@@ -112,7 +112,7 @@ func TestWithoutRefillsRelaysTakeNoRowsFromHosts(t *testing.T) {
 	c := start(t, plan)
 	trainer, relays := newTrainer(c.publisher("trainer")), c.Relays["europe"]
 	c.publishBulk(trainer)
-	c.expectNothingToMend() // by its end, the host has a frontier that would tempt a relay
+	c.expectNothingToRepair() // by its end, the host has a frontier that would tempt a relay
 	witness, crossed := newRanker(nil, trainer), c.crossed()
 	c.awaitAnswers(witness, c.Hosts[0])
 	for _, relay := range relays {
@@ -163,8 +163,8 @@ func (c cluster) awaitAnswers(witness *ranker, process *local.Process) {
 	})
 }
 
-// expectNothingToMend has every copy compared with the origin's, the relays' too.
-func (c cluster) expectNothingToMend() {
+// expectNothingToRepair has every copy compared with the origin's, the relays' too.
+func (c cluster) expectNothingToRepair() {
 	c.t.Helper()
 	c.must(c.AwaitReady(c.ctx))
 	verdict, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))

@@ -114,7 +114,7 @@ func TestADroppedTableStaysDroppedThroughOldDisksAndItsNameIsUsedAgain(t *testin
 	for _, node := range region {
 		c.awaitOffDisk(node, sample)
 	}
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 }
 
 func TestNoSlipDropsATable(t *testing.T) {

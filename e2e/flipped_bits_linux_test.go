@@ -179,7 +179,7 @@ func TestABitThatFlipsBeforeTheLogIsNotAcknowledged(t *testing.T) {
 	if refused != nil {
 		return
 	}
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 	if rows := c.awaitUsers(c.Hosts[0], []uint64{7}); rows.Found[0] && !bytes.Equal(rows.Value(0), planted(4)) {
 		t.Errorf("[1 2 3 4] was acknowledged, and after a clean verify the host serves %v", client.Decode(nil, client.FP32, rows.Value(0)))
 	}

@@ -79,7 +79,7 @@ func TestALaggingMemberCatchesUpFromALargeSnapshotUnderLoad(t *testing.T) {
 	c.must(c.Origins[1].Start())
 	c.awaitWhole()
 	c.checkOrigin(trainer)
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 	t.Logf("%d MiB were published. The laggard's log:\n%s", next/step, laggard.Log(100))
 }
 

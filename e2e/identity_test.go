@@ -332,7 +332,7 @@ func TestAClusterFromBeforeIDsIsUpgradedWithoutInit(t *testing.T) {
 	if discarded := c.metric(host, "freshet_checkpoint_discarded_total"); discarded > 0 || c.id() != id {
 		t.Errorf("the host discarded %v files, and the id went from %s to %s", discarded, id, c.id())
 	}
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 
 	// A cluster that init made adopts no such folder.
 	c.restartOn(map[*local.Process]string{host: folders[host]}, c.Processes()...)

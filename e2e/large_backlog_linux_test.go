@@ -74,18 +74,18 @@ func largeBacklogAfterARestart(t *testing.T, rows int) {
 	}
 	// A busy machine can stretch one silence over several hang-ups, so the origin must also have had ample CPU.
 	const mostHangUps, ampleSeconds = 6, 60
-	before, busyBefore, mended := hangUps(), largeBacklogBusy(t, c.Origins), time.Now()
+	before, busyBefore, healed := hangUps(), largeBacklogBusy(t, c.Origins), time.Now()
 	c.SetCut("europe", c.Origins, false)
 	for c.metric(relays[0], "freshet_rows")+c.metric(relays[1], "freshet_rows") == 0 {
 		time.Sleep(time.Second)
 		c.must(ctx.Err())
 		if count, busy := hangUps()-before, largeBacklogBusy(t, c.Origins)-busyBefore; count >= mostHangUps && busy >= ampleSeconds {
-			t.Fatalf("%v after the link was mended no row has crossed. A relay has hung up on a silent origin node %d times, and the origin has used %.0f s of CPU",
-				time.Since(mended).Round(time.Second), count, busy)
+			t.Fatalf("%v after the link was healed no row has crossed. A relay has hung up on a silent origin node %d times, and the origin has used %.0f s of CPU",
+				time.Since(healed).Round(time.Second), count, busy)
 		}
 	}
-	t.Logf("rows flow %v after the link was mended, after %d hang-ups and %.0f s of CPU",
-		time.Since(mended).Round(time.Second), hangUps()-before, largeBacklogBusy(t, c.Origins)-busyBefore)
+	t.Logf("rows flow %v after the link was healed, after %d hang-ups and %.0f s of CPU",
+		time.Since(healed).Round(time.Second), hangUps()-before, largeBacklogBusy(t, c.Origins)-busyBefore)
 }
 
 // largeBacklogBusy returns the seconds of CPU that the nodes have used. It asks the kernel, since a node that is stuck has no metrics.

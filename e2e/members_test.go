@@ -61,7 +61,7 @@ func TestAMemberWithAForgedCheckpointIsOutvoted(t *testing.T) {
 			restarted := []*local.Process{victim}
 			if role == "leader" {
 				restarted = c.Origins // so that there is an election, in which the first seat stands first
-				// As if it had fed its row already. The host mends it as it starts; for one that runs on, see TestOutvotingALeaderMendsTheHostsThatItFed.
+				// As if it had fed its row already. The host repairs it as it starts; for one that runs on, see TestOutvotingALeaderRepairsTheHostsThatItFed.
 				host := c.Hosts[0]
 				c.must(host.Stop())
 				c.forge(host, planted(4), planted(5))
@@ -87,18 +87,18 @@ func TestAMemberWithAForgedCheckpointIsOutvoted(t *testing.T) {
 				}
 			}
 			if role == "follower" {
-				c.expectNothingToMend()
+				c.expectNothingToRepair()
 			}
 			c.checkOrigin(trainer)
 			c.awaitEqual(trainer)
-			if mended := c.metric(c.Hosts[0], "freshet_rows_mended_total"); (mended == 1) != (role == "leader") {
-				t.Errorf("%v rows were mended on the host", mended)
+			if repaired := c.metric(c.Hosts[0], "freshet_rows_mended_total"); (repaired == 1) != (role == "leader") {
+				t.Errorf("%v rows were mended on the host", repaired)
 			}
 		})
 	}
 }
 
-func TestMembersThatAllDifferMendNoRegion(t *testing.T) {
+func TestMembersThatAllDifferRepairNoRegion(t *testing.T) {
 	c := start(t, smallest())
 	trainer := newTrainer(c.publisher("trainer"))
 	_, forge := c.plant(trainer)

@@ -122,7 +122,7 @@ func (c cluster) flipAt(stored storedRow, bit int) error {
 // flip flips one bit of a user's row, wherever the node has that row in memory.
 func (c cluster) flip(node *local.Process, t *trainer, id uint64, bit int) {
 	c.t.Helper()
-	c.await(func() error { return c.flipAt(c.locate(node, t, id), bit) }) // a node that mends an earlier flip moves its rows
+	c.await(func() error { return c.flipAt(c.locate(node, t, id), bit) }) // a node that repairs an earlier flip moves its rows
 }
 
 // awaitUser waits until a host answers for a user. That first answer must be the row as it was last published.
@@ -190,7 +190,7 @@ func (c cluster) forgeInMemory(node *local.Process, t *trainer, id uint64, value
 	}
 }
 
-func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
+func TestVerifyRepairsAHostThatSilentlyDiverged(t *testing.T) {
 	plan := smallest()
 	plan.Binary, plan.Dedicated = plainBinary, true // so that only the host can answer
 	c := start(t, plan)
@@ -202,15 +202,15 @@ func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
 
 	response, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
 	c.must(err)
-	mended := uint64(0)
+	repaired := uint64(0)
 	for _, audit := range response.Audits {
-		mended += audit.HostRowsMended
+		repaired += audit.HostRowsMended
 		if !audit.Complete || audit.RelayRowsMended > 0 {
 			t.Errorf("audit: %v", audit)
 		}
 	}
-	if mended != 1 {
-		t.Errorf("mended %d rows on hosts, want 1", mended)
+	if repaired != 1 {
+		t.Errorf("mended %d rows on hosts, want 1", repaired)
 	}
 	if strings.Contains(host.Log(1000), "found damage in memory") {
 		t.Error("the forged row failed its checksum, so the comparison of values was not tested")
@@ -219,7 +219,7 @@ func TestVerifyMendsAHostThatSilentlyDiverged(t *testing.T) {
 }
 
 // The host's row is forged as if the leader had fed it already. Nobody runs verify, and the host does not restart.
-func TestOutvotingALeaderMendsTheHostsThatItFed(t *testing.T) {
+func TestOutvotingALeaderRepairsTheHostsThatItFed(t *testing.T) {
 	plan := smallest()
 	plan.Binary = plainBinary
 	c := start(t, plan)
@@ -236,15 +236,15 @@ func TestOutvotingALeaderMendsTheHostsThatItFed(t *testing.T) {
 	c.awaitWarning("member_outvoted", victim.Name)
 	stopTraining()
 	c.await(func() error {
-		if mended := c.metric(host, "freshet_rows_mended_total"); mended != 1 {
-			return fmt.Errorf("%v rows were mended on the host", mended)
+		if repaired := c.metric(host, "freshet_rows_mended_total"); repaired != 1 {
+			return fmt.Errorf("%v rows were mended on the host", repaired)
 		}
 		return nil
 	})
 	c.awaitEqual(trainer)
 }
 
-func TestVerifyMendsAndReportsFlippedBits(t *testing.T) {
+func TestVerifyRepairsAndReportsFlippedBits(t *testing.T) {
 	c, trainer := startWithUsers(t)
 	// All five flip at once, so that nothing but the audit has the time to find them.
 	flips := map[int]storedRow{
@@ -259,15 +259,15 @@ func TestVerifyMendsAndReportsFlippedBits(t *testing.T) {
 	}
 	response, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
 	c.must(err)
-	var mended uint64
+	var repaired uint64
 	for _, audit := range response.Audits {
-		mended += audit.RelayRowsMended + audit.HostRowsMended
+		repaired += audit.RelayRowsMended + audit.HostRowsMended
 		if !audit.Complete {
 			t.Errorf("the audit of %s is incomplete", audit.Relay)
 		}
 	}
-	if mended != 5 {
-		t.Errorf("verify reports %d mended rows, of 5", mended)
+	if repaired != 5 {
+		t.Errorf("verify reports %d mended rows, of 5", repaired)
 	}
 	c.awaitEqual(trainer)
 }

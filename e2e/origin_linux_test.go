@@ -31,7 +31,7 @@ func (c cluster) checkRejoined(t *trainer, node *local.Process) {
 	c.t.Helper()
 	c.must(node.Start())
 	c.awaitWhole()
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 	c.Origins[1].Kill() // so that every quorum needs the node
 	c.train(t)
 	c.checkOrigin(t)

@@ -244,7 +244,7 @@ func TestAnOlderSalvageUndoesNothingThatAReturningDiskKnew(t *testing.T) {
 	c.leaveBehind(trainer, func() {
 		c.publishUsers(trainer, 2, ids, nil)
 		c.awaitEqual(trainer)
-		c.expectNothingToMend() // by its end, the region's frontier has passed those rows
+		c.expectNothingToRepair() // by its end, the region's frontier has passed those rows
 		c.SetCut("europe", c.Origins, true)
 		c.publishUsers(trainer, 1, []uint64{changedBack}, []uint64{deleted})
 	})

@@ -88,7 +88,7 @@ func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
 	witness.awaitOrigins(asia)
 
 	c.must(c.AwaitReady(c.ctx))
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 	first := trainer.history[rowName{"users", changed}][0].value
 	for _, host := range c.Hosts {
 		if rows := witness.look(host); !bytes.Equal(rows.Value(0), first) || !rows.Found[1] || rows.Found[2] || !rows.Found[3] {

@@ -95,6 +95,6 @@ func TestNoHostServesTheBackupsValuesDuringARescue(t *testing.T) {
 		witness.awaitOrigins(node)
 	}
 	c.publishUsers(newTrainer(c.publisher("trainer")), 3, hundredUsers(2000), nil)
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 	c.awaitWellWithoutSetAsideRows()
 }

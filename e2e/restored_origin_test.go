@@ -156,7 +156,7 @@ func onlyTheHostIsAhead(t *testing.T) (c cluster, ids []uint64, served []uint64)
 	backups := c.backUpOrigin()
 	c.publishUsers(trainer, 2, ids, nil)
 	c.awaitEqual(trainer)
-	c.expectNothingToMend() // by its end, the region's frontier has passed those rows
+	c.expectNothingToRepair() // by its end, the region's frontier has passed those rows
 	served = c.awaitUsers(c.Hosts[0], ids).Versions
 	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)

@@ -210,7 +210,7 @@ func TestKeepingARegionsRowsDeletesNoneThatOnlyTheOriginHas(t *testing.T) {
 	c.restartOn(backups, c.Origins...)
 	c.publishUsers(trainer, 2, inRegion, nil)
 	c.awaitEqual(trainer)
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 	c.SetCut("europe", c.Origins, true)
 	c.restartOn(backups, c.Origins...)
 	c.resume()

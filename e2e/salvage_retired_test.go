@@ -48,7 +48,7 @@ func TestADropThatTheOriginHasLostIsNotPassedOver(t *testing.T) {
 	backups := c.backUpOrigin()
 	c.retire("users", true)
 	c.must(c.origin().Drop(c.ctx, "users"))
-	c.expectNothingToMend() // by its end, the host has had the drop
+	c.expectNothingToRepair() // by its end, the host has had the drop
 	c.restartOn(backups, c.Origins...)
 	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	host, rescued := c.Hosts[0], t.TempDir()

@@ -139,7 +139,7 @@ func TestAHostsFolderRemembersEnoughForItToRefuse(t *testing.T) {
 	c.publishUsers(trainer, 2, ids, nil)
 	c.awaitEqual(trainer)
 	witness.look(host)
-	c.expectNothingToMend() // by its end, the host has had marks above those rows
+	c.expectNothingToRepair() // by its end, the host has had marks above those rows
 	time.Sleep(3 * time.Second)
 	host.Kill()
 

@@ -174,7 +174,7 @@ func TestAClusterStartsWholeOnStoredFolders(t *testing.T) {
 			}
 		}
 		checkAll()
-		c.expectNothingToMend()
+		c.expectNothingToRepair()
 
 		// What this version then writes over them is whole too, and the log goes on.
 		for _, node := range c.Origins {

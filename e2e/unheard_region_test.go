@@ -22,5 +22,5 @@ func TestAnInitThatHearsNoOldRelayLosesNoRow(t *testing.T) {
 
 	c.restartOn(volumes, c.Origins...)
 	c.awaitEqual(trainer)
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 }

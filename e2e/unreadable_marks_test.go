@@ -20,8 +20,8 @@ func TestAHostThatCannotReadHowFarItHadGotDoesNotGoBackward(t *testing.T) {
 	c.publishUsers(trainer, 2, ids, nil)
 	c.awaitEqual(trainer)
 	witness.look(host)
-	c.expectNothingToMend() // by its end, the host has had marks above those rows
-	c.stopAll(host)         // which notes them
+	c.expectNothingToRepair() // by its end, the host has had marks above those rows
+	c.stopAll(host)           // which notes them
 	rows, err := filepath.Glob(filepath.Join(host.Data, "partition-*"))
 	c.must(err)
 	for _, file := range rows {

@@ -85,5 +85,5 @@ func TestANewReaderFindsAHostThroughoutAnUpgrade(t *testing.T) {
 	}
 	upgrade(relays[1])
 	c.awaitEqual(trainer)
-	c.expectNothingToMend()
+	c.expectNothingToRepair()
 }

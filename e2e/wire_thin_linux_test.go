@@ -16,15 +16,15 @@ func TestRelaysGetTheirConnectionsBackOnTheLeastBudget(t *testing.T) {
 		regions: []string{"europe", "asia"}, shards: 3, budgets: wireBothWays(100e3, wireToEurope, toAsia, across), settings: "partitions: 12",
 	})
 	began := r.now()
-	var mends []func() error
+	var heals []func() error
 	for link := range wireBothWays(0, wireToEurope, across) {
-		mend, err := r.wan.Cut(link)
+		heal, err := r.wan.Cut(link)
 		r.must(err)
-		mends = append(mends, mend)
+		heals = append(heals, heal)
 	}
 	time.Sleep(6 * time.Second)
-	for _, mend := range mends {
-		r.must(mend())
+	for _, heal := range heals {
+		r.must(heal())
 	}
 
 	const rows = 50

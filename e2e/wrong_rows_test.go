@@ -50,8 +50,8 @@ func TestARegionServesNoWrongRowThatItsRelaysLoaded(t *testing.T) {
 		}
 	}
 	for _, relay := range relays {
-		if mended := c.metric(relay, "freshet_rows_mended_total"); mended != 1 {
-			t.Errorf("%s mended %v rows, and one was forged", relay.Name, mended)
+		if repaired := c.metric(relay, "freshet_rows_mended_total"); repaired != 1 {
+			t.Errorf("%s mended %v rows, and one was forged", relay.Name, repaired)
 		}
 	}
 }

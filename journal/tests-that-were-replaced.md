@@ -16,7 +16,7 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | `TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart` | A restarted relay had a tenth of the target to be ready. It was given half. | The fast restore is gone ([bug 8](bugs/08-fast-restore.md)). | Half was more than it needs. It now has a fifth, and takes 18.5 s of 20. It must also have passed its start. |
 | `TestARelayThatCannotSendLendsItsShareAndGetsItBack` | After a cut between siblings, the shares had 10 s to be even again. They were given 20 s. They no longer stay even throughout the cut. | One sibling now takes all the jobs, and the other must pass a trial ([bug 80](bugs/80-siblings-cut-apart.md)). | They now have 18 s, and take 16.3. |
 | `TestRelaysMakeRoomForOneThatTheirFileDoesNotList` | The unlisted relay had a third of the way back. It now needs only some. | The even split was [bug 76](bugs/76-the-way-back.md). | The bounds that guard the budget are as tight, and the unlisted relay has an upper one again. |
-| `TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed` | The version flips as its row arrives. It was planted under a good checksum. | One flip can no longer do that ([bug 67](bugs/67-flipped-version-and-election.md)). The bug's report allows for this. | The old control had been lost, and is back as `TestARelayWithAVersionThatWasNeverIssuedIsMendedByTheSameLeader`. A planted version with an election is not tested, and is not mended. |
+| `TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed` | The version flips as its row arrives. It was planted under a good checksum. | One flip can no longer do that ([bug 67](bugs/67-flipped-version-and-election.md)). The bug's report allows for this. | The old control had been lost, and is back as `TestARelayWithAVersionThatWasNeverIssuedIsRepairedByTheSameLeader`. A planted version with an election is not tested, and is not mended. |
 | `TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed` | The simulation no longer hands empty entries to the copies. | Nor does package `group` ([bug 40](bugs/40-stranded-session.md)). | Its two cases now run the same code. `TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges` is what guards the fix. |
 | `TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped` | It runs only with `-heavy`. | It takes minutes of CPU. | Its assertions are the same, and it passes. CI runs its short twin. |
 | `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows` | A node on its newer folder had to become ready by itself. It must now refuse, until an override or until all are on theirs. | [Bugs 15](bugs/15-acknowledged-on-one-disk.md) and [17](bugs/17-newer-folders-overwritten.md). | As strict about rows and disks. They ask for less availability. |
@@ -28,7 +28,7 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | test | what changed | why | verdict |
 |---|---|---|---|
 | The audit's `restore-aside` and `override-ahead` | They stopped holding the origin to one region's value of a row that another region knew to be deleted. | The delete is the newer state. | But nothing checked the delete, so `restore-aside` passed while deleted rows came back. The checker `revived` now does. **It fails** in both, for 125 and 147 rows with seed 1: [the bug is open](bugs/lost-delete-is-not-made-again.md). |
-| `TestAMemberWithAForgedCheckpointIsOutvoted` | Nothing, but its forged host is now mended as it starts. | [Bug 65](bugs/65-wrong-rows-under-good-checksums.md). | It no longer showed that an outvoting calls for an audit. `TestOutvotingALeaderMendsTheHostsThatItFed` does, and fails without that call. |
+| `TestAMemberWithAForgedCheckpointIsOutvoted` | Nothing, but its forged host is now mended as it starts. | [Bug 65](bugs/65-wrong-rows-under-good-checksums.md). | It no longer showed that an outvoting calls for an audit. `TestOutvotingALeaderRepairsTheHostsThatItFed` does, and fails without that call. |
 | The watcher in package `group`'s simulation | The check that a machine hears of a term before it leads was removed. | `BeginTerm` is gone. | It now checks that a machine has the entries of earlier terms before it leads. A leader that is announced at its election fails that. |
 | `unconverged`, in the simulation | It skips a relay that the catalog calls removed. | Such a relay is no longer fed ([bug 55](bugs/55-forged-catalog.md)). | That took the word of the code under test. The operator's file must now agree. |
 
@@ -39,7 +39,7 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | Tests of leases, fences and direct regions, and six mutants | Deleted. The one that told of a host going backward is kept, as `TestARelayIsNotRestoredByALeaderThatMissedWhatAnotherSent`. | Their code is gone (bug 8). |
 | The two tests of bug 8 | They no longer set the catalog's `Direct`, and require that the host was fed. | The field is gone. The case of the earlier release still goes backward on the old code. |
 | The transcripts in `feeding/scenarios` | No leases, and some steps a tick earlier. Hosts are verified after a load. No command or lookup changed. | Bugs 8 and 65. |
-| `TestVerifyMendsAHostThatSilentlyDiverged` | It forges a running host's memory, and not its checkpoint. It also requires that no checksum found the row. | A wrong row from a disk is no longer served (bug 65). |
+| `TestVerifyRepairsAHostThatSilentlyDiverged` | It forges a running host's memory, and not its checkpoint. It also requires that no checksum found the row. | A wrong row from a disk is no longer served (bug 65). |
 | Tests of backups and salvages that publish onto a restored origin | The region is cut off meanwhile. | Otherwise the origin acknowledges nothing ([bug 22](bugs/22-behind-origin-acknowledges.md)), which they now check. |
 | Tests of overrides | They repeat the command while a region sets its rows aside, and fail on any other refusal. They remove those rows before they expect "All is well". One skip became a failure. | [Bug 21](bugs/21-override-replaces-region.md). |
 | `TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft` | The two absent nodes return empty. | Their disks would bring the rows back, which `TestAnOverrideKeepsWhatAnIntactDiskBringsBack` checks. |

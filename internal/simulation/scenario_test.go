@@ -190,7 +190,7 @@ func expectNothingLeft(t *testing.T, meanwhile func(*world)) {
 	})
 }
 
-func TestAnAuditMendsACopyThatDivergedSilently(t *testing.T) {
+func TestAnAuditRepairsACopyThatDivergedSilently(t *testing.T) {
 	for _, name := range []string{"east-host-1", "east-relay-0", "east-relay-1"} {
 		t.Run(name, func(t *testing.T) {
 			eachLoaded(t, func(w *world) {
@@ -202,8 +202,8 @@ func TestAnAuditMendsACopyThatDivergedSilently(t *testing.T) {
 				w.run(10 * bound)
 				w.unchecked = nil
 				w.converge()
-				if mended := n.replica.Status(w.clock(n)).Copies[0].Mended; mended != planted {
-					w.fatalf("%d rows were mended, of %d", mended, planted)
+				if repaired := n.replica.Status(w.clock(n)).Copies[0].Repaired; repaired != planted {
+					w.fatalf("%d rows were mended, of %d", repaired, planted)
 				}
 			})
 		})

@@ -17,7 +17,7 @@ A host served it after a restart. With three origin members forged differently, 
 
 **Tests.** `TestAHostServesNoWrongRowThatItLoadedFromItsDisk` and `TestMembersThatDifferFeedNoRowThatWasNeverPublished` failed before. New are `TestARegionServesNoWrongRowThatItsRelaysLoaded`,
 `TestMembersThatDifferAnswerNoReadUntilTheRowIsPublishedAgain` and the scenario [`wrong_row_on_disk`](../../internal/feeding/scenarios/testdata/wrong_row_on_disk.txt).
-`TestVerifyMendsAHostThatSilentlyDiverged` forged a checkpoint, and required that the wrong value be served. It now forges the row and its checksum in a running host, and asks the same of `verify`.
+`TestVerifyRepairsAHostThatSilentlyDiverged` forged a checkpoint, and required that the wrong value be served. It now forges the row and its checksum in a running host, and asks the same of `verify`.
 
 **Cost.** Old and new took turns three times, with 100 MB of rows and the whole cluster on two cores.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A relay tells each sender that has found it sick how fast it may read, divided among those of one site. The sender paces its padding to that, and measures against it.
 
-**Tests.** `TestARelayThatHasBeenMendedGetsItsWorkBack`, `TestPaddingKeepsToWhatTheRemoteMayRead`.
+**Tests.** `TestARelayThatHasBeenRepairedGetsItsWorkBack`, `TestPaddingKeepsToWhatTheRemoteMayRead`.
 
 **Cost.** A new field in frames, `padding_limit`, which is sent only under a verdict. An older sender ignores it, and probes as before.
 Where the way back is much narrower than the link, the probe is lighter than the relay's work. A card that is only slow may then pass it, and is found again on trial.

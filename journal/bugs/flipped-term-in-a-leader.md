@@ -16,7 +16,7 @@ That record shares its memory with the copies' terms. A copy mends itself by mov
 - A session keeps what its sender announced under a checksum, and begins again if that fails.
 
 **Tests.** `TestABitThatFlipsInALeadersTermsMakesNoWitness`, `TestALeaderWhosePastHasFlippedRecordsNothingAndReloads`, `TestAnImageWhosePastFlipsWhileItWaitsIsNotSaved`,
-`TestATermThatFlipsBetweenTwoTicksReachesNoOtherCopy` and `TestAMendedTermIsNotDamagedAgainByTheSessionThatBroughtIt`.
+`TestATermThatFlipsBetweenTwoTicksReachesNoOtherCopy` and `TestARepairedTermIsNotDamagedAgainByTheSessionThatBroughtIt`.
 
 **Cost.** 8 bytes for each run, or at most 512 KiB for each group. About eight passes over the group's terms for each publish, and one over a session's for each message. There is one term for each election, up to 4,096. No format has changed.
 

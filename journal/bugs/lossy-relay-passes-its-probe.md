@@ -12,6 +12,6 @@ That this caused that run's failure is likely, and not proved.
 
 **Fix.** Any heavy loss fails a probe, unless a sibling has lately lost packets too.
 
-**Tests.** `TestARelayThatLosesManyPacketsOfItsProbeGetsNoWorkBack`. `TestAMendedRelayOnALossyLinkGetsItsWorkBack` checks the exception. The lab's scenario has not been run again.
+**Tests.** `TestARelayThatLosesManyPacketsOfItsProbeGetsNoWorkBack`. `TestARepairedRelayOnALossyLinkGetsItsWorkBack` checks the exception. The lab's scenario has not been run again.
 
 **Cost.** One lost packet can fail a thin probe. A mended relay then waits for the next, which takes 2 to 4 minutes by default.

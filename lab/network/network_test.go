@@ -106,11 +106,11 @@ func TestImpairmentsAddUp(t *testing.T) {
 	if took := time.Since(began); took < 160*time.Millisecond {
 		t.Errorf("two round trips took %v, want at least 160ms", took)
 	}
-	mend := must(network.Impair(eastward, Impairment{Loss: 1}))
+	heal := must(network.Impair(eastward, Impairment{Loss: 1}))
 	if err := echo(west, east, 1, 500*time.Millisecond); !timedOut(err) {
 		t.Fatalf("with every packet lost: got %v, want a timeout", err)
 	}
-	if err := errors.Join(mend(), echo(west, east, 100_000, time.Minute)); err != nil {
+	if err := errors.Join(heal(), echo(west, east, 100_000, time.Minute)); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -22,7 +22,7 @@ func TestLargePacketsVanishOnOnePathOnly(t *testing.T) {
 	const headers = 52 // of IP, and of TCP with timestamps
 	// A packet passes the link's own line first.
 	must(network.Impair(eastward, Impairment{Delay: time.Millisecond}))
-	mend := must(network.ImpairPaths([]*Machine{west}, []*Machine{east}, Impairment{Largest: 1400}))
+	heal := must(network.ImpairPaths([]*Machine{west}, []*Machine{east}, Impairment{Largest: 1400}))
 	if err := errors.Join(echo(west, east, 1400-headers, time.Minute), echo(neighbour, east, 100_000, time.Minute)); err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func TestLargePacketsVanishOnOnePathOnly(t *testing.T) {
 			t.Fatalf("%d bytes: got %v, want a timeout", size, err)
 		}
 	}
-	if err := errors.Join(mend(), echo(west, east, 100_000, time.Minute)); err != nil {
+	if err := errors.Join(heal(), echo(west, east, 100_000, time.Minute)); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -40,13 +40,13 @@ func TestSlowCardThrottlesItsOwnSiteToo(t *testing.T) {
 	network, _, east := twoSites(t)
 	neighbour := must(network.AddClient("east"))
 	const bytesPerSecond = 100_000
-	mend := must(network.SlowCard(east, 8*bytesPerSecond))
+	heal := must(network.SlowCard(east, 8*bytesPerSecond))
 	began := time.Now()
 	err := echo(neighbour, east, bytesPerSecond, time.Minute)
 	if took := time.Since(began); err != nil || took < 900*time.Millisecond {
 		t.Errorf("a second's worth of bytes passed in %v: %v", took, err)
 	}
-	if err := errors.Join(mend(), echo(neighbour, east, 100*bytesPerSecond, time.Minute)); err != nil {
+	if err := errors.Join(heal(), echo(neighbour, east, 100*bytesPerSecond, time.Minute)); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -155,7 +155,7 @@ func (c *Copy) SetWithheld(withheld bool) {
 	}
 }
 
-// Audit has every copy that this one feeds compared with it and mended, and so all that they feed.
+// Audit has every copy that this one feeds compared with it and repaired, and so all that they feed.
 func (c *Copy) Audit() {
 	c.Lock()
 	defer c.Unlock()

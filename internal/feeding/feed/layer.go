@@ -89,14 +89,14 @@ type transfer struct {
 	row.Row
 	table  row.Table
 	offset int
-	mend   *wire.Mend
+	repair *wire.Repair
 	// checksum is taken at the start, so that the receiver notices a bit that flips here meanwhile.
 	checksum uint64
 }
 
 // newTransfer makes the layer's checksum for the way. The store's must be checked afterwards.
-func newTransfer(table row.Table, layer row.Row, mend *wire.Mend) transfer {
-	return transfer{Row: layer, table: table, mend: mend, checksum: uint64(layer.Sum(table))}
+func newTransfer(table row.Table, layer row.Row, repair *wire.Repair) transfer {
+	return transfer{Row: layer, table: table, repair: repair, checksum: uint64(layer.Sum(table))}
 }
 
 // HasLayer reports whether NextPiece has something to send.
@@ -118,7 +118,7 @@ func (s *Sender) LayerDemand() priority.Demand {
 		t := &s.transfers[0]
 		bytes += int64(len(t.Value) - t.offset)
 		table := f.partition.Rows.Existing(t.table)
-		if slot, present := table.Find(t.Key); present && t.mend == nil && table.Row(slot).Version == t.Version {
+		if slot, present := table.Find(t.Key); present && t.repair == nil && table.Row(slot).Version == t.Version {
 			bytes -= int64(len(t.Value))
 		}
 	}
@@ -150,7 +150,7 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	t := &s.transfers[0]
 	end := min(t.offset+pace.Bytes, len(t.Value))
 	piece := &wire.Piece{
-		Table: uint64(t.table), Key: uint64(t.Key), Version: uint64(t.Version), Mend: t.mend,
+		Table: uint64(t.table), Key: uint64(t.Key), Version: uint64(t.Version), Repair: t.repair,
 		Size: uint32(len(t.Value)), Offset: uint32(t.offset), Data: t.Value[t.offset:end],
 	}
 	t.offset = end

@@ -21,7 +21,7 @@ type receipts struct {
 const receiptBytes = leastLogBytes / 8
 
 func (r *Receiver) applyForwarded(context Context, forwarded *wire.Forwarded) error {
-	if forwarded.Rows == nil || forwarded.Rows.Mend != nil {
+	if forwarded.Rows == nil || forwarded.Rows.Repair != nil {
 		return errMalformed
 	}
 	if forwarded.Run != r.receipts.run {

@@ -168,10 +168,10 @@ func (r *Receiver) applyRows(context Context, received *wire.Rows) error {
 	if len(r.finder.bases) > 0 && received.UpperSum != block.UpperSum {
 		return coding.ErrBase
 	}
-	if received.Mend != nil {
-		block = nil // mends are not passed on
+	if received.Repair != nil {
+		block = nil // repairs are not passed on
 	}
-	r.apply(context, table, rows, context.Decoder.Sums(), received.Mend, block)
+	r.apply(context, table, rows, context.Decoder.Sums(), received.Repair, block)
 	r.applied++
 	return nil
 }
@@ -188,7 +188,7 @@ func (r *Receiver) applyPiece(context Context, piece *wire.Piece) error {
 		rows, sums = append(rows, layer), append(sums, row.Sum(piece.Checksum))
 		r.layers++
 	}
-	r.apply(context, table, rows, sums, piece.Mend, nil)
+	r.apply(context, table, rows, sums, piece.Repair, nil)
 	r.applied++
 	return err
 }
@@ -207,13 +207,13 @@ func (r *Receiver) applyGone(context Context, gone *wire.Gone) error {
 	if gone.Checksum != sumOfGone(gone) {
 		return errMalformed
 	}
-	r.apply(context, table, rows, sums, &wire.Mend{SenderFrontier: gone.SenderFrontier}, nil)
+	r.apply(context, table, rows, sums, &wire.Repair{SenderFrontier: gone.SenderFrontier}, nil)
 	r.applied++
 	return nil
 }
 
 // apply merges rows, and holds them to their checksums, if they have any. block is what they were decoded from, if it may be forwarded.
-func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, sums []row.Sum, mend *wire.Mend, block *wire.Rows) {
+func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, sums []row.Sum, repair *wire.Repair, block *wire.Rows) {
 	p := r.partition
 	ceiling := p.Rows.Ceiling()
 	// Merging hides history: a row's first change since our frontier may be that old.
@@ -225,13 +225,13 @@ func (r *Receiver) apply(context Context, table *rowset.Table, rows []row.Row, s
 		p.prefetchMerges(table, slots[first:end])
 		for i := first; i < end; i++ {
 			p.merge(table, slots[i], rows[i], arrival)
-			if mend != nil {
-				p.mend(table, rows[i], row.Version(mend.SenderFrontier), r.audited)
+			if repair != nil {
+				p.repair(table, rows[i], row.Version(repair.SenderFrontier), r.audited)
 			}
 		}
 	}
 	p.finishLogging(context.Now, arrival.block, len(rows))
-	if mend == nil {
+	if repair == nil {
 		p.gatherRedo(table, rows, block, p.Changed-changed)
 	}
 	p.Rows.CheckArrived(table, rows, sums, ceiling)

@@ -15,8 +15,8 @@ import (
 // A partition can gather what it receives for a redo log, which package checkpoint keeps on
 // disk. Replaying the log's batches on the rows that it began with repeats the changes (replay.go).
 //
-// Only ordinary rows and dense layers are gathered. All other changes are rare: mends, drops, an
-// override's new versions, a refill, a repair. They end the log, and a new checkpoint takes them in.
+// Only ordinary rows and dense layers are gathered. All other changes are rare: an audit's repairs, drops, an
+// override's new versions, a refill, starting over after damage. They end the log, and a new checkpoint takes them in.
 // They need not say so. A batch is complete only if it accounts for all that Partition.Changed has
 // counted, so a change that was made in any other way cannot be followed by a frontier that covers it.
 

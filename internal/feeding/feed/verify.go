@@ -35,7 +35,7 @@ func (r *Receiver) HandleVerified(result *wire.Verified) bool {
 	rows, asked, compared := r.partition.Rows, r.Verifying(), r.verifiedTables
 	r.verifiedTables = nil
 	missed := func(table *rowset.Table) bool { return table.Len() > table.Tombstones() && !compared[table.ID()] }
-	// The mends of a sender that is below the horizon were ignored; see Partition.mend.
+	// The repairs of a sender that is below the horizon were ignored; see Partition.repair.
 	return asked && result.GetComplete() && row.Version(result.GetSenderFrontier()) >= rows.Horizon && !slices.ContainsFunc(rows.Tables(), missed)
 }
 
@@ -94,11 +94,11 @@ func (s *Sender) continueVerification(pace Pace) *wire.Message {
 	return nil
 }
 
-// hasSentLayers reports whether every mend of a layer has been sent, and every waiting layer whose floor was below awaited.
+// hasSentLayers reports whether every repair of a layer has been sent, and every waiting layer whose floor was below awaited.
 func (s *Sender) hasSentLayers(awaited row.Version) bool {
 	layers := &s.feed.layers
-	mending := slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.mend != nil })
-	return !mending && !s.lostTombstone && (layers.len() == 0 || layers.first().floor >= awaited)
+	repairing := slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.repair != nil })
+	return !repairing && !s.lostTombstone && (layers.len() == 0 || layers.first().floor >= awaited)
 }
 
 // noteTheirs follows a listed row that is newer than ours, or that we lack.
@@ -110,7 +110,7 @@ func (v *verification) noteTheirs(theirs holding, frontier row.Version) {
 }
 
 // verified is correct for a verification.
-func (c *comparison) verified(now time.Duration, f *Feed, ref priority.Ref, current row.Row, theirs holding) (mend bool) {
+func (c *comparison) verified(now time.Duration, f *Feed, ref priority.Ref, current row.Row, theirs holding) (repair bool) {
 	if theirs.version > current.Version {
 		c.verification.noteTheirs(theirs, f.partition.Rows.Frontier)
 		return theirs.version <= f.partition.Rows.Frontier

@@ -24,7 +24,7 @@ func TestARelayThatLosesManyPacketsOfItsProbeGetsNoWorkBack(t *testing.T) {
 	}
 }
 
-func TestAMendedRelayOnALossyLinkGetsItsWorkBack(t *testing.T) {
+func TestARepairedRelayOnALossyLinkGetsItsWorkBack(t *testing.T) {
 	c := newCourt(t)
 	c.run(target)
 	c.run(3*time.Second, c.loaded(&c.a, c.unlessSick("a"), lossy))

@@ -130,7 +130,7 @@ func (c *Copy) tick(now time.Duration, peers []*Peer, next *Offer) {
 	if c.closed {
 		return
 	}
-	c.mendTerms()
+	c.repairTerms()
 	c.Partition.Rows.ContinueSearch()
 	c.RepairIfDamaged(now)
 	c.endRemoved()

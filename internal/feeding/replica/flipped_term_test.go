@@ -11,7 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// A copy mends its terms on each tick. Here the process ends before the next.
+// A copy repairs its terms on each tick. Here the process ends before the next.
 func TestATermThatFlipsBetweenTwoTicksReachesNoFile(t *testing.T) {
 	must := func(err error) {
 		t.Helper()

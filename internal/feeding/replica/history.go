@@ -44,9 +44,9 @@ func (s *spareTerms) vouchFor(terms []history.Term) bool {
 	return len(terms) > 0 && len(terms) == len(s.of) && &terms[0] == &s.of[0] && slices.Equal(s.first, s.second)
 }
 
-// mendTerms undoes a flip in the copy's terms. It leaves the damaged slice as it is, since others may be reading it under
+// repairTerms undoes a flip in the copy's terms. It leaves the damaged slice as it is, since others may be reading it under
 // other locks. So whoever shares it has a checksum of its own: a ledger, and the session that announced it.
-func (c *Copy) mendTerms() {
+func (c *Copy) repairTerms() {
 	terms, spare := &c.Partition.Rows.History.Terms, &c.spareTerms
 	if spare.vouchFor(*terms) {
 		if slices.Equal(*terms, spare.first) {
@@ -61,10 +61,10 @@ func (c *Copy) mendTerms() {
 // TakeHistory replaces the copy's history, and makes its spares at once. The lock must be held.
 func (c *Copy) TakeHistory(h history.History) {
 	c.Partition.Rows.History = h
-	c.mendTerms()
+	c.repairTerms()
 }
 
-// soundHistory is the history as mendTerms would leave it. It is for what leaves the node, and needs only the read lock.
+// soundHistory is the history as repairTerms would leave it. It is for what leaves the node, and needs only the read lock.
 func (c *Copy) soundHistory() history.History {
 	h := c.Partition.Rows.History
 	if c.spareTerms.vouchFor(h.Terms) {

@@ -47,7 +47,7 @@ func (c *Copy) Load(_ time.Duration, from io.Reader) error {
 	if err := c.Replace(loaded); err != nil {
 		return err
 	}
-	c.mendTerms() // makes the spares
+	c.repairTerms() // makes the spares
 	// Otherwise a tombstone would have the image written again, even on a node that nobody feeds, such as another cluster's.
 	c.upkeep.durable = rows.Frontier
 	return nil

@@ -243,7 +243,7 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 		return nil
 	case *wire.Message_Audited:
 		c.audits++
-		c.AuditReceivers(in.Peer) // not before: a copy that is part mended would spread the rest
+		c.AuditReceivers(in.Peer) // not before: a copy that is partly repaired would spread the rest
 		return nil
 	case *wire.Message_Progress:
 		if incarnation != c.Options.Self.Incarnation {
@@ -253,7 +253,7 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 	if back := c.OutboundTo(in.Peer); back != nil {
 		context.Back = back.Feed
 	}
-	changed, mended := c.Partition.Changed, c.Partition.Mended
+	changed, repaired := c.Partition.Changed, c.Partition.Repaired
 	reply, err := in.Receiver.Handle(context, message)
 	if err != nil {
 		return err
@@ -261,7 +261,7 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 	if receipt := in.Receiver.TakeReceipt(); receipt != nil {
 		in.Post(&wire.Message{Body: &wire.Message_Receipt{Receipt: receipt}})
 	}
-	if found := c.Partition.Mended - mended; found > 0 {
+	if found := c.Partition.Repaired - repaired; found > 0 {
 		c.Log.Warn("mended rows that had diverged", "from", in.Peer.Remote.Name, "rows", found)
 	}
 	switch {

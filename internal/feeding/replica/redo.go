@@ -26,7 +26,7 @@ func (c *Copy) LogBlocks() {
 func (c *Copy) TakeLog(dst []byte) (_ []byte, complete bool) {
 	c.Lock()
 	defer c.Unlock()
-	c.mendTerms()
+	c.repairTerms()
 	return c.Partition.TakeRedo(dst)
 }
 
@@ -46,7 +46,7 @@ func (c *Copy) Replay(batch []byte) error {
 	c.Lock()
 	defer c.Unlock()
 	err := c.Partition.Replay(batch, decoder)
-	c.mendTerms() // makes the spares
+	c.repairTerms() // makes the spares
 	c.Partition.Unverified = c.Partition.Rows.Ceiling() > 0
 	return err
 }

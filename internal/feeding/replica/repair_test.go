@@ -42,7 +42,7 @@ func (p *pair) plant(version row.Version) {
 	table.Set(slot, version, table.Row(slot).Value)
 }
 
-func (p *pair) expectMended(t *testing.T) {
+func (p *pair) expectRepaired(t *testing.T) {
 	t.Helper()
 	relay := p.relay.Copy(partition.FirstRelease.Copy(0))
 	relay.Read(items, 1, func(r row.Row) {
@@ -50,8 +50,8 @@ func (p *pair) expectMended(t *testing.T) {
 			t.Errorf("the relay has %v", r)
 		}
 	})
-	if status := relay.Status(p.now); status.NotReady != nil || status.Mended != 1 {
-		t.Errorf("the relay has mended %d rows, and says: %v", status.Mended, status.NotReady)
+	if status := relay.Status(p.now); status.NotReady != nil || status.Repaired != 1 {
+		t.Errorf("the relay has mended %d rows, and says: %v", status.Repaired, status.NotReady)
 	}
 }
 
@@ -67,7 +67,7 @@ func TestAVersionAboveTheCeilingIsRefusedAndFetchedAgain(t *testing.T) {
 		t.Errorf("the copy says: %v", err)
 	}
 	p.runConfirmed(t, 5)
-	p.expectMended(t)
+	p.expectRepaired(t)
 }
 
 func TestACeilingThatRoseWithAFalseVersionIsCorrectedByTheOriginsMarks(t *testing.T) {
@@ -75,16 +75,16 @@ func TestACeilingThatRoseWithAFalseVersionIsCorrectedByTheOriginsMarks(t *testin
 	p.plant(5 | highBit)
 	p.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.RaiseCeiling(5 | highBit)
 	p.runConfirmed(t, 20)
-	p.expectMended(t)
+	p.expectRepaired(t)
 }
 
-func TestAnAuditMendsAVersionThatIsTooHighOrTooLow(t *testing.T) {
+func TestAnAuditRepairsAVersionThatIsTooHighOrTooLow(t *testing.T) {
 	for _, version := range []row.Version{7, 4} {
 		p := fedPair(t)
 		p.plant(version)
 		p.origin.Copy(partition.FirstRelease.Copy(0)).Audit()
 		p.runConfirmed(t, 5)
-		p.expectMended(t)
+		p.expectRepaired(t)
 	}
 }
 

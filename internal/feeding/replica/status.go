@@ -35,9 +35,9 @@ type CopyStatus struct {
 	Leading bool
 	// ImportsFrom is the site from which a relay brings the partition in, or "".
 	ImportsFrom string
-	// Audits counts the audits of this copy that have finished, and Mended the rows put right.
-	Audits, Mended int
-	Feeds          []FeedStatus
+	// Audits counts the audits of this copy that have finished, and Repaired the rows put right.
+	Audits, Repaired int
+	Feeds            []FeedStatus
 }
 
 // FeedStatus is one feed that leaves a copy.
@@ -88,7 +88,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 	status := CopyStatus{
 		ID: c.ID, Group: c.ID.Group(c.Node.options.Shape().Groups),
 		Frontier: frontier, Ceiling: c.Partition.Rows.Ceiling(), Age: c.Age(now),
-		Audits: c.audits, Mended: c.Partition.Mended, BaseBytes: c.Partition.BaseBytes(),
+		Audits: c.audits, Repaired: c.Partition.Repaired, BaseBytes: c.Partition.BaseBytes(),
 	}
 	status.Rows, status.Tombstones, status.Bytes = c.Partition.Rows.Size()
 	c.Policy.Describe(now, &status)

@@ -82,8 +82,8 @@ func TestALargeCopySearchesForAFalseVersionInStepsAndRefusesMeanwhile(t *testing
 		t.Errorf("the search lasted for %d frames", searching)
 	}
 	relay.Read(items, ^row.Key(0), func(r row.Row) {
-		if status := relay.Status(p.now); r.Version != 11 || r.Deleted() || status.NotReady != nil || status.Mended != 1 {
-			t.Errorf("the relay has %v, has mended %d rows, and says: %v", r, status.Mended, status.NotReady)
+		if status := relay.Status(p.now); r.Version != 11 || r.Deleted() || status.NotReady != nil || status.Repaired != 1 {
+			t.Errorf("the relay has %v, has mended %d rows, and says: %v", r, status.Repaired, status.NotReady)
 		}
 	})
 }

@@ -156,7 +156,7 @@ func describe(message *wire.Message) string {
 		add(differs, "listed-rows=%d", len(body.Differences.Keys))
 	case *wire.Message_Rows:
 		add(body.Rows.UpperSum != 0, "against bases")
-		add(body.Rows.Mend != nil, "that were wrong or missing")
+		add(body.Rows.Repair != nil, "that were wrong or missing")
 	case *wire.Message_Receipt:
 		add(body.Receipt.Failed, "failed")
 	case *wire.Message_Progress:

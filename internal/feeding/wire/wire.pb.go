@@ -2524,28 +2524,28 @@ func (x *Differences) GetValues() []uint64 {
 	return nil
 }
 
-// Mend marks rows that a receiver should have had already.
-type Mend struct {
+// Repair marks rows that a receiver should have had already.
+type Repair struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SenderFrontier uint64                 `protobuf:"varint,1,opt,name=sender_frontier,json=senderFrontier,proto3" json:"sender_frontier,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *Mend) Reset() {
-	*x = Mend{}
+func (x *Repair) Reset() {
+	*x = Repair{}
 	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mend) String() string {
+func (x *Repair) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mend) ProtoMessage() {}
+func (*Repair) ProtoMessage() {}
 
-func (x *Mend) ProtoReflect() protoreflect.Message {
+func (x *Repair) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2557,12 +2557,12 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mend.ProtoReflect.Descriptor instead.
-func (*Mend) Descriptor() ([]byte, []int) {
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *Mend) GetSenderFrontier() uint64 {
+func (x *Repair) GetSenderFrontier() uint64 {
 	if x != nil {
 		return x.SenderFrontier
 	}
@@ -2573,8 +2573,8 @@ type Rows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	// See package coding.
-	Block []byte `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
-	Mend  *Mend  `protobuf:"bytes,3,opt,name=mend,proto3" json:"mend,omitempty"`
+	Block  []byte  `protobuf:"bytes,2,opt,name=block,proto3" json:"block,omitempty"`
+	Repair *Repair `protobuf:"bytes,3,opt,name=repair,proto3" json:"repair,omitempty"`
 	// The upper half of the block's checksum. It is zero if the block has no bases.
 	UpperSum uint32 `protobuf:"fixed32,4,opt,name=upper_sum,json=upperSum,proto3" json:"upper_sum,omitempty"`
 	// The session's number for the table, from 1 up. Only the first message with each number has `table` too.
@@ -2630,9 +2630,9 @@ func (x *Rows) GetBlock() []byte {
 	return nil
 }
 
-func (x *Rows) GetMend() *Mend {
+func (x *Rows) GetRepair() *Repair {
 	if x != nil {
-		return x.Mend
+		return x.Repair
 	}
 	return nil
 }
@@ -2662,7 +2662,7 @@ func (x *Rows) GetRecent() uint64 {
 // No Progress counts it, or rests on it, unless a Receipt has said that it was applied.
 type Forwarded struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It has no table_number and no mend.
+	// It has no table_number and no repair.
 	Rows *Rows `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
 	// Names the run of blocks that the session has forwarded without a break. It is never zero.
 	Run uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
@@ -2796,8 +2796,8 @@ type Piece struct {
 	Offset  uint32                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data    []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	// Of the whole layer, with its table, key and version. Set on the last piece.
-	Checksum      uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Mend          *Mend  `protobuf:"bytes,8,opt,name=mend,proto3" json:"mend,omitempty"`
+	Checksum      uint64  `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Repair        *Repair `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2881,9 +2881,9 @@ func (x *Piece) GetChecksum() uint64 {
 	return 0
 }
 
-func (x *Piece) GetMend() *Mend {
+func (x *Piece) GetRepair() *Repair {
 	if x != nil {
-		return x.Mend
+		return x.Repair
 	}
 	return nil
 }
@@ -3084,7 +3084,7 @@ func (x *Progress) GetDoubts() []*Claim {
 	return nil
 }
 
-// Audited follows the last mend of an audit.
+// Audited follows the last repair of an audit.
 type Audited struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3865,13 +3865,13 @@ const file_wire_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x03(\x06R\x04keys\x12\x1a\n" +
 	"\bversions\x18\x06 \x03(\x12R\bversions\x12\x18\n" +
 	"\adeleted\x18\a \x03(\rR\adeleted\x12\x16\n" +
-	"\x06values\x18\b \x03(\x06R\x06values\"/\n" +
-	"\x04Mend\x12'\n" +
-	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xb2\x01\n" +
+	"\x06values\x18\b \x03(\x06R\x06values\"1\n" +
+	"\x06Repair\x12'\n" +
+	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xb8\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\fR\x05block\x12&\n" +
-	"\x04mend\x18\x03 \x01(\v2\x12.freshet.wire.MendR\x04mend\x12\x1b\n" +
+	"\x05block\x18\x02 \x01(\fR\x05block\x12,\n" +
+	"\x06repair\x18\x03 \x01(\v2\x14.freshet.wire.RepairR\x06repair\x12\x1b\n" +
 	"\tupper_sum\x18\x04 \x01(\aR\bupperSum\x12!\n" +
 	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12\x16\n" +
 	"\x06recent\x18U \x01(\x04R\x06recent\"]\n" +
@@ -3882,7 +3882,7 @@ const file_wire_proto_rawDesc = "" +
 	"\aReceipt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12\x16\n" +
-	"\x06failed\x18\x03 \x01(\bR\x06failed\"\xcd\x01\n" +
+	"\x06failed\x18\x03 \x01(\bR\x06failed\"\xd3\x01\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
@@ -3890,8 +3890,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\rR\x04size\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12&\n" +
-	"\x04mend\x18\b \x01(\v2\x12.freshet.wire.MendR\x04mend\"u\n" +
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12,\n" +
+	"\x06repair\x18\b \x01(\v2\x14.freshet.wire.RepairR\x06repair\"u\n" +
 	"\x04Gone\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
@@ -3990,7 +3990,7 @@ var file_wire_proto_goTypes = []any{
 	(*Digests)(nil),       // 24: freshet.wire.Digests
 	(*Scope)(nil),         // 25: freshet.wire.Scope
 	(*Differences)(nil),   // 26: freshet.wire.Differences
-	(*Mend)(nil),          // 27: freshet.wire.Mend
+	(*Repair)(nil),        // 27: freshet.wire.Repair
 	(*Rows)(nil),          // 28: freshet.wire.Rows
 	(*Forwarded)(nil),     // 29: freshet.wire.Forwarded
 	(*Receipt)(nil),       // 30: freshet.wire.Receipt
@@ -4053,9 +4053,9 @@ var file_wire_proto_depIdxs = []int32{
 	22, // 39: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
 	19, // 40: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
 	25, // 41: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	27, // 42: freshet.wire.Rows.mend:type_name -> freshet.wire.Mend
+	27, // 42: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
 	28, // 43: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	27, // 44: freshet.wire.Piece.mend:type_name -> freshet.wire.Mend
+	27, // 44: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
 	3,  // 45: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
 	40, // 46: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
 	42, // 47: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery

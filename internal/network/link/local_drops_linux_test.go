@@ -33,11 +33,11 @@ func TestWhatTheSendersOwnMachineDroppedDoesNotStayInFlight(t *testing.T) {
 		defer receiver.Close()
 		senders, receivers = append(senders, sender), append(receivers, receiver)
 	}
-	mend := must(wan.SlowCard(from, 8000))
+	heal := must(wan.SlowCard(from, 8000))
 	for _, sender := range senders {
 		must(sender.Write(make([]byte, payload)))
 	}
-	check(mend())
+	check(heal())
 
 	deadline := time.Now().Add(time.Minute)
 	for i, sender := range senders {

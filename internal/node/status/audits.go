@@ -23,7 +23,7 @@ func (l auditLog) observe(now time.Duration, copies []replica.CopyStatus) *repor
 		if held.Audits != l[held.ID].count {
 			l[held.ID] = lastAudit{held.Audits, now}
 		}
-		one := &report.Audits{Age: unknownAge, RowsMended: uint64(held.Mended)}
+		one := &report.Audits{Age: unknownAge, RowsRepaired: uint64(held.Repaired)}
 		if held.Audits > 0 {
 			one.Age = inAgeUnits(now - l[held.ID].seen)
 		}
@@ -34,7 +34,7 @@ func (l auditLog) observe(now time.Duration, copies []replica.CopyStatus) *repor
 
 // addAudits adds a summary that was made some time ago.
 func addAudits(sum, more *report.Audits, ago time.Duration) {
-	sum.RowsMended += more.GetRowsMended()
+	sum.RowsRepaired += more.GetRowsRepaired()
 	if more == nil || more.Age < 0 || sum.Age < 0 {
 		sum.Age = unknownAge
 	} else {

@@ -275,7 +275,7 @@ func TestRowsThatMoveToAnotherSenderAreNoGain(t *testing.T) {
 
 func TestAnAuditIsDoneOnlyOnceEveryCopyHasHadIt(t *testing.T) {
 	s, relay := newScene(2), newTestRelay("r1")
-	s.hosts["h1"].Audits = &report.Audits{Age: 6000, RowsMended: 5}
+	s.hosts["h1"].Audits = &report.Audits{Age: 6000, RowsRepaired: 5}
 	observe := func(now time.Duration, audits ...int) map[string]*report.Relay {
 		state := s.state()
 		state.Copies[0].Audits, state.Copies[1].Audits = audits[0], audits[1]
@@ -290,7 +290,7 @@ func TestAnAuditIsDoneOnlyOnceEveryCopyHasHadIt(t *testing.T) {
 		}
 		return response.Audits
 	}
-	s.hosts["h1"].Audits = &report.Audits{Age: 10, RowsMended: 7}
+	s.hosts["h1"].Audits = &report.Audits{Age: 10, RowsRepaired: 7}
 	check(observe(60*time.Second, 4, 3), false)
 	audits := check(observe(61*time.Second, 4, 4), true)
 	if !audits[0].Complete || audits[0].HostRowsMended != 2 || audits[1].Complete {

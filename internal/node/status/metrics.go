@@ -64,7 +64,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 		total.Tombstones += held.Tombstones
 		total.Bytes += held.Bytes
 		total.Audits += held.Audits
-		total.Mended += held.Mended
+		total.Repaired += held.Repaired
 		age = max(age, seconds(held.Age))
 		if held.ImportsFrom != "" {
 			imported++
@@ -90,7 +90,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 	gauge(notReadyMetric, notReady)
 	gauge(rawFeedsMetric, rawFeeds)
 	out <- prometheus.MustNewConstMetric(auditsMetric, prometheus.CounterValue, float64(total.Audits))
-	out <- prometheus.MustNewConstMetric(mendedMetric, prometheus.CounterValue, float64(total.Mended))
+	out <- prometheus.MustNewConstMetric(mendedMetric, prometheus.CounterValue, float64(total.Repaired))
 	for site, backlog := range backlogs(state.Copies) {
 		gauge(backlogRowsMetric, float64(backlog.BacklogRows), site)
 		gauge(backlogBytesMetric, float64(backlog.BacklogBytes), site)

@@ -87,7 +87,7 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 }
 
 // asHost returns what a relay that serves would report as a host. Its
-// trouble and its mended rows are left out, since it reports those as a relay.
+// trouble and its repaired rows are left out, since it reports those as a relay.
 func (r *Relay) asHost(audits *report.Audits) *report.Host {
 	said := hostReport(r.serving.Shard, r.serving.Ready())
 	said.CountedBy, said.Audits = r.node.Self.Name, &report.Audits{Age: audits.Age}

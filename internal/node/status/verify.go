@@ -118,8 +118,8 @@ func divergences(before, after []*report.ReportResponse) (found []*freshetv1.Div
 // auditOutcome compares reports from before an audit with the present ones.
 // It is done when every relay that is reporting, and its hosts, have been audited within the span.
 func auditOutcome(cluster *config.Config, before, after map[string]*report.Relay, span time.Duration) (_ *freshetv1.VerifyResponse, done bool) {
-	mended := func(before, after *report.Audits) uint64 {
-		return after.GetRowsMended() - min(before.GetRowsMended(), after.GetRowsMended())
+	repaired := func(before, after *report.Audits) uint64 {
+		return after.GetRowsRepaired() - min(before.GetRowsRepaired(), after.GetRowsRepaired())
 	}
 	response, done := &freshetv1.VerifyResponse{}, true
 	for _, region := range cluster.Regions {
@@ -130,8 +130,8 @@ func auditOutcome(cluster *config.Config, before, after map[string]*report.Relay
 				Relay:           node.Name,
 				Hosts:           hosts.GetReady() + notReady(hosts).Count,
 				Complete:        auditedWithin(relay.GetAudits(), span) && auditedWithin(hosts.GetAudits(), span),
-				RelayRowsMended: mended(old.GetAudits(), relay.GetAudits()),
-				HostRowsMended:  mended(old.GetHosts().GetAudits(), hosts.GetAudits()),
+				RelayRowsMended: repaired(old.GetAudits(), relay.GetAudits()),
+				HostRowsMended:  repaired(old.GetHosts().GetAudits(), hosts.GetAudits()),
 			}
 			response.Audits = append(response.Audits, audit)
 			done = done && (audit.Complete || relay == nil)

@@ -1,7 +1,7 @@
 package group
 
 // Raft keeps the members' logs alike, and checksums guard their files. Neither shows
-// a member whose rows are wrong under good checksums, and as leader it would "mend"
+// a member whose rows are wrong under good checksums, and as leader it would "repair"
 // every region with them. So the leader has all members digest their rows through the
 // log, and their answers carry the results. Each member judges only itself: if the other
 // two agree against it, it sets its rows aside and rejoins.

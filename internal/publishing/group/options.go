@@ -143,7 +143,7 @@ type Machine interface {
 	BeginDigest(round uint64) (entry []byte)
 	// HurryDigest says that a member is waiting for the running round to end.
 	HurryDigest()
-	// Audit says that another member has the same state, so copies may be mended from it.
+	// Audit says that another member has the same state, so copies may be repaired from it.
 	Audit()
 	// Freeze must be quick. The slow part is left to the Image.
 	Freeze() Image

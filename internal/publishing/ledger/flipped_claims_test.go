@@ -239,7 +239,7 @@ func TestATermThatFlipsBetweenTwoTicksReachesNoOtherCopy(t *testing.T) {
 	}
 }
 
-func TestAMendedTermIsNotDamagedAgainByTheSessionThatBroughtIt(t *testing.T) {
+func TestARepairedTermIsNotDamagedAgainByTheSessionThatBroughtIt(t *testing.T) {
 	s := newSealedRegion(t, math.Inf(1))
 	s.pass(2 * time.Second)
 	relay := s.relays[0].Copy(partition.FirstRelease.Copy(0))

@@ -270,7 +270,7 @@ func TestForgettingAWriterUndoesNoFence(t *testing.T) {
 }
 
 // Here the version is planted under a good checksum, so only the origin's marks can show it up.
-func TestARelayWithAVersionThatWasNeverIssuedIsMendedByTheSameLeader(t *testing.T) {
+func TestARelayWithAVersionThatWasNeverIssuedIsRepairedByTheSameLeader(t *testing.T) {
 	s := newLeaderAndRelay(t)
 	s.connect()
 	s.elect()

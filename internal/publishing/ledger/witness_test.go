@@ -89,7 +89,7 @@ func TestRowsThatAreAheadOfTheirMarksHaltAGroupOnceTheirTermHasEnded(t *testing.
 	for _, relay := range []string{"first", "second"} {
 		f.hear(time.Second, relay, &wire.Claim{Kind: wire.Claim_KIND_HELD, Term: 1, Version: version + 1})
 	}
-	f.expectHalted(time.Minute, false) // in the leader's own term that is a flipped bit, which its marks mend
+	f.expectHalted(time.Minute, false) // in the leader's own term that is a flipped bit, which its marks repair
 	f.applyAll(TermEntry(2))
 	f.expectHalted(time.Minute, true)
 }

@@ -146,7 +146,7 @@ func (h *history) longestUsualSilence() time.Duration {
 	case last < 0:
 		return 0
 	case last < 2 || silences[last] <= 2*silences[last-1]:
-		// With next to no past, a silence is trusted. Too fine a grid is mended, while too coarse a one leaves rows behind.
+		// With next to no past, a silence is trusted. Too fine a grid is corrected, while too coarse a one leaves rows behind.
 		return silences[last]
 	default:
 		return silences[last-1]

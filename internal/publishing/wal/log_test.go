@@ -144,7 +144,7 @@ func TestStartsOnAFullDiskThenPowerLossAreNotDamage(t *testing.T) {
 	}
 }
 
-func TestAFailedFsyncIsFinalAndTheNextStartMendsIt(t *testing.T) {
+func TestAFailedFsyncIsFinalAndTheNextStartRepairsIt(t *testing.T) {
 	for seed := range uint64(20) {
 		folder := disk.NewMemory()
 		steps, log := fill(folder)

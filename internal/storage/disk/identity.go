@@ -66,7 +66,7 @@ func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id
 	if err == nil {
 		err = Sign(folder, self)
 	}
-	if errors.Is(err, ErrDamaged) && mendSignature(folder, self, id) {
+	if errors.Is(err, ErrDamaged) && repairSignature(folder, self, id) {
 		err = nil
 	}
 	if err == nil {
@@ -78,11 +78,11 @@ func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id
 	return lock, id, nil
 }
 
-// mendSignature writes a damaged identity again, if either of its two lines is still the one that self would have written.
+// repairSignature writes a damaged identity again, if either of its two lines is still the one that self would have written.
 // That shows the folder to be this node's. With another member's log and votes, it could count as two.
-func mendSignature(folder FS, self Identity, id clusterid.ID) bool {
+func repairSignature(folder FS, self Identity, id clusterid.ID) bool {
 	for number := format; number <= newestFormat(self.Role); number++ {
-		if mendAs(folder, signature{number, self, &id}) {
+		if repairAs(folder, signature{number, self, &id}) {
 			return true
 		}
 	}
@@ -97,7 +97,7 @@ func newestFormat(role string) int {
 	return format
 }
 
-func mendAs(folder FS, expected signature) bool {
+func repairAs(folder FS, expected signature) bool {
 	var whole bytes.Buffer
 	text, err := readIdentityFile(folder)
 	if err != nil || expected.writeTo(&whole) != nil {

@@ -107,7 +107,7 @@ func (w *wire) close() {
 	w.setCut(true)
 }
 
-// SetCut breaks or mends a region's connections to some origin nodes. The plan must be Cuttable.
+// SetCut breaks or heals a region's connections to some origin nodes. The plan must be Cuttable.
 func (c *Cluster) SetCut(region string, origins []*Process, cut bool) {
 	for _, w := range c.wires[region] {
 		if slices.Contains(origins, w.origin) {

@@ -236,7 +236,7 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 		if err != nil {
 			return err
 		}
-		mend := func(ctx context.Context) error {
+		repair := func(ctx context.Context) error {
 			missing, err := m.missingDescription(ctx, table, saved)
 			if err != nil {
 				return err
@@ -245,14 +245,14 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 		}
 		if !halted {
 			briefly, cancel := context.WithTimeout(ctx, haltPatience)
-			err = mend(briefly)
+			err = repair(briefly)
 			cancel()
 			halted = err != nil && strings.Contains(err.Error(), lineage.ErrBehind.Error())
 		}
 		if halted {
 			m.count(table, func(o *Outcome) { o.Unchecked = true })
 		} else if err != nil {
-			if err := mend(ctx); err != nil {
+			if err := repair(ctx); err != nil {
 				return err
 			}
 		}

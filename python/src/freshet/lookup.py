@@ -194,7 +194,7 @@ class Lookup:
         return bool(hosts)
 
     def _share_out(self, positions: Positions, hosts: list[Host]) -> list[tuple[Host, Positions]]:
-        """Gives each row to a host that is not known to refuse it, or else to the one that has had longest to mend."""
+        """Gives each row to a host not known to refuse it, or else to the one that has had longest to recover."""
         first = _random.choice(hosts)
         if first.ready or not first.refusal:
             return [(first, positions)]

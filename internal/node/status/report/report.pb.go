@@ -1541,7 +1541,7 @@ type Audits struct {
 	// Every one has finished an audit within this many tenths of a second, or -1.
 	Age int32 `protobuf:"zigzag32,1,opt,name=age,proto3" json:"age,omitempty"`
 	// Since their nodes started.
-	RowsMended    uint64 `protobuf:"varint,2,opt,name=rows_mended,json=rowsMended,proto3" json:"rows_mended,omitempty"`
+	RowsRepaired  uint64 `protobuf:"varint,2,opt,name=rows_repaired,json=rowsRepaired,proto3" json:"rows_repaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1583,9 +1583,9 @@ func (x *Audits) GetAge() int32 {
 	return 0
 }
 
-func (x *Audits) GetRowsMended() uint64 {
+func (x *Audits) GetRowsRepaired() uint64 {
 	if x != nil {
-		return x.RowsMended
+		return x.RowsRepaired
 	}
 	return 0
 }
@@ -1891,11 +1891,10 @@ const file_report_proto_rawDesc = "" +
 	"\tnot_ready\x18\x02 \x03(\v2\x1a.freshet.report.v1.TroubleR\bnotReady\x12.\n" +
 	"\x04lost\x18\x03 \x01(\v2\x1a.freshet.report.v1.TroubleR\x04lost\x126\n" +
 	"\btroubled\x18\x04 \x01(\v2\x1a.freshet.report.v1.TroubleR\btroubled\x121\n" +
-	"\x06audits\x18\x05 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\"A\n" +
+	"\x06audits\x18\x05 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\"E\n" +
 	"\x06Audits\x12\x10\n" +
-	"\x03age\x18\x01 \x01(\x11R\x03age\x12\x1f\n" +
-	"\vrows_mended\x18\x02 \x01(\x04R\n" +
-	"rowsMendedJ\x04\b\x03\x10\x04\"i\n" +
+	"\x03age\x18\x01 \x01(\x11R\x03age\x12#\n" +
+	"\rrows_repaired\x18\x02 \x01(\x04R\frowsRepairedJ\x04\b\x03\x10\x04\"i\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
