@@ -62,7 +62,7 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 
 	// The override has destroyed nothing, although nobody salvaged first.
 	c.awaitStatus(`europe-relay-\d: keeps rows that the origin lost in set-aside-1`)
-	c.chooseForDoubtful("import", c.salvageSetAside(c.Relays["europe"]...), "merge")
+	c.chooseForDoubtful("import", c.salvageQuarantined(c.Relays["europe"]...), "merge")
 	c.must(c.originHas(c.origin(), trainer, "users", all))
 	c.await(func() error {
 		if rows := c.awaitUsers(host, all); slices.Contains(rows.Found, false) {
@@ -70,7 +70,7 @@ func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
 		}
 		return nil
 	})
-	c.awaitWellWithoutSetAsideRows()
+	c.awaitWellWithoutQuarantinedRows()
 }
 
 func TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks(t *testing.T) {
@@ -150,7 +150,7 @@ func TestAnOverrideGetsAboveAnEarlierOneThatWasLost(t *testing.T) {
 		c.mustCommand("override", "--accept-data-loss")
 		c.mustCommand("reopen")
 		witness.awaitOrigins(host)
-		c.awaitWellWithoutSetAsideRows()
+		c.awaitWellWithoutQuarantinedRows()
 	}
 }
 

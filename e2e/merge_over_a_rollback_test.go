@@ -88,7 +88,7 @@ func TestAFencedTrainersLastPublishDoesNotComeBackAfterALossOfPower(t *testing.T
 	}
 }
 
-// The same, but there is an override before the volume returns, and the operator then salvages what the node has set aside.
+// The same, but there is an override before the volume returns, and the operator then salvages what the node has quarantined.
 func TestAFencedTrainersLastPublishComesBackNeitherByAnOverrideNorByASalvage(t *testing.T) {
 	c, trainer, volume := fenceAfterALossOfPower(t)
 	leader, emptied, ids := c.Origins[0], c.Origins[1], hundredUsers(0)

@@ -54,7 +54,7 @@ func TestARegionThatIsKilledAsItServesALostPublishDoesNotGoBackward(t *testing.T
 		}
 		return err
 	})
-	c.await(func() error { // it may have to wait for rows to be set aside
+	c.await(func() error { // it may have to wait for rows to be quarantined
 		_, err := c.command("override", "--accept-data-loss")
 		return err
 	})

@@ -196,7 +196,7 @@ func TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer(t *testing.
 }
 
 // The origin is restored, and writes a row again before a newer disk returns. The override then hides which is newer.
-func TestRowsThatCannotBeMergedStayAsideForSalvage(t *testing.T) {
+func TestRowsThatCannotBeMergedStayInQuarantineForSalvage(t *testing.T) {
 	plan := smallest()
 	plan.Cuttable = true
 	c := start(t, plan)

@@ -99,14 +99,14 @@ func TestAfterAnOverrideHostsGoForwardToWhatTheOriginHasLeft(t *testing.T) {
 	// Every node has kept the lost rows, in the region that was cut off too.
 	lost := []rowName{{"users", changed}, {"users", added}}
 	for _, node := range slices.Concat(c.Serving("asia"), c.Serving("europe")) {
-		files := strings.Join(slices.Collect(maps.Values(c.contents(c.salvageSetAside(node)))), "")
+		files := strings.Join(slices.Collect(maps.Values(c.contents(c.salvageQuarantined(node)))), "")
 		for _, name := range lost {
 			if !strings.Contains(files, string(trainer.latest(name).value)) {
 				t.Errorf("%s has not set %v aside", node.Name, name)
 			}
 		}
 	}
-	c.chooseForDoubtful("import", c.salvageSetAside(c.Relays["asia"]...), "merge")
+	c.chooseForDoubtful("import", c.salvageQuarantined(c.Relays["asia"]...), "merge")
 	c.must(c.originHas(c.origin(), trainer, "users", []uint64{changed, added, untouched}))
 	witness.awaitOrigins(asia)
 	witness.awaitOrigins(europe)

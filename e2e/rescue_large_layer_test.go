@@ -34,7 +34,7 @@ func TestASalvageWithALargeLayerCanBeImported(t *testing.T) {
 	c.awaitStatus(`holds publishes that the origin has lost`)
 	c.overrideOnceRegionsAreSafe()
 	c.awaitStatus(`europe-relay-1: keeps rows`)
-	c.mustCommand("import", c.salvageSetAside(c.Relays["europe"]...))
+	c.mustCommand("import", c.salvageQuarantined(c.Relays["europe"]...))
 	c.must(c.originHasLayer(layer))
 }
 

@@ -36,7 +36,7 @@ func (c cluster) overrideFrom(node *local.Process) {
 	c.mustCommand("reopen")
 }
 
-// salvageReturned waits for an origin node to rejoin its groups, and returns a salvage of what it has set aside.
+// salvageReturned waits for an origin node to rejoin its groups, and returns a salvage of what it has quarantined.
 func (c cluster) salvageReturned(node *local.Process) string {
 	c.t.Helper()
 	c.awaitReadyz(node)
@@ -88,7 +88,7 @@ func TestNoHostServesTheBackupsValuesDuringARescue(t *testing.T) {
 	c.awaitStatus(`(?s)asia-relay-1: keeps rows that the origin lost.*asia-relay-2: keeps rows`)
 	c.awaitStatus("closed for a rescue, in groups 0, 1, 2.*`freshet reopen`")
 
-	rescued := c.salvageSetAside(c.Relays["europe"]...)
+	rescued := c.salvageQuarantined(c.Relays["europe"]...)
 	t.Log(c.mustCommand("import", rescued), c.mustCommand("redelete", rescued), c.mustCommand("reopen"))
 	witness := forwardWitness{c, ids, map[*local.Process][]uint64{}}
 	for _, node := range serving {
@@ -96,5 +96,5 @@ func TestNoHostServesTheBackupsValuesDuringARescue(t *testing.T) {
 	}
 	c.publishUsers(newTrainer(c.publisher("trainer")), 3, hundredUsers(2000), nil)
 	c.expectNothingToRepair()
-	c.awaitWellWithoutSetAsideRows()
+	c.awaitWellWithoutQuarantinedRows()
 }

@@ -94,13 +94,13 @@ func TestAHostSavesNothingWhileItsRelaysRestartInTurn(t *testing.T) {
 	}
 }
 
-// A node that cannot reach its group's leader asks the relays to set their rows aside at each try of an override, while they go on being fed.
+// A node that cannot reach its group's leader asks the relays to quarantine their rows at each try of an override, while they go on being fed.
 func TestOverridesThatAreRefusedUseOneFolderBetweenThem(t *testing.T) {
 	w := newWorldWithRestores(t, oneRegionSeed(t))
 	relay := w.named("east-relay-0")
 	refuseOverride := func() {
 		for held := range relay.replica.Copies {
-			held.AskToSetAside(held.Position().Term().ID)
+			held.AskToQuarantine(held.Position().Term().ID)
 		}
 		w.run(time.Second)
 	}
@@ -109,8 +109,8 @@ func TestOverridesThatAreRefusedUseOneFolderBetweenThem(t *testing.T) {
 		w.converge()
 		refuseOverride()
 	}
-	if len(relay.setAside) != 1 {
-		w.fatalf("the relay has used %d folders", len(relay.setAside))
+	if len(relay.quarantined) != 1 {
+		w.fatalf("the relay has used %d folders", len(relay.quarantined))
 	}
 
 	// What an override has then replaced must outlast the next request.
@@ -119,5 +119,5 @@ func TestOverridesThatAreRefusedUseOneFolderBetweenThem(t *testing.T) {
 	w.override(0)
 	w.converge()
 	refuseOverride()
-	w.checkSetAside(lost)
+	w.checkQuarantined(lost)
 }

@@ -179,17 +179,17 @@ func (w *world) saveLostRows(n *node) {
 		_ = n.cache.SaveSeals(seals)
 	}
 	open := func(name string) (disk.FS, error) {
-		if n.setAside[name] == nil {
-			n.setAside[name] = disk.NewMemory()
+		if n.quarantined[name] == nil {
+			n.quarantined[name] = disk.NewMemory()
 		}
-		return n.setAside[name], nil
+		return n.quarantined[name], nil
 	}
 	for held := range n.replica.Copies {
 		if n.Role == replica.Host {
 			held.KeepIfWanted(func() bool { return n.cache.Keep(held.ID) })
 		}
-		if err := held.SetAsideIfWanted(func(state, outgrown string) error {
-			return n.cache.SetAside(held.ID, state, outgrown, n.serving.Copy(held.ID), open)
+		if err := held.QuarantineIfWanted(func(state, outgrown string) error {
+			return n.cache.Quarantine(held.ID, state, outgrown, n.serving.Copy(held.ID), open)
 		}); err != nil {
 			w.fatalf("%s: %v", n.Name, err)
 		}
@@ -218,13 +218,13 @@ func (w *world) lostRows() (lost []lostRow) {
 	return lost
 }
 
-// checkSetAside fails if a node that has run throughout has let an override replace a lost row that it had not set aside.
-func (w *world) checkSetAside(lost []lostRow) {
+// checkQuarantined fails if a node that has run throughout has let an override replace a lost row that it had not quarantined.
+func (w *world) checkQuarantined(lost []lostRow) {
 	saved := map[*node][]*rowset.Set{}
 	for _, n := range w.withRole(replica.Relay, replica.Host) {
-		for _, name := range slices.Sorted(maps.Keys(n.setAside)) {
+		for _, name := range slices.Sorted(maps.Keys(n.quarantined)) {
 			for _, p := range partition.All(partitions) {
-				err := checkpoint.ReadPartition(n.setAside[name], ownerOf(n), n.cache.ClusterID(), partition.FirstRelease.Copy(p), func(r io.Reader) error {
+				err := checkpoint.ReadPartition(n.quarantined[name], ownerOf(n), n.cache.ClusterID(), partition.FirstRelease.Copy(p), func(r io.Reader) error {
 					rows, err := rowset.Load(r)
 					saved[n] = append(saved[n], rows)
 					return err
@@ -272,7 +272,7 @@ func (w *world) serveAllEverywhere() {
 
 func TestFaultsWhileTheOriginIsRestoredFromBackups(t *testing.T) { eachSeed(t, runRestoreFromBackup) }
 
-func TestAHostSetsItsRowsAsideBeforeAnOverrideDropsTheirTable(t *testing.T) {
+func TestAHostQuarantinesItsRowsBeforeAnOverrideDropsTheirTable(t *testing.T) {
 	runRestoreFromBackup(t, 589)
 }
 
@@ -307,7 +307,7 @@ func (w *world) restoreAmidFaults() {
 	w.converge()
 	w.expectWitnessed()
 	w.serveAllEverywhere()
-	w.checkSetAside(lost)
+	w.checkQuarantined(lost)
 }
 
 // resumeForEmptiedRelays is an operator who stands in only for relays that have lost their folders. Any other wait must end by itself.

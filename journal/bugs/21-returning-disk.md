@@ -11,7 +11,7 @@ It removes the folder only if nothing was in doubt. A member that is outvoted ke
 **What the audit found.** In `override-intact` the survivor had led its group behind a cut. The override applied the publishes that it had never acknowledged, and so 437 rows of the returning disk were in doubt.
 The origin now knows that whatever a later leader wrote is newer than those (`TestWhatADeposedLeaderNeverAcknowledgedPutsNoRowInDoubt`).
 
-**Tests.** `TestAnOverrideKeepsWhatAnIntactDiskBringsBack`, `TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer`, `TestRowsThatCannotBeMergedStayAsideForSalvage`, `TestRestoresAndOverrides`,
+**Tests.** `TestAnOverrideKeepsWhatAnIntactDiskBringsBack`, `TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer`, `TestRowsThatCannotBeMergedStayInQuarantineForSalvage`, `TestRestoresAndOverrides`,
 and `TestAMemberWithAForgedCheckpointIsOutvoted`.
 
 **Cost.** One more copy of the group on that disk, and one partition in memory while it is merged. A node that has no room exits, and keeps its member.

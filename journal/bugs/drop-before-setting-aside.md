@@ -8,6 +8,6 @@
 
 **Fix.** A drop from a later era than its sender's position counts as an override that has lost the receiver's rows.
 
-**Test.** `TestAHostSetsItsRowsAsideBeforeAnOverrideDropsTheirTable`.
+**Test.** `TestAHostQuarantinesItsRowsBeforeAnOverrideDropsTheirTable`.
 
 **Cost.** A host that had lost nothing may set a partition aside, if its relay learns of an override and a drop together.

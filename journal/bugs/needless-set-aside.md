@@ -11,7 +11,7 @@
 **Fix.** Each leader sends every relay a seal of its newest version. If that is of the copy's own term, and no lower, the copy is let go ([`replica/leaving.go`](../../internal/feeding/replica/leaving.go)). A seal from the disk or from another relay does not count.
 
 **Tests.** `TestARelayThatLeavesAWholeGroupTakesItsLeadersWordThatNothingIsLost`. The case was run on real processes, before and after.
-`TestARelayThatLeavesAWholeGroupAfterAnElectionSetsNothingAside` is expected to fail.
+`TestARelayThatLeavesAWholeGroupAfterAnElectionQuarantinesNothing` is expected to fail.
 
 **Cost.** None on the wire.
 

@@ -12,7 +12,7 @@ That voter has surveyed all the others, and elects no log short of theirs. So a 
 The argument is in [`restart.go`](../../internal/publishing/group/restart.go).
 
 **Tests.** `TestAFolderThatIsNewerByOnePublishKeepsIt`, `TestAFolderThatIsNewerByOnePublishKeepsItThoughTheOthersHaveRestarted`,
-`TestAFolderThatIsNewerByOnePublishKeepsItUnderALeaderThatStayedUp`, `TestNoFaultThatKeepsEveryDiskSetsAMemberAside`.
+`TestAFolderThatIsNewerByOnePublishKeepsItUnderALeaderThatStayedUp`, `TestNoFaultThatKeepsEveryDiskQuarantinesAMember`.
 
 **Cost.** A new leader holds publishes until its first entry is committed: one round trip and an fsync. Votes and a checkpoint's list of terms carry a mark, which an earlier release ignores.
 

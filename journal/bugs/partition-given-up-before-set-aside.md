@@ -10,6 +10,6 @@ It deleted the files of the 4 partitions that were no longer its own all the sam
 **Fix.** A copy is [let go](../../internal/feeding/replica/leaving.go) only if it is in touch with the origin, if the marks of another partition of its group show that the log has its rows, or once it is set aside.
 A relay loads every partition of which it has a file, and judges those that are not its own likewise.
 
-**Tests.** `TestARelayGivesUpNoPartitionBeforeItHasSetItAside` and `TestACopyIsLetGoOnlyOnceItsRowsAreSafe`.
+**Tests.** `TestARelayGivesUpNoPartitionBeforeItHasQuarantinedIt` and `TestACopyIsLetGoOnlyOnceItsRowsAreSafe`.
 
 **Cost.** A returning relay keeps such partitions in memory, and may not be ready, until it has a mark of their group. If it keeps no partition of that group, and [no seal speaks for them](needless-set-aside.md), it sets them aside after 5 s though nothing may be lost, and status names the folder.

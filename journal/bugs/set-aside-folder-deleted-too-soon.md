@@ -10,7 +10,7 @@ The salvage read 2 of 12 partitions, the folder went on filling, and step 6 dele
 **Fix.** Hosts and relays report the era of each group that they have reached. A copy takes no version of an override's era until its lost rows are on disk.
 So status has the warning `override_unfinished` for as long as any copy is of an earlier era than its group, and step 3 waits for that.
 
-**Tests.** `TestStatusSaysThatAnOverrideIsUnfinishedUntilTheLastHostHasSetItsRowsAside` and `TestStatusWarnsUntilEveryRelayAndHostHasFollowedAnOverride`.
+**Tests.** `TestStatusSaysThatAnOverrideIsUnfinishedUntilTheLastHostHasQuarantinedItsRows` and `TestStatusWarnsUntilEveryRelayAndHostHasFollowedAnOverride`.
 
 **Cost.** A byte for each group in each report. Nodes of an earlier release do not say, and are not waited for. Nor is a node that is down: it sets its rows aside when it returns.
 

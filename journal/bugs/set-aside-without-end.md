@@ -10,6 +10,6 @@ Each new state of a partition gets a new folder, and every publish makes a new s
 **Fix.** A node makes at most eight such folders. After that it refuses the senders that would replace its rows, as it does on a full disk, and status says what to delete.
 It goes on with its other senders.
 
-**Test.** `TestOnlySoManyStatesOfAPartitionAreSetAside`.
+**Test.** `TestOnlySoManyStatesOfAPartitionAreQuarantined`.
 
 **Cost.** A ninth override waits for the operator, if no folder was ever deleted. A thief can still take eight times the rows' size, which a small disk may not have.

@@ -42,7 +42,7 @@ type testifier struct {
 	listed bool
 	// firstHeard is when the connection's first claims came.
 	firstHeard time.Duration
-	// lost is the claims whose rows the relay is about to be told to set aside.
+	// lost is the claims whose rows the relay is about to be told to quarantine.
 	lost []*wire.Claim
 	// wanted says that the relay is about to be asked for its claims. open is the question that it has yet
 	// to answer, if any, and answered the last that it did, at answeredAt.
@@ -223,8 +223,8 @@ func (n *Node) writeQuestion(now time.Duration, peer *replica.Peer, frame *wire.
 	}
 }
 
-// AskToSetAside tells a relay that a group lacks rows which it holds. The message may be lost.
-func (n *Node) AskToSetAside(group int, held Testimony) {
+// AskToQuarantine tells a relay that a group lacks rows which it holds. The message may be lost.
+func (n *Node) AskToQuarantine(group int, held Testimony) {
 	n.eachTestifier(func(name string, relay *testifier) {
 		asked := func(claim *wire.Claim) bool { return int(claim.Group) == group && claim.Term == held.Term }
 		if name == held.Relay && !slices.ContainsFunc(relay.lost, asked) {

@@ -184,18 +184,18 @@ func (n *Node) claimHooks() replica.PeerHooks {
 					c.hearQuestion(now, peer)
 				}
 				for _, lost := range frame.Claims.GetClaims() {
-					n.setAside(lost)
+					n.quarantine(lost)
 				}
 			}
 		},
 	}
 }
 
-// setAside follows an origin node's word that it lacks what this relay has claimed to hold.
-func (n *Node) setAside(lost *wire.Claim) {
+// quarantine follows an origin node's word that it lacks what this relay has claimed to hold.
+func (n *Node) quarantine(lost *wire.Claim) {
 	for held := range n.Copies {
 		if held.ID.Group(n.options.Shape().Groups) == int(lost.Group) {
-			held.AskToSetAside(lost.Term)
+			held.AskToQuarantine(lost.Term)
 		}
 	}
 }

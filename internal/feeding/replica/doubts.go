@@ -303,8 +303,8 @@ func (c *Copy) Claims(now time.Duration) (claims []*wire.Claim, routine bool) {
 	}
 	routine = c.isCurrent(now) && c.covers(c.known())
 	add(wire.Claim_KIND_KNOWN, c.known())
-	if c.isSetAside() {
-		add(wire.Claim_KIND_SET_ASIDE, c.heldClaim())
+	if c.isQuarantined() {
+		add(wire.Claim_KIND_QUARANTINED, c.heldClaim())
 		routine = false
 	} else {
 		add(wire.Claim_KIND_HELD, c.heldClaim())

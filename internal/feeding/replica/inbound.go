@@ -196,9 +196,9 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		in.Unsubscribe()
 		return
 	}
-	if c.awaitsSettingAside(withDrops(sender, message), before) {
+	if c.awaitsQuarantine(withDrops(sender, message), before) {
 		in.Unsubscribe()
-		c.retryAt[in.Peer] = context.Now + retryAfterSettingAside
+		c.retryAt[in.Peer] = context.Now + retryAfterQuarantine
 		return
 	}
 	unverified := in.fromUnverified(message)

@@ -13,7 +13,7 @@ import (
 // But the partitions of a group share one log, so the marks of any of them show whether that log has a copy's rows.
 // So may the seal that the group's leader sends to every relay.
 //
-// Invariant: a copy is let go only once the origin is known to have its rows, or they have been set aside.
+// Invariant: a copy is let go only once the origin is known to have its rows, or they have been quarantined.
 
 // leaving is the state of a copy that its node is no longer meant to hold.
 type leaving struct {
@@ -23,7 +23,7 @@ type leaving struct {
 }
 
 // Spare returns the copies that are not among the wanted ones, and may be closed.
-// It asks for those to be set aside whose rows the origin may lack. It takes each copy's lock.
+// It asks for those to be quarantined whose rows the origin may lack. It takes each copy's lock.
 func (n *Node) Spare(now time.Duration, wanted []partition.CopyID) (spare []partition.CopyID) {
 	for c := range n.Copies {
 		if slices.Contains(wanted, c.ID) {
@@ -42,8 +42,8 @@ func (c *Copy) mayLeave(now time.Duration, wanted []partition.CopyID) bool {
 	if held := c.heldClaim(); held != c.leaving.claim {
 		c.leaving = leaving{held, now}
 	}
-	l, waits := c.leaving, c.lostRows.asideWanted
-	safe := l.claim.Version == 0 || c.isSetAside() || c.followsOrigin(now)
+	l, waits := c.leaving, c.lostRows.quarantineWanted
+	safe := l.claim.Version == 0 || c.isQuarantined() || c.followsOrigin(now)
 	c.Unlock()
 	if safe || waits {
 		return !waits
@@ -64,7 +64,7 @@ func (c *Copy) mayLeave(now time.Duration, wanted []partition.CopyID) bool {
 	if !safe && (judged || !mayBeJudged && now-l.since >= currentFor) {
 		c.Lock()
 		defer c.Unlock()
-		c.lostRows.asideWanted = c.lostRows.asideWanted || c.heldClaim() == l.claim && !c.isSetAside()
+		c.lostRows.quarantineWanted = c.lostRows.quarantineWanted || c.heldClaim() == l.claim && !c.isQuarantined()
 	}
 	return safe
 }

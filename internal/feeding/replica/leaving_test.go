@@ -52,25 +52,25 @@ func TestACopyIsLetGoOnlyOnceItsRowsAreSafe(t *testing.T) {
 			for _, p := range c.keeps {
 				n.Hold(0, partition.FirstRelease.Copy(p))
 			}
-			got, aside := "held", false
+			got, quarantined := "held", false
 			for now := time.Minute; now < 2*time.Minute && got == "held"; now += time.Second {
 				n.Copy(partition.FirstRelease.Copy(c.marked)).TakeHistory(c.log)
 				n.Copy(partition.FirstRelease.Copy(c.marked)).Partition.Timeline.Add(frontier.Mark{Version: c.mark, AsOf: now})
 				if slices.Contains(n.Spare(now, partition.FirstRelease.Copies(c.keeps)), partition.FirstRelease.Copy(0)) {
-					got = map[bool]string{false: "closed", true: "set aside"}[aside]
+					got = map[bool]string{false: "closed", true: "set aside"}[quarantined]
 				}
-				_ = old.SetAsideIfWanted(func(string, string) error { aside = true; return nil })
+				_ = old.QuarantineIfWanted(func(string, string) error { quarantined = true; return nil })
 			}
-			if got != c.want || aside != (c.want == "set aside") {
-				t.Errorf("it was %s, and should be %s; that it was written is %v", got, c.want, aside)
+			if got != c.want || quarantined != (c.want == "set aside") {
+				t.Errorf("it was %s, and should be %s; that it was written is %v", got, c.want, quarantined)
 			}
 		})
 	}
 }
 
-// leaveWholeGroup reports whether a relay sets aside rows up to version 150 of term 1, when nothing of their group is to stay.
+// leaveWholeGroup reports whether a relay quarantines rows up to version 150 of term 1, when nothing of their group is to stay.
 // It has a seal of that group on its disk, and hears another.
-func leaveWholeGroup(t *testing.T, from Role, heard history.Claim) (aside bool) {
+func leaveWholeGroup(t *testing.T, from Role, heard history.Claim) (quarantined bool) {
 	options := Options{Self: Identity{Name: "relay", Site: "east", Role: Relay}, Log: slog.New(slog.DiscardHandler)}
 	options.Partitions, options.Groups, options.Target = 4, 2, time.Minute
 	n := New(options, Hooks{NewPolicy: func(time.Duration, *Copy) Policy { return restoredOrNot{} }})
@@ -85,16 +85,16 @@ func leaveWholeGroup(t *testing.T, from Role, heard history.Claim) (aside bool) 
 			t.Fatal("the partition is never given up")
 		}
 		n.KeepSeals(now, peer, &wire.Claims{Seals: []*wire.Claim{EncodeSeal(0, history.Seal{Claim: heard})}})
-		_ = old.SetAsideIfWanted(func(string, string) error { aside = true; return nil })
+		_ = old.QuarantineIfWanted(func(string, string) error { quarantined = true; return nil })
 	}
-	return aside
+	return quarantined
 }
 
 func TestARelayThatLeavesAWholeGroupTakesItsLeadersWordThatNothingIsLost(t *testing.T) {
 	for name, c := range map[string]struct {
-		from  Role
-		heard history.Claim
-		aside bool
+		from        Role
+		heard       history.Claim
+		quarantined bool
 	}{
 		"the group has gone on":          {Origin, history.Claim{Term: 1, Version: 200}, false},
 		"the group is idle":              {Origin, history.Claim{Term: 1, Version: 150}, false},
@@ -102,14 +102,14 @@ func TestARelayThatLeavesAWholeGroupTakesItsLeadersWordThatNothingIsLost(t *test
 		"the backup has taken publishes": {Origin, history.Claim{Term: 3, Version: 200}, true},
 		"only a relay says so":           {Relay, history.Claim{Term: 1, Version: 200}, true},
 	} {
-		if got := leaveWholeGroup(t, c.from, c.heard); got != c.aside {
+		if got := leaveWholeGroup(t, c.from, c.heard); got != c.quarantined {
 			t.Errorf("%s: that the rows were set aside is %v", name, got)
 		}
 	}
 }
 
 // Term 2 began after version 150, but a seal does not tell that.
-func TestARelayThatLeavesAWholeGroupAfterAnElectionSetsNothingAside(t *testing.T) {
+func TestARelayThatLeavesAWholeGroupAfterAnElectionQuarantinesNothing(t *testing.T) {
 	if knownbug.StillFails(t, "rows that the origin has were set aside") {
 		return
 	}

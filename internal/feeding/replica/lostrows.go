@@ -10,21 +10,21 @@ import (
 )
 
 // A copy that has followed a lost log may be the last to hold some publishes, and an override replaces its rows.
-// So it takes nothing from a sender that has passed such an override until its driver has set the rows aside on disk.
+// So it takes nothing from a sender that has passed such an override until its driver has quarantined the rows on disk.
 // That rests on no word from the operator or the origin, and so holds for a region that was cut off at the time.
 
-// retryAfterSettingAside is how often a copy that is waiting for its disk asks a sender again.
-const retryAfterSettingAside = 500 * time.Millisecond
+// retryAfterQuarantine is how often a copy that is waiting for its disk asks a sender again.
+const retryAfterQuarantine = 500 * time.Millisecond
 
 // lostRows is what a copy knows of its own rows that the origin lacks.
 type lostRows struct {
 	// found says that the origin seems to lack some.
 	found bool
-	// asideWanted says that they should be set aside. aside names the state that was last set aside.
-	asideWanted bool
-	aside       string
+	// quarantineWanted says that they should be quarantined. quarantined names the state that was last quarantined.
+	quarantineWanted bool
+	quarantined      string
 	// growing names a state since which the copy has only gone on along one history, and so has lost nothing.
-	// If that is the one set aside, a later state takes its place: an override that is refused may ask for many.
+	// If that is the quarantined one, a later state takes its place: an override that is refused may ask for many.
 	growing string
 }
 
@@ -39,7 +39,9 @@ func (c *Copy) stateName() string {
 	return fmt.Sprintf("%016x-%d-%d", held.Term, held.Version, c.Partition.Rows.Frontier)
 }
 
-func (c *Copy) isSetAside() bool { return c.lostRows.aside != "" && c.lostRows.aside == c.stateName() }
+func (c *Copy) isQuarantined() bool {
+	return c.lostRows.quarantined != "" && c.lostRows.quarantined == c.stateName()
+}
 
 // noteLostRows follows proof that the copy holds what the origin has lost.
 func (c *Copy) noteLostRows(now time.Duration) {
@@ -54,17 +56,17 @@ func (c *Copy) noteFallenMarks(before row.Version) {
 	}
 }
 
-// awaitsSettingAside reports whether a sender would replace rows that its log has lost, and that are not yet safe.
-func (c *Copy) awaitsSettingAside(sender, own history.Position) bool {
-	if own.Highest >= sender.Restamped || !c.Node.setsAside.Load() || c.Partition.Rows.Ceiling() == 0 {
+// awaitsQuarantine reports whether a sender would replace rows that its log has lost, and that are not yet safe.
+func (c *Copy) awaitsQuarantine(sender, own history.Position) bool {
+	if own.Highest >= sender.Restamped || !c.Node.canQuarantine.Load() || c.Partition.Rows.Ceiling() == 0 {
 		return false
 	}
 	descends := own.Term() != history.Term{} && sender.TermOf(own.Highest) == own.Term()
-	if descends || c.isSetAside() {
+	if descends || c.isQuarantined() {
 		c.lostRows.growing = ""
 		return false
 	}
-	c.lostRows.asideWanted = true
+	c.lostRows.quarantineWanted = true
 	return true
 }
 
@@ -79,44 +81,44 @@ func withDrops(sender history.Position, message *wire.Message) history.Position 
 	return sender
 }
 
-// AskToSetAside is the origin's word that it lacks versions of a term. It takes the lock.
-func (c *Copy) AskToSetAside(term uint64) {
+// AskToQuarantine is the origin's word that it lacks versions of a term. It takes the lock.
+func (c *Copy) AskToQuarantine(term uint64) {
 	c.Lock()
 	defer c.Unlock()
-	if held := c.heldClaim(); held.Version != 0 && held.Term == term && !c.isSetAside() {
-		c.lostRows.asideWanted = true
+	if held := c.heldClaim(); held.Version != 0 && held.Term == term && !c.isQuarantined() {
+		c.lostRows.quarantineWanted = true
 	}
 }
 
-// KeepLostRows promises that the node's driver will call SetAsideIfWanted on each copy from time to time.
-func (n *Node) KeepLostRows() { n.setsAside.Store(true) }
+// KeepLostRows promises that the node's driver will call QuarantineIfWanted on each copy from time to time.
+func (n *Node) KeepLostRows() { n.canQuarantine.Store(true) }
 
-// SetAsideIfWanted calls save, with no lock held, if the copy's rows should be set aside.
+// QuarantineIfWanted calls save, with no lock held, if the copy's rows should be quarantined.
 // save must write them durably where nothing else replaces them, unless it has a state of that name there already.
 // It may write over the state that is named as outgrown, if any is.
-func (c *Copy) SetAsideIfWanted(save func(state, outgrown string) error) error {
+func (c *Copy) QuarantineIfWanted(save func(state, outgrown string) error) error {
 	c.RLock()
-	wanted := c.lostRows.asideWanted && !c.closed
+	wanted := c.lostRows.quarantineWanted && !c.closed
 	c.RUnlock()
 	if !wanted {
 		return nil
 	}
-	state, outgrown := c.beginSettingAside()
+	state, outgrown := c.beginQuarantine()
 	if err := save(state, outgrown); err != nil {
 		return err
 	}
 	c.Lock()
 	defer c.Unlock()
-	c.lostRows.asideWanted, c.lostRows.aside = false, state
+	c.lostRows.quarantineWanted, c.lostRows.quarantined = false, state
 	return nil
 }
 
-func (c *Copy) beginSettingAside() (state, outgrown string) {
+func (c *Copy) beginQuarantine() (state, outgrown string) {
 	c.Lock()
 	defer c.Unlock()
 	l := &c.lostRows
-	if state = c.stateName(); l.growing == l.aside {
-		outgrown = l.aside
+	if state = c.stateName(); l.growing == l.quarantined {
+		outgrown = l.quarantined
 	}
 	// A copy that knows no term takes rows of any history, and one that is passing an override is still losing rows.
 	if l.growing = ""; c.heldClaim().Term != 0 && c.Partition.Rows.Frontier >= c.Position().Restamped {

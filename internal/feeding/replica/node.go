@@ -60,8 +60,8 @@ type Node struct {
 	checkups  checkups
 	freezes   *freeze.Detector
 	sealing   sealing
-	// setsAside says that the driver has called KeepLostRows.
-	setsAside atomic.Bool
+	// canQuarantine says that the driver has called KeepLostRows.
+	canQuarantine atomic.Bool
 	// suspectsLossUntil is a little after some copy last had a sign that the origin has lost its rows.
 	suspectsLossUntil atomic.Int64
 

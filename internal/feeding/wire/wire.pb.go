@@ -32,9 +32,9 @@ const (
 	Claim_KIND_UNSPECIFIED Claim_Kind = 0
 	// A mark that the relay has had.
 	Claim_KIND_KNOWN Claim_Kind = 1
-	// The highest version among its rows, or among those that it has set aside too.
-	Claim_KIND_HELD      Claim_Kind = 2
-	Claim_KIND_SET_ASIDE Claim_Kind = 3
+	// The highest version among its rows, or among those that it has quarantined too.
+	Claim_KIND_HELD        Claim_Kind = 2
+	Claim_KIND_QUARANTINED Claim_Kind = 3
 	// A mark that one of its hosts says that it has had, and that the relay has found the origin to lack.
 	Claim_KIND_HOSTS Claim_Kind = 4
 	// A seal that it has straight from an origin node, and one that another relay has passed on.
@@ -48,7 +48,7 @@ var (
 		0: "KIND_UNSPECIFIED",
 		1: "KIND_KNOWN",
 		2: "KIND_HELD",
-		3: "KIND_SET_ASIDE",
+		3: "KIND_QUARANTINED",
 		4: "KIND_HOSTS",
 		5: "KIND_SEALED",
 		6: "KIND_PASSED_ON",
@@ -57,7 +57,7 @@ var (
 		"KIND_UNSPECIFIED": 0,
 		"KIND_KNOWN":       1,
 		"KIND_HELD":        2,
-		"KIND_SET_ASIDE":   3,
+		"KIND_QUARANTINED": 3,
 		"KIND_HOSTS":       4,
 		"KIND_SEALED":      5,
 		"KIND_PASSED_ON":   6,
@@ -131,7 +131,7 @@ type Frame struct {
 	// Set with a ping, to the relay that may borrow the sender's share. Replaces the last one.
 	Sublease *Sublease `protobuf:"bytes,141,opt,name=sublease,proto3" json:"sublease,omitempty"`
 	// From a relay to an origin node: how far its copies have got. Replaces the last ones.
-	// The other way: the groups and terms of which the relay should set its rows aside.
+	// The other way: the groups and terms of which the relay should quarantine its rows.
 	// To a relay from any sender: newer seals.
 	Claims *Claims `protobuf:"bytes,160,opt,name=claims,proto3" json:"claims,omitempty"`
 	// From an origin node: the relay is to save the seals that it has been sent so far, and then list its claims anew.
@@ -3684,20 +3684,20 @@ const file_wire_proto_rawDesc = "" +
 	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\":\n" +
 	"\x06Clocks\x12\x17\n" +
 	"\aboot_us\x18\x01 \x01(\x03R\x06bootUs\x12\x17\n" +
-	"\awall_us\x18\x02 \x01(\x03R\x06wallUs\"\xaa\x02\n" +
+	"\awall_us\x18\x02 \x01(\x03R\x06wallUs\"\xac\x02\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12,\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x18.freshet.wire.Claim.KindR\x04kind\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\tR\x06region\x12\x10\n" +
-	"\x03mac\x18\x06 \x01(\x06R\x03mac\"\x84\x01\n" +
+	"\x03mac\x18\x06 \x01(\x06R\x03mac\"\x86\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_KNOWN\x10\x01\x12\r\n" +
-	"\tKIND_HELD\x10\x02\x12\x12\n" +
-	"\x0eKIND_SET_ASIDE\x10\x03\x12\x0e\n" +
+	"\tKIND_HELD\x10\x02\x12\x14\n" +
+	"\x10KIND_QUARANTINED\x10\x03\x12\x0e\n" +
 	"\n" +
 	"KIND_HOSTS\x10\x04\x12\x0f\n" +
 	"\vKIND_SEALED\x10\x05\x12\x12\n" +

@@ -63,11 +63,11 @@ func (o *origin) awaitedRelays(number int) []string {
 }
 
 // unsafeRegions returns why an override that keeps this node's log of a group must not go ahead yet, or nil.
-// It has the relays that are ahead of that log set their rows aside.
+// It has the relays that are ahead of that log quarantine their rows.
 func (o *origin) unsafeRegions(number int, code codes.Code) error {
 	var relays []string
 	for _, held := range o.ledgers[number].Refusals().Unsafe(o.replica.Testimonies(number)) {
-		o.replica.AskToSetAside(number, held)
+		o.replica.AskToQuarantine(number, held)
 		relays = append(relays, held.Relay)
 	}
 	if len(relays) == 0 {

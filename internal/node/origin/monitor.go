@@ -41,16 +41,16 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 		versions[held.ID.Group(o.shape.Groups)] = uint64(held.Frontier)
 	}
 	for _, s := range o.groups.status() {
-		setAside := o.asides.describe(s.Group)
+		quarantined := o.quarantines.describe(s.Group)
 		if !s.Seated && s.Waiting == "" {
-			if len(setAside) > 0 {
-				groups = append(groups, &report.Group{Group: uint32(s.Group), SetAside: setAside, Seatless: true, Waiting: "it has no seat"})
+			if len(quarantined) > 0 {
+				groups = append(groups, &report.Group{Group: uint32(s.Group), Quarantined: quarantined, Seatless: true, Waiting: "it has no seat"})
 			}
 			continue
 		}
 		g := &report.Group{
 			Group: uint32(s.Group), Leading: s.Leading, Version: versions[s.Group], Waiting: s.Waiting, Follows: s.Follows,
-			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence, SetAside: setAside,
+			Comparing: s.Comparing, Outvoted: s.Outvoted, Disputed: s.Disputed, Divergence: s.Divergence, Quarantined: quarantined,
 		}
 		if s.Leading {
 			g.Closed = o.ledgers[s.Group].Closed()

@@ -78,7 +78,7 @@ type origin struct {
 	enrolment   *enrolment
 	ledgers     []*ledger.Ledger
 	groups      groups
-	asides      *asides
+	quarantines *quarantines
 	// rescuing has a lock for each group, with which a rescue holds publishes back between its comparison
 	// and its entry. That only spares it from comparing again: the ledger refuses a rescue that was overtaken.
 	rescuing []sync.RWMutex
@@ -131,8 +131,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := disk.RaiseFormat(folder); err != nil {
 		return fmt.Errorf("data folder %s: %w", folder, err)
 	}
-	o.asides = &asides{path: options.Data, folder: folder, owner: owner}
-	if err := o.asides.removeUnfinished(); err != nil {
+	o.quarantines = &quarantines{path: options.Data, folder: folder, owner: owner}
+	if err := o.quarantines.removeUnfinished(); err != nil {
 		return err
 	}
 	listener, err := port.Listen(cmp.Or(options.Listen, self.Address), options.Security,
@@ -209,7 +209,7 @@ func (o *origin) openGroups(folder disk.FS, listener *port.Port) error {
 		TermEntry:       termEntry,
 		IsAfterRestart:  ledger.IsAfterRestart,
 		CheckedChanged:  func(group int, checked bool) { o.ledgers[group].Refusals().SetWitnessed(checked) },
-		SetAside:        o.setAside,
+		Quarantine:      o.quarantine,
 		Wall:            time.Now,
 		CacheBytes:      cacheBytes / int64(o.shape.Groups),
 	})
@@ -247,8 +247,8 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { o.followRelays(life); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })
-	tasks.Go(func() error { o.askLateRelaysToSetAside(life); return nil })
-	tasks.Go(func() error { o.removeRedundantAsides(life); return nil })
+	tasks.Go(func() error { o.askLateRelaysToQuarantine(life); return nil })
+	tasks.Go(func() error { o.removeRedundantQuarantines(life); return nil })
 	tasks.Go(func() error { o.steering.run(life); return nil })
 	tasks.Go(func() error { monitor.Run(life); return nil })
 	tasks.Go(func() error { headroom.Limit(life, garbageBytes); return nil })

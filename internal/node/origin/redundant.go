@@ -1,7 +1,7 @@
 package origin
 
-// A node never merges the rows that it has set aside, and never deletes one that the group may lack: that is for the operator.
-// But one damaged file is enough to set a member aside, though the other two have its whole log. Such a folder is
+// A node never merges the rows that it has quarantined, and never deletes one that the group may lack: that is for the operator.
+// But one damaged file is enough to quarantine a member, though the other two have its whole log. Such a folder is
 // only a second copy, and goes once the ids of the log's terms have proved that.
 
 import (
@@ -21,29 +21,29 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
-const lookAtAsidesEvery = 500 * time.Millisecond
+const lookAtQuarantinesEvery = 500 * time.Millisecond
 
-// removeRedundantAsides looks at each folder once this node votes in its group again. A member that is still
+// removeRedundantQuarantines looks at each folder once this node votes in its group again. A member that is still
 // applying its log cannot give the proof yet, so a folder that stays is looked at again, ever more rarely.
-func (o *origin) removeRedundantAsides(ctx context.Context) {
+func (o *origin) removeRedundantQuarantines(ctx context.Context) {
 	type retry struct{ at, pause time.Duration }
 	retries := map[string]retry{}
-	for now := range clock.Ticks(ctx, lookAtAsidesEvery) {
-		if len(o.asides.list(leftOutPrefix))+len(o.asides.list(guessedPrefix)) == 0 {
+	for now := range clock.Ticks(ctx, lookAtQuarantinesEvery) {
+		if len(o.quarantines.list(leftOutPrefix))+len(o.quarantines.list(guessedPrefix)) == 0 {
 			continue
 		}
 		for _, s := range o.groups.status() {
 			if s.Waiting != "" || !s.Voting {
 				continue
 			}
-			for _, name := range slices.Concat(o.asides.list(prefixOf(leftOutPrefix, s.Group)), o.asides.list(prefixOf(guessedPrefix, s.Group))) {
+			for _, name := range slices.Concat(o.quarantines.list(prefixOf(leftOutPrefix, s.Group)), o.quarantines.list(prefixOf(guessedPrefix, s.Group))) {
 				if now < retries[name].at {
 					continue
 				}
 				if err := o.removeIfRedundant(name, s.Group); err != nil {
 					o.log.Warn("cannot tell whether the group has the rows that were set aside", "folder", name, "error", err)
 				}
-				pause := max(lookAtAsidesEvery, 4*retries[name].pause)
+				pause := max(lookAtQuarantinesEvery, 4*retries[name].pause)
 				retries[name] = retry{at: clock.Now() + pause, pause: pause}
 			}
 		}
@@ -51,7 +51,7 @@ func (o *origin) removeRedundantAsides(ctx context.Context) {
 }
 
 func (o *origin) removeIfRedundant(name string, number int) error {
-	folder, err := disk.ReadOnly(filepath.Join(o.asides.path, name))
+	folder, err := disk.ReadOnly(filepath.Join(o.quarantines.path, name))
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (o *origin) removeIfRedundant(name string, number int) error {
 	}
 	defer lock.Close()
 	o.log.Info("the group has every change that was set aside, so the folder is removed", "folder", name)
-	return o.asides.remove(name)
+	return o.quarantines.remove(name)
 }
 
 func (o *origin) isRedundant(folder disk.FS, number int) (redundant bool, _ error) {
@@ -80,7 +80,7 @@ func (o *origin) isRedundant(folder disk.FS, number int) (redundant bool, _ erro
 		return redundant, nil
 	}
 	for p := partition.ID(number); int(p) < o.shape.Partitions; p += partition.ID(o.shape.Groups) {
-		err := checkpoint.ReadPartition(folder, o.asides.owner, o.cluster.ID(), partition.FirstRelease.Copy(p), func(r io.Reader) error {
+		err := checkpoint.ReadPartition(folder, o.quarantines.owner, o.cluster.ID(), partition.FirstRelease.Copy(p), func(r io.Reader) error {
 			rows, err := rowset.Load(r)
 			if err != nil {
 				return err

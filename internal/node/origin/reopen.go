@@ -48,16 +48,16 @@ func (o *origin) regionsMayBeAhead(number int) bool {
 	return len(refusals.Ahead(clock.Now())) > 0 || refusals.LacksAny(o.replica.Testimonies(number))
 }
 
-// askLateRelaysToSetAside is for relays that connect while a group is closed. They are not fed, so they would not learn of the
+// askLateRelaysToQuarantine is for relays that connect while a group is closed. They are not fed, so they would not learn of the
 // override until it is reopened, and their rows would miss the rescue.
-func (o *origin) askLateRelaysToSetAside(ctx context.Context) {
+func (o *origin) askLateRelaysToQuarantine(ctx context.Context) {
 	for range clock.Ticks(ctx, 500*time.Millisecond) {
 		for number, l := range o.ledgers {
 			if !l.Closed() {
 				continue
 			}
 			for _, held := range l.Refusals().Overridden(o.replica.Testimonies(number)) {
-				o.replica.AskToSetAside(number, held)
+				o.replica.AskToQuarantine(number, held)
 			}
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
-// The origin lacks the rows of a partition that is no longer the relay's. At first the disk cannot set them aside.
-func TestARelayGivesUpNoPartitionBeforeItHasSetItAside(t *testing.T) {
+// The origin lacks the rows of a partition that is no longer the relay's. At first the disk cannot quarantine them.
+func TestARelayGivesUpNoPartitionBeforeItHasQuarantinedIt(t *testing.T) {
 	for name, restarts := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			path := t.TempDir()
@@ -41,7 +41,7 @@ func TestARelayGivesUpNoPartitionBeforeItHasSetItAside(t *testing.T) {
 			if relay == nil {
 				t.Fatal("its rows were not loaded, so nothing will set them aside")
 			}
-			relay.AskToSetAside(7)
+			relay.AskToQuarantine(7)
 			turn := func() {
 				n.saveLostRows()
 				n.adjustCopies(func(partition.CopyID) {})

@@ -45,8 +45,8 @@ func (n *Node) saveLostRows() {
 		if n.options.Saving == SaveAtStop {
 			held.KeepIfWanted(func() bool { return n.Cache.Keep(held.ID) })
 		}
-		err := held.SetAsideIfWanted(func(state, outgrown string) error {
-			return n.Cache.SetAside(held.ID, state, outgrown, pacedCopy{n.Replica.Copy(held.ID), n.options.Pacer}, open)
+		err := held.QuarantineIfWanted(func(state, outgrown string) error {
+			return n.Cache.Quarantine(held.ID, state, outgrown, pacedCopy{n.Replica.Copy(held.ID), n.options.Pacer}, open)
 		})
 		if err != nil {
 			failure = fmt.Errorf("cannot set aside rows that the origin has lost, and follows no override until it can: "+
@@ -54,7 +54,7 @@ func (n *Node) saveLostRows() {
 		}
 	}
 	var notice error
-	if folders := n.Cache.SetAsideFolders(); len(folders) > 0 {
+	if folders := n.Cache.QuarantineFolders(); len(folders) > 0 {
 		notice = fmt.Errorf("keeps rows that the origin lost in %s of its data folder: add to the name of each set-aside-N, so that it takes no more; "+
 			"`freshet salvage`, `freshet import` and `freshet redelete` bring them back; then delete what you renamed",
 			strings.Join(folders, ", "))

@@ -133,7 +133,7 @@ func TestEachProblemHasItsOwnWarning(t *testing.T) {
 		"relay_unfed":                   func(s *scene) { s.origins[0].Groups[0].UnfedRelays = []string{"europe-1"} },
 		"member_waiting":                func(s *scene) { s.origins[0].Groups[0].Waiting = "catching up" },
 		"origin_closed":                 func(s *scene) { s.origins[0].Groups[0].Closed = true },
-		"origin_rows_aside":             func(s *scene) { s.origins[0].Groups[0].SetAside = []string{"in a folder"} },
+		"origin_rows_aside":             func(s *scene) { s.origins[0].Groups[0].Quarantined = []string{"in a folder"} },
 		"budgets_differ":                func(s *scene) { s.origins[2].Sender.Links[0].BudgetBitsPerSecond = 20e6 },
 		"node_trouble":                  func(s *scene) { s.hosts["h0"].Trouble = "the disk is full" },
 		"rows_unserved hosts_not_ready": func(s *scene) { s.hosts["h1"].Refusal = "stale" },
@@ -152,7 +152,7 @@ func TestEachProblemHasItsOwnWarning(t *testing.T) {
 
 func TestANodeThatKeepsOnlyAFolderOfAGroupIsNotWaitedFor(t *testing.T) {
 	s := newScene(2)
-	s.origins[2].Groups[0] = &report.Group{SetAside: []string{"in a folder"}, Seatless: true, Waiting: "it has no seat"}
+	s.origins[2].Groups[0] = &report.Group{Quarantined: []string{"in a folder"}, Seatless: true, Waiting: "it has no seat"}
 	status := s.status(t)
 	if len(status.Warnings) != 1 || status.Warnings[0].Code != "origin_rows_aside" {
 		t.Errorf("want a warning of the folder alone, and got %v", status.Warnings)

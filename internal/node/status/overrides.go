@@ -11,9 +11,9 @@ import (
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
-// An override reaches each copy in its own time, and the copy sets its lost rows aside only then. An operator
+// An override reaches each copy in its own time, and the copy quarantines its lost rows only then. An operator
 // must not salvage and delete those folders before. A copy takes no version of the override's era until its rows
-// are safe, so one whose highest version is of an earlier era than its group's may have more to set aside.
+// are safe, so one whose highest version is of an earlier era than its group's may have more to quarantine.
 
 var (
 	overrideUnfinished = problem{"override_unfinished", warning}

@@ -63,7 +63,7 @@ func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
 }
 
 func (m *merger) warnOfDivergence(node string, member *report.Group) {
-	for _, folder := range member.SetAside {
+	for _, folder := range member.Quarantined {
 		m.warn(originRowsAside, node, "%s", folder)
 	}
 	switch {

@@ -115,14 +115,14 @@ func TestASecondOverrideDoesNotGoBackToAGivenUpHistoryThatHasALeader(t *testing.
 			survivor := w.machines[stays]
 			r.leadGivenUpHistory(survivor)
 			r.returnAndOverride(survivor)
-			if aside := r.counts["rows that stay aside"]; aside > 0 {
-				w.violate("%d acknowledged rows were taken back", aside)
+			if quarantined := r.counts["rows that stay aside"]; quarantined > 0 {
+				w.violate("%d acknowledged rows were taken back", quarantined)
 			}
 		})
 	}
 }
 
-// With no region to stop it, that leader acknowledges publishes. It stops only on the operator's choice, and they are set aside like a returning disk's.
+// With no region to stop it, that leader acknowledges publishes. It stops only on the operator's choice, and they are quarantined like a returning disk's.
 func TestAGivenUpHistoryThatStopsLeadingKeepsWhatItAcknowledged(t *testing.T) {
 	for stays := range 3 {
 		playChecked(t, func(w *world, r *rescues) {

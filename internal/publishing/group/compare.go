@@ -4,7 +4,7 @@ package group
 // a member whose rows are wrong under good checksums, and as leader it would "repair"
 // every region with them. So the leader has all members digest their rows through the
 // log, and their answers carry the results. Each member judges only itself: if the other
-// two agree against it, it sets its rows aside and rejoins.
+// two agree against it, it quarantines its rows and rejoins.
 //
 // A round follows each load of a checkpoint or snapshot, which is how wrong rows
 // get in, and comes before each audit of the regions. A member that has just copied
@@ -175,7 +175,7 @@ func (m *member) judge(now time.Duration) {
 	case m.majority(v.differing):
 		m.outvotedIn, m.outvoted, m.outvotedAt, m.disagreeing = round, m.outvoted+1, now, nil
 		m.auditWanted = true // for when it leads again
-		m.setAside(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)), true, m.last.Index)
+		m.quarantine(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)), true, m.last.Index)
 	case !v.awaited:
 		if m.disagreeing == nil && v.differing != nil {
 			m.log.Error("the members' rows differ, and there is no majority", "others", v.differing)

@@ -43,7 +43,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 			if !m.hasOwnTail {
 				m.vacate(why)
 			} else if !m.saving { // or else at a later heartbeat
-				m.setAside(why, false, m.last.Index)
+				m.quarantine(why, false, m.last.Index)
 			}
 			return false
 		}

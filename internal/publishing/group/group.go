@@ -19,7 +19,7 @@ type group struct {
 	machine Machine
 	log     *slog.Logger
 
-	// busy says, in words, that the node is loading the group or setting it aside. It then only says so to those who ask.
+	// busy says, in words, that the node is loading the group or quarantining it. It then only says so to those who ask.
 	busy   string
 	member *member
 	// lost says that the node once had a member, so the group must not be founded again.
@@ -85,7 +85,7 @@ func (g *group) tick(now time.Duration) {
 	}
 }
 
-// recover loads the checkpoint, and then joins it to the log. damagedLog says that the folder has one that was set aside.
+// recover loads the checkpoint, and then joins it to the log. damagedLog says that the folder has one that was quarantined.
 func (g *group) recover(log map[int]*wal.Group, damagedLog bool) {
 	var c bootstrap
 	stored := log[g.number]
@@ -111,13 +111,13 @@ func (g *group) recover(log map[int]*wal.Group, damagedLog bool) {
 		switch {
 		case stored == nil && failure == nil:
 			g.giveUp("its log is damaged or missing", func(now time.Duration) (_ bool, err error) {
-				if err = g.setCheckpointAside(now); err == nil {
-					_, err = g.setDamagedLogAside(now, saved, true)
+				if err = g.quarantineCheckpoint(now); err == nil {
+					_, err = g.quarantineDamagedLog(now, saved, true)
 				}
 				return true, err
 			})
 		case stored == nil && damagedLog:
-			g.giveUp("its log is damaged", func(now time.Duration) (bool, error) { return g.setDamagedLogAside(now, saved, false) })
+			g.giveUp("its log is damaged", func(now time.Duration) (bool, error) { return g.quarantineDamagedLog(now, saved, false) })
 		case stored == nil && errors.Is(failure, disk.ErrDamaged):
 			g.onMachine(func(time.Duration) { g.machine.Drop() }, nil) // it may have loaded a part
 		case c.ID == 0:

@@ -61,7 +61,7 @@ func TestAnUnacknowledgedPublishIsNotMergedAfterItsTrainerHasRestarted(t *testin
 
 				leader.bringUp()
 				r.awaitWhole()
-				if kept := r.importAsides(); kept != 1 || published() {
+				if kept := r.importQuarantined(); kept != 1 || published() {
 					w.violate("a publish that nobody may have acknowledged took effect after its writer was opened again")
 				}
 				r.merge()

@@ -60,11 +60,11 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	for number, machine := range options.Machines {
 		g := &group{
 			node: n, number: number, machine: machine, log: options.Log.With("group", number),
-			answers: map[string]heard{}, busyAt: map[string]time.Duration{}, lost: contents.SetAside,
+			answers: map[string]heard{}, busyAt: map[string]time.Duration{}, lost: contents.Quarantined,
 		}
 		g.auditAt = now + options.AuditEvery
 		n.groups = append(n.groups, g)
-		g.recover(contents.Groups, contents.SetAside)
+		g.recover(contents.Groups, contents.Quarantined)
 	}
 	return n, nil
 }
@@ -134,7 +134,7 @@ func (n *Node) Propose(now time.Duration, group int, entry []byte, done func(uin
 		return fmt.Errorf("%w: its leader has only just been elected", ErrBusy)
 	}
 	// One that has been paused has yet to find that it is deposed. If an override has fenced the
-	// writers meanwhile, what it logged now would be set aside, and merged as if it had come before.
+	// writers meanwhile, what it logged now would be quarantined, and merged as if it had come before.
 	if r := m.leadership; now-max(r.began, r.leaseEnd-leaseTime) >= absence {
 		return fmt.Errorf("%w: no other member has confirmed its leader lately", ErrBusy)
 	}

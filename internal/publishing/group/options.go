@@ -15,7 +15,7 @@
 //   - sums.go: nor does it take or count an entry of another future of the same term.
 //   - jump.go: a leader that may have been rolled back gives its term a new id.
 //   - override.go, record.go: an operator's word to go on without some members is recorded in the log.
-//   - aside.go: a member that was left out keeps its rows.
+//   - quarantine.go: a member that was left out keeps its rows.
 //   - restart.go: so does one whose last entries a restore may have lost.
 //   - orphan.go: and one whose log no checkpoint leads up to.
 //   - stopped.go: the members of a node that cannot run again can be read.
@@ -86,8 +86,8 @@ type Options struct {
 	TermEntry func(afterRestart bool) []byte
 	// IsAfterRestart reports whether an entry is an OverrideEntry, or a TermEntry that was made with afterRestart.
 	IsAfterRestart func(entry []byte) bool
-	// SetAside has the machine apply the entries, and durably saves its rows. It is called on the machine's lane, and Drop follows.
-	SetAside func(now time.Duration, aside Aside) error
+	// Quarantine has the machine apply the entries, and durably saves its rows. It is called on the machine's lane, and Drop follows.
+	Quarantine func(now time.Duration, state QuarantinedState) error
 	// CheckedChanged, if set, is called as soon as Node.Checked changes for a group. It must not call the node.
 	CheckedChanged func(group int, checked bool)
 	// Wall reads the wall clock. No promise rests on it.

@@ -1,7 +1,7 @@
 package group
 
 // A log is an orphan if it cannot be applied to a checkpoint: because that is damaged, missing or too old, or because the
-// log itself has gaps. It may all the same be the last copy of some publishes. So the rows in it are set aside before the
+// log itself has gaps. It may all the same be the last copy of some publishes. So the rows in it are quarantined before the
 // member is given up, with a record of the log's terms. Once the group proves to have that log, they are of no more use.
 
 import (
@@ -20,7 +20,7 @@ import (
 
 // Orphan is a log without the state that came before it.
 type Orphan struct {
-	// Entries must be read during Options.SetAside. Whole says that none is missing between the first and the last.
+	// Entries must be read during Options.Quarantine. Whole says that none is missing between the first and the last.
 	Entries iter.Seq2[[]byte, error]
 	Whole   bool
 	// Terms is for Node.Covers.
@@ -112,18 +112,18 @@ func (log orphanLog) orphan(isAfterRestart func(entry []byte) bool) (*Orphan, er
 	}, nil
 }
 
-// setOrphanAside runs on the machine's lane. It reports whether the log had anything to set aside.
-func (g *group) setOrphanAside(now time.Duration, log orphanLog) (bool, error) {
+// quarantineOrphan runs on the machine's lane. It reports whether the log had anything to quarantine.
+func (g *group) quarantineOrphan(now time.Duration, log orphanLog) (bool, error) {
 	orphan, err := log.orphan(g.node.options.IsAfterRestart)
 	if err == nil && orphan != nil {
 		g.log.Warn("setting aside the rows in a log that no checkpoint leads up to")
-		err = g.node.options.SetAside(now, Aside{Group: g.number, Orphan: orphan})
+		err = g.node.options.Quarantine(now, QuarantinedState{Group: g.number, Orphan: orphan})
 	}
 	return orphan != nil, err
 }
 
-// setDamagedLogAside is setOrphanAside for what the damaged log has beyond a checkpoint, which may be none.
-func (g *group) setDamagedLogAside(now time.Duration, saved imageHeader, loaded bool) (found bool, err error) {
+// quarantineDamagedLog is quarantineOrphan for what the damaged log has beyond a checkpoint, which may be none.
+func (g *group) quarantineDamagedLog(now time.Duration, saved imageHeader, loaded bool) (found bool, err error) {
 	remains, err := wal.ReadDamaged(g.node.options.Folder)
 	if err != nil {
 		return false, err
@@ -136,10 +136,10 @@ func (g *group) setDamagedLogAside(now time.Duration, saved imageHeader, loaded 
 	if loaded {
 		stored.Entries = slices.DeleteFunc(stored.Entries, func(e wal.Entry) bool { return e.Index <= saved.At.Index })
 	}
-	return g.setOrphanAside(now, g.orphanOf(remains.Groups, saved, remains.Read, false))
+	return g.quarantineOrphan(now, g.orphanOf(remains.Groups, saved, remains.Read, false))
 }
 
-// giveUp is for a member that cannot be made from its files. It gives that up once work has set aside what they hold. Until
+// giveUp is for a member that cannot be made from its files. It gives that up once work has quarantined what they hold. Until
 // then they stay as they are, so after a crash it starts again. If work finds nothing, there was no member to give up.
 func (g *group) giveUp(why string, work func(now time.Duration) (found bool, _ error)) {
 	g.busy = "it is setting its rows aside"
@@ -161,10 +161,10 @@ func (g *group) giveUp(why string, work func(now time.Duration) (found bool, _ e
 func (g *group) giveUpWithLog(why string, log orphanLog, loaded bool) {
 	g.giveUp(why, func(now time.Duration) (_ bool, err error) {
 		if loaded {
-			err = g.setCheckpointAside(now)
+			err = g.quarantineCheckpoint(now)
 		}
 		if err == nil {
-			_, err = g.setOrphanAside(now, log)
+			_, err = g.quarantineOrphan(now, log)
 		}
 		return true, err
 	})

@@ -111,7 +111,7 @@ func (g *group) unheard(now time.Duration, running []string) (waiting string) {
 func (m *member) planAsLeader(now time.Duration, request OverrideRequest) Plan {
 	plan := Plan{Leading: true}
 	outsiders, chosen := m.outsiders(now), m.chosen(now, request)
-	// A leader that went on before it had heard the chosen member would have that one set its rows aside.
+	// A leader that went on before it had heard the chosen member would have that one quarantine its rows.
 	named := slices.DeleteFunc(slices.Clone(request.From), func(node string) bool { return m.known.seatOf(node) < 0 })
 	awaited := cmp.Or(m.awaitedForOverride(now), m.unheard(now, named))
 	switch {

@@ -88,7 +88,7 @@ func (m *machine) start() {
 		},
 		TermEntry:      func(afterRestart bool) []byte { return ledger.TermEntry(ledger.TermID(termIDs.Uint64(), afterRestart)) },
 		IsAfterRestart: ledger.IsAfterRestart,
-		SetAside:       p.setAside,
+		Quarantine:     p.quarantine,
 		Wall:           m.wall,
 	}
 	if m.bug.wrapDisk != nil {

@@ -123,7 +123,7 @@ func (m *member) takeProof(now time.Duration, from string, h heard) {
 	m.hasOwnTail = !h.Verdict.HoldsAll && h.Verdict.Void == 0
 	if m.hasOwnTail && h.Verdict.MayHaveLost {
 		if !m.saving { // or else at a later answer
-			m.setAside("it has entries that the group went on without, perhaps from a backup", false, m.last.Index)
+			m.quarantine("it has entries that the group went on without, perhaps from a backup", false, m.last.Index)
 		}
 		return
 	}

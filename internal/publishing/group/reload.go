@@ -45,10 +45,10 @@ func (m *member) replayFrom(saved imageHeader, failure error) {
 	if failure != nil || saved.Member != m.id {
 		if m.storage.base != founding {
 			m.generation++
-			m.saving, m.admitted = true, false // as in setAside
+			m.saving, m.admitted = true, false // as in quarantine
 			log := m.orphanInMemory()
 			m.giveUp("its rows are damaged in memory, and its checkpoint is missing or damaged too", func(now time.Duration) (bool, error) {
-				_, err := m.setOrphanAside(now, log)
+				_, err := m.quarantineOrphan(now, log)
 				return true, err
 			})
 			return

@@ -5,8 +5,8 @@ package group_test
 //
 //   - a publish is acknowledged only once it is on two disks;
 //   - an entry is only ever applied on top of one past;
-//   - an acknowledged row is in the end at the origin or set aside, unless an operator took away the last disk that held it;
-//   - it stays aside only if the origin has another value for it.
+//   - an acknowledged row is in the end at the origin or in quarantine, unless an operator took away the last disk that held it;
+//   - it stays in quarantine only if the origin has another value for it.
 
 import (
 	"bytes"
@@ -39,7 +39,7 @@ type rescues struct {
 	pasts map[string]uint64
 	// shelves has each machine's folders that are not in use.
 	shelves map[*machine][]*disk.Memory
-	// provenances has that of each file that was set aside. takesGuesses is an operator who takes the rows of an orphan that are in doubt.
+	// provenances has that of each file that was quarantined. takesGuesses is an operator who takes the rows of an orphan that are in doubt.
 	provenances  map[string]ledger.Provenance
 	takesGuesses bool
 }
@@ -128,9 +128,9 @@ func readFiles(folder disk.FS, prefix string) (all []byte) {
 	return all
 }
 
-// heldIn returns the bytes that a folder is sure to keep: its member's checkpoint and log, and what it has set aside.
+// heldIn returns the bytes that a folder is sure to keep: its member's checkpoint and log, and what it has quarantined.
 func (r *rescues) heldIn(folder *disk.Memory) []byte {
-	held := readFiles(folder, asidePrefix)
+	held := readFiles(folder, quarantinePrefix)
 	folder = folder.Clone()
 	folder.SetCapacity(1 << 40)
 	log, contents, err := wal.Open(folder)
@@ -165,20 +165,20 @@ func (r *rescues) changeDisks(folders map[*machine]*disk.Memory) {
 	}
 }
 
-const asidePrefix = "aside-"
+const quarantinePrefix = "aside-"
 
-// setAside is group.Options.SetAside. It writes one file: the image of each partition, after its length.
-func (p *process) setAside(now time.Duration, aside group.Aside) error {
+// quarantine is group.Options.Quarantine. It writes one file: the image of each partition, after its length.
+func (p *process) quarantine(now time.Duration, state group.QuarantinedState) error {
 	p.counts["members set aside"]++
-	if p.rescues == nil || aside.Outvoted {
+	if p.rescues == nil || state.Outvoted {
 		return nil
 	}
-	name := fmt.Sprint(asidePrefix, p.serial)
-	if aside.Orphan != nil {
+	name := fmt.Sprint(quarantinePrefix, p.serial)
+	if state.Orphan != nil {
 		name += "-guessed"
 	}
-	return checkpoint.Write(p.folder, name, asidePrefix, func(w io.Writer) error {
-		from, err := p.watchers[aside.Group].SetAside(now, aside, func(_ partition.CopyID, save func(io.Writer) error) error {
+	return checkpoint.Write(p.folder, name, quarantinePrefix, func(w io.Writer) error {
+		from, err := p.watchers[state.Group].Quarantine(now, state, func(_ partition.CopyID, save func(io.Writer) error) error {
 			var image bytes.Buffer
 			if err := save(&image); err != nil {
 				return err
@@ -195,19 +195,19 @@ func (p *process) setAside(now time.Duration, aside group.Aside) error {
 }
 
 // merge is an operator who imports with --doubtful merge.
-func (r *rescues) merge() (kept int) { return r.importAsides(ledger.Mergeable) }
+func (r *rescues) merge() (kept int) { return r.importQuarantined(ledger.Mergeable) }
 
-// importAsides imports each file that was set aside, and takes the rows in doubt that have one of some verdicts.
+// importQuarantined imports each file that was quarantined, and takes the rows in doubt that have one of some verdicts.
 // It deletes the files that leave none in doubt, and counts the others.
-func (r *rescues) importAsides(chosen ...ledger.Verdict) (kept int) {
+func (r *rescues) importQuarantined(chosen ...ledger.Verdict) (kept int) {
 	for _, m := range r.machines {
 		names, _ := m.folder.List()
 		for _, name := range names {
-			if !strings.HasPrefix(name, asidePrefix) || strings.HasSuffix(name, disk.Unfinished) {
+			if !strings.HasPrefix(name, quarantinePrefix) || strings.HasSuffix(name, disk.Unfinished) {
 				continue
 			}
 			var images []byte
-			_ = checkpoint.Read(m.folder, name, asidePrefix, func(from io.Reader) (err error) {
+			_ = checkpoint.Read(m.folder, name, quarantinePrefix, func(from io.Reader) (err error) {
 				images, err = io.ReadAll(from)
 				return err
 			})
@@ -266,12 +266,12 @@ func (r *rescues) importPartition(image []byte, from ledger.Salvage, chosen []le
 	return whole
 }
 
-// expectOneRowToAwaitTheOperator checks that a row which both histories wrote is kept aside, and comes back once the operator takes it.
+// expectOneRowToAwaitTheOperator checks that a row which both histories wrote is kept in quarantine, and comes back once the operator takes it.
 func (r *rescues) expectOneRowToAwaitTheOperator() {
 	if kept := r.merge(); kept != 1 || r.counts["rows brought back"] != 0 {
 		r.violate("a row that both histories wrote was judged: %d folders are kept", kept)
 	}
-	if kept := r.importAsides(ledger.Conflicting); kept != 0 || r.counts["rows brought back"] != 1 {
+	if kept := r.importQuarantined(ledger.Conflicting); kept != 0 || r.counts["rows brought back"] != 1 {
 		r.violate("the acknowledged row has not come back, though the operator chose it")
 	}
 }
@@ -421,7 +421,7 @@ func (r *rescues) checkRows(leader *machine, keptFolders int) {
 		if leader == nil {
 			kept = append(kept, r.heldIn(m.folder)...)
 		} else {
-			kept = append(kept, readFiles(m.folder, asidePrefix)...)
+			kept = append(kept, readFiles(m.folder, quarantinePrefix)...)
 		}
 	}
 	for _, w := range r.writes {

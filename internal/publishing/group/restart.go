@@ -7,9 +7,9 @@ package group
 // Both holders of such an entry must have restarted, with no leader left to vouch for them, and one of them must have
 // voted in the next term. So a term that was won with such a vote says so in its name: it is *after a restart*.
 // Its voter had surveyed every other voter, and helps to elect no log short of theirs. If a member all the
-// same has entries that this term went on without, it was on another folder at the survey. It sets its rows aside.
+// same has entries that this term went on without, it was on another folder at the survey. It quarantines its rows.
 //
-// Two rules keep other faults from setting a member aside, or from losing its entry:
+// Two rules keep other faults from quarantining a member, or from losing its entry:
 //
 //   - no log has the first entry of such a term without the one that names it;
 //   - a leader takes no publish until it has committed an entry of its term. So whoever stores a publish knows of

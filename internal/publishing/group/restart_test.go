@@ -57,8 +57,8 @@ func TestAFolderThatIsNewerByOnePublishKeepsItUnderALeaderThatStayedUp(t *testin
 	}
 }
 
-// What is set aside is merged later, so a publish that nobody acknowledged could land after its writer was fenced.
-func TestNoFaultThatKeepsEveryDiskSetsAMemberAside(t *testing.T) { playSeeds(t, keepingEveryDisk) }
+// What is quarantined is merged later, so a publish that nobody acknowledged could land after its writer was fenced.
+func TestNoFaultThatKeepsEveryDiskQuarantinesAMember(t *testing.T) { playSeeds(t, keepingEveryDisk) }
 
 // In these seeds, a restarted member's survey has an answer from before its node was elected, or from before a late append.
 func TestAnOldAnswerPassesForNoRestartOfTheGroup(t *testing.T) {

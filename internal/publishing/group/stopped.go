@@ -117,7 +117,7 @@ func (s *Stopped) Covers(other *Stopped) bool {
 }
 
 // Load has a machine take the checkpoint, and returns the rest. The error is disk.ErrDamaged if the checkpoint is.
-func (s *Stopped) Load(now time.Duration, machine Machine) (aside Aside, err error) {
+func (s *Stopped) Load(now time.Duration, machine Machine) (state QuarantinedState, err error) {
 	if name := checkpointName(s.group); s.saved == founding {
 		machine.Reset(now)
 	} else if err := checkpoint.Read(s.Folder, name, name, func(r io.Reader) error {
@@ -126,18 +126,18 @@ func (s *Stopped) Load(now time.Duration, machine Machine) (aside Aside, err err
 		}
 		return machine.Load(now, r)
 	}); err != nil {
-		return aside, err
+		return state, err
 	}
-	aside.Group = s.group
+	state.Group = s.group
 	for _, e := range s.entries {
 		if e.Type != raftpb.EntryNormal || e.Length == 0 {
 			continue
 		}
 		data, err := s.log.Read(e)
 		if err != nil {
-			return aside, err
+			return state, err
 		}
-		aside.Entries = append(aside.Entries, data)
+		state.Entries = append(state.Entries, data)
 	}
-	return aside, nil
+	return state, nil
 }

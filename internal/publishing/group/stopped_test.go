@@ -70,9 +70,9 @@ func TestOfStoppedMembersTheOneThatAnElectionWouldChooseIsRead(t *testing.T) {
 	node := exporter.New(exporter.Options{Options: replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: w.shape.Partitions, Target: time.Minute}})
 	defer node.Close()
 	rows := ledger.New(node, w.shape, 0)
-	aside, err := best.Load(0, unwatched{rows})
+	state, err := best.Load(0, unwatched{rows})
 	if err == nil {
-		err = rows.SetAsideIn(0, aside, disk.NewMemory(), disk.Identity{}, "id")
+		err = rows.QuarantineIn(0, state, disk.NewMemory(), disk.Identity{}, "id")
 	}
 	if err != nil || r.counts["acknowledged"] == 0 {
 		t.Fatalf("%d rows were acknowledged: %v", r.counts["acknowledged"], err)

@@ -194,7 +194,7 @@ func TestAMemberFromAnotherFutureStaysOutThroughTrimsAndRestarts(t *testing.T) {
 
 		kept.overrideAsOperator(0, kept.names[0])
 		kept.awaitWhole()
-		if !bytes.Contains(readFiles(third.folder, asidePrefix), last.value) {
+		if !bytes.Contains(readFiles(third.folder, quarantinePrefix), last.value) {
 			kept.violate("the override has not set its rows aside")
 		}
 	})

@@ -35,7 +35,7 @@ func TestAGuessLeavesOutWhatItsLogShowsToHaveChangedNothing(t *testing.T) {
 				}
 			}
 		}}
-		from, err := f.SetAside(0, group.Aside{Orphan: orphan}, func(partition.CopyID, func(io.Writer) error) error { return nil })
+		from, err := f.Quarantine(0, group.QuarantinedState{Orphan: orphan}, func(partition.CopyID, func(io.Writer) error) error { return nil })
 		if err != nil {
 			t.Fatal(err)
 		}

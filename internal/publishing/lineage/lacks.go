@@ -14,7 +14,7 @@ func (l *Refusals) LacksAny(claimed []exporter.Testimony) bool {
 	return slices.ContainsFunc(claimed, l.lacks)
 }
 
-// Overridden is Unsafe for after the override: it returns the claims of rows that the last one has lost, and that their relays have not set aside.
+// Overridden is Unsafe for after the override: it returns the claims of rows that the last one has lost, and that their relays have not quarantined.
 func (l *Refusals) Overridden(claimed []exporter.Testimony) []exporter.Testimony {
 	l.mu.Lock()
 	defer l.mu.Unlock()

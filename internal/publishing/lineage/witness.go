@@ -201,7 +201,7 @@ func (l *Refusals) Halted(now time.Duration) error {
 	return nil
 }
 
-// Unsafe returns the claims of rows that an override would replace now, and that their relays have not set aside.
+// Unsafe returns the claims of rows that an override would replace now, and that their relays have not quarantined.
 // It needs no leader. Without one, it may also count rows that this member's log has and has not applied.
 func (l *Refusals) Unsafe(claimed []exporter.Testimony) []exporter.Testimony {
 	l.mu.Lock()

@@ -29,10 +29,10 @@ type Contents struct {
 	Groups map[int]*Group
 	// Segment is the new segment that appends go to.
 	Segment uint64
-	// Damage is why this start set the log aside, leaving no Groups.
+	// Damage is why this start quarantined the log, leaving no Groups.
 	Damage error
-	// SetAside says that this start or an earlier one did so.
-	SetAside bool
+	// Quarantined says that this start or an earlier one did so.
+	Quarantined bool
 	// NearlyFull says that OpenMakingRoom found the disk so.
 	NearlyFull bool
 }
@@ -121,7 +121,7 @@ func (l *Log) recover() (Contents, error) {
 			damaged = append(damaged, name)
 		}
 	}
-	contents := Contents{Groups: map[int]*Group{}, SetAside: len(damaged) > 0}
+	contents := Contents{Groups: map[int]*Group{}, Quarantined: len(damaged) > 0}
 	for i, segment := range segments {
 		if i > 0 && segment != segments[i-1]+1 {
 			err = missing(segment - 1)
@@ -134,7 +134,7 @@ func (l *Log) recover() (Contents, error) {
 		}
 		if errors.Is(err, disk.ErrDamaged) {
 			clear(l.latest)
-			return Contents{Damage: err, SetAside: true}, errors.Join(l.closeFiles(), l.setAside(segments, damaged))
+			return Contents{Damage: err, Quarantined: true}, errors.Join(l.closeFiles(), l.quarantine(segments, damaged))
 		} else if err != nil {
 			return Contents{}, err
 		}
@@ -146,8 +146,8 @@ func missing(segment uint64) error {
 	return fmt.Errorf("the log is %w: %s is missing or empty", disk.ErrDamaged, segmentName(segment))
 }
 
-// setAside keeps the damaged log for people to study, in place of any earlier one.
-func (l *Log) setAside(segments []uint64, earlier []string) error {
+// quarantine keeps the damaged log for people to study, in place of any earlier one.
+func (l *Log) quarantine(segments []uint64, earlier []string) error {
 	for _, segment := range segments {
 		name := segmentName(segment)
 		earlier = slices.DeleteFunc(earlier, func(old string) bool { return old == damagedPrefix+name })

@@ -23,7 +23,7 @@ type Remains struct {
 // ReadStopped reads the log of a stopped node, up to any damage. So it returns a log that the node once had.
 func ReadStopped(folder disk.FS) (*Remains, error) { return readRemains(folder, "", false) }
 
-// ReadDamaged reads every intact entry of the log that Open last set aside. A group's
+// ReadDamaged reads every intact entry of the log that Open last quarantined. A group's
 // entries rise in index, but may have gaps, and may include some that a lost frame replaced.
 func ReadDamaged(folder disk.FS) (*Remains, error) { return readRemains(folder, damagedPrefix, true) }
 

@@ -72,7 +72,7 @@ type file struct {
 	failure error
 	// withoutID says that the folder has an earlier file that was not loaded; see legacy.go.
 	withoutID bool
-	// expired says that Expire has removed the file, or that it could not be read and was set aside.
+	// expired says that Expire has removed the file, or that it could not be read and was quarantined.
 	expired bool
 	// kept says that Keep was called since the last Expire, which then leaves the file alone.
 	kept bool
@@ -93,7 +93,7 @@ func OpenCache(folder disk.FS, self disk.Identity, target time.Duration, log *sl
 	c := &Cache{folder: folder, self: self, target: target, log: log, lock: lock, files: map[partition.CopyID]*file{}}
 	c.id, err = disk.ReadClusterID(folder, filePrefix)
 	if errors.Is(err, disk.ErrUnknownCluster) {
-		err = c.setAside(err)
+		err = c.quarantine(err)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", folder, err), lock.Close())
@@ -108,13 +108,13 @@ func OpenCache(folder disk.FS, self disk.Identity, target time.Duration, log *sl
 	return c, nil
 }
 
-// setAside has the node start empty, without deleting rows that may be some cluster's last.
-func (c *Cache) setAside(cause error) error {
-	c.log.Warn("set the data folder's rows aside; delete those files if other nodes hold them", "files", asidePrefix+"*", "reason", cause)
+// quarantine has the node start empty, without deleting rows that may be some cluster's last.
+func (c *Cache) quarantine(cause error) error {
+	c.log.Warn("set the data folder's rows aside; delete those files if other nodes hold them", "files", unknownPrefix+"*", "reason", cause)
 	names, err := c.folder.List()
 	for _, name := range names {
 		if strings.HasPrefix(name, filePrefix) {
-			err = errors.Join(err, c.folder.Rename(name, asidePrefix+name))
+			err = errors.Join(err, c.folder.Rename(name, unknownPrefix+name))
 		}
 	}
 	err = errors.Join(err, c.folder.SyncFolder())
@@ -221,7 +221,7 @@ func (c *Cache) SaveNext(now time.Duration) bool {
 		return false
 	}
 	next.attempted(now)
-	_ = c.setAsideIfWithoutID(next) // before its log is replaced; the save reports a failure
+	_ = c.quarantineIfWithoutID(next) // before its log is replaced; the save reports a failure
 	c.beginLog(now, next)
 	if c.save(next) {
 		c.commitLog(next)
@@ -303,7 +303,7 @@ func (c *Cache) save(f *file) bool {
 
 func (c *Cache) write(f *file) (written uint64, err error) {
 	id := c.ClusterID() // before signing, so that no file has an id that the folder lacks
-	if err := cmp.Or(c.sign(), c.setAsideIfWithoutID(f)); err != nil {
+	if err := cmp.Or(c.sign(), c.quarantineIfWithoutID(f)); err != nil {
 		return 0, err
 	}
 	var frontier row.Version

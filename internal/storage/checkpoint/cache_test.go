@@ -209,7 +209,7 @@ func TestRowsOfAnUnknownOrAnotherClusterAreNotLoaded(t *testing.T) {
 		t.Fatal(err)
 	}
 	version := start(t, unsigned, owner).version(t)
-	if names, _ := unsigned.List(); version != 0 || !slices.Contains(names, asidePrefix+fileName(partition.FirstRelease.Copy(0))) {
+	if names, _ := unsigned.List(); version != 0 || !slices.Contains(names, unknownPrefix+fileName(partition.FirstRelease.Copy(0))) {
 		t.Errorf("version %d was loaded, and the folder holds %v", version, names)
 	}
 
@@ -279,7 +279,7 @@ func TestAFileFromBeforeIDsIsKeptAndNotLoaded(t *testing.T) {
 		n.write(1, rows)
 		n.Expire(10 * target)
 		n.SaveAll()
-		if err := Read(folder, asidePrefix+fileName(partition.FirstRelease.Copy(0)), label(owner, clusterid.Legacy, partition.FirstRelease.Copy(0)), readFirstByte); err != nil {
+		if err := Read(folder, unknownPrefix+fileName(partition.FirstRelease.Copy(0)), label(owner, clusterid.Legacy, partition.FirstRelease.Copy(0)), readFirstByte); err != nil {
 			t.Errorf("%s: the old file was not kept: %v", id, err)
 		}
 		if version := start(t, folder.Clone(), owner).version(t); id.Upgraded() && version != 1 {

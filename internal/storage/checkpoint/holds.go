@@ -29,7 +29,7 @@ func (c *Cache) Remove(id partition.CopyID) {
 	f := c.files[id]
 	delete(c.files, id)
 	c.mu.Unlock()
-	if f != nil && c.setAsideIfWithoutID(f) == nil {
+	if f != nil && c.quarantineIfWithoutID(f) == nil {
 		c.finishLog(f)
 		c.removeLogs(f)
 		_ = c.folder.Remove(f.name) // only to free space

@@ -25,8 +25,8 @@ func (c *Cache) savedWithoutID(copyID partition.CopyID) bool {
 	return true
 }
 
-// setAsideIfWithoutID keeps only the first such file. A later one was saved by this node, from rows that it had fetched again.
-func (c *Cache) setAsideIfWithoutID(f *file) error {
+// quarantineIfWithoutID keeps only the first such file. A later one was saved by this node, from rows that it had fetched again.
+func (c *Cache) quarantineIfWithoutID(f *file) error {
 	if !f.withoutID {
 		return nil
 	}
@@ -34,10 +34,10 @@ func (c *Cache) setAsideIfWithoutID(f *file) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(names, asidePrefix+f.name) {
-		c.log.Warn("set a file aside; delete it once this node is ready", "file", asidePrefix+f.name)
+	if !slices.Contains(names, unknownPrefix+f.name) {
+		c.log.Warn("set a file aside; delete it once this node is ready", "file", unknownPrefix+f.name)
 		for _, name := range []string{logName(f.name), f.name} {
-			if err := c.folder.Rename(name, asidePrefix+name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := c.folder.Rename(name, unknownPrefix+name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}

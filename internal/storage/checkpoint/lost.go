@@ -22,15 +22,15 @@ import (
 //   - on a relay the file "addresses", by which it tells that the folder was copied to a restore drill;
 //   - folders "set-aside-N", with the rows that an override has replaced. Each is a data folder of its
 //     own, which `freshet salvage` reads like any other. Only the operator deletes one,
-//     after renaming it: what is set aside from then on goes to a new folder.
+//     after renaming it: what is quarantined from then on goes to a new folder.
 
 const (
-	knownFile      = "known"
-	sealsFile      = "seals"
-	addressesFile  = "addresses"
-	setAsidePrefix = "set-aside-"
-	// maxSetAside limits those folders. A sender's word that there was an override is enough to make one, and it may lie.
-	maxSetAside = 8
+	knownFile        = "known"
+	sealsFile        = "seals"
+	addressesFile    = "addresses"
+	quarantinePrefix = "set-aside-"
+	// maxQuarantined limits those folders. A sender's word that there was an override is enough to make one, and it may lie.
+	maxQuarantined = 8
 )
 
 func (c *Cache) labelOf(file string) string {
@@ -136,13 +136,13 @@ func (c *Cache) Keep(copyID partition.CopyID) (saved bool) {
 	return saved
 }
 
-// SetAside writes a partition into the first folder "set-aside-N" that has no file of it, or has the state outgrown,
+// Quarantine writes a partition into the first folder "set-aside-N" that has no file of it, or has the state outgrown,
 // unless one has this state of it already. open returns a folder inside the cache's own. It is a save.
-func (c *Cache) SetAside(copyID partition.CopyID, state, outgrown string, copy Copy, open func(name string) (disk.FS, error)) error {
+func (c *Cache) Quarantine(copyID partition.CopyID, state, outgrown string, copy Copy, open func(name string) (disk.FS, error)) error {
 	// The note is written last. Its name says that the partition's file is whole, and of which state.
 	notePrefix := "state-" + copyInName(copyID) + "-"
-	for number := 1; number <= maxSetAside; number++ {
-		folder, err := open(fmt.Sprint(setAsidePrefix, number))
+	for number := 1; number <= maxQuarantined; number++ {
+		folder, err := open(fmt.Sprint(quarantinePrefix, number))
 		if err != nil {
 			return err
 		}
@@ -174,11 +174,11 @@ func (c *Cache) SetAside(copyID partition.CopyID, state, outgrown string, copy C
 		}
 		return err
 	}
-	return fmt.Errorf("partition %v is set aside %d times already: salvage what you need of the folders %s*, and delete them", copyID, maxSetAside, setAsidePrefix)
+	return fmt.Errorf("partition %v is set aside %d times already: salvage what you need of the folders %s*, and delete them", copyID, maxQuarantined, quarantinePrefix)
 }
 
-// SetAsideFolders names the folders in which rows are set aside.
-func (c *Cache) SetAsideFolders() []string {
+// QuarantineFolders names the folders in which rows are quarantined.
+func (c *Cache) QuarantineFolders() []string {
 	names, _ := c.folder.List() // Trouble reports a disk that fails
-	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, setAsidePrefix) })
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantinePrefix) })
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
-func TestOnlySoManyStatesOfAPartitionAreSetAside(t *testing.T) {
+func TestOnlySoManyStatesOfAPartitionAreQuarantined(t *testing.T) {
 	n, folders := start(t, disk.NewMemory(), owner), map[string]disk.FS{}
 	open := func(name string) (disk.FS, error) {
 		if folders[name] == nil {
@@ -22,19 +22,19 @@ func TestOnlySoManyStatesOfAPartitionAreSetAside(t *testing.T) {
 		return folders[name], nil
 	}
 	n.write(1, rows)
-	for state := range 3 * maxSetAside {
-		if err := n.SetAside(partition.FirstRelease.Copy(0), fmt.Sprint(state), "", n.copy, open); (err == nil) != (state < maxSetAside) {
+	for state := range 3 * maxQuarantined {
+		if err := n.Quarantine(partition.FirstRelease.Copy(0), fmt.Sprint(state), "", n.copy, open); (err == nil) != (state < maxQuarantined) {
 			t.Fatalf("state %d: %v", state, err)
 		}
 	}
-	if len(folders) != maxSetAside {
+	if len(folders) != maxQuarantined {
 		t.Errorf("there are %d folders", len(folders))
 	}
-	if err := n.SetAside(partition.FirstRelease.Copy(0), "0", "", n.copy, open); err != nil {
+	if err := n.Quarantine(partition.FirstRelease.Copy(0), "0", "", n.copy, open); err != nil {
 		t.Errorf("a state that is safe already: %v", err)
 	}
-	delete(folders, setAsidePrefix+"2")
-	if err := n.SetAside(partition.FirstRelease.Copy(0), "new", "", n.copy, open); err != nil {
+	delete(folders, quarantinePrefix+"2")
+	if err := n.Quarantine(partition.FirstRelease.Copy(0), "new", "", n.copy, open); err != nil {
 		t.Errorf("after a folder was deleted: %v", err)
 	}
 }
@@ -77,18 +77,18 @@ func TestAFolderThatWasRenamedForASalvageTakesNoMoreRows(t *testing.T) {
 	n := start(t, folder, owner)
 	n.write(1, rows)
 	open := func(name string) (disk.FS, error) { return disk.OS(filepath.Join(path, name)) }
-	const first, renamed = setAsidePrefix + "1", setAsidePrefix + "1-monday"
+	const first, renamed = quarantinePrefix + "1", quarantinePrefix + "1-monday"
 	rename := func() error { return os.Rename(filepath.Join(path, first), filepath.Join(path, renamed)) }
-	if n.SetAside(partition.FirstRelease.Copy(0), "state", "", interruptedCopy{n.copy, rename}, open) == nil {
+	if n.Quarantine(partition.FirstRelease.Copy(0), "state", "", interruptedCopy{n.copy, rename}, open) == nil {
 		t.Fatal("the rows count as safe, in a folder that a salvage may have read already")
 	}
-	if err := n.SetAside(partition.FirstRelease.Copy(0), "state", "", n.copy, open); err != nil {
+	if err := n.Quarantine(partition.FirstRelease.Copy(0), "state", "", n.copy, open); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := os.Stat(filepath.Join(path, first, fileName(partition.FirstRelease.Copy(0)))); err != nil {
 		t.Error(err)
 	}
-	if named := n.SetAsideFolders(); !slices.Equal(named, []string{first, renamed}) {
+	if named := n.QuarantineFolders(); !slices.Equal(named, []string{first, renamed}) {
 		t.Errorf("status would name %v", named)
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 const (
 	filePrefix = "partition-"
-	// asidePrefix is put before the names of files whose cluster is not known.
-	asidePrefix = "unknown-"
+	// unknownPrefix is put before the names of files whose cluster is not known.
+	unknownPrefix = "unknown-"
 )
 
 func fileName(copyID partition.CopyID) string { return filePrefix + copyInName(copyID) }

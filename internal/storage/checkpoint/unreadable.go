@@ -20,10 +20,10 @@ func Unreadable(err error) bool {
 }
 
 // keepUnreadable renames a partition's checkpoint and logs to unreadable-N-*. So that a disk that always fails
-// does not fill up, it keeps maxSetAside of each partition, and leaves later ones for a save to replace.
+// does not fill up, it keeps maxQuarantined of each partition, and leaves later ones for a save to replace.
 func (c *Cache) keepUnreadable(f *file, cause error) {
 	names, err := c.folder.List()
-	for number := 1; err == nil && number <= maxSetAside; number++ {
+	for number := 1; err == nil && number <= maxQuarantined; number++ {
 		prefix := fmt.Sprintf("%s%d-", unreadablePrefix, number)
 		if slices.Contains(names, prefix+f.name) {
 			continue

@@ -45,7 +45,7 @@ func TestFilesThatCannotBeReadOutlastTheNextSave(t *testing.T) {
 			salvaged := folder.Clone()
 			names, _ := salvaged.List()
 			for _, name := range names {
-				if plain, aside := strings.CutPrefix(name, "unreadable-1-"); aside {
+				if plain, quarantined := strings.CutPrefix(name, "unreadable-1-"); quarantined {
 					if err := salvaged.Rename(name, plain); err != nil {
 						t.Fatal(err)
 					}
@@ -63,14 +63,14 @@ func TestFilesThatCannotBeReadOutlastTheNextSave(t *testing.T) {
 
 func TestADiskThatNeverReadsKeepsOnlyAFewFiles(t *testing.T) {
 	folder := disk.NewMemory()
-	for range 2 * maxSetAside {
+	for range 2 * maxQuarantined {
 		folder = folder.Clone()
 		n := start(t, refusing{folder, fileName(partition.FirstRelease.Copy(0))}, owner)
 		n.write(1, 1)
 		n.SaveAll()
 	}
 	names, _ := folder.List()
-	if kept := strings.Count(strings.Join(names, " "), "unreadable-"); kept != maxSetAside {
+	if kept := strings.Count(strings.Join(names, " "), "unreadable-"); kept != maxQuarantined {
 		t.Errorf("the folder holds %v", names)
 	}
 }

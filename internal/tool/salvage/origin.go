@@ -1,7 +1,7 @@
 package salvage
 
 // An origin node's folder has, for each of its groups, a checkpoint and a log. Of the members of one group, the one
-// that an election would choose is turned into a temporary folder like a relay's, as if it had been set aside.
+// that an election would choose is turned into a temporary folder like a relay's, as if it had been quarantined.
 
 import (
 	"errors"
@@ -97,7 +97,7 @@ func (f *Folders) unpack(number int, member *group.Stopped) (_ disk.FS, err erro
 	node := f.newNode()
 	defer node.Close()
 	rows := ledger.New(node, f.cluster.Shape(), number)
-	aside, err := member.Load(0, rows)
+	state, err := member.Load(0, rows)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (f *Folders) unpack(number int, member *group.Stopped) (_ disk.FS, err erro
 		folder, err = disk.OS(filepath.Join(f.scratch, fmt.Sprint(number)))
 	}
 	if err == nil {
-		err = rows.SetAsideIn(0, aside, folder, f.owner(), f.id)
+		err = rows.QuarantineIn(0, state, folder, f.owner(), f.id)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: salvaging origin nodes takes room for one more copy of their rows: set TMPDIR to a folder that has it", err)

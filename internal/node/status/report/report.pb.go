@@ -872,8 +872,8 @@ type Group struct {
 	ContradictingRelays []string `protobuf:"bytes,62,rep,name=contradicting_relays,json=contradictingRelays,proto3" json:"contradicting_relays,omitempty"`
 	// The relays that have come back, and that it cannot feed until another has witnessed that.
 	UnfedRelays []string `protobuf:"bytes,63,rep,name=unfed_relays,json=unfedRelays,proto3" json:"unfed_relays,omitempty"`
-	// For each folder in which the node has set rows of the group aside: where it is, and what to do.
-	SetAside []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// For each folder in which the node has quarantined rows of the group: where it is, and what to do.
+	Quarantined []string `protobuf:"bytes,9,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// The node is no member, and reports the group only for those folders. It also says so in waiting, for an earlier version of Freshet.
 	Seatless      bool `protobuf:"varint,43,opt,name=seatless,proto3" json:"seatless,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1015,9 +1015,9 @@ func (x *Group) GetUnfedRelays() []string {
 	return nil
 }
 
-func (x *Group) GetSetAside() []string {
+func (x *Group) GetQuarantined() []string {
 	if x != nil {
-		return x.SetAside
+		return x.Quarantined
 	}
 	return nil
 }
@@ -1824,7 +1824,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x91\x04\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x96\x04\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -1842,8 +1842,8 @@ const file_report_proto_rawDesc = "" +
 	"\rabsent_relays\x18< \x03(\tR\fabsentRelays\x12%\n" +
 	"\x0eemptied_relays\x18= \x03(\tR\remptiedRelays\x121\n" +
 	"\x14contradicting_relays\x18> \x03(\tR\x13contradictingRelays\x12!\n" +
-	"\funfed_relays\x18? \x03(\tR\vunfedRelays\x12\x1b\n" +
-	"\tset_aside\x18\t \x03(\tR\bsetAside\x12\x1a\n" +
+	"\funfed_relays\x18? \x03(\tR\vunfedRelays\x12 \n" +
+	"\vquarantined\x18\t \x03(\tR\vquarantined\x12\x1a\n" +
 	"\bseatless\x18+ \x01(\bR\bseatless\"\xf3\x01\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +

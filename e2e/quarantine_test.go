@@ -15,8 +15,8 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
-// setAsideFolders lists the folders in which relays or hosts keep the rows that an override has replaced.
-func (c cluster) setAsideFolders(nodes ...*local.Process) (all []string) {
+// quarantineFolders lists the folders in which relays or hosts keep the rows that an override has replaced.
+func (c cluster) quarantineFolders(nodes ...*local.Process) (all []string) {
 	for _, node := range nodes {
 		folders, err := filepath.Glob(filepath.Join(node.Data, "set-aside-*"))
 		c.must(err)
@@ -25,9 +25,9 @@ func (c cluster) setAsideFolders(nodes ...*local.Process) (all []string) {
 	return all
 }
 
-// awaitWellWithoutSetAsideRows deletes those folders, as an operator does who wants nothing more from them.
+// awaitWellWithoutQuarantinedRows deletes those folders, as an operator does who wants nothing more from them.
 // It waits for the override to reach every node first.
-func (c cluster) awaitWellWithoutSetAsideRows() {
+func (c cluster) awaitWellWithoutQuarantinedRows() {
 	c.t.Helper()
 	c.await(func() error {
 		for _, warning := range c.status().Warnings {
@@ -38,7 +38,7 @@ func (c cluster) awaitWellWithoutSetAsideRows() {
 		return nil
 	})
 	c.await(func() error {
-		for _, folder := range c.setAsideFolders(c.Processes()...) {
+		for _, folder := range c.quarantineFolders(c.Processes()...) {
 			_ = os.RemoveAll(folder) // a node may still be writing in it
 		}
 		if warnings := c.status().Warnings; len(warnings) > 0 {
@@ -56,7 +56,7 @@ func (c cluster) overrideOnceRegionsAreSafe() {
 	c.mustCommand("reopen")
 }
 
-// overrideWithoutReopening repeats the command for as long as it says that a region is setting its rows aside.
+// overrideWithoutReopening repeats the command for as long as it says that a region is quarantining its rows.
 func (c cluster) overrideWithoutReopening() {
 	c.t.Helper()
 	c.await(func() error {
@@ -68,11 +68,11 @@ func (c cluster) overrideWithoutReopening() {
 	})
 }
 
-// salvageSetAside returns a snapshot of what some nodes have set aside.
-func (c cluster) salvageSetAside(nodes ...*local.Process) string {
+// salvageQuarantined returns a snapshot of what some nodes have quarantined.
+func (c cluster) salvageQuarantined(nodes ...*local.Process) string {
 	c.t.Helper()
 	snapshot := c.t.TempDir()
-	if output, err := c.salvageLossCommand(snapshot, c.setAsideFolders(nodes...), "--partial").CombinedOutput(); err != nil {
+	if output, err := c.salvageLossCommand(snapshot, c.quarantineFolders(nodes...), "--partial").CombinedOutput(); err != nil {
 		c.t.Fatalf("%v: %s", err, output)
 	}
 	return snapshot
@@ -313,7 +313,7 @@ func TestANewClusterGetsEveryRowThatOutlivedOneGroup(t *testing.T) {
 }
 
 // The host cannot write its folder for a while, which stands for one that the override has yet to reach.
-func TestStatusSaysThatAnOverrideIsUnfinishedUntilTheLastHostHasSetItsRowsAside(t *testing.T) {
+func TestStatusSaysThatAnOverrideIsUnfinishedUntilTheLastHostHasQuarantinedItsRows(t *testing.T) {
 	c := start(t, smallest())
 	trainer := newTrainer(c.publisher("trainer"))
 	backups := c.backUpOrigin()
@@ -335,7 +335,7 @@ func TestStatusSaysThatAnOverrideIsUnfinishedUntilTheLastHostHasSetItsRowsAside(
 		}
 		return nil
 	})
-	if rows := c.salvageLossRows(c.salvageSetAside(c.Hosts[0]), "users"); rows != 100 {
+	if rows := c.salvageLossRows(c.salvageQuarantined(c.Hosts[0]), "users"); rows != 100 {
 		t.Errorf("the host has set aside %d rows of 100", rows)
 	}
 }

@@ -1,7 +1,7 @@
 package group
 
 // A member that gives up its seat may hold the last copy of some publishes: those that an override went on
-// without. So unless it has proof that the group has them, it first has its rows set aside, with all of its log
+// without. So unless it has proof that the group has them, it first has its rows quarantined, with all of its log
 // applied. The entries that it does not know to be committed may have been acknowledged too. But those that an election
 // has proved void are left out: importing them would publish what a writer sent before it was fenced.
 
@@ -15,8 +15,8 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
-// Aside is a member's state, which is about to be given up.
-type Aside struct {
+// QuarantinedState is a member's state, which is about to be given up.
+type QuarantinedState struct {
 	Group int
 	// Entries follow those that the machine has applied.
 	Entries [][]byte
@@ -63,7 +63,7 @@ func (m *member) leave(now time.Duration) (waiting string) {
 	if !answered || m.saving {
 		return "the group has gone on without it, and it keeps its data until a member answers: start the other origin nodes"
 	}
-	m.setAside(why, false, last)
+	m.quarantine(why, false, last)
 	return ""
 }
 
@@ -74,26 +74,26 @@ func (m *member) overruled() bool {
 	return self.Voter && own.voters() == 1 && !known.has(m.id) && known.Era > own.Era && known.Parent == own.Parent && known.Base == 0
 }
 
-// setAside gives up the member once its rows are safe. Until then its checkpoint and log stay as
+// quarantine gives up the member once its rows are safe. Until then its checkpoint and log stay as
 // they are, so after a crash it starts again. Its checkpoint must not be being replaced. Entries after last are left out.
-func (m *member) setAside(why string, outvoted bool, last uint64) {
+func (m *member) quarantine(why string, outvoted bool, last uint64) {
 	m.log.Warn("setting this node's rows of the group aside", "reason", why)
 	m.stop()
 	m.generation++
 	m.saving, m.busy, m.admitted = true, "it is setting its rows aside", false
 	m.node.write(nil, func(time.Duration, []wal.Entry) {
-		aside := Aside{Group: m.number, Outvoted: outvoted}
+		state := QuarantinedState{Group: m.number, Outvoted: outvoted}
 		for i := slices.IndexFunc(m.storage.entries, func(e wal.Entry) bool { return e.Index > m.handed.Index }); i >= 0 && i < len(m.storage.entries); i++ {
 			if e := m.storage.entries[i]; e.Type == raftpb.EntryNormal && e.Length > 0 && e.Index <= last {
 				entry, intact := Unseal(m.storage.entry(i).Data)
 				if !intact {
 					m.node.fail(errDamagedEntry)
 				}
-				aside.Entries = append(aside.Entries, entry)
+				state.Entries = append(state.Entries, entry)
 			}
 		}
 		m.node.run(Lane(m.number), func(now time.Duration) error {
-			err := m.node.options.SetAside(now, aside)
+			err := m.node.options.Quarantine(now, state)
 			if err != nil && outvoted {
 				// Two other members hold the group, and a restart would load these rows again.
 				m.log.Error("the outvoted rows could not be kept", "error", err)
@@ -108,10 +108,10 @@ func (m *member) setAside(why string, outvoted bool, last uint64) {
 	})
 }
 
-// setCheckpointAside is for a checkpoint that the machine has loaded, and from which no member can be made.
+// quarantineCheckpoint is for a checkpoint that the machine has loaded, and from which no member can be made.
 // The next member's snapshot will replace it, and an override may have gone on without its rows by then.
 // It runs on the machine's lane.
-func (g *group) setCheckpointAside(now time.Duration) error {
+func (g *group) quarantineCheckpoint(now time.Duration) error {
 	g.log.Warn("setting this node's checkpoint of the group aside")
-	return g.node.options.SetAside(now, Aside{Group: g.number})
+	return g.node.options.Quarantine(now, QuarantinedState{Group: g.number})
 }

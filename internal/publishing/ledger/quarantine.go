@@ -15,15 +15,15 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
-// SetAside applies the rest of a log that the group has gone on without, and passes the image of each
+// Quarantine applies the rest of a log that the group has gone on without, and passes the image of each
 // partition to save. It must be called on the lane, and the ledger must be dropped afterwards.
-func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(copyID partition.CopyID, image func(io.Writer) error) error) (from Provenance, err error) {
-	if aside.Orphan != nil {
-		if from, err = l.guess(now, aside.Orphan); err != nil {
+func (l *Ledger) Quarantine(now time.Duration, state group.QuarantinedState, save func(copyID partition.CopyID, image func(io.Writer) error) error) (from Provenance, err error) {
+	if state.Orphan != nil {
+		if from, err = l.guess(now, state.Orphan); err != nil {
 			return from, err
 		}
 	}
-	for _, entry := range aside.Entries {
+	for _, entry := range state.Entries {
 		// These take no version, and others would learn of them though they may never have been committed.
 		if kind := entry[0]; kind != kindCatalog && kind != kindGrids {
 			_, _ = l.Apply(now, entry) // an entry that is refused changes no row
@@ -44,9 +44,9 @@ func (l *Ledger) SetAside(now time.Duration, aside group.Aside, save func(copyID
 	return from, nil
 }
 
-// SetAsideIn is SetAside into an empty folder, in the format of a relay's.
-func (l *Ledger) SetAsideIn(now time.Duration, aside group.Aside, folder disk.FS, owner disk.Identity, id clusterid.ID) error {
-	from, err := l.SetAside(now, aside, func(copyID partition.CopyID, image func(io.Writer) error) error {
+// QuarantineIn is Quarantine into an empty folder, in the format of a relay's.
+func (l *Ledger) QuarantineIn(now time.Duration, state group.QuarantinedState, folder disk.FS, owner disk.Identity, id clusterid.ID) error {
+	from, err := l.Quarantine(now, state, func(copyID partition.CopyID, image func(io.Writer) error) error {
 		return checkpoint.WritePartition(folder, owner, id, copyID, image)
 	})
 	if err != nil {
@@ -55,16 +55,16 @@ func (l *Ledger) SetAsideIn(now time.Duration, aside group.Aside, folder disk.FS
 	return from.Write(folder)
 }
 
-// Contains reports whether the group's log is proved to have every change in a partition's rows that were set aside.
-func (v View) Contains(copyID partition.CopyID, aside *rowset.Set) bool {
+// Contains reports whether the group's log is proved to have every change in a partition's rows that were quarantined.
+func (v View) Contains(copyID partition.CopyID, quarantined *rowset.Set) bool {
 	var fork row.Version
 	ok := v.Use(copyID, func(held *exporter.Copy) {
 		held.RLock()
 		defer held.RUnlock()
 		rows := held.Partition.Rows
-		fork = history.LastShared(aside.History.At(aside.Frontier), rows.History.At(rows.Frontier))
+		fork = history.LastShared(quarantined.History.At(quarantined.Frontier), rows.History.At(rows.Frontier))
 	})
-	return ok && !changedAfter(fork, aside)
+	return ok && !changedAfter(fork, quarantined)
 }
 
 func changedAfter(version row.Version, rows *rowset.Set) bool {

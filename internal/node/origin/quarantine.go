@@ -23,8 +23,8 @@ const (
 
 func prefixOf(kind string, group int) string { return fmt.Sprintf("%s%d-", kind, group) }
 
-// asides is the folders of rows that a node has set aside.
-type asides struct {
+// quarantines is the folders in which a node keeps quarantined rows.
+type quarantines struct {
 	// path and folder are the node's data folder.
 	path   string
 	folder disk.FS
@@ -32,7 +32,7 @@ type asides struct {
 }
 
 // list returns the names of the finished folders that begin with a prefix.
-func (a *asides) list(prefix string) (found []string) {
+func (a *quarantines) list(prefix string) (found []string) {
 	names, _ := a.folder.List() // a folder that cannot be read stops the node at its next write
 	for _, name := range names {
 		if strings.HasPrefix(name, prefix) && !strings.HasSuffix(name, disk.Unfinished) {
@@ -43,15 +43,15 @@ func (a *asides) list(prefix string) (found []string) {
 }
 
 // remove first renames a folder, so that a crash cannot leave a part that passes for the whole.
-func (a *asides) remove(name string) error {
+func (a *quarantines) remove(name string) error {
 	if err := errors.Join(a.folder.Rename(name, name+disk.Unfinished), a.folder.SyncFolder()); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(a.path, name+disk.Unfinished))
 }
 
-// removeUnfinished frees the space of what a crash cut short. A member that was being set aside still has its own files.
-func (a *asides) removeUnfinished() error {
+// removeUnfinished frees the space of what a crash cut short. A member that was being quarantined still has its own files.
+func (a *quarantines) removeUnfinished() error {
 	names, err := a.folder.List()
 	for _, name := range names {
 		if strings.HasSuffix(name, disk.Unfinished) && (strings.HasPrefix(name, leftOutPrefix) || strings.HasPrefix(name, outvotedPrefix) || strings.HasPrefix(name, guessedPrefix)) {
@@ -61,50 +61,50 @@ func (a *asides) removeUnfinished() error {
 	return err
 }
 
-// setAside is group.Options.SetAside.
-func (o *origin) setAside(now time.Duration, aside group.Aside) error {
-	prefix := prefixOf(leftOutPrefix, aside.Group)
+// quarantine is group.Options.Quarantine.
+func (o *origin) quarantine(now time.Duration, state group.QuarantinedState) error {
+	prefix := prefixOf(leftOutPrefix, state.Group)
 	var replaced []string
-	if aside.Orphan != nil {
-		prefix = prefixOf(guessedPrefix, aside.Group)
-	} else if aside.Outvoted {
+	if state.Orphan != nil {
+		prefix = prefixOf(guessedPrefix, state.Group)
+	} else if state.Outvoted {
 		// A machine that keeps going wrong must not fill its disk.
-		prefix = prefixOf(outvotedPrefix, aside.Group)
-		replaced = o.asides.list(prefix)
+		prefix = prefixOf(outvotedPrefix, state.Group)
+		replaced = o.quarantines.list(prefix)
 	}
 	name := prefix + time.Now().UTC().Format("20060102T150405.000")
-	unfinished := filepath.Join(o.asides.path, name+disk.Unfinished)
-	if err := o.writeAside(now, aside, unfinished); err != nil {
+	unfinished := filepath.Join(o.quarantines.path, name+disk.Unfinished)
+	if err := o.writeQuarantine(now, state, unfinished); err != nil {
 		return errors.Join(err, os.RemoveAll(unfinished))
 	}
-	if err := errors.Join(o.asides.folder.Rename(name+disk.Unfinished, name), o.asides.folder.SyncFolder()); err != nil {
+	if err := errors.Join(o.quarantines.folder.Rename(name+disk.Unfinished, name), o.quarantines.folder.SyncFolder()); err != nil {
 		return err
 	}
-	o.log.Warn("set rows aside", "group", aside.Group, "folder", name)
+	o.log.Warn("set rows aside", "group", state.Group, "folder", name)
 	var err error
 	for _, earlier := range replaced {
-		err = errors.Join(err, o.asides.remove(earlier))
+		err = errors.Join(err, o.quarantines.remove(earlier))
 	}
 	return err
 }
 
-func (o *origin) writeAside(now time.Duration, aside group.Aside, path string) error {
+func (o *origin) writeQuarantine(now time.Duration, state group.QuarantinedState, path string) error {
 	folder, err := disk.OS(path)
 	if err != nil {
 		return err
 	}
-	if err := disk.Sign(folder, o.asides.owner); err != nil {
+	if err := disk.Sign(folder, o.quarantines.owner); err != nil {
 		return err
 	}
 	id := o.cluster.ID()
 	if err := disk.WriteClusterID(folder, id); err != nil {
 		return err
 	}
-	return o.ledgers[aside.Group].SetAsideIn(now, aside, folder, o.asides.owner, id)
+	return o.ledgers[state.Group].QuarantineIn(now, state, folder, o.quarantines.owner, id)
 }
 
 // describe says, for status, where a group's folders are and what to do about each.
-func (a *asides) describe(group int) (folders []string) {
+func (a *quarantines) describe(group int) (folders []string) {
 	const advice = "To load them, give such folders to `freshet salvage --partial`, and the result to `freshet import` and `freshet redelete`. " +
 		"Delete the folder once you want nothing more from it"
 	for _, name := range a.list(prefixOf(leftOutPrefix, group)) {
