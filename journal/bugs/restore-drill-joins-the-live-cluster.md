@@ -33,7 +33,7 @@ A relay that [stands in](../../docs/relays.md#replace-a-relay) for one in the ba
 
 **A hole in that fix,** found by a tester of it, on real processes. If the drill's file had a region that the backup lacked, that region was recorded at once. Its relays then passed for old ones, all were admitted, and the drill's host joined a live relay.
 By the code, so would the relays of a region whose change ended before another's. Now, until an old relay has called, no new region is recorded and no region whose relays are turned away settles, while any region still has a relay that the files lack.
-So a region that is added at such a time waits with the others. Tests: `TestADrillWithARegionThatTheBackupLacksKeepsAwayFromTheLiveCluster`, `TestNoRegionSettlesBeforeTheOthersWhileTheCatalogIsWithheld`.
+So a region that is added at such a time waits with the others. Tests: `TestADrillWithARegionThatTheBackupLacksKeepsAwayFromTheLiveCluster`, `TestNoRegionSettlesBeforeTheOthersWhileTheCatalogIsRefused`.
 
 **Also tried against it,** with no find: all relays replaced while the origin was down, with the bound off; all lost in two regions, with an origin node killed during the wait; a restore with the bound off, ended by an emptied relay at an old address; and a backup from before a change of relays, where only a plain host knew of the later publish.
 After the hole was closed, another tester tried a drill whose only region the backup lacks, which met no live relay; and one relay replaced in each of two regions while the origin was down, where the new ones were ready in 4 s.

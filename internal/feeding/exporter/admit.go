@@ -19,7 +19,7 @@ func (c *Copy) Admit(now time.Duration, peer *replica.Peer, request *wire.Subscr
 	if peer.Remote.Role != replica.Relay || !slices.Contains(c.node.options.Regions, peer.Remote.Site) {
 		return false
 	}
-	if c.isBehind(now, peer, request, theirs) || c.withholdsFrom(peer.Remote.Site) || c.withheld {
+	if c.isBehind(now, peer, request, theirs) || c.mayNotVouchFor(peer.Remote.Site) || c.unverified {
 		return false
 	}
 	return c.sealsFor(peer)

@@ -240,7 +240,7 @@ func (c *Copy) SetWitnesses(now time.Duration, witnesses []replica.Doubt, halted
 	defer c.Unlock()
 	c.witnesses, c.halted = witnesses, halted
 	c.SetDoubts(now, witnesses)
-	c.EndOutboundIf(func(out *replica.Outbound) bool { return c.withholdsFrom(out.Peer.Remote.Site) })
+	c.EndOutboundIf(func(out *replica.Outbound) bool { return c.mayNotVouchFor(out.Peer.Remote.Site) })
 }
 
 // EndFeedTo ends the copy's session with a relay, if it has one.
@@ -250,7 +250,7 @@ func (c *Copy) EndFeedTo(relay string) {
 	c.EndOutboundIf(func(out *replica.Outbound) bool { return out.Peer.Remote.Name == relay })
 }
 
-// withholdsFrom reports whether the copy may not vouch for a region's copies.
-func (c *Copy) withholdsFrom(region string) bool {
+// mayNotVouchFor reports whether the copy may not vouch for a region's copies.
+func (c *Copy) mayNotVouchFor(region string) bool {
 	return c.halted || slices.ContainsFunc(c.witnesses, func(d replica.Doubt) bool { return d.Region == region })
 }

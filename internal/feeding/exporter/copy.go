@@ -18,8 +18,8 @@ type Copy struct {
 	node *Node
 
 	leading bool
-	// withheld is from SetWithheld.
-	withheld bool
+	// unverified is from SetUnverified.
+	unverified bool
 	// termEnded says that the newest term of the history will issue no more versions.
 	termEnded bool
 	// regions adds to each of the feeds to other sites; see regions.go.
@@ -145,12 +145,12 @@ func (c *Copy) SetLeading(leading bool) {
 	}
 }
 
-// SetWithheld says whether the copy's rows are in doubt, so that it must feed nobody even if it leads.
-func (c *Copy) SetWithheld(withheld bool) {
+// SetUnverified says whether the copy's rows are in doubt, so that it must feed nobody even if it leads.
+func (c *Copy) SetUnverified(unverified bool) {
 	c.Lock()
 	defer c.Unlock()
-	c.withheld = withheld
-	if withheld {
+	c.unverified = unverified
+	if unverified {
 		c.EndOutbound()
 	}
 }

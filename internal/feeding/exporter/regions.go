@@ -139,7 +139,7 @@ func (c *Copy) Tick(now time.Duration, peers []*replica.Peer, next *replica.Offe
 			c.regions.of(region).noteDue = true
 		}
 	}
-	next.Feeds.AddIf(c.leading && !c.withheld, c.ID)
+	next.Feeds.AddIf(c.leading && !c.unverified, c.ID)
 }
 
 // dropDetouredRegions frees the feeds to regions that import this partition through another region.

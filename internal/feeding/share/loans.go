@@ -178,12 +178,12 @@ func (l *Loans) Share(now time.Duration, senders int) budget.Share {
 		share.Kept = loan.Kept / float64(senders)
 	}
 	soon := now + loan.Term/10
-	lease, withheld := l.ownLease(now, senders)
+	lease, reserved := l.ownLease(now, senders)
 	share.Subleased = map[string]float64{}
 	if l.ownUntil > soon {
 		share.Fraction += lease
 		share.Until = min(share.Until, l.ownUntil)
-		for site, part := range withheld {
+		for site, part := range reserved {
 			share.Subleased[site] -= min(part, lease)
 		}
 	}
@@ -203,7 +203,7 @@ func (l *Loans) Share(now time.Duration, senders int) budget.Share {
 }
 
 // ownLease returns the fraction that backing for its own share gives the relay, and what it must leave of that to its borrower.
-func (l *Loans) ownLease(now time.Duration, senders int) (lease float64, withheld linkParts) {
+func (l *Loans) ownLease(now time.Duration, senders int) (lease float64, reserved linkParts) {
 	if l.earlierGrantsEnd == 0 {
 		l.earlierGrantsEnd = now + loan.Bond
 	}
@@ -213,7 +213,7 @@ func (l *Loans) ownLease(now time.Duration, senders int) (lease float64, withhel
 		return lease * (1 - mostSubleased), nil
 	}
 	tenantPart := l.present.part(l.present.borrowerOf(l.self), senders)
-	return lease, l.sublessor.withhold(now, l.load, ownPart, tenantPart)
+	return lease, l.sublessor.reserve(now, l.load, ownPart, tenantPart)
 }
 
 func (l *Loans) writeHeader(peer *replica.Peer, turn mux.Turn, frame *wire.Frame) {

@@ -43,15 +43,15 @@ type sublessor struct {
 	tenantLoad map[string]uint32
 	heardAt    time.Duration
 
-	// spare is what the latest call of withhold found to spare, and grantable is what the call before did.
+	// spare is what the latest call of reserve found to spare, and grantable is what the call before did.
 	// Only the second may be granted: the share that leaves out the first may not have reached the gate yet.
 	spare, grantable linkParts
 	granted          []grant
 }
 
-// withhold returns the parts of its lease that the owner must not spend. It is given the
+// reserve returns the parts of its lease that the owner must not spend. It is given the
 // partitions that the owner feeds to each site, and its own and its borrower's parts of the links.
-func (s *sublessor) withhold(now time.Duration, load map[string]uint32, ownPart, tenantPart float64) linkParts {
+func (s *sublessor) reserve(now time.Duration, load map[string]uint32, ownPart, tenantPart float64) linkParts {
 	if now > s.heardAt+loan.Term {
 		s.tenantLoad = nil
 	}
@@ -67,13 +67,13 @@ func (s *sublessor) withhold(now time.Duration, load map[string]uint32, ownPart,
 		}
 	}
 	s.granted = slices.DeleteFunc(s.granted, func(g grant) bool { return g.until <= now })
-	withheld := maps.Clone(s.spare)
+	reserved := maps.Clone(s.spare)
 	for _, g := range append(slices.Clip(s.granted), grant{parts: s.grantable}) {
 		for site, part := range g.parts { // the tenant holds one grant at a time, so they do not add up
-			withheld[site] = max(withheld[site], part)
+			reserved[site] = max(reserved[site], part)
 		}
 	}
-	return withheld
+	return reserved
 }
 
 // grant answers a ping of the tenant's, which arrived at some time, out of a lease that ends at another.

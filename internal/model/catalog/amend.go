@@ -30,8 +30,8 @@ type Poll struct {
 	// MayReshape lets a lost catalog be replaced by one that gives a table another shape. That hides the
 	// regions' rows of the table, so it must wait while they hold rows whose loss nobody has accepted.
 	MayReshape bool
-	// Withholding says that the origin keeps the catalog from empty relays, since no relay in it has called.
-	Withholding bool
+	// RefusingNewRelays says that the origin keeps the catalog from empty relays, since no relay in it has called.
+	RefusingNewRelays bool
 }
 
 // Amend returns the catalog with all that more than half of the origin nodes' files agree on, so
@@ -133,7 +133,7 @@ func (c *Catalog) knownToAllRelays(evidence placement.Evidence, revision uint64)
 
 // amendRelays takes each region one step toward the list on which most files agree. A new region has its list at once.
 //
-// An origin that withholds its catalog stops when a relay of a settled region calls. So while some region still has
+// An origin that refuses new relays its catalog stops when a relay of a settled region calls. So while some region still has
 // relays that the files do not, no new region is recorded, and no region whose relays are turned away settles.
 func (c *Catalog) amendRelays(poll Poll, revision uint64) (map[string]placement.List, map[string]placement.Change) {
 	relays, changes := poll.agreedRelays(), map[string]placement.Change{}
@@ -163,7 +163,7 @@ func (c *Catalog) amendRelays(poll Poll, revision uint64) (map[string]placement.
 			changes[region] = membership.Change
 		}
 	}
-	if poll.Withholding && namesOthers {
+	if poll.RefusingNewRelays && namesOthers {
 		maps.DeleteFunc(relays, func(region string, _ placement.List) bool { _, recorded := c.Relays[region]; return !recorded })
 		for _, region := range settling {
 			relays[region], changes[region] = c.Relays[region], c.Changes[region]

@@ -67,9 +67,9 @@ type Exchange struct {
 	// Without it the exchange claims no id, and checks none.
 	Cluster *idcheck.Checker
 
-	// LacksCatalog, if set before Run, says whether this relay has no catalog. WithholdsCatalog says whether to turn away one that has none.
-	LacksCatalog     func() bool
-	WithholdsCatalog func(relay replica.Identity) bool
+	// LacksCatalog, if set before Run, says whether this relay has no catalog. RefusesCatalog says whether to turn away one that has none.
+	LacksCatalog   func() bool
+	RefusesCatalog func(relay replica.Identity) bool
 
 	// SaveSeals, if set before Run, asks for the node's seals to be saved. It returns a channel that is
 	// closed once they are. Rows from the origin wait for that; see sealed.go.

@@ -40,10 +40,10 @@ const (
 )
 
 var (
-	errCrowdedOut   = errors.New("too many other callers have yet to say who they are")
-	errWithheld     = errors.New("the origin node gives its catalog to no new relay yet; if that lasts, see `freshet status`")
-	errSlowGreeting = fmt.Errorf("it has not said who it is within %v", greetingTime)
-	errLongGreeting = fmt.Errorf("it has not said who it is within %d bytes: if it is a node, shorten its chain of certificates", greetingBytes)
+	errCrowdedOut     = errors.New("too many other callers have yet to say who they are")
+	errCatalogRefused = errors.New("the origin node gives its catalog to no new relay yet; if that lasts, see `freshet status`")
+	errSlowGreeting   = fmt.Errorf("it has not said who it is within %v", greetingTime)
+	errLongGreeting   = fmt.Errorf("it has not said who it is within %d bytes: if it is a node, shorten its chain of certificates", greetingBytes)
 )
 
 // newUnproven returns the pool for callers that have not finished their greeting. The oldest makes way for a new one.
@@ -128,8 +128,8 @@ func (x *Exchange) call(ctx context.Context, remote Remote) error {
 	if err := own.meet(s, answer); err != nil {
 		return err
 	}
-	if answer.Withheld {
-		return errWithheld
+	if answer.CatalogRefused {
+		return errCatalogRefused
 	}
 	x.serve(s, answer.Node)
 	return nil
@@ -254,14 +254,14 @@ func (x *Exchange) admitRole(holder trust.Identity) error {
 // reply sends this node's hello even to a caller that may not stay, which can then say why.
 func (x *Exchange) reply(s *socket, caller hello) error {
 	own := x.newGreeting()
-	own.hello.Withheld = caller.NoCatalog && x.WithholdsCatalog != nil && x.WithholdsCatalog(caller.Node)
+	own.hello.CatalogRefused = caller.NoCatalog && x.RefusesCatalog != nil && x.RefusesCatalog(caller.Node)
 	if err := cmp.Or(s.sayHello(own.hello), x.hello.admit(caller)); err != nil {
 		return err
 	}
-	if err := own.meet(s, caller); err != nil || !own.hello.Withheld {
+	if err := own.meet(s, caller); err != nil || !own.hello.CatalogRefused {
 		return err
 	}
-	return errWithheld
+	return errCatalogRefused
 }
 
 func (x *Exchange) meterIfRemote(s *socket, site string) error {

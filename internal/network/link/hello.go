@@ -29,8 +29,10 @@ type hello struct {
 	Cluster *clusterid.Claim `json:",omitempty"`
 	// StartTLS says that its sender talks only under TLS, and tells nothing but its site.
 	StartTLS bool `json:"Knock,omitzero"`
-	// NoCatalog says that a relay has none. Withheld is an origin node's answer that it will get none from there yet.
-	NoCatalog, Withheld bool `json:",omitzero"`
+	// NoCatalog says that a relay has none.
+	NoCatalog bool `json:",omitzero"`
+	// CatalogRefused is an origin node's answer that the relay will get none from there yet.
+	CatalogRefused bool `json:"Withheld,omitzero"`
 }
 
 // startTLS comes before a handshake, since the answer to that must already be charged to some site's link.

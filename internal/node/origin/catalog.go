@@ -90,7 +90,7 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 			continue
 		}
 		changes.addTo(ctx, &poll, known)
-		poll.Withholding, poll.Evidence.TurnedAway = !o.newcomers.welcome.Load(), o.newcomers.waiting()
+		poll.RefusingNewRelays, poll.Evidence.TurnedAway = !o.newcomers.welcome.Load(), o.newcomers.waiting()
 		if amended := known.Amend(poll); amended != known {
 			o.proposeCatalog(ctx, 0, amended)
 		}

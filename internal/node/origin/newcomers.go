@@ -62,9 +62,9 @@ func (o *origin) observeNewcomers() {
 	o.newcomers.observe(o.watcher.Current(), o.replica.Catalog(), o.replica.Peers())
 }
 
-// withholdsCatalog reports whether a relay that has no catalog must be turned away.
+// refusesCatalog reports whether a relay that has no catalog must be turned away.
 // A node that has none itself cannot tell what it would send later, unless the cluster is new.
-func (o *origin) withholdsCatalog(relay replica.Identity) bool {
+func (o *origin) refusesCatalog(relay replica.Identity) bool {
 	o.observeNewcomers()
 	known := o.replica.Catalog()
 	if o.newcomers.welcome.Load() || isOldRelay(known, relay) {

@@ -165,7 +165,7 @@ func newOrigin(watcher *config.Watcher, self config.Node, credentials *trust.Cre
 		Options: options, Regions: cluster.RegionNames(), Admit: o.admit, Listed: o.listsRelay, Seal: o.sealFor, Lenders: cluster.Lenders(),
 	})
 	o.exchange = link.NewExchange(o.replica.Node, o.self, o.shape, log)
-	o.exchange.Credentials, o.exchange.WithholdsCatalog = credentials, o.withholdsCatalog
+	o.exchange.Credentials, o.exchange.RefusesCatalog = credentials, o.refusesCatalog
 	o.exchange.NoteRefused = o.replica.Senders.NoteRefused
 	o.sites = sites.NewMap(cluster.Origin.Site)
 	if credentials != nil {

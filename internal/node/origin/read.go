@@ -88,12 +88,12 @@ func (o *origin) confirmedView(ctx context.Context, number int) (ledger.View, er
 	if err := o.groups.barrier(ctx, number); err != nil {
 		return view, err
 	}
-	return view, o.checkNotWithheld(number)
+	return view, o.checkVerified(number)
 }
 
-// checkNotWithheld must follow a barrier, by which time a new leader's ledger has been told.
-func (o *origin) checkNotWithheld(number int) error {
-	if o.ledgers[number].Withheld() {
+// checkVerified must follow a barrier, by which time a new leader's ledger has been told.
+func (o *origin) checkVerified(number int) error {
+	if o.ledgers[number].Unverified() {
 		return status.Errorf(codes.Unavailable, "group %d: no other origin node has confirmed the rows of %s: try again, and if that lasts, see `freshet status`", number, o.self.Name)
 	}
 	return nil

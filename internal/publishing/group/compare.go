@@ -10,7 +10,7 @@ package group
 // get in, and comes before each audit of the regions. A member that has just copied
 // its rows from another proves nothing by agreeing with it, so those two are no majority.
 //
-// A member's rows are withheld from regions and readers from a load until another member has agreed
+// A member's rows are unverified, and kept from regions and readers, from a load until another member has agreed
 // with them, and while they are known to differ with no other on their side. It takes publishes meanwhile.
 
 import (
@@ -61,7 +61,7 @@ func (m *member) compare(now time.Duration) {
 	case r == nil || !r.leased:
 	case m.condition.Digesting:
 		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
-	case now >= r.compareAt && (m.auditWanted || m.anyUncompared(now) || m.withheld() && now >= r.recompareAt):
+	case now >= r.compareAt && (m.auditWanted || m.anyUncompared(now) || m.unverified() && now >= r.recompareAt):
 		round := 1 + m.node.options.Random.Uint64N(1<<52)
 		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
 		if m.auditWanted {
@@ -76,13 +76,13 @@ func (m *member) compare(now time.Duration) {
 	}
 }
 
-// withheld reports whether nothing may be fed or read from the member's rows.
-func (m *member) withheld() bool { return m.loaded || m.disagreeing != nil }
+// unverified reports whether nothing may be fed or read from the member's rows.
+func (m *member) unverified() bool { return m.loaded || m.disagreeing != nil }
 
-// tellWithheld follows the start of a leadership, and each change of mind.
-func (m *member) tellWithheld() {
-	withheld := m.withheld()
-	m.onMachine(func(time.Duration) { m.machine.SetWithheld(withheld) }, nil)
+// tellUnverified follows the start of a leadership, and each change of mind.
+func (m *member) tellUnverified() {
+	unverified := m.unverified()
+	m.onMachine(func(time.Duration) { m.machine.SetUnverified(unverified) }, nil)
 }
 
 // uncompared reports whether the member is up to date with rows that no round has covered.
@@ -91,7 +91,7 @@ func (m *member) uncompared() bool {
 	return m.raft != nil && m.currentAsOf > 0 && m.condition.Digest.Round == 0
 }
 
-// aheadOfLeader reports whether the member's rows are withheld after a round that its leader has not ended, and may have sat out.
+// aheadOfLeader reports whether the member's rows are unverified after a round that its leader has not ended, and may have sat out.
 func (m *member) aheadOfLeader() bool {
 	if !m.loaded || m.raft == nil || m.leader == 0 || m.leadership != nil {
 		return false
@@ -166,7 +166,7 @@ func (m *member) judge(now time.Duration) {
 	if round == 0 {
 		return
 	}
-	wasWithheld := m.withheld()
+	wasUnverified := m.unverified()
 	switch v := m.gatherVerdicts(now); {
 	case v.vouched:
 		m.disagreeing, m.loaded = nil, false
@@ -185,8 +185,8 @@ func (m *member) judge(now time.Duration) {
 		m.loaded = m.loaded && !(v.agreed && m.disagreeing == nil)
 		m.endAudit(round, func() {})
 	}
-	if m.leadership != nil && m.withheld() != wasWithheld {
-		m.tellWithheld()
+	if m.leadership != nil && m.unverified() != wasUnverified {
+		m.tellUnverified()
 	}
 }
 

@@ -89,7 +89,7 @@ func (m *member) postpone(now time.Duration) {
 }
 
 // warm reports whether the member could feed the regions at once, and at no cost, if it led.
-func (m *member) warm() bool { return m.condition.Warm && !m.withheld() }
+func (m *member) warm() bool { return m.condition.Warm && !m.unverified() }
 
 // heed notes a message that Raft has just taken, if it came from the leader.
 func (m *member) heed(now time.Duration, message *raftpb.Message) {
@@ -134,7 +134,7 @@ func (m *member) observe(now time.Duration) {
 		m.leadership, m.leaderlessTerms = &leadership{term: m.hard.Term, named: m.namedTerm == m.hard.Term, began: now, movedAt: now, fitAt: now}, 0
 		m.leadership.clock.look(m.node.options.Wall())
 		m.log.Info("leading", "term", m.hard.Term)
-		m.tellWithheld()
+		m.tellUnverified()
 	}
 }
 

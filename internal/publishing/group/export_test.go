@@ -73,8 +73,8 @@ func (m Message) WithFlippedEntry(random *rand.Rand) Message {
 	return m
 }
 
-// Withheld reports whether the node's member of a group would feed no region if it led.
-func (n *Node) Withheld(group int) bool { return n.groups[group].member.withheld() }
+// Unverified reports whether the node's member of a group would feed no region if it led.
+func (n *Node) Unverified(group int) bool { return n.groups[group].member.unverified() }
 
 // MisplaceCachedEntry does to the newest entry that each member has in memory what a flipped pointer may. Every seal stays whole.
 func (n *Node) MisplaceCachedEntry(random *rand.Rand) {

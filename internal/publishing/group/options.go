@@ -133,9 +133,9 @@ type Machine interface {
 	Confirm(asOf time.Duration)
 	// SetLeading(true) follows all entries of earlier terms, and SetLeading(false) precedes all of later ones.
 	SetLeading(leading bool)
-	// SetWithheld(true) says that no other member is known to have the same state. The machine goes on applying entries,
+	// SetUnverified(true) says that no other member is known to have the same state. The machine goes on applying entries,
 	// but must let nothing out of that state. It is said before SetLeading(true), and lasts until it is unsaid.
-	SetWithheld(withheld bool)
+	SetUnverified(unverified bool)
 	// Poll is called about once a tick.
 	Poll(now time.Duration) Condition
 	// BeginDigest returns an entry that has every member digest its state. The

@@ -22,7 +22,7 @@ func TestARollingRestartLeavesAMemberThatMayFeed(t *testing.T) {
 					return
 				}
 			}
-			if restarted.process.node.Withheld(0) {
+			if restarted.process.node.Unverified(0) {
 				w.violate("%s is ready, and may feed no region", restarted.name)
 			}
 		}

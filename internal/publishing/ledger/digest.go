@@ -85,7 +85,7 @@ func (l *Ledger) HurryDigest() { l.hurried = true }
 // nextSteps returns the entries with which a leader carries a round on for one tick.
 func (l *Ledger) nextSteps() [][]byte {
 	steps := [][]byte{{kindStepDigest}}
-	if l.hurried || l.Withheld() {
+	if l.hurried || l.Unverified() {
 		return slices.Repeat(steps, urgentSteps)
 	}
 	return steps

@@ -52,9 +52,9 @@ type Ledger struct {
 	catalog     atomic.Pointer[catalog.Catalog]
 	logged      atomic.Pointer[placement.Logged]
 	leading     bool
-	// withheld is read off the lane by views.
-	withheld atomic.Bool
-	history  history.History
+	// unverified is read off the lane by views.
+	unverified atomic.Bool
+	history    history.History
 	// nextTerm is the id of a term that has issued no version yet, or zero.
 	nextTerm uint64
 	// historySum covers history and nextTerm. The copies and refusals share the terms' memory.
@@ -332,23 +332,23 @@ func (l *Ledger) Confirm(asOf time.Duration) {
 func (l *Ledger) SetLeading(leading bool) {
 	l.leading = leading
 	l.refusals.SetLeading(leading)
-	l.refusals.SetFeeding(leading && !l.Withheld())
+	l.refusals.SetFeeding(leading && !l.Unverified())
 	for _, held := range l.copies {
 		held.SetLeading(leading)
 	}
 }
 
-// SetWithheld is part of group.Machine.
-func (l *Ledger) SetWithheld(withheld bool) {
-	l.withheld.Store(withheld)
-	l.refusals.SetFeeding(l.leading && !withheld)
+// SetUnverified is part of group.Machine.
+func (l *Ledger) SetUnverified(unverified bool) {
+	l.unverified.Store(unverified)
+	l.refusals.SetFeeding(l.leading && !unverified)
 	for _, held := range l.copies {
-		held.SetWithheld(withheld)
+		held.SetUnverified(unverified)
 	}
 }
 
-// Withheld reports whether the rows must not be read for a client. It may be called at any time.
-func (l *Ledger) Withheld() bool { return l.withheld.Load() }
+// Unverified reports whether the rows must not be read for a client. It may be called at any time.
+func (l *Ledger) Unverified() bool { return l.unverified.Load() }
 
 // Poll is part of group.Machine.
 func (l *Ledger) Poll(now time.Duration) group.Condition {

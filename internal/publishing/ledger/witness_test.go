@@ -169,7 +169,7 @@ func TestAMemberThatMayFeedNobodySendsNoSeal(t *testing.T) {
 	if f.seal(0).Mac == 0 {
 		t.Error("a leader has no seal")
 	}
-	if f.SetWithheld(true); f.seal(0).Version != 0 {
+	if f.SetUnverified(true); f.seal(0).Version != 0 {
 		t.Error("a leader whose rows are in doubt seals them")
 	}
 }

@@ -9,16 +9,16 @@ import (
 )
 
 // Asia's change is over before Europe's, and America is new. A relay of either would pass for an old one, and learn Europe's old addresses.
-func TestNoRegionSettlesBeforeTheOthersWhileTheCatalogIsWithheld(t *testing.T) {
+func TestNoRegionSettlesBeforeTheOthersWhileTheCatalogIsRefused(t *testing.T) {
 	at := func(address string) placement.List {
 		return placement.List{{Name: address, Address: address, Shard: partition.Shard{Count: 1}}}
 	}
 	file := &Catalog{}
 	file.Bound, file.Relays = time.Minute, map[string]placement.List{"america": at("a"), "asia": at("b"), "europe": at("c")}
-	for _, withholding := range []bool{false, true} {
+	for _, refusing := range []bool{false, true} {
 		known := &Catalog{}
 		known.Bound, known.Relays = time.Minute, map[string]placement.List{"asia": at("old b"), "europe": at("old c")}
-		poll := Poll{Nodes: 1, Files: []*Catalog{file}, Withholding: withholding, StageLasted: map[string]time.Duration{}}
+		poll := Poll{Nodes: 1, Files: []*Catalog{file}, RefusingNewRelays: refusing, StageLasted: map[string]time.Duration{}}
 		poll.Evidence = placement.Evidence{Shape: partition.Shape{Partitions: 1, Groups: 1}, TurnedAway: true}
 		expectAfterBoundOf := func(region string, wantSettled bool) {
 			t.Helper()
@@ -29,11 +29,11 @@ func TestNoRegionSettlesBeforeTheOthersWhileTheCatalogIsWithheld(t *testing.T) {
 			}
 			for _, name := range []string{"america", region} {
 				if membership, recorded := known.Membership(name); (recorded && membership.Within(file.Relays[name])) != wantSettled {
-					t.Errorf("withholding=%t, after the bound of %s: %s has %+v", withholding, region, name, membership)
+					t.Errorf("refusing=%t, after the bound of %s: %s has %+v", refusing, region, name, membership)
 				}
 			}
 		}
-		expectAfterBoundOf("asia", !withholding)
+		expectAfterBoundOf("asia", !refusing)
 		expectAfterBoundOf("europe", true)
 	}
 }
