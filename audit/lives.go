@@ -175,7 +175,7 @@ func upgradeInChaos(r *run) {
 	chaos(r)
 }
 
-// wanderingSeats replaces one origin node after another while the rest fail. Each comes back as a spare, perhaps on a folder with an older roster.
+// wanderingSeats replaces one origin node after another while the rest fail. Each comes back as a spare, perhaps on a folder with an older membership.
 func wanderingSeats(r *run) {
 	move := func(r *run, random *rand.Rand) {
 		n := pick(random, r.origins())

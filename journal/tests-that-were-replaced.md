@@ -17,7 +17,7 @@ Each follows a fix whose cost is recorded. None excuses a wrong answer.
 | `TestARelayThatCannotSendLendsItsShareAndGetsItBack` | After a cut between siblings, the shares had 10 s to be even again. They were given 20 s. They no longer stay even throughout the cut. | One sibling now takes all the jobs, and the other must pass a trial ([bug 80](bugs/80-siblings-cut-apart.md)). | They now have 18 s, and take 16.3. |
 | `TestRelaysMakeRoomForOneThatTheirFileDoesNotList` | The unlisted relay had a third of the way back. It now needs only some. | The even split was [bug 76](bugs/76-the-way-back.md). | The bounds that guard the budget are as tight, and the unlisted relay has an upper one again. |
 | `TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed` | The version flips as its row arrives. It was planted under a good checksum. | One flip can no longer do that ([bug 67](bugs/67-flipped-version-and-election.md)). The bug's report allows for this. | The old control had been lost, and is back as `TestARelayWithAVersionThatWasNeverIssuedIsRepairedByTheSameLeader`. A planted version with an election is not tested, and is not mended. |
-| `TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed` | The simulation no longer hands empty entries to the copies. | Nor does package `group` ([bug 40](bugs/40-stranded-session.md)). | Its two cases now run the same code. `TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges` is what guards the fix. |
+| `TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed` | The simulation no longer hands empty entries to the copies. | Nor does package `group` ([bug 40](bugs/40-stranded-session.md)). | Its two cases now run the same code. `TestALeadersMachineHearsOfNoNewTermWhileItsMembershipChanges` is what guards the fix. |
 | `TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped` | It runs only with `-heavy`. | It takes minutes of CPU. | Its assertions are the same, and it passes. CI runs its short twin. |
 | `TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders`, `TestGoingBackToTheNewerFoldersNodeByNodeKeepsTheirRows` | A node on its newer folder had to become ready by itself. It must now refuse, until an override or until all are on theirs. | [Bugs 15](bugs/15-acknowledged-on-one-disk.md) and [17](bugs/17-newer-folders-overwritten.md). | As strict about rows and disks. They ask for less availability. |
 | The audit's `restore-host` | It no longer waits for the emptied relays to be ready. | They refuse while their hosts are ahead ([bug 24](bugs/24-backward-after-restore.md)). | It asks for less availability. It is stricter about rows: no host is excused from going backward, and what hosts served must come back. |

@@ -20,7 +20,7 @@ A session that stands still is now ended whatever the cause (`replica/stall.go`)
 
 ## Tests
 
-`TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed`, `TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges` and `TestASessionThatMakesNoProgressIsOpenedAgain`.
+`TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed`, `TestALeadersMachineHearsOfNoNewTermWhileItsMembershipChanges` and `TestASessionThatMakesNoProgressIsOpenedAgain`.
 
 ## What it cost
 

@@ -18,7 +18,7 @@ func TestAHostUnderAnothersNameDoesNotReplaceItsListing(t *testing.T) {
 	}
 	honest, thief := peer("host", "honest:1"), peer("host", "thief:1")
 	for _, peers := range [][]replica.PeerStatus{{honest, thief}, {thief, honest}, {thief, peer("host (2)", "thief:2"), honest}} {
-		hosts := roster{}
+		hosts := knownHosts{}
 		hosts.hearAll(0, "relay", peers)
 		if !slices.ContainsFunc(hosts.list(0), func(h *freshetv1.Host) bool { return h.Address == "honest:1" }) {
 			t.Errorf("the relay lists %v", hosts.list(0))
@@ -26,7 +26,7 @@ func TestAHostUnderAnothersNameDoesNotReplaceItsListing(t *testing.T) {
 	}
 
 	// A host that restarts is its own namesake for a moment, and must not count as lost after that.
-	hosts := roster{}
+	hosts := knownHosts{}
 	hosts.hearAll(0, "relay", []replica.PeerStatus{honest, honest})
 	hosts.hearAll(2*staleReport, "relay", []replica.PeerStatus{honest})
 	if counts := hosts.count(2*staleReport, "relay"); counts.Ready != 1 || counts.Lost.Count != 0 {

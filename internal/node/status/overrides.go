@@ -74,7 +74,7 @@ func (e *eras) lower(group int, seen uint32) {
 }
 
 // lowerEras takes in the hosts that are reporting. They count though the relay itself is still empty.
-func (r roster) lowerEras(now time.Duration, own eras, groups int) eras {
+func (r knownHosts) lowerEras(now time.Duration, own eras, groups int) eras {
 	for _, m := range r {
 		for group, seen := range m.report.Eras {
 			if group < groups && !m.lost(now) {

@@ -24,7 +24,7 @@ type Relay struct {
 	unserved atomic.Pointer[[]partition.ID]
 
 	mu    sync.Mutex // guards hosts
-	hosts roster
+	hosts knownHosts
 }
 
 // Serving is what a relay that answers lookups has in common with a host.
@@ -36,7 +36,7 @@ type Serving struct {
 
 // NewRelay returns a monitor for a relay in a cluster of that many partitions. Serving is nil unless it serves.
 func NewRelay(node Node, partitions int, serving *Serving) *Relay {
-	return &Relay{node: node, partitions: partitions, serving: serving, links: linkTrends{}, audits: auditLog{}, hosts: roster{}}
+	return &Relay{node: node, partitions: partitions, serving: serving, links: linkTrends{}, audits: auditLog{}, hosts: knownHosts{}}
 }
 
 // Run reports until ctx ends.

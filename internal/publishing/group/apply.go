@@ -19,7 +19,7 @@ type proposal struct {
 }
 
 func (m *member) propose(now time.Duration, entry []byte, done func(uint64, error)) error {
-	if m.roster.voters() < 2 {
+	if m.membership.voters() < 2 {
 		return fmt.Errorf("%w: it has one voter, and a publish needs two disks", ErrBusy)
 	}
 	if !isSealed(entry) {
@@ -75,7 +75,7 @@ func (m *member) applyCommitted() {
 	m.committed = nil
 }
 
-// apply passes committed entries to the machine's lane. Rosters take effect here and now.
+// apply passes committed entries to the machine's lane. Memberships take effect here and now.
 func (m *member) apply(message *raftpb.Message) {
 	if m.node.err != nil {
 		return
@@ -93,7 +93,7 @@ func (m *member) apply(message *raftpb.Message) {
 		}
 		m.handed = position{e.GetTerm(), e.GetIndex()}
 		if e.GetType() == raftpb.EntryConfChange {
-			m.applyRoster()
+			m.applyMembership()
 		}
 		if r := m.leadership; r != nil && len(r.proposals) > 0 && r.proposals[0].index == e.GetIndex() {
 			waiting[i], r.proposals = r.proposals[0].done, r.proposals[1:]
@@ -125,15 +125,15 @@ func (m *member) applyEntry(now time.Duration, data []byte, logged wal.Entry) (u
 	return 0, ErrNotLeader // the entry will be applied after the reload, and a retry is answered then
 }
 
-func (m *member) applyRoster() {
-	next := m.pending[0].roster
+func (m *member) applyMembership() {
+	next := m.pending[0].membership
 	m.pending = m.pending[1:]
-	for _, change := range m.roster.changesTo(next) {
+	for _, change := range m.membership.changesTo(next) {
 		m.raft.ApplyConfChange(change)
 	}
-	m.roster = next
+	m.membership = next
 	m.learn(next)
-	m.log.Info("roster changed", "generation", next.Generation, "members", next.describe())
+	m.log.Info("membership changed", "generation", next.Generation, "members", next.describe())
 	// Record the commit, or after a crash the member would wait to hear from a node that has left.
 	m.persist(&wal.Write{}, func(time.Duration) {})
 }

@@ -41,13 +41,13 @@ func (g *group) learnChecked(h heard) {
 }
 
 // meetSurvivor checks the group again if this member and the one that answers are survivors, and a quorum.
-// While a roster is pending, a quorum of that one may have gone on without either.
+// While a membership is pending, a quorum of that one may have gone on without either.
 func (g *group) meetSurvivor(h heard) {
 	m := g.member
 	if m == nil || g.busy != "" || !m.isSurvivor() || !h.Survivor {
 		return
 	}
-	sameVoters := h.Roster == g.known && len(h.Pending) == 0 && len(m.pending) == 0
+	sameVoters := h.Membership == g.known && len(h.Pending) == 0 && len(m.pending) == 0
 	if sameVoters && !h.differs && h.recent(h.at) {
 		g.setChecked(true)
 	}
@@ -57,8 +57,8 @@ func (m *member) isSurvivor() bool { return m.survived && m.isCaughtUpVoter() }
 
 // isCaughtUpVoter reports whether the member votes, and has every entry that its node helped to commit, in this run or an earlier one.
 func (m *member) isCaughtUpVoter() bool {
-	votes := slices.ContainsFunc(m.roster.Seats[:], func(s seat) bool { return s.Voter && s.ID == m.id })
-	return votes && m.roster == m.known && m.admitted && m.last.compare(m.floor) >= 0
+	votes := slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool { return s.Voter && s.ID == m.id })
+	return votes && m.membership == m.known && m.admitted && m.last.compare(m.floor) >= 0
 }
 
 // recent reports whether an answer was given lately. One that has only been read lately may have waited out a pause of this node.

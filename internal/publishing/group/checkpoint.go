@@ -121,9 +121,9 @@ func (n *Node) continueRound(next int, keep uint64) {
 
 // imageHeader comes before a machine's image, in checkpoints and snapshots.
 type imageHeader struct {
-	Member uint64
-	At     position
-	Roster roster
+	Member     uint64
+	At         position
+	Membership membership `json:"Roster"`
 	// Term is one by which At was committed. Leaders of earlier terms may lack it.
 	Term uint64
 	// CopiedFrom is the member's; see compare.go.
@@ -166,7 +166,7 @@ func checkpointName(group int) string { return fmt.Sprint(checkpointPrefix, grou
 
 // freeze passes to then the machine's state as of all that has been handed to it.
 func (m *member) freeze(then func(Image, func(io.Writer) error)) {
-	header := imageHeader{Member: m.id, At: m.handed, Roster: m.roster, Term: m.hard.Term, CopiedFrom: m.copiedFrom}
+	header := imageHeader{Member: m.id, At: m.handed, Membership: m.membership, Term: m.hard.Term, CopiedFrom: m.copiedFrom}
 	header.Runs = m.outline.upTo(m.handed.Index).Runs
 	header.Sums, header.Told = m.sums.termEnds(m.handed.Index), maps.Clone(m.sums.told)
 	var image Image
@@ -225,9 +225,9 @@ func (g *group) loadCheckpointIf(now time.Duration, wanted func(member uint64) b
 // startFrom brings the member in line with a checkpoint that the machine has loaded.
 // No write may be on its way. It returns what the log must be told, if anything.
 func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
-	m.handed, m.saved, m.roster, m.copiedFrom = saved.At, saved.At.Index, saved.Roster, saved.CopiedFrom
+	m.handed, m.saved, m.membership, m.copiedFrom = saved.At, saved.At.Index, saved.Membership, saved.CopiedFrom
 	m.loaded = saved.At != founding
-	m.learn(saved.Roster)
+	m.learn(saved.Membership)
 	m.hard.Commit = max(m.hard.Commit, saved.At.Index)
 	if saved.Term > m.hard.Term {
 		m.raiseTerm(saved.Term)
@@ -248,5 +248,5 @@ func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
 	// The log stops short of a committed entry or contradicts it, so none of it is of use.
 	m.storage, m.last, m.pending = &storage{node: m.node, base: saved.At}, saved.At, nil
 	m.sums = sums{sumsOf(saved.At, nil, saved.Sums), saved.Told}
-	return &wal.Write{Bootstrap: toJSON(bootstrap{ID: m.id, Base: saved.At, Roster: saved.Roster, Runs: m.outline.excerpt(m.saved).Runs})}
+	return &wal.Write{Bootstrap: toJSON(bootstrap{ID: m.id, Base: saved.At, Membership: saved.Membership, Runs: m.outline.excerpt(m.saved).Runs})}
 }

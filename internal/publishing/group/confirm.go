@@ -51,7 +51,7 @@ func (c confirmation) fail() {
 
 func (m *member) confirm(now time.Duration, c confirmation) {
 	// A lone voter would confirm itself, on the word of one disk.
-	able := m.roster.voters() > 1 && (m.established() || m.leadership == nil && m.leader != raft.None)
+	able := m.membership.voters() > 1 && (m.established() || m.leadership == nil && m.leader != raft.None)
 	if !able || len(m.asked)+len(m.confirmed) >= maxConfirmations {
 		c.fail()
 		return

@@ -52,10 +52,10 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 	case raftpb.MsgAppResp:
 		// An id must not help to commit its own removal: its copy is about to be given up.
 		// And only a member of another history can acknowledge what this one has not sent.
-		return m.latestRoster().has(message.GetFrom()) && (message.GetIndex() <= m.last.Index || message.GetTerm() > m.hard.Term)
+		return m.latestMembership().has(message.GetFrom()) && (message.GetIndex() <= m.last.Index || message.GetTerm() > m.hard.Term)
 	case raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		// Nor may it keep up a leader that can commit nothing, since an override leaves a leader alone.
-		return m.latestRoster().has(message.GetFrom()) || message.GetTerm() > m.hard.Term && message.GetReject()
+		return m.latestMembership().has(message.GetFrom()) || message.GetTerm() > m.hard.Term && message.GetReject()
 	case raftpb.MsgReadIndex:
 		return m.established() // or Raft would queue it without limit
 	case raftpb.MsgSnap:
@@ -116,7 +116,7 @@ func (m *member) drive(now time.Duration) {
 // vote learns the term from it. And a learner's log must never be ahead of every
 // voter's, because it could then set a floor that no candidate reaches.
 func (m *member) mustWaitForDisk(message *raftpb.Message) bool {
-	to, _ := m.roster.find(message.GetTo())
+	to, _ := m.membership.find(message.GetTo())
 	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgApp && !to.Voter
 }
 
@@ -148,7 +148,7 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 		m.markRestart(message)
 		m.sums.sign(message)
 		if to, ok := m.nodeOf(message.GetTo()); ok {
-			m.node.send(to, Message{Group: m.number, era: m.roster.Era, raft: message})
+			m.node.send(to, Message{Group: m.number, era: m.membership.Era, raft: message})
 		}
 	}
 }
@@ -164,9 +164,9 @@ func (m *member) nameCommitted(heartbeat *raftpb.Message) {
 	heartbeat.Commit, heartbeat.LogTerm = new(index), new(term)
 }
 
-// nodeOf also knows ids that are newer than the member's roster, since one may lead.
+// nodeOf also knows ids that are newer than the applied membership, since one may lead.
 func (m *member) nodeOf(id uint64) (string, bool) {
-	for _, r := range []roster{m.roster, m.latestRoster(), m.known} {
+	for _, r := range []membership{m.membership, m.latestMembership(), m.known} {
 		if s, ok := r.find(id); ok {
 			return s.Node, true
 		}

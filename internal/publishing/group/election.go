@@ -69,7 +69,7 @@ type leadership struct {
 func (m *member) resetElection(now time.Duration) {
 	m.term = m.hard.Term
 	m.postpone(now)
-	if m.roster.Seats[0].ID == m.id && m.hard.Term == founding.Term {
+	if m.membership.Seats[0].ID == m.id && m.hard.Term == founding.Term {
 		m.campaignAt = now // this spreads the first leaders evenly
 	}
 }
@@ -77,7 +77,7 @@ func (m *member) resetElection(now time.Duration) {
 // postpone lets the warm members campaign first. A cold leader has no bases and
 // finds its whole backlog due at once, which a full link cannot make up within the bound.
 func (m *member) postpone(now time.Duration) {
-	turn := time.Duration(max(m.roster.seatOf(m.name()), 0)) * seatStagger
+	turn := time.Duration(max(m.membership.seatOf(m.name()), 0)) * seatStagger
 	if !m.warm() {
 		turn += seats * seatStagger
 	}
@@ -201,7 +201,7 @@ func (m *member) keepsUp(id uint64) bool {
 
 // handOver passes leadership to a voter that has just answered, if it would lead better.
 func (m *member) handOver(now time.Duration, a *answer) {
-	place := slices.IndexFunc(m.roster.Seats[:], func(s seat) bool { return s.ID == a.ID && s.Voter })
+	place := slices.IndexFunc(m.membership.Seats[:], func(s seat) bool { return s.ID == a.ID && s.Voter })
 	if place >= 0 && now-m.leadership.began > settleTime && m.wouldLeadBetter(now, a, place) && m.keepsUp(a.ID) {
 		m.transfer(now, a.ID)
 		m.drive(now)
@@ -230,7 +230,7 @@ func (m *member) transfer(now time.Duration, to uint64) {
 
 // outreached reports whether another member has lately said that it reaches more regions.
 func (m *member) outreached(now time.Duration) bool {
-	return slices.ContainsFunc(m.roster.Seats[:], func(s seat) bool {
+	return slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool {
 		return m.up(now, s.Node) && m.answers[s.Node].Reach > m.condition.Reach
 	})
 }
@@ -238,10 +238,10 @@ func (m *member) outreached(now time.Duration) bool {
 // resign passes leadership to the voter with the longest log, and reports whether there is one.
 // It passes over an unfit voter if a fit one keeps up.
 func (m *member) resign(now time.Duration) bool {
-	hasFitSuccessor := slices.ContainsFunc(m.roster.Seats[:], func(s seat) bool { return m.isFitVoter(now, s) && m.keepsUp(s.ID) })
+	hasFitSuccessor := slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool { return m.isFitVoter(now, s) && m.keepsUp(s.ID) })
 	var successor, longest uint64
 	progress := m.progress()
-	for _, s := range m.roster.Seats {
+	for _, s := range m.membership.Seats {
 		if hasFitSuccessor && !m.isFitVoter(now, s) {
 			continue
 		}

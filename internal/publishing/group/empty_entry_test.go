@@ -9,7 +9,7 @@ import (
 
 // Raft turns a change of members that it is not ready for into an empty entry, like the one that begins a term.
 // See TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed in package simulation.
-func TestALeadersMachineHearsOfNoNewTermWhileItsRosterChanges(t *testing.T) {
+func TestALeadersMachineHearsOfNoNewTermWhileItsMembershipChanges(t *testing.T) {
 	for name, jobs := range map[string]int{"control": 0, "the machine is a second behind": 5000} {
 		t.Run(name, func(t *testing.T) {
 			script(t, 4, 1, func(w *world) {

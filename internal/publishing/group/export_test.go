@@ -32,10 +32,10 @@ func (n *Node) eachMember(visit func(*member)) {
 	}
 }
 
-// PendingVoters counts the voters of the last roster in a member's log that it has not applied, if there is one.
+// PendingVoters counts the voters of the last membership in a member's log that it has not applied, if there is one.
 func (n *Node) PendingVoters(group int) int {
 	if m := n.groups[group].member; m != nil && len(m.pending) > 0 {
-		return m.latestRoster().voters()
+		return m.latestMembership().voters()
 	}
 	return 0
 }

@@ -93,7 +93,7 @@ func (m *member) mustStepDown(now time.Duration) bool {
 		return false
 	}
 	others, hasSuccessor := 0, false
-	for _, s := range m.roster.Seats {
+	for _, s := range m.membership.Seats {
 		if s.Voter && m.seated(now, s.Node) {
 			others++
 			hasSuccessor = hasSuccessor || m.isFitVoter(now, s) && m.answers[s.Node].Last.Index >= m.leadership.handed

@@ -30,8 +30,8 @@ type group struct {
 	restarted map[string]uint64
 	// claim is the id under which the node asks for its seat, or zero.
 	claim uint64
-	// known is the newest roster that the node knows to be committed.
-	known roster
+	// known is the newest membership that the node knows to be committed.
+	known membership
 
 	// answers holds each node's latest answer to a question of this run.
 	answers map[string]heard
@@ -57,12 +57,12 @@ type group struct {
 	comparison
 }
 
-// bootstrap is the first record of a member in the log: its id, and the entry and roster
+// bootstrap is the first record of a member in the log: its id, and the entry and membership
 // that it starts from. With a zero ID it records that the member is gone.
 type bootstrap struct {
-	ID     uint64
-	Base   position
-	Roster roster
+	ID         uint64
+	Base       position
+	Membership membership `json:"Roster"`
 	// Runs are the last terms up to Base, for when the checkpoint cannot tell them; see orphan.go.
 	Runs []termRun `json:",omitempty"`
 }
@@ -94,7 +94,7 @@ func (g *group) recover(log map[int]*wal.Group, damagedLog bool) {
 			g.node.fail(fmt.Errorf("group %d: the log's bootstrap: %w", g.number, err))
 			return
 		}
-		g.known, g.lost = c.Roster, true
+		g.known, g.lost = c.Membership, true
 	}
 	g.busy = "it is loading its checkpoint"
 	var saved imageHeader
@@ -132,7 +132,7 @@ func (g *group) recover(log map[int]*wal.Group, damagedLog bool) {
 func (g *group) resume(c bootstrap, log map[int]*wal.Group, saved imageHeader) {
 	stored, loaded := log[g.number], saved.Member == c.ID
 	if !loaded {
-		saved = imageHeader{Roster: c.Roster}
+		saved = imageHeader{Membership: c.Membership}
 		if c.Base == founding {
 			saved.At = founding
 			g.onMachine(g.machine.Reset, nil)
@@ -156,7 +156,7 @@ func (g *group) resume(c bootstrap, log map[int]*wal.Group, saved imageHeader) {
 		return
 	}
 	g.node.rounds.grow(s.entries)
-	m := &member{group: g, id: c.ID, firstRoster: c.Roster, storage: s, hard: stored.State, last: s.last()}
+	m := &member{group: g, id: c.ID, firstMembership: c.Membership, storage: s, hard: stored.State, last: s.last()}
 	g.member = m
 	w := m.startFrom(saved)
 	m.findPending()
@@ -167,12 +167,12 @@ func (g *group) resume(c bootstrap, log map[int]*wal.Group, saved imageHeader) {
 // seat makes a member with an empty log.
 func (g *group) seat(c bootstrap) *member {
 	g.member = &member{
-		group: g, id: c.ID, roster: c.Roster, firstRoster: c.Roster, storage: &storage{node: g.node, base: c.Base},
+		group: g, id: c.ID, membership: c.Membership, firstMembership: c.Membership, storage: &storage{node: g.node, base: c.Base},
 		hard: wal.State{Term: c.Base.Term, Commit: c.Base.Index},
 		last: c.Base, outline: outlineAt(c.Base), handed: c.Base, saved: c.Base.Index,
 		sums: sums{log: sumsOf(c.Base, nil, nil)},
 	}
-	g.known, g.claim, g.lost = c.Roster, 0, true
+	g.known, g.claim, g.lost = c.Membership, 0, true
 	g.member.restart(&wal.Write{Bootstrap: toJSON(c)})
 	return g.member
 }
@@ -188,11 +188,11 @@ func (g *group) vacate(why string) {
 		h.differs, h.contained = false, false
 		g.answers[node] = h
 	}
-	g.node.write(&wal.Write{Group: g.number, Bootstrap: toJSON(bootstrap{Roster: g.known})}, func(time.Duration, []wal.Entry) {})
+	g.node.write(&wal.Write{Group: g.number, Bootstrap: toJSON(bootstrap{Membership: g.known})}, func(time.Duration, []wal.Entry) {})
 	g.onMachine(func(time.Duration) { g.machine.Drop() }, nil)
 }
 
-func (g *group) learn(r roster) {
+func (g *group) learn(r membership) {
 	if r.newerThan(g.known) {
 		g.known = r
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // One member is overridden behind a cut, and the other two begin a later era. They lose their disks one after
-// the other, so each still goes by that era's roster, and can claim no seat from the member that went on alone.
+// the other, so each still goes by that era's membership, and can claim no seat from the member that went on alone.
 func TestAnOverrideHelpsALoneVoterThatHasHeardOfALostEra(t *testing.T) {
 	playChecked(t, func(w *world, r *rescues) {
 		lone := w.machines[2]

@@ -42,12 +42,12 @@ type member struct {
 	reloading bool
 	// committed is what Raft has given out to be applied, and is not yet handed on.
 	committed []*raftpb.Message
-	// handed is the last entry passed to the machine's lane, and roster is as of that entry.
-	handed  position
-	roster  roster
-	pending []pendingRoster
-	// firstRoster is the one that its log starts from.
-	firstRoster roster
+	// handed is the last entry passed to the machine's lane, and membership is as of that entry.
+	handed     position
+	membership membership
+	pending    []pendingMembership
+	// firstMembership is the one that its log starts from.
+	firstMembership membership
 	// saved is the index that the checkpoint covers.
 	saved uint64
 	// copiedFrom is the node whose snapshot it loaded, until some other has agreed with its rows.
@@ -73,9 +73,9 @@ type member struct {
 	fetchAt    time.Duration
 }
 
-type pendingRoster struct {
+type pendingMembership struct {
 	index uint64
-	roster
+	membership
 }
 
 // stop discards the RawNode. Whatever it is owed by the disk or the machine is ignored.
@@ -103,7 +103,7 @@ func (m *member) restart(w *wal.Write) {
 }
 
 func (m *member) start(now time.Duration) {
-	m.storage.hard, m.storage.roster = m.hard, m.roster
+	m.storage.hard, m.storage.membership = m.hard, m.membership
 	var err error
 	m.raft, err = raft.NewRawNode(&raft.Config{
 		ID: m.id, Storage: m.storage, Applied: m.handed.Index, Logger: quietLogger,
@@ -142,19 +142,19 @@ func (m *member) persist(w *wal.Write, then func(now time.Duration)) {
 
 // notePending keeps pending in step with an entry that goes at the end of the log.
 func (m *member) notePending(e *raftpb.Entry) {
-	m.pending = slices.DeleteFunc(m.pending, func(p pendingRoster) bool { return p.index >= e.GetIndex() })
+	m.pending = slices.DeleteFunc(m.pending, func(p pendingMembership) bool { return p.index >= e.GetIndex() })
 	if e.GetType() != raftpb.EntryConfChange {
 		return
 	}
 	var change raftpb.ConfChange
-	next := pendingRoster{index: e.GetIndex()}
-	if proto.Unmarshal(e.Data, &change) != nil || json.Unmarshal(change.Context, &next.roster) != nil {
-		m.node.fail(fmt.Errorf("group %d: entry %d is not a roster", m.number, e.GetIndex()))
+	next := pendingMembership{index: e.GetIndex()}
+	if proto.Unmarshal(e.Data, &change) != nil || json.Unmarshal(change.Context, &next.membership) != nil {
+		m.node.fail(fmt.Errorf("group %d: entry %d is not a membership", m.number, e.GetIndex()))
 	}
 	m.pending = append(m.pending, next)
 }
 
-// findPending reads from the log the rosters that are yet to be applied.
+// findPending reads from the log the memberships that are yet to be applied.
 func (m *member) findPending() {
 	for i, e := range m.storage.entries {
 		if e.Type == raftpb.EntryConfChange && e.Index > m.handed.Index {
@@ -163,17 +163,17 @@ func (m *member) findPending() {
 	}
 }
 
-// latestRoster is the last roster in the log, committed or not.
-func (m *member) latestRoster() roster {
+// latestMembership is the last membership in the log, committed or not.
+func (m *member) latestMembership() membership {
 	if len(m.pending) > 0 {
-		return m.pending[len(m.pending)-1].roster
+		return m.pending[len(m.pending)-1].membership
 	}
-	return m.roster
+	return m.membership
 }
 
 // working reports whether the member's group has lately had a leader that could acknowledge publishes.
 func (m *member) working(now time.Duration) bool {
-	return m.admitted && m.roster.voters() > 1 && (m.leader != raft.None || m.ledAt > 0 && now-m.ledAt < absence)
+	return m.admitted && m.membership.voters() > 1 && (m.leader != raft.None || m.ledAt > 0 && now-m.ledAt < absence)
 }
 
 func (m *member) tick(now time.Duration) {

@@ -32,10 +32,10 @@ type question struct {
 	At time.Duration `json:",omitempty"`
 	// Silent says that the asker counts in no quorum yet, and wants a leader's confirmation.
 	Silent bool
-	// Claim asks the leader to give the asker's seat to this new id, if the roster
+	// Claim asks the leader to give the asker's seat to this new id, if the membership
 	// is still Seen. The condition makes a late or repeated claim harmless.
 	Claim uint64
-	Seen  roster
+	Seen  membership
 	// Log describes the asker's log, which Subject names, if it has a member. See proof.go.
 	Log     *excerpt `json:",omitempty"`
 	Subject subject  `json:",omitzero"`
@@ -52,8 +52,8 @@ type answer struct {
 	Start, Run uint64
 	// AskedAt is the question's At.
 	AskedAt time.Duration `json:",omitempty"`
-	// Roster is the newest that the node knows to be committed.
-	Roster roster
+	// Membership is the newest that the node knows to be committed.
+	Membership membership `json:"Roster"`
 	// ID is zero if the node has no member. Lost then says that it once had one.
 	ID   uint64
 	Lost bool
@@ -66,8 +66,8 @@ type answer struct {
 	// Leading says that the member leads in Term. Working and Eligible are what its methods of
 	// those names report, and HasRivals says that it has heard a member of another history.
 	Leading, Working, Eligible, HasRivals bool `json:",omitempty"`
-	// Pending are the rosters in the log that have not been applied.
-	Pending []roster
+	// Pending are the memberships in the log that have not been applied.
+	Pending []membership
 	// Confirmed says that a quorum confirmed the node as leader in Term after it was asked.
 	Confirmed bool
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.

@@ -4,7 +4,7 @@
 // the time and what arrives, and hands slow work to a [World]; a process and the
 // simulation differ only in that World.
 //
-// A group has three seats, which its roster gives to nodes. A node fills its seat with a
+// A group has three seats, which its membership gives to nodes. A node fills its seat with a
 // member: one Raft id, and its log. drive.go carries out what Raft asks of a member, and
 // apply.go hands what is committed to a [Machine]. Consensus is go.etcd.io/raft's. Around it:
 //
@@ -60,7 +60,7 @@ var FilePrefixes = []string{wal.SegmentPrefix, checkpointPrefix}
 type Options struct {
 	Name string
 	// Nodes names all origin nodes. Its order places the groups when they are
-	// founded; from then on each group's roster does.
+	// founded; from then on each group's membership does.
 	Nodes []string
 	// MayFound lets the node found the groups that no node has ever held. See Node.SetMayFound.
 	MayFound bool

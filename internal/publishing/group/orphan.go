@@ -52,7 +52,7 @@ const trimmedGroups = 1 << 30
 // bootstrapAtCheckpoint describes a log that would start from the member's checkpoint.
 func (m *member) bootstrapAtCheckpoint() bootstrap {
 	runs := m.outline.upTo(m.saved).excerpt(m.saved).Runs
-	return bootstrap{ID: m.id, Base: position{runs[len(runs)-1].Number, m.saved}, Roster: m.roster, Runs: runs}
+	return bootstrap{ID: m.id, Base: position{runs[len(runs)-1].Number, m.saved}, Membership: m.membership, Runs: runs}
 }
 
 // queueTerms has the next frame record the terms of the entries that the member's checkpoint lets go.
@@ -74,10 +74,10 @@ func (g *group) orphanOf(groups map[int]*wal.Group, saved imageHeader, read func
 	}
 	log := orphanLog{
 		entries: stored.Entries, read: read, whole: whole, known: imageHeader{At: first.Base, Runs: first.Runs}.outline(),
-		commit: max(stored.State.Commit, first.Base.Index), era: first.Roster.Era,
+		commit: max(stored.State.Commit, first.Base.Index), era: first.Membership.Era,
 	}
 	if saved.Member == first.ID && saved.At.Index > 0 {
-		log.known, log.commit, log.era = saved.outline(), max(log.commit, saved.At.Index), max(log.era, saved.Roster.Era)
+		log.known, log.commit, log.era = saved.outline(), max(log.commit, saved.At.Index), max(log.era, saved.Membership.Era)
 	}
 	return log
 }
@@ -178,7 +178,7 @@ func (m *member) orphanInMemory() orphanLog {
 	}
 	return orphanLog{
 		entries: slices.Clone(m.storage.entries), read: func(e wal.Entry) ([]byte, error) { return data[e.Index], nil }, whole: true,
-		known: m.outline.upTo(m.outline.Last), commit: m.hard.Commit, era: m.roster.Era,
+		known: m.outline.upTo(m.outline.Last), commit: m.hard.Commit, era: m.membership.Era,
 	}
 }
 
@@ -191,6 +191,6 @@ func (n *Node) Covers(group int, terms []byte) bool {
 	}
 	// Numbers prove nothing: a restore or an override uses them again. So it takes a term's id, or a log that is known from its very start.
 	first := orphan.Log.Runs[0]
-	named := first.NamedAt != 0 && first.NamedAt <= orphan.Log.Committed || first.First == founding.Index && orphan.Era == m.roster.Era
+	named := first.NamedAt != 0 && first.NamedAt <= orphan.Log.Committed || first.First == founding.Index && orphan.Era == m.membership.Era
 	return named && m.outline.upTo(min(m.hard.Commit, m.outline.Last)).covers(orphan.Log)
 }

@@ -1,10 +1,10 @@
 package group
 
-// An override has a group go on from one member's log, in a new era of its roster.
+// An override has a group go on from one member's log, in a new era of its membership.
 //
 // Without a leader, every node that is up works out from the same answers which member that is, and waits while it
-// cannot tell. That member logs, in one write, a roster in which it is the only voter, and Options.OverrideEntry.
-// The ids of the members that it has not heard leave the roster, so those can never vote or lead again.
+// cannot tell. That member logs, in one write, a membership in which it is the only voter, and Options.OverrideEntry.
+// The ids of the members that it has not heard leave the membership, so those can never vote or lead again.
 //
 // Where members that are up have logs of different histories, no node chooses between them. The operator names one.
 //
@@ -115,7 +115,7 @@ func (m *member) planAsLeader(now time.Duration, request OverrideRequest) Plan {
 	named := slices.DeleteFunc(slices.Clone(request.From), func(node string) bool { return m.known.seatOf(node) < 0 })
 	awaited := cmp.Or(m.awaitedForOverride(now), m.unheard(now, named))
 	switch {
-	case m.override != nil || m.latestRoster().Era != m.roster.Era:
+	case m.override != nil || m.latestMembership().Era != m.membership.Era:
 		plan.Waiting = "an override is on its way into its log"
 	case awaited != "":
 		plan.Waiting = awaited
@@ -123,14 +123,14 @@ func (m *member) planAsLeader(now time.Duration, request OverrideRequest) Plan {
 		return m.askForChoice(now)
 	case slices.Contains(outsiders, chosen):
 		plan.Action = fmt.Sprintf("stops leading, so that the group can go on from the history of %s", chosen)
-	case len(outsiders) == 0 && !m.hearsOfLostRoster(now):
+	case len(outsiders) == 0 && !m.hearsOfLostMembership(now):
 	case len(outsiders) == 0 && m.aloneInAnEarlierEra(now):
-		plan.Action = "goes on alone from its own log, whose roster replaces a later one of another history"
-	case m.roster.voters() < 2: // the era of a lone voter is an override's already
+		plan.Action = "goes on alone from its own log, whose membership replaces a later one of another history"
+	case m.membership.voters() < 2: // the era of a lone voter is an override's already
 	case m.leadership.leaseEnd <= now || len(m.pending) > 0 || m.without(outsiders).voters() < 2:
-		plan.Waiting = "its leader is new, or its roster is changing"
+		plan.Waiting = "its leader is new, or its membership is changing"
 	case len(outsiders) == 0:
-		plan.Action = "goes on from its own log, whose roster replaces a later one of another history"
+		plan.Action = "goes on from its own log, whose membership replaces a later one of another history"
 	default:
 		plan.Action = fmt.Sprintf("goes on from its own log; %s will set aside a log that differs, and rejoin", list(outsiders))
 	}
@@ -148,8 +148,8 @@ func (n *Node) Override(now time.Duration, group int, request OverrideRequest) (
 	case !plan.Leading:
 		m.goAlone(now)
 	case slices.Contains(m.outsiders(now), chosen):
-		m.giveWay(now, m.answers[chosen].Roster)
-	case m.roster.voters() < 2:
+		m.giveWay(now, m.answers[chosen].Membership)
+	case m.membership.voters() < 2:
 		m.goAlone(now)
 	case m.propose(now, n.options.OverrideEntry(group), nil) != nil || !m.beginEra(now, m.outsiders(now)):
 		return ""
@@ -160,7 +160,7 @@ func (n *Node) Override(now time.Duration, group int, request OverrideRequest) (
 
 // eligible reports whether the group could go on from this member's log.
 func (m *member) eligible() bool {
-	return m.handed.Index > 0 && m.known.has(m.id) && m.latestRoster().has(m.id)
+	return m.handed.Index > 0 && m.known.has(m.id) && m.latestMembership().has(m.id)
 }
 
 // rivals names the members that are up, whose logs differ from this member's, and from which the group could go on.
@@ -219,19 +219,19 @@ func (m *member) betterSurvivor(now time.Duration) string {
 }
 
 // laterOverridden names an outsider whose log has a later era than this member's, with two voters.
-// A working group believes no such roster by itself.
+// A working group believes no such membership by itself.
 func (m *member) laterOverridden(now time.Duration) string {
 	for _, node := range m.outsiders(now) {
-		if a := m.answers[node]; a.Roster.Era > m.roster.Era && a.Roster.voters() > 1 {
+		if a := m.answers[node]; a.Membership.Era > m.membership.Era && a.Membership.voters() > 1 {
 			return node
 		}
 	}
 	return ""
 }
 
-// giveWay leaves a leader as if it had heard of the chosen member's roster before it was admitted.
+// giveWay leaves a leader as if it had heard of the chosen member's membership before it was admitted.
 // Its follower cannot elect another alone, so the override goes on as in any group without a leader.
-func (m *member) giveWay(now time.Duration, later roster) {
+func (m *member) giveWay(now time.Duration, later membership) {
 	m.learn(later)
 	m.admitted = false
 	m.restart(nil)
@@ -240,7 +240,7 @@ func (m *member) giveWay(now time.Duration, later roster) {
 
 // companions names the members that can keep their data, because this member holds all that they have committed.
 func (m *member) companions(now time.Duration) (nodes []string) {
-	for _, s := range m.newestRoster().Seats {
+	for _, s := range m.newestMembership().Seats {
 		if a := m.answers[s.Node]; m.up(now, s.Node) && s.ID != 0 && a.ID == s.ID && m.known.has(a.ID) && a.contained && !a.differs {
 			nodes = append(nodes, s.Node)
 		}
@@ -248,16 +248,16 @@ func (m *member) companions(now time.Duration) (nodes []string) {
 	return nodes
 }
 
-func (m *member) newestRoster() roster {
-	if m.known.newerThan(m.latestRoster()) {
+func (m *member) newestMembership() membership {
+	if m.known.newerThan(m.latestMembership()) {
 		return m.known
 	}
-	return m.latestRoster()
+	return m.latestMembership()
 }
 
 // goAlone declares the member's whole log committed, and starts an era in which it is the only voter.
 func (m *member) goAlone(now time.Duration) {
-	next, kept := m.newestRoster(), m.companions(now)
+	next, kept := m.newestMembership(), m.companions(now)
 	next.Parent, next.Base = next.Era, m.hard.Commit
 	next.Era = m.nextEra(next.Era)
 	next.Generation++
@@ -289,7 +289,7 @@ const eraRandomBits = 24
 // a restore has lost, which saves a second override if a member of one returns. Two that begin at once still differ.
 func (m *member) nextEra(era uint64) uint64 {
 	for _, a := range m.answers {
-		era = max(era, a.Roster.Era)
+		era = max(era, a.Membership.Era)
 	}
 	era = max(era, uint64(max(m.node.options.Wall().Unix(), 0))<<eraRandomBits)
 	return era + 1 + m.node.options.Random.Uint64N(1<<eraRandomBits)
@@ -298,14 +298,14 @@ func (m *member) nextEra(era uint64) uint64 {
 // outsiders names the nodes that are up with a member of another history, which no override has left out yet.
 func (m *member) outsiders(now time.Duration) []string {
 	return slices.DeleteFunc(m.differing(now), func(node string) bool {
-		return !m.answers[node].Eligible || m.answers[node].Roster.Era < m.roster.Era
+		return !m.answers[node].Eligible || m.answers[node].Membership.Era < m.membership.Era
 	})
 }
 
-// hearsOfLostRoster reports whether some node goes by a roster that a leader's log lacks, and so cannot claim a seat from it.
-func (m *member) hearsOfLostRoster(now time.Duration) bool {
+// hearsOfLostMembership reports whether some node goes by a membership that a leader's log lacks, and so cannot claim a seat from it.
+func (m *member) hearsOfLostMembership(now time.Duration) bool {
 	for node, a := range m.answers {
-		if latest := m.latestRoster(); m.up(now, node) && a.Roster != latest && !latest.newerThan(a.Roster) {
+		if latest := m.latestMembership(); m.up(now, node) && a.Membership != latest && !latest.newerThan(a.Membership) {
 			return true
 		}
 	}
@@ -313,20 +313,20 @@ func (m *member) hearsOfLostRoster(now time.Duration) bool {
 }
 
 // aloneInAnEarlierEra reports whether a lone voter has heard of a later era that no working member is in.
-// The other nodes go by that era's roster, so none can join until this member has begun a later one still.
+// The other nodes go by that era's membership, so none can join until this member has begun a later one still.
 func (m *member) aloneInAnEarlierEra(now time.Duration) bool {
-	return m.roster.voters() < 2 && m.known.Era > m.roster.Era &&
+	return m.membership.voters() < 2 && m.known.Era > m.membership.Era &&
 		!slices.ContainsFunc(m.node.options.Nodes, func(node string) bool { return m.up(now, node) && m.answers[node].Working })
 }
 
 // overrule answers a lone voter's era with a later one, if this member's group is working.
 func (m *member) overrule(now time.Duration, a *answer) {
-	if a.Roster.Era <= m.roster.Era || a.Roster.voters() != 1 || m.leadership.leaseEnd <= now {
+	if a.Membership.Era <= m.membership.Era || a.Membership.voters() != 1 || m.leadership.leaseEnd <= now {
 		return
 	}
-	lone := a.Roster.Seats[slices.IndexFunc(a.Roster.Seats[:], func(s seat) bool { return s.Voter })].Node
+	lone := a.Membership.Seats[slices.IndexFunc(a.Membership.Seats[:], func(s seat) bool { return s.Voter })].Node
 	leftOut := []string{lone}
-	if lone == m.name() || m.up(now, lone) && m.answers[lone].Roster.Era <= m.roster.Era {
+	if lone == m.name() || m.up(now, lone) && m.answers[lone].Membership.Era <= m.membership.Era {
 		leftOut = nil // it is back on a folder from before its override, which only others remember
 	}
 	if m.beginEra(now, leftOut) {
@@ -334,9 +334,9 @@ func (m *member) overrule(now time.Duration, a *answer) {
 	}
 }
 
-// without returns the next roster, in which some nodes' seats are empty.
-func (m *member) without(nodes []string) roster {
-	next := m.roster
+// without returns the next membership, in which some nodes' seats are empty.
+func (m *member) without(nodes []string) membership {
+	next := m.membership
 	next.Generation++
 	for i, s := range next.Seats {
 		if slices.Contains(nodes, s.Node) {
@@ -350,7 +350,7 @@ func (m *member) without(nodes []string) roster {
 func (m *member) beginEra(now time.Duration, nodes []string) bool {
 	next := m.without(nodes)
 	next.Parent, next.Base, next.Era = next.Era, 0, m.nextEra(next.Era)
-	if m.leadership == nil || m.changeRoster(next) != nil {
+	if m.leadership == nil || m.changeMembership(next) != nil {
 		return false
 	}
 	m.drive(now)

@@ -87,7 +87,7 @@ func TestAWorkingGroupOverrulesAMemberThatWentOnAloneBehindACut(t *testing.T) {
 	})
 }
 
-// The override's entry is in the same write as its roster, so no crash leaves one without the other.
+// The override's entry is in the same write as its membership, so no crash leaves one without the other.
 func TestAnOverrideThatIsCutShortIsRecordedOrHasNotHappened(t *testing.T) {
 	script(t, 3, 1, func(w *world) {
 		w.machines[0].keepDown()

@@ -71,7 +71,7 @@ func (m *member) subject() subject {
 // overruled has acknowledged nothing since, so what it then declared to be committed does not count.
 func (m *member) claimedCommit() uint64 {
 	if m.overruled() {
-		return m.roster.Base
+		return m.membership.Base
 	}
 	return m.hard.Commit
 }
@@ -145,7 +145,7 @@ func (m *member) mayHear(now time.Duration, from string, message Message) bool {
 		return false
 	case message.era < m.known.Era && !m.known.has(r.GetFrom()):
 		return false // an override has left the sender out
-	case message.era > max(m.known.Era, m.latestRoster().Era):
+	case message.era > max(m.known.Era, m.latestMembership().Era):
 		m.askSoon(now)
 		return false
 	}
@@ -181,7 +181,9 @@ func (g *group) differing(now time.Duration) []string {
 
 // differsFromLeader reports whether the group's leader is of another history.
 func (g *group) differsFromLeader(now time.Duration) bool {
-	return slices.ContainsFunc(g.differing(now), func(node string) bool { return g.answers[node].Leading && g.known.Era == g.answers[node].Roster.Era })
+	return slices.ContainsFunc(g.differing(now), func(node string) bool {
+		return g.answers[node].Leading && g.known.Era == g.answers[node].Membership.Era
+	})
 }
 
 func differsFrom(nodes []string) string {
@@ -189,14 +191,14 @@ func differsFrom(nodes []string) string {
 		"restart the nodes on folders of one history, or choose one with `freshet override --from NODE`", list(nodes))
 }
 
-// learnCommit takes up another member's word that a change of roster is committed. Its leader may have
-// died before it told this member, which would then go on waiting for the votes of the old roster.
+// learnCommit takes up another member's word that a change of membership is committed. Its leader may have
+// died before it told this member, which would then go on waiting for the votes of the old membership.
 func (m *member) learnCommit(h heard) {
 	if !h.contained || h.differs || m.raft == nil || m.leader != 0 || m.unsynced > 0 {
 		return
 	}
 	committed := h.Log.Committed
-	if slices.ContainsFunc(m.pending, func(p pendingRoster) bool { return m.hard.Commit < p.index && p.index <= committed }) {
+	if slices.ContainsFunc(m.pending, func(p pendingMembership) bool { return m.hard.Commit < p.index && p.index <= committed }) {
 		if h.Term > m.hard.Term {
 			m.raiseTerm(h.Term) // leaders of earlier terms may lack those entries
 		}

@@ -39,7 +39,7 @@ func (m *member) leave(now time.Duration) (waiting string) {
 		m.vacate(why)
 		return ""
 	}
-	answered, last, sameEra := false, m.last.Index, m.roster.Era == m.known.Era
+	answered, last, sameEra := false, m.last.Index, m.membership.Era == m.known.Era
 	for _, s := range m.known.Seats {
 		h := m.answers[s.Node]
 		if !s.Voter || !m.seated(now, s.Node) {
@@ -69,7 +69,7 @@ func (m *member) leave(now time.Duration) (waiting string) {
 
 // overruled reports whether the member went on alone, and the group that it left was working, and has said so.
 func (m *member) overruled() bool {
-	own, known := m.roster, m.known
+	own, known := m.membership, m.known
 	self, _ := own.find(m.id)
 	return self.Voter && own.voters() == 1 && !known.has(m.id) && known.Era > own.Era && known.Parent == own.Parent && known.Base == 0
 }

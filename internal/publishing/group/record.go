@@ -8,7 +8,7 @@ import (
 )
 
 // An override may lose entries whose effects have left the group, so the machine must hear of it, through the log.
-// Where only the machine knows of the loss, no seat changes. But the roster begins an era, by which a member
+// Where only the machine knows of the loss, no seat changes. But the membership begins an era, by which a member
 // that returns with the lost entries knows that the operator has chosen. The node that took the operator's word
 // may not be the one that leads next, so it carries the entry in its answers, until a leader answers that the
 // entry is committed. One that is recorded twice costs only time.
@@ -37,7 +37,7 @@ func (m *member) recordOverrides(now time.Duration) {
 			continue
 		}
 		// The era goes first, so that it is committed if the entry is. That of a lone voter is an override's already.
-		if m.roster.voters() > 1 && (r.leaseEnd <= now || !m.beginEra(now, nil) || m.leadership != r) {
+		if m.membership.voters() > 1 && (r.leaseEnd <= now || !m.beginEra(now, nil) || m.leadership != r) {
 			return // the next tick will try again
 		}
 		index := m.last.Index + 1

@@ -42,7 +42,7 @@ type heard struct {
 }
 
 // ask questions the other nodes. It goes on after admission, more slowly, because
-// answers also spread rosters and say who is up and warm.
+// answers also spread memberships and say who is up and warm.
 func (g *group) ask(now time.Duration) {
 	if now < g.askAt {
 		return
@@ -104,7 +104,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 }
 
 func (g *group) standing(now time.Duration) *answer {
-	a := &answer{Run: g.node.start, Roster: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
+	a := &answer{Run: g.node.start, Membership: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
 	a.Unchecked = !g.checked
 	a.Unfit = g.unfit()
 	if m := g.member; m != nil {
@@ -118,7 +118,7 @@ func (g *group) standing(now time.Duration) *answer {
 		a.Survivor = m.isSurvivor()
 		a.Recorded = m.recordedOverrides()
 		for _, p := range m.pending {
-			a.Pending = append(a.Pending, p.roster)
+			a.Pending = append(a.Pending, p.membership)
 		}
 	}
 	return a
@@ -143,7 +143,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	g.learnChecked(h)
 	g.meetSurvivor(h)
 	if g.believes(now, h) {
-		g.learn(a.Roster)
+		g.learn(a.Membership)
 	}
 	g.forgetOverride(a.Recorded)
 	if g.member != nil {
@@ -167,7 +167,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	}
 }
 
-// believes reports whether the roster in an answer may replace an older one.
+// believes reports whether the membership in an answer may replace an older one.
 func (g *group) believes(now time.Duration, h heard) bool {
 	if m := g.member; m != nil && m.working(now) && !h.Working {
 		return false // nothing outranks a group that is working
@@ -175,16 +175,16 @@ func (g *group) believes(now time.Duration, h heard) bool {
 	// Eras are numbered by wall clocks, so that of another history may be the higher though this member's was in use later.
 	// While neither has a leader, the member keeps its seat, so that the operator can choose either.
 	if m := g.member; m != nil && !h.Working && !h.Leading {
-		if !h.Roster.has(m.id) && len(m.rivals(now)) > 0 {
+		if !h.Membership.has(m.id) && len(m.rivals(now)) > 0 {
 			return false
 		}
 	}
-	return !h.differs || h.Roster.Era > g.known.Era // only an override settles which history stands
+	return !h.differs || h.Membership.Era > g.known.Era // only an override settles which history stands
 }
 
 // vouchedBy reports whether a leader's answer is for this member's id and history.
 func (m *member) vouchedBy(h heard) bool {
-	return h.Roster.has(m.id) && m.known.has(m.id) && h.Roster.Era == m.known.Era && !h.differs && (h.Verdict == nil || h.Verdict.Holds)
+	return h.Membership.has(m.id) && m.known.has(m.id) && h.Membership.Era == m.known.Era && !h.differs && (h.Verdict == nil || h.Verdict.Holds)
 }
 
 // reconsider takes the next step toward a place in the group, and notes what it waits for.
@@ -195,7 +195,7 @@ func (g *group) reconsider(now time.Duration) {
 	var waiting string
 	switch m := g.member; {
 	case m == nil:
-	case !g.known.has(m.id) || m.roster.Era < g.known.Era && g.differsFromLeader(now):
+	case !g.known.has(m.id) || m.membership.Era < g.known.Era && g.differsFromLeader(now):
 		waiting = m.leave(now)
 	case !m.admitted && m.laterOverridden(now) != "": // it may be a learner, of which a survey takes no notice
 		waiting = differsFrom([]string{m.laterOverridden(now)})
@@ -229,9 +229,9 @@ type survey struct {
 	missing, blank, differing []string
 }
 
-// survey covers every node that is a voter, or would be if a roster in anyone's log is committed.
+// survey covers every node that is a voter, or would be if a membership in anyone's log is committed.
 func (g *group) survey(own *answer) (s survey) {
-	rosters := []roster{g.known}
+	memberships := []membership{g.known}
 	all := []*answer{own}
 	for _, node := range slices.Sorted(maps.Keys(g.answers)) {
 		all = append(all, g.answers[node].answer)
@@ -239,12 +239,12 @@ func (g *group) survey(own *answer) (s survey) {
 	for _, a := range all {
 		for _, r := range a.Pending {
 			if r.newerThan(g.known) {
-				rosters = append(rosters, r)
+				memberships = append(memberships, r)
 			}
 		}
 	}
 	voters := map[string][]uint64{}
-	for _, r := range rosters {
+	for _, r := range memberships {
 		for _, seat := range r.Seats {
 			if seat.Voter && seat.Node != g.name() {
 				voters[seat.Node] = append(voters[seat.Node], seat.ID)
@@ -298,10 +298,10 @@ func (m *member) seekAdmission() (waiting string) {
 	return ""
 }
 
-// disputed names a node that founded the group with a different roster.
+// disputed names a node that founded the group with a different membership.
 func (g *group) disputed() (node string) {
 	for name, a := range g.answers {
-		if a.Roster != g.known && a.Roster.Generation == 1 && g.known.Generation == 1 {
+		if a.Membership != g.known && a.Membership.Generation == 1 && g.known.Generation == 1 {
 			node = min(cmp.Or(node, name), name)
 		}
 	}

@@ -53,7 +53,7 @@ func (m *member) replayFrom(saved imageHeader, failure error) {
 			})
 			return
 		}
-		saved = imageHeader{At: founding, Roster: m.firstRoster}
+		saved = imageHeader{At: founding, Membership: m.firstMembership}
 		m.onMachine(m.machine.Reset, nil)
 	}
 	w := m.startFrom(saved)

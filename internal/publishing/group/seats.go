@@ -22,7 +22,7 @@ func (g *group) seekSeat() (waiting string) {
 	}
 	r := g.known
 	if r.Generation == 0 {
-		r = foundingRoster(g.number, nodes)
+		r = foundingMembership(g.number, nodes)
 	}
 	number := r.seatOf(g.name())
 	switch {
@@ -31,7 +31,7 @@ func (g *group) seekSeat() (waiting string) {
 		return ""
 	case g.claim != 0 && r.Seats[number].ID == g.claim:
 		g.log.Info("joining the group as a learner", "id", g.claim)
-		g.seat(bootstrap{ID: g.claim, Roster: r}).admitted = true // a new id has nothing to forget
+		g.seat(bootstrap{ID: g.claim, Membership: r}).admitted = true // a new id has nothing to forget
 		return ""
 	case fresh && len(missing) == 0 && !g.node.options.MayFound:
 		return "no origin node holds any of the group's data: mount the volumes of its members, and restart them"
@@ -39,7 +39,7 @@ func (g *group) seekSeat() (waiting string) {
 		g.log.Info("founding the group", "members", r.describe())
 		g.setChecked(true)
 		g.onMachine(g.machine.Reset, nil)
-		g.seat(bootstrap{ID: r.Seats[number].ID, Base: founding, Roster: r})
+		g.seat(bootstrap{ID: r.Seats[number].ID, Base: founding, Membership: r})
 		return g.member.seekAdmission()
 	case fresh:
 		return fmt.Sprintf("its folder is empty, and only %s can say whether the group is new: start every origin node", list(missing))
@@ -73,14 +73,14 @@ func (n *Node) Founded() bool {
 
 // grantClaim puts a new id in a node's seat, as a learner.
 func (m *member) grantClaim(node string, q *question) {
-	if number := m.roster.seatOf(node); q.Claim != 0 && q.Seen == m.roster && number >= 0 {
+	if number := m.membership.seatOf(node); q.Claim != 0 && q.Seen == m.membership && number >= 0 {
 		_ = m.reseat(number, seat{Node: node, ID: q.Claim}) // the node will ask again
 	}
 }
 
 // promote makes a voter of a learner that has caught up.
 func (m *member) promote() {
-	for number, s := range m.roster.Seats {
+	for number, s := range m.membership.Seats {
 		if !s.Voter && s.ID != 0 && m.established() && m.keepsUp(s.ID) {
 			s.Voter = true
 			_ = m.reseat(number, s) // the next tick will try again
@@ -89,15 +89,17 @@ func (m *member) promote() {
 	}
 }
 
-func (m *member) reseat(number int, s seat) error { return m.changeRoster(m.roster.with(number, s)) }
+func (m *member) reseat(number int, s seat) error {
+	return m.changeMembership(m.membership.with(number, s))
+}
 
-func (m *member) changeRoster(next roster) error {
-	if next.voters() < min(2, m.roster.voters()) {
+func (m *member) changeMembership(next membership) error {
+	if next.voters() < min(2, m.membership.voters()) {
 		return errors.New("it would be left with one voter: wait until its learner has caught up")
 	}
 	// If Raft is not ready for another change it turns this one into an empty entry.
 	if len(m.pending) > 0 || m.raft.ProposeConfChange(next.asChange()) != nil {
-		return fmt.Errorf("%w: its roster or its leader is changing", ErrBusy)
+		return fmt.Errorf("%w: its membership or its leader is changing", ErrBusy)
 	}
 	return nil
 }
@@ -110,7 +112,7 @@ func (n *Node) Replace(now time.Duration, group int, dead, successor string) err
 	if err != nil {
 		return err
 	}
-	number := m.roster.seatOf(dead)
+	number := m.membership.seatOf(dead)
 	switch {
 	case !m.established():
 		return fmt.Errorf("%w: its leader is new", ErrBusy)
@@ -121,7 +123,7 @@ func (n *Node) Replace(now time.Duration, group int, dead, successor string) err
 	}
 	candidates := slices.Concat([]string{successor}, n.options.Nodes[group%len(n.options.Nodes):], n.options.Nodes)
 	i := slices.IndexFunc(candidates, func(node string) bool {
-		return slices.Contains(n.options.Nodes, node) && m.roster.seatOf(node) < 0
+		return slices.Contains(n.options.Nodes, node) && m.membership.seatOf(node) < 0
 	})
 	if i < 0 {
 		return fmt.Errorf("every node already has a seat: add one to origin.nodes, or start an empty node named %s", dead)

@@ -84,7 +84,7 @@ func (m *member) download(from string, offered uint64, own *excerpt) error {
 		if err != nil {
 			return err
 		}
-		if holds, _ := header.outline().judge(own); header.At.Index < offered || !holds || !header.Roster.has(m.id) {
+		if holds, _ := header.outline().judge(own); header.At.Index < offered || !holds || !header.Membership.has(m.id) {
 			return errors.New("the snapshot is not the one that was offered")
 		}
 		header.Member, header.CopiedFrom = m.id, from

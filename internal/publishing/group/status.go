@@ -59,7 +59,7 @@ func (n *Node) Status(now time.Duration) []Status {
 			s.Waiting = g.busy
 		}
 		if m := g.member; m != nil {
-			self, _ := m.roster.find(m.id)
+			self, _ := m.membership.find(m.id)
 			s.Voting, s.Leading = m.admitted && self.Voter && !g.differsFromLeader(now), m.leadership != nil
 			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
 			if m.leader != 0 && !s.Leading {
@@ -81,7 +81,7 @@ func (n *Node) Status(now time.Duration) []Status {
 func (n *Node) Terms() map[uint32]uint64 {
 	terms := map[uint32]uint64{}
 	for _, g := range n.groups {
-		if m := g.member; n.err == nil && m != nil && m.leadership != nil && m.roster.voters() > 1 {
+		if m := g.member; n.err == nil && m != nil && m.leadership != nil && m.membership.voters() > 1 {
 			terms[uint32(g.number)] = m.leadership.term
 		}
 	}
@@ -106,7 +106,7 @@ func (m *member) hindrance(now time.Duration) string {
 	switch {
 	case m.raft == nil && m.saving:
 		return "it is fetching a snapshot, or loading its checkpoint again"
-	case m.roster.voters() < 2:
+	case m.membership.voters() < 2:
 		return "the group has one voter, and takes no publishes until a second has caught up"
 	case m.leader != 0:
 		return m.catchingUp()
@@ -123,7 +123,7 @@ func (m *member) hindrance(now time.Duration) string {
 // catchingUp says why a member that has a leader cannot yet stand in for another. An operator stops the next
 // node once this one is ready, and the group then needs this member's vote, and its acknowledgement of every new entry.
 func (m *member) catchingUp() string {
-	if self, _ := m.roster.find(m.id); !self.Voter {
+	if self, _ := m.membership.find(m.id); !self.Voter {
 		return "it is catching up as a learner"
 	}
 	if !m.admitted || m.last.compare(m.floor) < 0 || m.currentAsOf == 0 {
@@ -132,7 +132,7 @@ func (m *member) catchingUp() string {
 	return ""
 }
 
-func (r roster) describe() (members []string) {
+func (r membership) describe() (members []string) {
 	for _, s := range r.Seats {
 		switch {
 		case s.Voter:

@@ -23,12 +23,12 @@ type storage struct {
 	cache       []*raftpb.Entry
 	cachedBytes int64
 	// What a new RawNode starts from.
-	hard   wal.State
-	roster roster
+	hard       wal.State
+	membership membership
 }
 
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.hard.Term), Vote: new(s.hard.Vote), Commit: new(s.hard.Commit)}, s.roster.confState(), nil
+	return &raftpb.HardState{Term: new(s.hard.Term), Vote: new(s.hard.Vote), Commit: new(s.hard.Commit)}, s.membership.confState(), nil
 }
 
 func (s *storage) FirstIndex() (uint64, error) { return s.base.Index + 1, nil }

@@ -12,7 +12,7 @@ import (
 const seats = 3
 
 // founding is where every group's log starts. Because it is past index zero,
-// a member with a new id is always sent a snapshot, which carries the roster.
+// a member with a new id is always sent a snapshot, which carries the membership.
 var founding = position{Term: 1, Index: 1}
 
 // position names a log entry.
@@ -30,40 +30,40 @@ type seat struct {
 	Voter bool
 }
 
-// roster says who is in a group. It changes through the group's log, one voter
+// membership says who is in a group. It changes through the group's log, one voter
 // at a time. The first seat leads whenever it can.
-type roster struct {
+type membership struct {
 	// Era rises with each override; see override.go. The ids that it leaves out are never heard again.
 	Era uint64
 	// Parent is the era before. Base is how much of the log was known to be committed
 	// when a member began this era alone, and zero if a working group began it.
 	Parent, Base uint64 `json:",omitempty"`
-	// Generation counts changes, from 1 at the founding. Zero means no roster.
+	// Generation counts changes, from 1 at the founding. Zero means no membership.
 	Generation uint64
 	Seats      [seats]seat
 }
 
-// foundingRoster puts a group on three neighbouring nodes, so that both seats
+// foundingMembership puts a group on three neighbouring nodes, so that both seats
 // and first seats are spread evenly.
-func foundingRoster(group int, nodes []string) roster {
-	r := roster{Generation: 1}
-	for i := range r.Seats {
-		r.Seats[i] = seat{Node: nodes[(group+i)%len(nodes)], ID: uint64(i + 1), Voter: true}
+func foundingMembership(group int, nodes []string) membership {
+	ms := membership{Generation: 1}
+	for i := range ms.Seats {
+		ms.Seats[i] = seat{Node: nodes[(group+i)%len(nodes)], ID: uint64(i + 1), Voter: true}
 	}
-	return r
+	return ms
 }
 
-func (r roster) newerThan(other roster) bool {
-	return cmp.Or(cmp.Compare(r.Era, other.Era), cmp.Compare(r.Generation, other.Generation)) > 0
+func (ms membership) newerThan(other membership) bool {
+	return cmp.Or(cmp.Compare(ms.Era, other.Era), cmp.Compare(ms.Generation, other.Generation)) > 0
 }
 
 // seatOf returns the number of a node's seat, or -1.
-func (r roster) seatOf(node string) int {
-	return slices.IndexFunc(r.Seats[:], func(s seat) bool { return s.Node == node })
+func (ms membership) seatOf(node string) int {
+	return slices.IndexFunc(ms.Seats[:], func(s seat) bool { return s.Node == node })
 }
 
-func (r roster) find(id uint64) (seat, bool) {
-	for _, s := range r.Seats {
+func (ms membership) find(id uint64) (seat, bool) {
+	for _, s := range ms.Seats {
 		if s.ID == id && id != 0 {
 			return s, true
 		}
@@ -71,13 +71,13 @@ func (r roster) find(id uint64) (seat, bool) {
 	return seat{}, false
 }
 
-func (r roster) has(id uint64) bool {
-	_, found := r.find(id)
+func (ms membership) has(id uint64) bool {
+	_, found := ms.find(id)
 	return found
 }
 
-func (r roster) voters() (count int) {
-	for _, s := range r.Seats {
+func (ms membership) voters() (count int) {
+	for _, s := range ms.Seats {
 		if s.Voter {
 			count++
 		}
@@ -85,16 +85,16 @@ func (r roster) voters() (count int) {
 	return count
 }
 
-// with returns the next roster, in which one seat has changed.
-func (r roster) with(number int, s seat) roster {
-	r.Generation++
-	r.Seats[number] = s
-	return r
+// with returns the next membership, in which one seat has changed.
+func (ms membership) with(number int, s seat) membership {
+	ms.Generation++
+	ms.Seats[number] = s
+	return ms
 }
 
-func (r roster) confState() *raftpb.ConfState {
+func (ms membership) confState() *raftpb.ConfState {
 	state := &raftpb.ConfState{}
-	for _, s := range r.Seats {
+	for _, s := range ms.Seats {
 		if s.Voter {
 			state.Voters = append(state.Voters, s.ID)
 		} else if s.ID != 0 {
@@ -106,9 +106,9 @@ func (r roster) confState() *raftpb.ConfState {
 
 // changesTo lists what Raft must be told to get from r to next. New voters come
 // first, so that there is always one.
-func (r roster) changesTo(next roster) (changes []*raftpb.ConfChange) {
+func (ms membership) changesTo(next membership) (changes []*raftpb.ConfChange) {
 	for _, s := range next.Seats {
-		switch old, _ := r.find(s.ID); {
+		switch old, _ := ms.find(s.ID); {
 		case s.ID == 0 || old == s:
 		case s.Voter:
 			changes = slices.Insert(changes, 0, &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(s.ID)})
@@ -116,7 +116,7 @@ func (r roster) changesTo(next roster) (changes []*raftpb.ConfChange) {
 			changes = append(changes, &raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(s.ID)})
 		}
 	}
-	for _, s := range r.Seats {
+	for _, s := range ms.Seats {
 		if s.ID != 0 && !next.has(s.ID) {
 			changes = append(changes, &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(s.ID)})
 		}
@@ -126,7 +126,7 @@ func (r roster) changesTo(next roster) (changes []*raftpb.ConfChange) {
 
 // asChange wraps r for the log. Raft sees that the entry changes membership,
 // and so allows only one at a time; changesTo later says how.
-func (r roster) asChange() *raftpb.ConfChange { return &raftpb.ConfChange{Context: toJSON(r)} }
+func (ms membership) asChange() *raftpb.ConfChange { return &raftpb.ConfChange{Context: toJSON(ms)} }
 
 // toJSON encodes the small, rare records of this package, none of which can fail.
 func toJSON(record any) []byte {

@@ -18,11 +18,11 @@ import (
 // listed nowhere, so after that it is taken to have been retired.
 const rememberLost = 10 * time.Minute
 
-// maxRoster bounds a roster, since a host may go by any number of names. It is more than can be connected at once.
-const maxRoster = 2 * link.MaxHosts
+// maxKnownHosts bounds knownHosts, since a host may go by any number of names. It is more than can be connected at once.
+const maxKnownHosts = 2 * link.MaxHosts
 
-// roster is a relay's hosts, by name.
-type roster map[string]*member
+// knownHosts is a relay's hosts, by name.
+type knownHosts map[string]*member
 
 type member struct {
 	address string
@@ -36,7 +36,7 @@ func (m *member) lost(now time.Duration) bool { return now-m.heard > staleReport
 
 // hearAll takes the reports of the hosts that are connected to a relay. Hosts choose their own names, so none may replace
 // another's report, or the relay's. Of several under one name the first keeps it, and the rest are listed only while they are connected.
-func (r roster) hearAll(now time.Duration, relay string, peers []replica.PeerStatus) {
+func (r knownHosts) hearAll(now time.Duration, relay string, peers []replica.PeerStatus) {
 	maps.DeleteFunc(r, func(_ string, m *member) bool { return m.namesake })
 	taken := map[string]bool{relay: true}
 	for i, peer := range peers {
@@ -57,7 +57,7 @@ func (r roster) hearAll(now time.Duration, relay string, peers []replica.PeerSta
 }
 
 // hear takes a host's report, unless its shard makes no sense.
-func (r roster) hear(at time.Duration, name, address string, said *report.Host) {
+func (r knownHosts) hear(at time.Duration, name, address string, said *report.Host) {
 	// A host writes its first report before it has a relay. It must not drop out of the count for that.
 	if old := r[name]; old != nil && said.CountedBy == "" {
 		said.CountedBy = old.report.CountedBy
@@ -69,19 +69,19 @@ func (r roster) hear(at time.Duration, name, address string, said *report.Host) 
 }
 
 // forgetLost forgets the hosts that have long been gone, and those that have been silent longest if there are too many.
-func (r roster) forgetLost(now time.Duration) {
+func (r knownHosts) forgetLost(now time.Duration) {
 	maps.DeleteFunc(r, func(_ string, m *member) bool { return now-m.heard > rememberLost })
-	if len(r) <= maxRoster {
+	if len(r) <= maxKnownHosts {
 		return
 	}
 	names := slices.SortedFunc(maps.Keys(r), func(a, b string) int { return cmp.Compare(r[b].heard, r[a].heard) })
-	for _, name := range names[maxRoster:] {
+	for _, name := range names[maxKnownHosts:] {
 		delete(r, name)
 	}
 }
 
 // list returns the hosts that are reporting, for clients to find.
-func (r roster) list(now time.Duration) (hosts []*freshetv1.Host) {
+func (r knownHosts) list(now time.Duration) (hosts []*freshetv1.Host) {
 	for _, name := range slices.Sorted(maps.Keys(r)) {
 		if m := r[name]; !m.lost(now) {
 			hosts = append(hosts, &freshetv1.Host{
@@ -94,7 +94,7 @@ func (r roster) list(now time.Duration) (hosts []*freshetv1.Host) {
 }
 
 // count sums up the hosts that have chosen this relay to count them.
-func (r roster) count(now time.Duration, relay string) *report.HostCounts {
+func (r knownHosts) count(now time.Duration, relay string) *report.HostCounts {
 	counts := newHostCounts()
 	for _, name := range slices.Sorted(maps.Keys(r)) {
 		m := r[name]
@@ -120,7 +120,7 @@ func (r roster) count(now time.Duration, relay string) *report.HostCounts {
 }
 
 // keeping counts the hosts that have gone too, since one may have been killed while it saved.
-func (r roster) keeping() (highest report.Keeping) {
+func (r knownHosts) keeping() (highest report.Keeping) {
 	for _, m := range r {
 		highest = max(highest, m.report.Keeping)
 	}
@@ -128,7 +128,7 @@ func (r roster) keeping() (highest report.Keeping) {
 }
 
 // served tells for each partition whether some ready host holds it.
-func (r roster) served(now time.Duration, partitions int) []bool {
+func (r knownHosts) served(now time.Duration, partitions int) []bool {
 	shards := map[partition.Shard]bool{}
 	for _, m := range r {
 		if !m.lost(now) && m.report.Refusal == "" {
