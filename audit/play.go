@@ -331,11 +331,11 @@ func (r *run) served(promise string, regions ...int) (end func()) {
 	}
 }
 
-// published begins a time in which every publish must be acknowledged within some patience.
-func (r *run) published(promise string, patience time.Duration) (end func()) {
+// published begins a time in which every publish must be acknowledged within a timeout.
+func (r *run) published(promise string, timeout time.Duration) (end func()) {
 	from := r.now()
 	return func() {
-		calm := Calm{Span: Span{from, r.now()}, Promise: promise, Patience: patience}
+		calm := Calm{Span: Span{from, r.now()}, Promise: promise, Patience: timeout}
 		r.update(func(record *Record) { record.Calms = append(record.Calms, calm) })
 	}
 }

@@ -171,9 +171,9 @@ func (r *run) trainInPythonUntilFenced(ctx context.Context, end func(), open pyt
 
 // pythonReader opens a Python Reader, and returns a function that makes and records one lookup.
 // That Reader does not say which host answered. So its answers are put down to a host that may go backward.
-func (r *run) pythonReader(site int, patience time.Duration) (lookUp func(table int, rows []int32)) {
-	name := fmt.Sprintf("python-%s-%v", sites[site], patience)
-	open := pythonCall{Op: "open_reader", Client: name, Addresses: addresses(r.find(site, "relay")), TLS: r.path("certs", "reader"), Timeout: patience.Seconds()}
+func (r *run) pythonReader(site int, timeout time.Duration) (lookUp func(table int, rows []int32)) {
+	name := fmt.Sprintf("python-%s-%v", sites[site], timeout)
+	open := pythonCall{Op: "open_reader", Client: name, Addresses: addresses(r.find(site, "relay")), TLS: r.path("certs", "reader"), Timeout: timeout.Seconds()}
 	must((<-r.python.call(open)).err())
 	var host int
 	r.update(func(record *Record) {

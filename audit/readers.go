@@ -369,11 +369,11 @@ func (r *run) whichOf(name string, targets ...string) string {
 func eitherOf(name string) string { return name + " at either address" }
 
 // goReader opens a Go Reader, and returns a function that makes and records one lookup.
-func (r *run) goReader(site int, patience time.Duration) (lookUp func(table int, rows []int32)) {
+func (r *run) goReader(site int, timeout time.Duration) (lookUp func(table int, rows []int32)) {
 	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader"), grpc.WithChainUnaryInterceptor(r.overhear)))
 	return func(table int, rows []int32) {
 		var heard denials
-		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), denialsKey{}, &heard), patience)
+		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), denialsKey{}, &heard), timeout)
 		sent := r.now()
 		result, err := reader.Lookup(ctx, r.model.tables[table].name, r.model.ids(rows))
 		got := r.now()

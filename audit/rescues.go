@@ -102,9 +102,9 @@ func (r *run) interrupt(args []string) (done bool) {
 		if args[0] == "override" {
 			most *= 10
 		}
-		after, patience := between(r.random, 0.03, most), pick(r.random, []time.Duration{between(r.random, 0.03, most), 15 * second})
+		after, timeout := between(r.random, 0.03, most), pick(r.random, []time.Duration{between(r.random, 0.03, most), 15 * second})
 		wait := r.inBackground(func() { time.Sleep(after); r.kill(victims...)() })
-		problem := r.command(patience, args...)
+		problem := r.command(timeout, args...)
 		wait()
 		if time.Sleep(5 * second); problem == "" {
 			return true

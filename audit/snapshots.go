@@ -60,13 +60,13 @@ func readTensors(file string) map[string][]byte {
 func (r *run) export(folder string) []Seen {
 	r.fault("export")
 	a := Answer{Kind: export, Host: origin, Sent: r.now()}
-	patience := between(r.random, 0, 0.15)
+	timeout := between(r.random, 0, 0.15)
 	finished := r.await("an export finishes", "P45", limit, func() string {
-		problem := r.command(patience, "export", folder, "--file-size", "32KiB")
+		problem := r.command(timeout, "export", folder, "--file-size", "32KiB")
 		if _, err := os.Stat(filepath.Join(folder, "manifest.json")); err == nil {
 			return ""
 		}
-		patience = limit
+		timeout = limit
 		return "no manifest: " + problem
 	})
 	if !finished {
@@ -88,16 +88,16 @@ func (r *run) rollBack(folder string, rows []Seen) {
 		want[s.Row] = s.Hash
 	}
 	r.awaitCensus() // Whatever the trainers left in flight has landed.
-	patience := between(r.random, 0, 0.3)
+	timeout := between(r.random, 0, 0.3)
 	r.await("an import finishes", "P46", limit, func() string {
 		b := &Batch{Writer: fmt.Sprint("import at ", r.now()), Hashes: want, Sent: r.now(), Done: never, Impatient: true}
 		for row := range want {
 			b.Rows = append(b.Rows, int32(row))
 		}
 		r.update(func(record *Record) { record.Batches = append(record.Batches, b) })
-		problem := r.command(patience, "import", folder, "--exact")
+		problem := r.command(timeout, "import", folder, "--exact")
 		r.finish(b, nil, errors.New("an import gives no versions"))
-		patience = limit
+		timeout = limit
 		return problem
 	})
 	have := r.awaitCensus()

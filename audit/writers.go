@@ -183,11 +183,11 @@ func (r *run) trainUntilFenced(ctx context.Context, end func(), p *client.Publis
 	for sequence := 1; sleep(ctx, 50*time.Millisecond); sequence++ {
 		window <- struct{}{}
 		b := &Batch{Writer: writer, Epoch: epoch, Sequence: sequence, Impatient: random.IntN(40) == 0}
-		patience := time.Hour
+		timeout := time.Hour
 		if b.Impatient {
-			patience = time.Duration(1+random.IntN(30)) * time.Millisecond
+			timeout = time.Duration(1+random.IntN(30)) * time.Millisecond
 		}
-		call, cancel := context.WithTimeout(ctx, patience)
+		call, cancel := context.WithTimeout(ctx, timeout)
 		wait := r.submit(call, p, b, r.nextChange(random), random, false)
 		waiting.Go(func() {
 			defer cancel()
@@ -337,9 +337,9 @@ func (r *run) trainCarelessly(ctx context.Context) {
 			b = &Batch{Writer: writer, Epoch: epoch, Sequence: sequence, Impatient: true}
 			r.note(b, c, rows.Values)
 		}
-		node, patience := pick(random, nodes), pick(random, []time.Duration{3, 1000, 10000})*time.Millisecond
+		node, timeout := pick(random, nodes), pick(random, []time.Duration{3, 1000, 10000})*time.Millisecond
 		calls.Go(func() {
-			call, cancel := context.WithTimeout(ctx, patience)
+			call, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			var versions []uint64
 			var err error

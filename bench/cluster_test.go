@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	unlimited = config.Rate(100e9)
-	patience  = 10 * time.Minute
+	unlimited   = config.Rate(100e9)
+	waitTimeout = 10 * time.Minute
 	// lookupsPerSecond is for each region, in real time.
 	lookupsPerSecond = 1000
 )
@@ -97,7 +97,7 @@ func load(b *testing.B, p plan) *cluster {
 
 // begin does as `freshet init`, unless the program that is measured is from before that command.
 func (c *cluster) begin() {
-	ctx, cancel := context.WithTimeout(c.b.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.b.Context(), waitTimeout)
 	defer cancel()
 	must(c.b, c.Await(ctx, func() error {
 		attempt, cancel := context.WithTimeout(ctx, 5*time.Second)
@@ -146,7 +146,7 @@ func (c *cluster) publishAll() {
 	host, err := client.DialHost(c.b.Context(), c.Hosts[0].Address, c.As(trust.Reader))
 	must(c.b, err)
 	defer host.Close()
-	ctx, cancel := context.WithTimeout(c.b.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.b.Context(), waitTimeout)
 	defer cancel()
 	var tasks errgroup.Group
 	tasks.SetLimit(writers)
@@ -238,7 +238,7 @@ func (c *cluster) read(ctx context.Context, process *local.Process, audience *wo
 // converge lifts the budgets, and waits until every host holds exactly the model.
 func (c *cluster) converge() {
 	c.setBudgets(unlimited)
-	ctx, cancel := context.WithTimeout(c.b.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.b.Context(), waitTimeout)
 	defer cancel()
 	var tasks errgroup.Group
 	for _, host := range c.Hosts {

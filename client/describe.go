@@ -16,7 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
-// describer is describe, describeNodes, or one of their patient forms.
+// describer is describe, describeNodes, or a form of them that waits.
 type describer func(context.Context, *grpc.ClientConn) (*freshetv1.DescribeResponse, error)
 
 // describe asks one node for the shape of the cluster.
@@ -49,9 +49,9 @@ func describeWhenUp(ctx context.Context, connection *grpc.ClientConn) (*freshetv
 	return persist(ctx, connection, describeNodes)
 }
 
-// describePatiently also waits until the node can vouch for its cluster id. The
+// describeOnceConfirmed also waits until the node can vouch for its cluster id. The
 // quickest node to answer could otherwise be one that was started on the wrong folder.
-func describePatiently(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
+func describeOnceConfirmed(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
 	return persist(ctx, connection, func(ctx context.Context, connection *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
 		description, err := describe(ctx, connection)
 		if doubt := description.GetClusterIdDoubt(); doubt != "" && description.Role == freshetv1.Role_ROLE_ORIGIN {

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// describePatience is how long to wait for one node of several, when another would do.
-	describePatience = 3 * time.Second
-	// connectPatience is how long a node may take to accept a connection before it counts as down.
-	connectPatience = 20 * time.Second
+	// describeTimeout is how long to wait for one node of several, when another would do.
+	describeTimeout = 3 * time.Second
+	// connectTimeout is how long a node may take to accept a connection before it counts as down.
+	connectTimeout = 20 * time.Second
 )
 
 // TLS returns the option that has a client use a folder from `freshet certs`. Each
@@ -29,7 +29,7 @@ func TLS(folder string) (grpc.DialOption, error) {
 }
 
 func dial(role trust.Role, address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
-	return trust.Dial(role, address, connectPatience, append(slices.Clip(options), grpc.WithChainUnaryInterceptor(printableAnswers))...)
+	return trust.Dial(role, address, connectTimeout, append(slices.Clip(options), grpc.WithChainUnaryInterceptor(printableAnswers))...)
 }
 
 func addressOf(connection *grpc.ClientConn) string {

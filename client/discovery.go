@@ -33,8 +33,8 @@ const refusalRest = time.Minute
 const hostsAsked, hintsOfAHost = 2, 4
 
 // hintRest is the least time between two rounds of that while some relay answers.
-// hintPatience is how long such a round may hold that relay's news back.
-const hintRest, hintPatience = 2 * time.Second, time.Second
+// hintTimeout is how long such a round may hold that relay's news back.
+const hintRest, hintTimeout = 2 * time.Second, time.Second
 
 // routes is one view of a region. It never changes once made.
 type routes struct {
@@ -131,9 +131,9 @@ func (d *discovery) refresh(ctx context.Context) (*routes, error) {
 	switch {
 	case d.isRefusedByAll():
 	case d.failed:
-		d.takeHints(ctx, describePatience)
+		d.takeHints(ctx, describeTimeout)
 	case d.lacking > 1 && time.Since(d.hinted) >= hintRest:
-		d.takeHints(ctx, hintPatience)
+		d.takeHints(ctx, hintTimeout)
 	}
 	view, err := d.refreshFromRelays(ctx)
 	if d.failed = err != nil; !d.failed && d.mayLackRelays(view) {
@@ -178,8 +178,8 @@ func (d *discovery) isRefusedByAll() bool {
 
 // takeHints replaces the hints with those of a few hosts. Any host can make one up, so a hint only says where to ask:
 // what answers there must prove to be a relay of the reader's region and cluster, like any other.
-func (d *discovery) takeHints(ctx context.Context, patience time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (d *discovery) takeHints(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	hosts, left := d.plainHosts()
 	likeliest := someOf(left, 1)
@@ -391,7 +391,7 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 func (d *discovery) ask(ctx context.Context) (map[string]*freshetv1.DescribeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hurry := sync.OnceFunc(func() { time.AfterFunc(describePatience, cancel) })
+	hurry := sync.OnceFunc(func() { time.AfterFunc(describeTimeout, cancel) })
 	addresses := slices.Sorted(maps.Keys(d.relays))
 	descriptions := make([]*freshetv1.DescribeResponse, len(addresses))
 	failures := make([]error, len(addresses))

@@ -10,7 +10,7 @@ import (
 
 func TestALookupGivesUpRowsThatExpiredWhileItWaitedForOthers(t *testing.T) {
 	table := Table{Name: "items", Format: FP16, Dimension: 1}
-	l := newLookup(nil, &patience{}, table, []uint64{1, 2})
+	l := newLookup(nil, &hedgeDelay{}, table, []uint64{1, 2})
 	for i, left := range []time.Duration{-time.Second, time.Hour} {
 		answer, err := parseRows(table, []uint64{1}, &freshetv1.LookupResponse{Values: []byte{1, 1}, Versions: []uint64{5}, Found: []bool{true}, Host: "host"})
 		if err != nil {

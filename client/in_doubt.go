@@ -18,7 +18,7 @@ import (
 // beginCopy notes that a part is about to be sent, and returns when that copy must expire. The lock is held.
 func (l *lane) beginCopy(p *part) time.Duration {
 	now := leader.Now()
-	life := max(lanePatience, l.patience, 2*l.roundTrip)
+	life := max(laneTimeout, l.timeout, 2*l.roundTrip)
 	if deadline, limited := p.ctx.Deadline(); limited {
 		life = min(life, time.Until(deadline))
 	}

@@ -46,7 +46,7 @@ func TestAFencedPublisherWaitsForNoRequestToExpire(t *testing.T) {
 	}
 	l.stopSending()
 	l.settle()
-	if waited := time.Since(began); waited > lanePatience/2 {
+	if waited := time.Since(began); waited > laneTimeout/2 {
 		t.Errorf("cancelling and closing took %v", waited)
 	}
 }

@@ -24,9 +24,9 @@ const (
 	// laneSequences is below the 64 that the origin remembers, so a retry is always recognised.
 	laneSequences = 32
 	laneBytes     = 16 << 20
-	// lanePatience is how long a stream may owe an answer before its parts go again on a new one.
+	// laneTimeout is how long a stream may owe an answer before its parts go again on a new one.
 	// An answer can be lost on a connection that lives on.
-	lanePatience = 10 * time.Second
+	laneTimeout = 10 * time.Second
 )
 
 // These end a stream. They are transient, so the parts that are left go on a new one.
@@ -90,9 +90,9 @@ type lane struct {
 	changed  chan struct{} // closed and replaced at every change
 	// owedSince is when the current stream began to owe its next answer, if sent is not zero.
 	owedSince time.Time
-	// patience takes the place of lanePatience if it is longer. It is twice the last wait,
+	// timeout takes the place of laneTimeout if it is longer. It is twice the last wait,
 	// so a large part on a slow path gets through in the end.
-	patience time.Duration
+	timeout time.Duration
 	// roundTrip is how long the last answer took, with its wait behind the parts before it.
 	roundTrip time.Duration
 	// failedInDoubtUntil is the latest inDoubtUntil of the parts that have left with an error.
@@ -242,7 +242,7 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 
 // awaitStall returns once the current stream has owed an answer for too long, or ctx ends.
 func (l *lane) awaitStall(ctx context.Context) {
-	checks := time.NewTicker(lanePatience / 10)
+	checks := time.NewTicker(laneTimeout / 10)
 	defer checks.Stop()
 	for stalled := false; !stalled; {
 		select {
@@ -252,8 +252,8 @@ func (l *lane) awaitStall(ctx context.Context) {
 		}
 		l.mu.Lock()
 		waited := time.Since(l.owedSince)
-		if stalled = l.sent > 0 && waited > max(l.patience, lanePatience); stalled {
-			l.patience = 2 * waited
+		if stalled = l.sent > 0 && waited > max(l.timeout, laneTimeout); stalled {
+			l.timeout = 2 * waited
 		}
 		l.mu.Unlock()
 	}
@@ -345,7 +345,7 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 			l.leaderClock.Hear(answer.Now)
 			l.roundTrip = leader.Now() - l.parts[0].sentAt
 			l.remove(0, answer, nil)
-			l.patience, l.owedSince = 2*time.Since(l.owedSince), time.Now()
+			l.timeout, l.owedSince = 2*time.Since(l.owedSince), time.Now()
 		}
 	})
 	return err
@@ -355,7 +355,7 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 func (l *lane) hearExpiry(trailer metadata.MD) {
 	tooSlow := l.leaderClock.HearRefusal(trailer)
 	if tooSlow {
-		l.change(func() { l.patience = max(l.patience, 2*time.Since(l.owedSince)) })
+		l.change(func() { l.timeout = max(l.timeout, 2*time.Since(l.owedSince)) })
 	}
 }
 

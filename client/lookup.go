@@ -31,7 +31,7 @@ const (
 // lookup is one call of Reader.Lookup. Only the calling goroutine touches it.
 type lookup struct {
 	routes     *routes
-	patience   *patience
+	hedgeDelay *hedgeDelay
 	rows       *Rows
 	turn       int // picks among equally good hosts
 	unanswered int
@@ -69,9 +69,9 @@ type request struct {
 	err    error
 }
 
-func newLookup(view *routes, patience *patience, table Table, ids []uint64) *lookup {
+func newLookup(view *routes, hedgeDelay *hedgeDelay, table Table, ids []uint64) *lookup {
 	return &lookup{
-		routes: view, patience: patience, rows: newRows(table, ids),
+		routes: view, hedgeDelay: hedgeDelay, rows: newRows(table, ids),
 		turn: rand.Int(), unanswered: len(ids), finished: make(chan *request), sources: make([]*request, len(ids)),
 	}
 }
@@ -79,7 +79,7 @@ func newLookup(view *routes, patience *patience, table Table, ids []uint64) *loo
 func (l *lookup) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	slow := time.NewTicker(l.patience.wait(l.heft()))
+	slow := time.NewTicker(l.hedgeDelay.wait(l.heft()))
 	defer slow.Stop()
 
 	all := make([]int, l.unanswered)
@@ -309,7 +309,7 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 	if !r.host().answered.Load() {
 		r.host().answered.Store(true)
 	}
-	l.patience.learn(time.Since(r.sent), l.heft())
+	l.hedgeDelay.learn(time.Since(r.sent), l.heft())
 	if !r.hedged && r.host().avoidUntil.Load() != nil {
 		r.host().avoidUntil.Store(nil)
 	}

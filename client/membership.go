@@ -17,9 +17,9 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
-// replacePatience outlasts the few seconds for which a leader takes a silent node to be up.
+// replaceTimeout outlasts the few seconds for which a leader takes a silent node to be up.
 // Each leader counts them for itself, so giving up sooner could leave only some groups moved.
-const replacePatience = 10 * time.Second
+const replaceTimeout = 10 * time.Second
 
 // Replace moves the seats of an origin node that is gone for good to other origin
 // nodes, preferring successor unless it is empty. It returns once every group has
@@ -49,7 +49,7 @@ func Replace(ctx context.Context, origins []string, dead, successor string, prog
 		if behind < 0 {
 			return nil
 		}
-		if err != nil && time.Since(began) > replacePatience {
+		if err != nil && time.Since(began) > replaceTimeout {
 			return fmt.Errorf("%w; then run the same command again, since a group that has not moved can stand no other fault", err)
 		}
 		select {
@@ -69,7 +69,7 @@ func askOrigins[Response any](
 	ctx context.Context, cluster *freshetv1.DescribeResponse, options []grpc.DialOption,
 	call func(context.Context, *grpc.ClientConn) (*Response, error),
 ) ([]*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, describePatience)
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	answers, refusals := make([]*Response, len(cluster.Origins)), make([]error, len(cluster.Origins))
 	var asking sync.WaitGroup

@@ -94,12 +94,12 @@ func (o *Origin) table(ctx context.Context, name string) (Table, error) {
 	defer stop()
 	var unknown atomic.Pointer[error]
 	_, err := o.describeBy(asking, o.leaders.Addresses(), func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.DescribeResponse, error) {
-		description, err := describePatiently(ctx, node)
+		description, err := describeOnceConfirmed(ctx, node)
 		if err != nil {
 			return nil, err
 		}
 		if _, err = findTable(tablesOf(description), name); err != nil && unknown.CompareAndSwap(nil, &err) {
-			time.AfterFunc(otherNodesPatience, stop)
+			time.AfterFunc(otherNodesTimeout, stop)
 		}
 		return description, err
 	})
@@ -112,12 +112,12 @@ func (o *Origin) table(ctx context.Context, name string) (Table, error) {
 	return Table{}, err
 }
 
-// otherNodesPatience is how long a table that one origin node does not know is still asked of the others.
-const otherNodesPatience = 5 * time.Second
+// otherNodesTimeout is how long a table that one origin node does not know is still asked of the others.
+const otherNodesTimeout = 5 * time.Second
 
 // describe waits for the first answer of any node, and keeps its tables.
 func (o *Origin) describe(ctx context.Context, addresses []string) (*freshetv1.DescribeResponse, error) {
-	return o.describeBy(ctx, addresses, describePatiently)
+	return o.describeBy(ctx, addresses, describeOnceConfirmed)
 }
 
 func (o *Origin) describeBy(ctx context.Context, addresses []string, ask describer) (*freshetv1.DescribeResponse, error) {

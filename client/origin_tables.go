@@ -82,8 +82,8 @@ func (o *Origin) checkRetired(ctx context.Context, table string) error {
 	var inUse []string
 	agreed := 0
 	for _, node := range cluster.Origins {
-		patient, cancel := context.WithTimeout(ctx, describePatience)
-		told, err := describeOrigin(patient, []string{node.Address}, o.options, describePatiently)
+		limited, cancel := context.WithTimeout(ctx, describeTimeout)
+		told, err := describeOrigin(limited, []string{node.Address}, o.options, describeOnceConfirmed)
 		cancel()
 		switch {
 		case err != nil:

@@ -230,7 +230,7 @@ func (o *overrider) act(ctx context.Context, node *freshetv1.Node, overridden, l
 	if len(overridden)+len(led) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, describePatience)
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	connection, err := dial(trust.Origin, node.Address, o.options)
 	if err != nil {
@@ -263,7 +263,7 @@ func (o *overrider) act(ctx context.Context, node *freshetv1.Node, overridden, l
 // listening names the nodes that did not answer in the last round, and whose ports are open.
 // A node opens its port before it reads its log, and answers only afterwards.
 func (o *overrider) listening(ctx context.Context) []string {
-	const patience = 500 * time.Millisecond
+	const timeout = 500 * time.Millisecond
 	names := make([]string, len(o.cluster.Origins))
 	var probing sync.WaitGroup
 	for i, node := range o.cluster.Origins {
@@ -271,13 +271,13 @@ func (o *overrider) listening(ctx context.Context) []string {
 			continue
 		}
 		probing.Go(func() {
-			connection, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", node.Address)
+			connection, err := (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", node.Address)
 			if err != nil {
 				return
 			}
 			defer connection.Close()
 			// A proxy takes connections for a node that is gone too, but then closes them.
-			_ = connection.SetReadDeadline(time.Now().Add(patience))
+			_ = connection.SetReadDeadline(time.Now().Add(timeout))
 			if _, err := connection.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
 				names[i] = node.Name
 			}

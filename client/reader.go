@@ -28,8 +28,8 @@ const (
 // Two copies may differ within the staleness bound, so successive lookups of a
 // row can see its version fall. On any one host it never does.
 type Reader struct {
-	routes   atomic.Pointer[routes]
-	patience patience
+	routes     atomic.Pointer[routes]
+	hedgeDelay hedgeDelay
 
 	doubt   chan struct{} // asks for an early refresh
 	stop    context.CancelFunc
@@ -81,7 +81,7 @@ func (r *Reader) follow(ctx context.Context, d *discovery) {
 		case <-r.doubt:
 		case <-time.After(refreshEvery):
 		}
-		attempt, cancel := context.WithTimeout(ctx, connectPatience)
+		attempt, cancel := context.WithTimeout(ctx, connectTimeout)
 		if view, err := d.refresh(attempt); err == nil {
 			r.routes.Store(view)
 		}
@@ -111,7 +111,7 @@ func (r *Reader) Close() error {
 // A little above the usual 99th percentile is a good choice. While all hosts
 // are slow the Reader waits longer, so as not to add to their load.
 func (r *Reader) SetHedge(after time.Duration) {
-	r.patience.least.Store(int64(max(after, time.Millisecond)))
+	r.hedgeDelay.least.Store(int64(max(after, time.Millisecond)))
 }
 
 // Tables lists the cluster's tables.
@@ -130,7 +130,7 @@ func (r *Reader) Lookup(ctx context.Context, table string, ids []uint64) (*Rows,
 		r.doubtRoutes()
 		return nil, err
 	}
-	l := newLookup(view, &r.patience, known, ids)
+	l := newLookup(view, &r.hedgeDelay, known, ids)
 	err = l.run(ctx)
 	// An overloaded host is no news of the routes, and its relays need no more callers.
 	if slices.ContainsFunc(l.failures, func(err error) bool { return status.Code(err) != codes.ResourceExhausted }) {

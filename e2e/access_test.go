@@ -125,7 +125,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	}
 }
 
-// A client that waited instead would end with the test's patience, and the context's error.
+// A client that waited instead would end with the test's timeout, and the context's error.
 func TestAClientWithTheWrongCredentialsIsToldWithoutWaiting(t *testing.T) {
 	c := start(t, smallest())
 	other := t.TempDir()

@@ -42,7 +42,7 @@ func restore(folder, backup string) error {
 }
 
 func TestDamagedDisksAreRefilledInsideTheRegion(t *testing.T) {
-	// Beside other clusters it needs most of its patience. As the only subtest of a test that is not parallel, it has the machine to itself.
+	// Beside other clusters it needs most of its timeout. As the only subtest of a test that is not parallel, it has the machine to itself.
 	t.Run("alone", damageEachDisk)
 }
 

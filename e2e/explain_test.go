@@ -71,7 +71,7 @@ func TestExplainTellsOfARowThatIsCurrentWaitingOrOutOfReach(t *testing.T) {
 		}
 		c.checkSilence(told, logs)
 		if len(asia.Relays) < 2 || asia.Current || asia.Relays[0].Found || asia.QueuedAt != told.Origin.Node ||
-			asia.DueIn.AsDuration() < 10*time.Minute-patience || asia.DueIn.AsDuration() > 10*time.Minute {
+			asia.DueIn.AsDuration() < 10*time.Minute-testTimeout || asia.DueIn.AsDuration() > 10*time.Minute {
 			return fmt.Errorf("the row is not waiting: %v", told)
 		}
 		return nil

@@ -129,7 +129,7 @@ func TestInitMakesOneClusterHoweverOftenItIsRun(t *testing.T) {
 	for i := range outputs {
 		racing.Go(func() {
 			var err error
-			if outputs[i], err = c.command("init", "--timeout", patience.String()); err != nil {
+			if outputs[i], err = c.command("init", "--timeout", testTimeout.String()); err != nil {
 				t.Error(err)
 			}
 		})

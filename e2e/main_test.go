@@ -25,8 +25,8 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
-// patience only ends a test that would otherwise hang. No test asserts speed.
-const patience = 4 * time.Minute
+// testTimeout only ends a test that would otherwise hang. No test asserts speed.
+const testTimeout = 4 * time.Minute
 
 // coresForACluster sets how many tests run at once, unless -parallel does.
 // Under the race detector, even an idle cluster takes most of a core.
@@ -107,7 +107,7 @@ func start(t *testing.T, plan local.Plan) cluster {
 	if err := dependOnSources(); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	plan.Binary, plan.Folder = cmp.Or(plan.Binary, binary), t.TempDir()
 	running, err := local.Start(plan)
@@ -122,9 +122,9 @@ func start(t *testing.T, plan local.Plan) cluster {
 	return c
 }
 
-// withNewPatience is for a test that has made progress, and whose work may take longer than patience on a slow machine.
-func (c cluster) withNewPatience() cluster {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+// withNewTimeout is for a test that has made progress, and whose work may take longer than testTimeout on a slow machine.
+func (c cluster) withNewTimeout() cluster {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 	c.t.Cleanup(cancel)
 	c.ctx = ctx
 	return c

@@ -79,7 +79,7 @@ func (g guide) freshet(line string) *exec.Cmd {
 // followTheGuide takes the guide's configuration as it is written, and starts the nodes of its first three machines.
 func followTheGuide(t *testing.T) guide {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	network := fmt.Sprintf("127.%d.%d.", 2+rand.IntN(250), rand.IntN(250))
 	g := guide{t: t, ctx: ctx, folder: t.TempDir(), addresses: strings.NewReplacer("10.0.0.", network)}

@@ -17,7 +17,7 @@ import (
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
-// quickToJudge has the shortest patience with a sick node, and a bound that no test reaches.
+// quickToJudge has the shortest timeout for a sick node, and a bound that no test reaches.
 const quickToJudge = "\nstaleness: {target: 10s, bound: 10m}"
 
 // awaitLeading waits until a node leads some number of groups, and every group has a leader.

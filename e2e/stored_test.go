@@ -137,7 +137,7 @@ func (s storedCluster) checkServed(c cluster, node *local.Process) {
 func (s storedCluster) startOnFolders(t *testing.T) cluster {
 	// Another run of these tests may be using the addresses. It holds this socket, as local.FreeAddress does.
 	claim, err := net.ListenPacket("udp", s.Addresses["origin-1"])
-	for deadline := time.Now().Add(patience); err != nil; claim, err = net.ListenPacket("udp", s.Addresses["origin-1"]) {
+	for deadline := time.Now().Add(testTimeout); err != nil; claim, err = net.ListenPacket("udp", s.Addresses["origin-1"]) {
 		if time.Now().After(deadline) {
 			t.Fatal(err)
 		}

@@ -39,7 +39,7 @@ func transcripts(t *testing.T, pattern string, variables ...string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	testscript.RunT(inTurn{t}, testscript.Params{Files: files, Deadline: time.Now().Add(patience), Setup: func(env *testscript.Env) error {
+	testscript.RunT(inTurn{t}, testscript.Params{Files: files, Deadline: time.Now().Add(testTimeout), Setup: func(env *testscript.Env) error {
 		env.Setenv("PATH", filepath.Dir(binary)+string(os.PathListSeparator)+env.Getenv("PATH"))
 		env.Setenv("EXAMPLE", example)
 		env.Vars = append(env.Vars, variables...)

@@ -24,7 +24,7 @@ func (*explainCommand) Help() string {
 }
 
 func (c *explainCommand) Run(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience) // the question may queue on a full link
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // the question may queue on a full link
 	defer cancel()
 	origin, err := c.dialOrigin(ctx)
 	if err != nil {

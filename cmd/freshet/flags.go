@@ -33,8 +33,8 @@ func (f *tlsFlags) AfterApply() (err error) {
 	return nil
 }
 
-// patience is how long a tool waits for an answer that should come at once.
-const patience = 15 * time.Second
+// callTimeout is how long a tool waits for an answer that should come at once.
+const callTimeout = 15 * time.Second
 
 // originFlags are how a tool finds the origin.
 type originFlags struct {
@@ -57,7 +57,7 @@ func (f *originFlags) AfterApply() error {
 }
 
 func (f *originFlags) dialOrigin(ctx context.Context) (*client.Origin, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return client.DialOrigin(ctx, f.Origin, f.dialOption)
 }

@@ -27,7 +27,7 @@ type getCommand struct {
 }
 
 func (c *getCommand) Run(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	rows, err := c.lookUp(ctx)
 	if err != nil {

@@ -13,7 +13,7 @@ type hostsCommand struct {
 }
 
 func (c *hostsCommand) Run(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	hosts, err := client.Hosts(ctx, c.Relay, c.dialOption)
 	if err != nil {

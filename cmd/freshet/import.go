@@ -134,7 +134,7 @@ func (c *importCommand) reportSalvage(outcomes []snapshot.Outcome) error {
 }
 
 func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return client.NewPublisher(ctx, c.Origin, c.Writer, c.dialOption)
 }

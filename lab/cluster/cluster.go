@@ -111,12 +111,12 @@ func (c *Cluster) start() (err error) {
 	return Init(context.Background(), c.Addresses(scenario.Origin, scenario.TrainingSite), c.As.Operator, From(c.Operator))
 }
 
-// initPatience is how long the origin nodes may take to start.
-const initPatience = 2 * time.Minute
+// initTimeout is how long the origin nodes may take to start.
+const initTimeout = 2 * time.Minute
 
 // Init begins the cluster, unless that has been done, or the program under test is from before `freshet init`.
 func Init(ctx context.Context, origins []string, options ...grpc.DialOption) error {
-	ctx, cancel := context.WithTimeout(ctx, initPatience)
+	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
 	if _, err := client.Init(ctx, origins, client.InitOptions{}, options...); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("freshet init: %w", err)

@@ -25,7 +25,7 @@ func (n *Node) get(ctx context.Context, from *network.Machine, config *tls.Confi
 	if err != nil {
 		return nil, err
 	}
-	client := http.Client{Timeout: statusPatience, Transport: &http.Transport{
+	client := http.Client{Timeout: statusTimeout, Transport: &http.Transport{
 		DisableKeepAlives: true,
 		TLSClientConfig:   config,
 		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return from.Dial(ctx, address) },

@@ -14,22 +14,22 @@ import (
 )
 
 const (
-	statusPatience = 3 * time.Second
-	groupSize      = 3
-	pollEvery      = 200 * time.Millisecond
+	statusTimeout = 3 * time.Second
+	groupSize     = 3
+	pollEvery     = 200 * time.Millisecond
 )
 
 // Status asks the origin for the state of the cluster. The lab uses the answer
 // to aim faults and to draw charts, and never to check a promise.
 func (c *Cluster) Status(ctx context.Context) (*freshetv1.StatusResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	return client.Status(ctx, c.Addresses(scenario.Origin, scenario.TrainingSite), From(c.Operator), c.As.Monitor)
 }
 
 // Resume does what `freshet resume` does.
 func (c *Cluster) Resume(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	_, err := client.Resume(ctx, c.Addresses(scenario.Origin, scenario.TrainingSite), From(c.Operator), c.As.Operator)
 	return err

@@ -20,8 +20,8 @@ const (
 	withoutFlush = 2
 )
 
-// releasePatience is how long the kernel may take to let go of a device.
-const releasePatience = time.Minute
+// detachTimeout is how long the kernel may take to let go of a device.
+const detachTimeout = time.Minute
 
 var errNoDevice = errors.New("only a folder on a device of its own can be slowed, or lose power")
 
@@ -121,7 +121,7 @@ func (d *device) close() error {
 // whileBusy repeats a call for as long as a device is busy. A child that is being
 // started holds all of this process's descriptors for a moment, and with them its mounts.
 func whileBusy(call func() error) error {
-	deadline := time.Now().Add(releasePatience)
+	deadline := time.Now().Add(detachTimeout)
 	for {
 		err := call()
 		if !errors.Is(err, unix.EBUSY) || time.Now().After(deadline) {

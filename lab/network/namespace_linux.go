@@ -106,8 +106,8 @@ func (n *namespace) join(name string, peer *namespace, peerName string) (near, f
 // awaitCarrier returns once a device can send. The end of a cable that was raised first has no carrier
 // until the other is, and the kernel notices that change in the background. Until then it drops every packet.
 func (n *namespace) awaitCarrier(name string) error {
-	const patience = time.Minute
-	for began := time.Now(); time.Since(began) < patience; time.Sleep(time.Millisecond) {
+	const timeout = time.Minute
+	for began := time.Now(); time.Since(began) < timeout; time.Sleep(time.Millisecond) {
 		device, err := n.LinkByName(name)
 		if err != nil {
 			return fmt.Errorf("wait for device %s: %w", name, err)
@@ -116,7 +116,7 @@ func (n *namespace) awaitCarrier(name string) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("device %s has no carrier after %v", name, patience)
+	return fmt.Errorf("device %s has no carrier after %v", name, timeout)
 }
 
 func (n *namespace) raise(name string) (netlink.Link, error) {

@@ -42,15 +42,15 @@ func twoSites(t testing.TB) (network Network, west, east *Machine) {
 	return network, west, east
 }
 
-func echo(from, to *Machine, size int, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+func echo(from, to *Machine, size int, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	connection, err := from.Dial(ctx, to.Address)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	_ = connection.SetDeadline(time.Now().Add(patience))
+	_ = connection.SetDeadline(time.Now().Add(timeout))
 	go func() { _, _ = connection.Write(make([]byte, size)) }()
 	_, err = io.ReadFull(connection, make([]byte, size))
 	return err

@@ -18,7 +18,7 @@ import (
 
 const (
 	restartDelay = time.Second
-	stopPatience = 30 * time.Second
+	stopTimeout  = 30 * time.Second
 	blockBytes   = 512 // the unit of getrusage(2)
 )
 
@@ -125,10 +125,10 @@ func (p *Process) Stop() error {
 	select {
 	case <-r.ended:
 		return nil
-	case <-time.After(stopPatience):
+	case <-time.After(stopTimeout):
 		_ = r.command.Process.Signal(syscall.SIGQUIT) // leaves a Go program's stacks in the log
 		<-r.ended
-		return fmt.Errorf("still running %v after SIGTERM: see %s", stopPatience, p.LogPath)
+		return fmt.Errorf("still running %v after SIGTERM: see %s", stopTimeout, p.LogPath)
 	}
 }
 

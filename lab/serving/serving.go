@@ -55,8 +55,8 @@ type Command struct {
 const (
 	lookupRows  = 100
 	publishRows = 1000
-	// patience is how long a server gets to start or to catch up.
-	patience = 5 * time.Minute
+	// waitTimeout is how long a server gets to start or to catch up.
+	waitTimeout = 5 * time.Minute
 )
 
 // bench is one run.
@@ -176,7 +176,7 @@ func (b *bench) load(ctx context.Context) (err error) {
 	for _, spare := range b.spares() {
 		spare.Kill()
 	}
-	dialling, cancel := context.WithTimeout(ctx, patience)
+	dialling, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	b.publisher, err = traffic.DialPublisher(dialling, b.cluster.Addresses(scenario.Origin, scenario.TrainingSite), "serving", b.cluster.As.Trainer)
 	if err != nil {
@@ -280,7 +280,7 @@ func (b *bench) rest(ctx context.Context) error {
 // await repeats a test until it passes.
 func await(ctx context.Context, test func() error) error {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if err := test(); err == nil || ctx.Err() != nil || time.Since(began) > patience {
+		if err := test(); err == nil || ctx.Err() != nil || time.Since(began) > waitTimeout {
 			return err
 		}
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/larkfeed/freshet/lab/traffic"
 )
 
-// startPatience is the real time that the system gets for what should take a moment.
-const startPatience = 2 * time.Minute
+// startTimeout is the real time that the system gets for what should take a moment.
+const startTimeout = 2 * time.Minute
 
 func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error {
 	program, err := s.program(ctx)
@@ -146,7 +146,7 @@ func (s *stage) connectHost(ctx context.Context, node *cluster.Node) error {
 
 // dial gives a client some time to connect, and has it closed at the end.
 func dial[Client io.Closer](ctx context.Context, s *stage, connect func(context.Context) (Client, error)) (Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, startPatience)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	client, err := connect(ctx)
 	if err != nil {

@@ -43,7 +43,7 @@ func (s *stage) throttle(ctx context.Context) error {
 		if err := s.cluster.SetBudgets(s.Budgets(s.Links(), 1)); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, startPatience)
+		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
 		if err := s.cluster.AwaitBudgets(ctx, s.Budgets(s.Links(), 1)); err != nil {
 			return fmt.Errorf("lower the budgets: %w", err)
@@ -89,10 +89,10 @@ func (s *stage) changeBudget(ctx context.Context, links []network.Link, from, to
 	if err := s.cluster.SetBudgets(budgets); err != nil {
 		return err
 	}
-	patience, cancel := context.WithTimeout(ctx, startPatience)
+	limited, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := s.cluster.AwaitBudgets(patience, budgets); err != nil {
-		s.violate(tally.Budget, "a new budget was not in force after %v: %v", startPatience, err)
+	if err := s.cluster.AwaitBudgets(limited, budgets); err != nil {
+		s.violate(tally.Budget, "a new budget was not in force after %v: %v", startTimeout, err)
 		return nil
 	}
 	if to < from {

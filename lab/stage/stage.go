@@ -189,7 +189,7 @@ func (s *stage) load(ctx context.Context) error {
 	if err := s.traffic.Load(ctx); err != nil {
 		return fmt.Errorf("load the model: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, startPatience+20*time.Since(began))
+	ctx, cancel := context.WithTimeout(ctx, startTimeout+20*time.Since(began))
 	defer cancel()
 	if err := s.traffic.AwaitHosts(ctx); err != nil {
 		return fmt.Errorf("the hosts did not all get the model (see %s): %w", s.logs(), err)

@@ -119,7 +119,7 @@ func (d *director) awaitRecovery(ctx context.Context, node *cluster.Node) {
 
 func (d *director) choose(ctx context.Context, patterns scenario.Patterns) ([]*cluster.Node, error) {
 	if slices.Contains(patterns, scenario.Leader) {
-		ctx, cancel := context.WithTimeout(ctx, startPatience)
+		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
 		leader, err := d.cluster.Leader(ctx)
 		if err != nil {

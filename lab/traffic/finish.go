@@ -19,9 +19,9 @@ const (
 	parallelAudits = 12
 	// auditRows is how many rows are drawn to see whether a full audit is worth it.
 	auditRows = 200
-	// auditPause and originPatience are real times.
-	auditPause     = 250 * time.Millisecond
-	originPatience = 30 * time.Second
+	// auditPause and originTimeout are real times.
+	auditPause    = 250 * time.Millisecond
+	originTimeout = 30 * time.Second
 )
 
 // AwaitHosts waits until every host holds the loaded model, bit for bit.
@@ -79,7 +79,7 @@ func (t *Traffic) auditOrigin(ctx context.Context, origin Reader) {
 }
 
 func (t *Traffic) auditOriginRows(ctx context.Context, origin Reader, rows []int) error {
-	for began := time.Now(); time.Since(began) < originPatience && ctx.Err() == nil; sleep(ctx, auditPause) {
+	for began := time.Now(); time.Since(began) < originTimeout && ctx.Err() == nil; sleep(ctx, auditPause) {
 		answers := t.ask(ctx, origin, rows, publishTimeout)
 		if slices.ContainsFunc(answers, func(a Answer) bool { return a.Failed }) {
 			continue
@@ -92,7 +92,7 @@ func (t *Traffic) auditOriginRows(ctx context.Context, origin Reader, rows []int
 		t.update(func(r *tally.Result) { r.RowsChecked += int64(len(rows)) })
 		return nil
 	}
-	return fmt.Errorf("the origin did not return %s in %v", t.describe(rows[0]), originPatience)
+	return fmt.Errorf("the origin did not return %s in %v", t.describe(rows[0]), originTimeout)
 }
 
 // converge audits each host until it passes, or until it fails an audit that

@@ -278,8 +278,8 @@ func (o *outbox) drain(ctx context.Context) error {
 			return nil
 		case acknowledged > seen:
 			seen, progress = acknowledged, time.Now()
-		case time.Since(progress) > publishPatience:
-			return fmt.Errorf("nothing was acknowledged for %v: %w", publishPatience, failure)
+		case time.Since(progress) > outageTimeout:
+			return fmt.Errorf("nothing was acknowledged for %v: %w", outageTimeout, failure)
 		}
 	}
 	return ctx.Err()

@@ -11,9 +11,9 @@ import (
 // loadRows is how many rows the first load hands over before it waits for them.
 const loadRows = 1 << 16
 
-// publishPatience is for how much real time the origin may acknowledge nothing
+// outageTimeout is for how much real time the origin may acknowledge nothing
 // while no fault is being played, before the lab gives up on it.
-const publishPatience = time.Minute
+const outageTimeout = time.Minute
 
 // Load connects the trainer and publishes the model, as fast as it is taken.
 func (t *Traffic) Load(ctx context.Context) error {

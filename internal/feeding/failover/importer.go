@@ -67,9 +67,9 @@ type Action struct {
 
 // Importer is the state of one relay's choice, for one partition.
 type Importer struct {
-	patience time.Duration
-	state    State
-	entered  time.Duration
+	symptomTimeout time.Duration
+	state          State
+	entered        time.Duration
 
 	// unfedSince is when a claim was first made, or last had a session that lasted.
 	unfedSince time.Duration
@@ -88,10 +88,10 @@ type Importer struct {
 
 // NewImporter returns the choice of a relay that does not import yet.
 func NewImporter(now, target time.Duration) *Importer {
-	patience := health.Patience(target)
+	symptomTimeout := health.SymptomTimeout(target)
 	return &Importer{
-		patience: patience, entered: now, heardOrigin: now, allWell: now,
-		betweenDisplaces: health.Backoff{First: 3 * patience, Longest: 24 * patience},
+		symptomTimeout: symptomTimeout, entered: now, heardOrigin: now, allWell: now,
+		betweenDisplaces: health.Backoff{First: 3 * symptomTimeout, Longest: 24 * symptomTimeout},
 		unansweredSince:  map[string]time.Duration{},
 	}
 }
@@ -175,7 +175,7 @@ func (i *Importer) next(now time.Duration, s situation) State {
 		return Waiting
 	case s.Accepted:
 		return Importing
-	case now-i.unfedSince >= i.patience || i.state == Refused:
+	case now-i.unfedSince >= i.symptomTimeout || i.state == Refused:
 		return Refused
 	}
 	return Claiming
@@ -240,7 +240,7 @@ func (i *Importer) waitForSick(view View) time.Duration {
 	if view.Restored {
 		return Handover
 	}
-	return 10 * i.patience
+	return 10 * i.symptomTimeout
 }
 
 func (i *Importer) noteAnswers(now time.Duration, view View) {
@@ -260,5 +260,5 @@ func (i *Importer) noteAnswers(now time.Duration, view View) {
 // refuses reports whether a sibling will not feed this relay, as when the two have followed different histories.
 func (i *Importer) refuses(now time.Duration, sibling Relay) bool {
 	since, unanswered := i.unansweredSince[sibling.Name]
-	return unanswered && now-since >= i.patience
+	return unanswered && now-since >= i.symptomTimeout
 }

@@ -79,23 +79,23 @@ func (j *Judge) mustLast(now time.Duration, r *record, evidence Evidence) time.D
 		return j.trialLength()
 	case evidence.Cause == SlowToSend && !witness.connection.Report.SendsWell:
 		// The witness may only have less to send. A budget can be more than any machine could fill.
-		return 6 * j.patience
+		return 6 * j.symptomTimeout
 	case evidence.Cause == Paused && witness.slowdown() > 0:
 		// On busy cores, one process can be unlucky for seconds on end.
-		return 6 * j.patience
+		return 6 * j.symptomTimeout
 	case j.heldUpByOverload(now, r, witness):
-		return 6 * j.patience
+		return 6 * j.symptomTimeout
 	case j.shaky(now, witness):
-		return 3 * j.patience
+		return 3 * j.symptomTimeout
 	case evidence.Cause == CutFromRegion && evenlyCut(r.connection, witness.connection) && !r.connection.Report.About(witness.name).NoHosts:
 		// Hosts may notice a fault later than the relays do, and their word counts for more than a name.
-		return j.patience
+		return j.symptomTimeout
 	case evidence.Cause == CutFromRegion && !evidence.Total:
 		// Rows are only slow, as in a burst of writes, which the witness's own rows may show a little later.
-		return 2 * j.patience
+		return 2 * j.symptomTimeout
 	case evidence.Cause != CutFromRegion:
 		// Siblings that share a trouble may not notice it at the same moment.
-		return j.patience
+		return j.symptomTimeout
 	}
 	return window
 }
@@ -109,7 +109,7 @@ func (j *Judge) shaky(now time.Duration, witness *record) bool {
 // settled reports whether two relays' complaints about each other can be believed. After
 // one has been dead, or cut off from everything, those take a while to be withdrawn.
 func (j *Judge) settled(now time.Duration, a, b *record) bool {
-	return now-max(a.lastSilent, b.lastSilent) >= 2*longestDelay+2*j.patience
+	return now-max(a.lastSilent, b.lastSilent) >= 2*longestDelay+2*j.symptomTimeout
 }
 
 // mayAccuse keeps two relays that cannot talk from taking turns. The one that lost has been stale ever since, so
@@ -124,7 +124,7 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 		return Evidence{}, false
 	}
 	for _, witness := range j.siblings(r) {
-		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.patience {
+		if j.shaky(now, witness) && min(now-r.lastSound, now-witness.lastAiling) < 2*j.symptomTimeout {
 			continue
 		}
 		// On a link that is a little too slow, TCP can starve one connection for seconds while another does well.
@@ -133,7 +133,7 @@ func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
 		aloneShortOfCPU := r.slowdown().FarExceeds(witness.slowdown())
 		congested := now-witness.lastLoss < j.firstBackoff() && !aloneShortOfCPU
 		// A lack of CPU does not explain lost packets.
-		overloaded := r.slowdown().SharedWith(witness.slowdown()) && now-r.lastHeavyLoss > j.patience
+		overloaded := r.slowdown().SharedWith(witness.slowdown()) && now-r.lastHeavyLoss > j.symptomTimeout
 		if (congested || overloaded) && !r.starved.Lasts() {
 			continue
 		}

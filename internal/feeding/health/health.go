@@ -19,9 +19,9 @@ package health
 
 import "time"
 
-// Patience returns how long a symptom must last before anyone acts on it: 20 seconds at the default
+// SymptomTimeout returns how long a symptom must last before anyone acts on it: 20 seconds at the default
 // staleness target. However short the target, it outlasts a retransmission or a busy scheduler.
-func Patience(target time.Duration) time.Duration {
+func SymptomTimeout(target time.Duration) time.Duration {
 	return min(max(target/30, 2*time.Second), 20*time.Second)
 }
 

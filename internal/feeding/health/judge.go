@@ -41,9 +41,9 @@ const noticeable = 0.25
 
 // Judge is a sender's view of the relays of other sites. It is not safe for concurrent use.
 type Judge struct {
-	target, patience time.Duration
-	log              *slog.Logger
-	relays           map[string]*record
+	target, symptomTimeout time.Duration
+	log                    *slog.Logger
+	relays                 map[string]*record
 	// Nobody is found sick before excusedUntil.
 	excusedUntil time.Duration
 	// stepped is the time of the last Step, or zero.
@@ -103,16 +103,16 @@ type record struct {
 
 // NewJudge returns a judge that takes every relay to be healthy.
 func NewJudge(target time.Duration, log *slog.Logger) *Judge {
-	return &Judge{target: target, patience: Patience(target), log: log, relays: map[string]*record{}}
+	return &Judge{target: target, symptomTimeout: SymptomTimeout(target), log: log, relays: map[string]*record{}}
 }
 
 // firstBackoff is 2 minutes at the default target.
-func (j *Judge) firstBackoff() time.Duration { return max(j.target/5, 3*j.patience) }
+func (j *Judge) firstBackoff() time.Duration { return max(j.target/5, 3*j.symptomTimeout) }
 
 func (j *Judge) trialLength() time.Duration { return 5 * j.firstBackoff() }
 
 // probeLength leaves time for a meter to settle, and for its reading to last.
-func (j *Judge) probeLength() time.Duration { return 3*window + j.patience }
+func (j *Judge) probeLength() time.Duration { return 3*window + j.symptomTimeout }
 
 // Excuse has nobody found sick until some time, because connections are known to be disturbed.
 func (j *Judge) Excuse(until time.Duration) { j.excusedUntil = max(j.excusedUntil, until) }
@@ -120,7 +120,7 @@ func (j *Judge) Excuse(until time.Duration) { j.excusedUntil = max(j.excusedUnti
 // Step takes the node's connections to the relays of other sites, and moves each relay to its next state. Call it several times a second.
 func (j *Judge) Step(now time.Duration, connections []Peer) {
 	if j.stepped != 0 && now-j.stepped > longestObservation {
-		j.Excuse(now + 2*j.patience) // a sender that was held up itself is a poor judge
+		j.Excuse(now + 2*j.symptomTimeout) // a sender that was held up itself is a poor judge
 	}
 	j.stepped = now
 	for _, connection := range connections {
@@ -148,8 +148,8 @@ func (j *Judge) newRecord(now time.Duration, connection Peer) *record {
 		lastSilent: now, lastSound: now, lastAiling: now - first, lastLoss: now - first,
 		lastHeavyLoss: now - first, lastUnsteady: now - j.trialLength(),
 
-		failing:  NewSymptom(j.patience),
-		starved:  NewSymptom(6 * j.patience),
+		failing:  NewSymptom(j.symptomTimeout),
+		starved:  NewSymptom(6 * j.symptomTimeout),
 		carrying: NewSymptom(window),
 		accused:  NewSymptom(window),
 

@@ -11,8 +11,8 @@ import (
 // It blames nobody, since either end of a connection may be at fault. The [Judge] settles
 // that, by comparing the complaints of two relays.
 type Neighbourhood struct {
-	patience time.Duration
-	relays   map[string]*neighbour
+	symptomTimeout time.Duration
+	relays         map[string]*neighbour
 	// slowdown is the node's own, if it is a relay.
 	slowdown Slowdown
 }
@@ -32,7 +32,7 @@ type neighbour struct {
 
 // NewNeighbourhood returns a view with no complaints.
 func NewNeighbourhood(target time.Duration) *Neighbourhood {
-	return &Neighbourhood{patience: Patience(target), relays: map[string]*neighbour{}}
+	return &Neighbourhood{symptomTimeout: SymptomTimeout(target), relays: map[string]*neighbour{}}
 }
 
 // SetSlowdown says how short of CPU the node itself is.
@@ -53,8 +53,8 @@ func (n *Neighbourhood) Observe(now time.Duration, names []string, connections [
 }
 
 func (n *Neighbourhood) newNeighbour(connection *Peer) *neighbour {
-	// A stall has taken a while to show, so it needs less patience.
-	relay := &neighbour{unreachable: NewSymptom(n.patience / 2), slow: NewSymptom(n.patience), bypassed: NewSymptom(3 * n.patience)}
+	// A stall has taken a while to show, so it gets a shorter timeout.
+	relay := &neighbour{unreachable: NewSymptom(n.symptomTimeout / 2), slow: NewSymptom(n.symptomTimeout), bypassed: NewSymptom(3 * n.symptomTimeout)}
 	if connection != nil {
 		relay.incarnation = connection.Incarnation
 	}

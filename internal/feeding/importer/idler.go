@@ -49,7 +49,7 @@ func (c *relayCopy) watchForIdler(now time.Duration, peers []*replica.Peer, curr
 	if name != c.idlers.asked {
 		c.idlers.asked, c.idlers.askedSince = name, now
 	}
-	idle := min(sender.Idle(now, c.idlers.askedSince), c.roughAge(now)) > route.Patience(target)
+	idle := min(sender.Idle(now, c.idlers.askedSince), c.roughAge(now)) > route.SlowPathTimeout(target)
 	endless := min(comparedFor, c.roughAge(now)) > max(target, leastComparison)
 	if !c.hears || !idle && !endless {
 		return

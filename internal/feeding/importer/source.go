@@ -132,7 +132,7 @@ type leaving struct {
 // awaitsLayer reports whether a move away from a source that works must wait for the rest of a dense layer.
 //
 // The frontier stands still while a large layer crosses, so the source looks slow, and so will the next. Each
-// move would throw away the part that has come, and no layer that outlasts the route's patience would ever arrive.
+// move would throw away the part that has come, and no layer that outlasts the route's timeout would ever arrive.
 func (c *relayCopy) awaitsLayer(now time.Duration, current *replica.Inbound, wouldLeave bool) bool {
 	if !wouldLeave {
 		c.leaving = leaving{}

@@ -44,7 +44,7 @@ type findings struct {
 func (h *checkups) init(options Options) {
 	h.judge = health.NewJudge(options.Target, options.Log)
 	h.neighbourhood = health.NewNeighbourhood(options.Target)
-	h.sendsSlowly = health.NewSymptom(health.Patience(options.Target))
+	h.sendsSlowly = health.NewSymptom(health.SymptomTimeout(options.Target))
 	h.relays = map[string]bool{}
 	h.process.Store(&health.Process{})
 	h.findings.Store(&findings{report: &health.Report{}})
@@ -146,7 +146,7 @@ func (c *Copy) tickHealth(now time.Duration) {
 			in.Peer.catchingUp = true
 		}
 		if in.Receiver.State() != feed.Opening {
-			in.Peer.believedUntil = now + health.Patience(c.Options.Target)
+			in.Peer.believedUntil = now + health.SymptomTimeout(c.Options.Target)
 		}
 	}
 	for _, out := range c.Outbound {
@@ -172,10 +172,10 @@ func (n *Node) checkUp(now time.Duration, peers []*Peer) {
 
 	all := n.readConnections(now, peers)
 	if h.budgetLowered.Swap(false) {
-		h.judge.Excuse(now + budget.Window + 2*health.Patience(n.options.Target))
+		h.judge.Excuse(now + budget.Window + 2*health.SymptomTimeout(n.options.Target))
 	}
 	if h.sick.Load() || slices.Contains(h.findings.Load().suspected, self) {
-		h.judge.Excuse(now + health.Patience(n.options.Target)) // a sick sender sees its own faults in whichever relay it feeds
+		h.judge.Excuse(now + health.SymptomTimeout(n.options.Target)) // a sick sender sees its own faults in whichever relay it feeds
 	}
 	h.judge.Step(now, all.remoteRelays)
 	process := *h.process.Load()

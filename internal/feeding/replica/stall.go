@@ -16,17 +16,17 @@ import (
 //   - The sender ends one whose receiver is behind, if turn after turn it finds nothing to send.
 
 const (
-	// leastPatience is well above the silence that ends a connection.
-	leastPatience = 10 * time.Second
-	// maxDoublings limits how much more patient a receiver becomes.
+	// minStallTimeout is well above the silence that ends a connection.
+	minStallTimeout = 10 * time.Second
+	// maxDoublings limits how far a receiver's timeout grows.
 	maxDoublings = 4
 	// answerFrames is how many of a receiver's messages an answer may have to wait for, on a thin way back.
 	answerFrames = 8
 )
 
-// patience is how long a session may stand still. On a full link the frontier is a target old already,
+// stallTimeout is how long a session may stand still. On a full link the frontier is a target old already,
 // and the default bound is half a target more. So this leaves a new session time to catch up.
-func (c *Copy) patience() time.Duration { return max(c.Options.Target/4, leastPatience) }
+func (c *Copy) stallTimeout() time.Duration { return max(c.Options.Target/4, minStallTimeout) }
 
 // endSilentSessions is the receiver's part. Its policy subscribes again.
 //
@@ -44,7 +44,7 @@ func (c *Copy) endSilentSessions(now time.Duration) {
 		// A connection that is silent as a whole is its driver's to end.
 		silence := now - in.Peer.Silence(now) - in.heardAt
 		// The sender may be waiting for our answer, which may be waiting for our budget.
-		if silence > c.patience()<<min(c.stalls[in.Peer], maxDoublings)+answerFrames*in.Peer.MessageWait(now) {
+		if silence > c.stallTimeout()<<min(c.stalls[in.Peer], maxDoublings)+answerFrames*in.Peer.MessageWait(now) {
 			c.Log.Warn("beginning a feed again, since it has sent nothing", "from", in.Peer.Remote.Name, "for", silence.Round(time.Second))
 			c.stalls[in.Peer]++
 			in.Unsubscribe()
@@ -85,7 +85,7 @@ func (out *Outbound) endIfStuck(now time.Duration, sent []*wire.Message) bool {
 	if !stands || c.Options.Policy == priority.TopK || out.Sender.Forwarding() || out.Sender.Walking() || out.Sender.HasLayer() && !owesRows {
 		out.movedAt = now
 	}
-	if now-out.movedAt <= c.patience() {
+	if now-out.movedAt <= c.stallTimeout() {
 		return false
 	}
 	c.Log.Warn("ending a feed, since it finds nothing to send to a receiver that is behind", "to", out.Peer.Remote.Name)

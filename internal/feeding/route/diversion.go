@@ -6,11 +6,11 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
 )
 
-// leastPatience is how long timeouts and elections can make a sound link look slow, however short the target.
-const leastPatience = 6 * time.Second
+// minSlowPathTimeout is how long timeouts and elections can make a sound link look slow, however short the target.
+const minSlowPathTimeout = 6 * time.Second
 
-// Patience is how long a path must look slow before it is left. A move costs the sender's bases and read rates.
-func Patience(target time.Duration) time.Duration { return max(target/10, leastPatience) }
+// SlowPathTimeout is how long a path must look slow before it is left. A move costs the sender's bases and read rates.
+func SlowPathTimeout(target time.Duration) time.Duration { return max(target/10, minSlowPathTimeout) }
 
 // DiversionTime is how long a partition stays away from its planned link.
 // That link is then tried again, since only load shows whether it is still slow.
@@ -61,8 +61,8 @@ func (d *Diversion) Congested(now time.Duration) bool { return now < d.congested
 func (d *Diversion) Step(now, target time.Duration, seen Import) (due bool) {
 	d.watchAge(now, target, seen)
 	if seen.Congested {
-		// This bridges the gaps in a noisy reading, but one short stall is over before patience runs out.
-		d.congestedUntil = now + leastPatience/2
+		// This bridges the gaps in a noisy reading, but one short stall is over before the timeout.
+		d.congestedUntil = now + minSlowPathTimeout/2
 	}
 	// A move would begin the comparison again, so one that took longer than a diversion would never end.
 	if seen.Comparing {
@@ -72,7 +72,7 @@ func (d *Diversion) Step(now, target time.Duration, seen Import) (due bool) {
 		d.End()
 	}
 	advised := seen.Advised && !seen.Comparing
-	return d.advised.Follow(now, advised, Patience(target)) && advised
+	return d.advised.Follow(now, advised, SlowPathTimeout(target)) && advised
 }
 
 func (d *Diversion) watchAge(now, target time.Duration, seen Import) {
@@ -82,7 +82,7 @@ func (d *Diversion) watchAge(now, target time.Duration, seen Import) {
 		d.stalling = false
 	}
 	elapsed := now - d.lastAgeAt
-	if elapsed < Patience(target) {
+	if elapsed < SlowPathTimeout(target) {
 		return
 	}
 	// A sender that is new, or back after a cut, begins with a backlog that is all due at once.

@@ -18,7 +18,7 @@ func TestOneShortStallIsNoCongestion(t *testing.T) {
 			due := d.Step(now, testTarget, Import{Sender: "a", Congested: now < stall, Advised: d.Congested(now)})
 			moved = moved || due
 		}
-		if want := stall > Patience(testTarget); moved != want {
+		if want := stall > SlowPathTimeout(testTarget); moved != want {
 			t.Errorf("after a stall of %v, moved is %t", stall, moved)
 		}
 	}

@@ -24,11 +24,11 @@ func (c *chooser) slowEntry() bool {
 func (c *chooser) newEntry() string {
 	// Without an egress budget each link has its own, which the slow one may still be using well.
 	// Single moves to links that have room come first there.
-	patience := c.Target / 4
+	timeout := c.Target / 4
 	if c.Egress == 0 {
-		patience = c.Target / 2
+		timeout = c.Target / 2
 	}
-	if !c.slowEntry() || c.Age <= patience {
+	if !c.slowEntry() || c.Age <= timeout {
 		return ""
 	}
 	sound := func(o Offer) bool { return o.Site != c.Source && !o.Congested && !o.Flapping }
@@ -37,7 +37,7 @@ func (c *chooser) newEntry() string {
 	}
 	// A later stand-in leaves each earlier one the time to move, and to be seen to have.
 	earlier := slices.DeleteFunc(slices.Clone(c.rank[:slices.Index(c.rank, c.self)]), func(r int) bool { return c.Regions[r].Name == c.Source })
-	isTurn := c.Age > patience+time.Duration(len(earlier))*c.Target/4
+	isTurn := c.Age > timeout+time.Duration(len(earlier))*c.Target/4
 	if isTurn && slices.ContainsFunc(c.Offers, func(o Offer) bool { return o.Site == c.Origin && sound(o) }) {
 		return c.Origin
 	}

@@ -64,13 +64,13 @@ func TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped(t *testing.T) 
 	time.Sleep(budget.Window + 2*time.Second) // what the connection sent while it was aged is charged at once, and must pass
 
 	// getsTurn reports whether a new connection on the link would be let out.
-	getsTurn := func(patience time.Duration) bool {
+	getsTurn := func(timeout time.Duration) bool {
 		permit := must(throttle.open("eu"))
 		defer permit.close()
 		select {
 		case <-permit.ask(1):
 			return true
-		case <-time.After(patience):
+		case <-time.After(timeout):
 			return false
 		}
 	}

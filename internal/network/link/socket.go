@@ -199,8 +199,8 @@ func (s *socket) read(p []byte) (int, error) {
 
 // Write sends p, in as many turns as that takes. It is for handshakes, and gives up if a turn takes longer than a silence.
 func (s *socket) Write(p []byte) (int, error) {
-	patience := time.AfterFunc(silence, func() { s.fail(errors.New("the budget had no room for a hello")) })
-	defer patience.Stop()
+	timeout := time.AfterFunc(silence, func() { s.fail(errors.New("the budget had no room for a hello")) })
+	defer timeout.Stop()
 	s.outbox.Write(p)
 	for s.outbox.Len() > 0 {
 		turn, err := s.awaitTurn(idle)
@@ -212,7 +212,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		patience.Reset(silence)
+		timeout.Reset(silence)
 	}
 	return len(p), nil
 }

@@ -96,8 +96,8 @@ func TestANodeThatChargesItsRefusalsStopsAnsweringTooUnlessTheAddressIsANodes(t 
 		ctx, stop := context.WithCancel(t.Context())
 		served := make(chan error)
 		go func() { served <- p.Serve(ctx) }()
-		try := func(patience time.Duration) error {
-			conn, err := net.DialTimeout("tcp", p.Address(), patience)
+		try := func(timeout time.Duration) error {
+			conn, err := net.DialTimeout("tcp", p.Address(), timeout)
 			if err != nil {
 				return err
 			}

@@ -129,7 +129,7 @@ func connectionOf(served net.Conn) *connection {
 		return connectionOf(served.NetConn())
 	case *corked:
 		return connectionOf(served.Conn)
-	case impatient:
+	case deadlineConn:
 		return connectionOf(served.Conn)
 	}
 	return served.(*connection)

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// refusalPatience is how long a refusal may take to be said, and then to reach its caller.
-	refusalPatience = time.Second
+	// refusalTimeout is how long a refusal may take to be said, and then to reach its caller.
+	refusalTimeout = time.Second
 	// refusalBytes bounds what it takes on the wire, beyond opening and closing the connection.
 	refusalBytes = 400
 )
@@ -63,8 +63,8 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 		return errors.Join(reason, conn.SetLinger(0))
 	}
 	// A socket that lingers would go on retransmitting. Whatever fails here, the caller is reset.
-	if errors.Join(conn.SetLinger(0), conn.SetDeadline(time.Now().Add(refusalPatience))) == nil && say(conn, first) == nil {
-		time.Sleep(refusalPatience) // a reset now could overtake the refusal
+	if errors.Join(conn.SetLinger(0), conn.SetDeadline(time.Now().Add(refusalTimeout))) == nil && say(conn, first) == nil {
+		time.Sleep(refusalTimeout) // a reset now could overtake the refusal
 	}
 	return reason
 }

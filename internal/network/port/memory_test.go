@@ -185,13 +185,13 @@ func TestAllThatIsHeldForACallerIsBounded(t *testing.T) {
 			for range attack.times {
 				attack.step(h)
 			}
-			for began := time.Now(); p.Trouble() == nil && liveBytes()-before < 10*smallLimit && time.Since(began) < patience; {
+			for began := time.Now(); p.Trouble() == nil && liveBytes()-before < 10*smallLimit && time.Since(began) < openingTimeout; {
 				time.Sleep(10 * time.Millisecond)
 			}
 			time.Sleep(300 * time.Millisecond)
-			// What was evicted takes a moment to go. What was not stays for the port's stallPatience, which is longer than this.
+			// What was evicted takes a moment to go. What was not stays for the port's stallTimeout, which is longer than this.
 			for began := time.Now(); liveBytes()-before > 4*smallLimit; time.Sleep(100 * time.Millisecond) {
-				if time.Since(began) > stallPatience/2 {
+				if time.Since(began) > stallTimeout/2 {
 					t.Fatalf("the port holds %d MB", (liveBytes()-before)/1e6)
 				}
 			}
@@ -258,11 +258,11 @@ func TestAStrangerGetsAFewKilobytesAndAFewSeconds(t *testing.T) {
 		sent     string
 		within   time.Duration
 	}{
-		"idle":              {false, http2.ClientPreface + settings, 3 * patience},
-		"idle under TLS":    {true, http2.ClientPreface + settings, 3 * patience},
-		"many frames":       {false, http2.ClientPreface + strings.Repeat(settings, 3000), patience - time.Second},
-		"a large handshake": {false, strings.Repeat(string(handshake), 12), patience - time.Second},
-		"a body that drips": {false, "GET /readyz HTTP/1.1\r\nHost: a\r\nContent-Length: 100\r\n\r\n", 3 * patience},
+		"idle":              {false, http2.ClientPreface + settings, 3 * openingTimeout},
+		"idle under TLS":    {true, http2.ClientPreface + settings, 3 * openingTimeout},
+		"many frames":       {false, http2.ClientPreface + strings.Repeat(settings, 3000), openingTimeout - time.Second},
+		"a large handshake": {false, strings.Repeat(string(handshake), 12), openingTimeout - time.Second},
+		"a body that drips": {false, "GET /readyz HTTP/1.1\r\nHost: a\r\nContent-Length: 100\r\n\r\n", 3 * openingTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

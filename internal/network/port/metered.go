@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A caller without a certificate can make no call. It gets enough to learn why: so many bytes and calls, for the port's patience.
+	// A caller without a certificate can make no call. It gets enough to learn why: so many bytes and calls, for the port's openingTimeout.
 	strangerBytes = 16 << 10
 	strangerCalls = 64
 	// lastWords is how long its refusals then have to leave, before the connection is closed.
@@ -69,7 +69,7 @@ func (p *Port) meter(served net.Conn, stranger bool) *metered {
 	}
 	if stranger {
 		m.reader = io.LimitReader(served, strangerBytes)
-		m.expiry = time.AfterFunc(patience, func() { _ = served.Close() })
+		m.expiry = time.AfterFunc(openingTimeout, func() { _ = served.Close() })
 	} else {
 		m.reader = bufio.NewReaderSize(served, readBuffer)
 	}

@@ -44,8 +44,8 @@ const FeedByte = 0xF5
 // profiles is where Go's profiler answers.
 const profiles = "GET /debug/pprof/"
 
-// patience is how long a new connection may take to say what it wants.
-const patience = 10 * time.Second
+// openingTimeout is how long a new connection may take to say what it wants.
+const openingTimeout = 10 * time.Second
 
 const (
 	// probeBuffer bounds what the kernel holds of the HTTP answers that a caller without a certificate does not read.
@@ -163,7 +163,7 @@ func (p *Port) defaultOptions() []grpc.ServerOption {
 		grpc.MaxHeaderListSize(headerBytes),
 		grpc.MaxRecvMsgSize(requestBytes),
 		grpc.MaxConcurrentStreams(CallsPerConnection),
-		grpc.ConnectionTimeout(patience),
+		grpc.ConnectionTimeout(openingTimeout),
 	}
 }
 
@@ -181,10 +181,10 @@ func (p *Port) Close() error { return p.listener.Close() }
 func (p *Port) Serve(ctx context.Context) error {
 	web := &http.Server{
 		Handler: http.HandlerFunc(p.serveHTTP), ConnState: exemptRaft,
-		MaxHeaderBytes: headerBytes, ReadTimeout: patience, WriteTimeout: stallPatience, IdleTimeout: time.Minute,
+		MaxHeaderBytes: headerBytes, ReadTimeout: openingTimeout, WriteTimeout: stallTimeout, IdleTimeout: time.Minute,
 	}
 	// net/http adds 4 KiB to any limit on headers.
-	probes := &http.Server{Handler: web.Handler, MaxHeaderBytes: 1, ReadTimeout: patience, WriteTimeout: stallPatience, IdleTimeout: time.Minute}
+	probes := &http.Server{Handler: web.Handler, MaxHeaderBytes: 1, ReadTimeout: openingTimeout, WriteTimeout: stallTimeout, IdleTimeout: time.Minute}
 	p.calls.limitStreams(p.GRPC)
 	p.publishHealth()
 

@@ -61,7 +61,7 @@ func TestALargeMessageOfTLSItselfIsNotBufferedAfterTheHandshake(t *testing.T) {
 				t.Skip("this processor has no AES")
 			}
 			// The start of a certificate that says that it has 256 KiB.
-			_ = conn.SetDeadline(time.Now().Add(patience - time.Second))
+			_ = conn.SetDeadline(time.Now().Add(openingTimeout - time.Second))
 			_, _ = conn.NetConn().Write(sealHandshake(keyLog.String(), append([]byte{11, 4, 0, 0}, make([]byte, 48<<10)...)))
 			if _, err := io.Copy(io.Discard, conn.NetConn()); errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Errorf("%s with %d certificates: the port waits for the rest", protocol, len(certificates))

@@ -33,7 +33,7 @@ func (p *Port) accept(ctx context.Context) error {
 			time.Sleep(50 * time.Millisecond) // out of descriptors or memory, which passes
 			continue
 		}
-		waiting, abandon := context.WithTimeout(ctx, patience)
+		waiting, abandon := context.WithTimeout(ctx, openingTimeout)
 		accepted := &connection{Conn: conn, port: p, abandon: abandon}
 		accepted.join(p.connections.unproven)
 		sorting.Go(func() {
@@ -83,7 +83,7 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection
 	case first[0] == handshakeRecord && p.guard.Credentials != nil:
 		return p.secure(ctx, accepted)
 	case string(first[:]) == grpcPreface:
-		return p.rpc, impatient{accepted, stallPatience}, nil
+		return p.rpc, deadlineConn{accepted, stallTimeout}, nil
 	case p.guard.Credentials != nil:
 		return p.probes, &terse{Conn: accepted}, nil
 	}
@@ -111,7 +111,7 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 	served := rationed{secured, conn.ration}
 	switch {
 	case secured.ConnectionState().NegotiatedProtocol == "h2":
-		below.Conn = impatient{conn, stallPatience}
+		below.Conn = deadlineConn{conn, stallTimeout}
 		return p.rpc, gathering{served, below}, nil
 	case holder.Role == trust.Origin: // Raft takes the connection over, and needs TLS itself
 		conn.ration = nil

@@ -20,7 +20,7 @@ func TestAWriteToAClientThatReadsNothingFails(t *testing.T) {
 	}
 	defer conn.Close()
 	for answer := make([]byte, 1<<20); err == nil; {
-		_, err = impatient{conn.(*net.TCPConn), 50 * time.Millisecond}.Write(answer)
+		_, err = deadlineConn{conn.(*net.TCPConn), 50 * time.Millisecond}.Write(answer)
 	}
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error(err)

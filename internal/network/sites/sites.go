@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// resolveEvery is how often host names are looked up again, and resolvePatience how long that may take.
-	resolveEvery    = time.Minute
-	resolvePatience = 10 * time.Second
+	// resolveEvery is how often host names are looked up again, and resolveTimeout how long that may take.
+	resolveEvery   = time.Minute
+	resolveTimeout = 10 * time.Second
 )
 
 // Site is what a configuration says of where a site's machines are.
@@ -123,7 +123,7 @@ func (m *Map) refresh(ctx context.Context) {
 // resolve looks up all names at once, so that one whose lookup hangs hides no other.
 // A name that fails keeps its last answer. One that has never had any places no caller.
 func (m *Map) resolve(ctx context.Context) (resolved []Site) {
-	ctx, cancel := context.WithTimeout(ctx, resolvePatience)
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	sites, answers := *m.sites.Load(), map[string]*[]netip.Addr{}
 	var lookups sync.WaitGroup

@@ -61,26 +61,26 @@ func readFrame(r io.Reader) ([]byte, error) {
 	return payload, nil
 }
 
-// impatient is a connection that fails when the other end stops moving bytes.
-type impatient struct {
+// deadlineConn is a connection that fails when the other end stops moving bytes.
+type deadlineConn struct {
 	net.Conn
-	socket   io.Closer
-	patience time.Duration
+	socket  io.Closer
+	timeout time.Duration
 	// release stops the connection from being closed with the transport.
 	release func() bool
 }
 
-func (c impatient) Read(into []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(c.patience)); err != nil {
+func (c deadlineConn) Read(into []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Read(into)
 }
 
-func (c impatient) Write(data []byte) (written int, err error) {
+func (c deadlineConn) Write(data []byte) (written int, err error) {
 	const step = 1 << 20 // so that the deadline measures progress, not size
 	for written < len(data) && err == nil {
-		err = c.SetWriteDeadline(time.Now().Add(c.patience))
+		err = c.SetWriteDeadline(time.Now().Add(c.timeout))
 		if err == nil {
 			var n int
 			n, err = c.Conn.Write(data[written:min(written+step, len(data))])
@@ -90,7 +90,7 @@ func (c impatient) Write(data []byte) (written int, err error) {
 	return written, err
 }
 
-func (c impatient) Close() error {
+func (c deadlineConn) Close() error {
 	c.release()
 	return c.socket.Close()
 }

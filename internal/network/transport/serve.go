@@ -60,12 +60,12 @@ func (t *Transport) enter() bool {
 
 // upgrade takes the connection from the HTTP server. The dialler sends nothing
 // until it has the answer, so the server has buffered nothing.
-func (t *Transport) upgrade(w http.ResponseWriter, patience time.Duration) (net.Conn, error) {
+func (t *Transport) upgrade(w http.ResponseWriter, timeout time.Duration) (net.Conn, error) {
 	raw, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return nil, err
 	}
-	connection := watch(t.ctx, raw, patience)
+	connection := watch(t.ctx, raw, timeout)
 	if _, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
 		protocol, clusterIDHeader, t.options.ClusterID()); err != nil {
 		return nil, errors.Join(err, connection.Close())

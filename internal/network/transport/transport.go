@@ -142,7 +142,7 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-func (t *Transport) dial(ctx context.Context, node, address, path string, query url.Values, patience time.Duration) (net.Conn, io.Reader, error) {
+func (t *Transport) dial(ctx context.Context, node, address, path string, query url.Values, timeout time.Duration) (net.Conn, io.Reader, error) {
 	own := t.options.ClusterID()
 	if own == clusterid.None {
 		return nil, nil, errors.New("this node has no cluster id yet")
@@ -152,11 +152,11 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 	if err != nil {
 		return nil, nil, err
 	}
-	secured, err := t.secure(ctx, raw, node, patience)
+	secured, err := t.secure(ctx, raw, node, timeout)
 	if err != nil {
 		return nil, nil, errors.Join(err, raw.Close())
 	}
-	connection := watch(ctx, secured, patience)
+	connection := watch(ctx, secured, timeout)
 	query.Set("cluster", t.options.Cluster)
 	query.Set("from", t.options.Name)
 	query.Set("to", node)
@@ -177,11 +177,11 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 }
 
 // secure makes sure that the node at the other end is the one that was dialled.
-func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, patience time.Duration) (net.Conn, error) {
+func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, timeout time.Duration) (net.Conn, error) {
 	if t.options.Credentials == nil {
 		return raw, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	config := t.options.Credentials.Config()
 	config.ServerName = trust.Origin.ServerName()
@@ -230,10 +230,10 @@ func checkClusterID(own clusterid.ID, header http.Header) (problem string) {
 }
 
 // watch closes a connection when ctx ends or it stalls.
-func watch(ctx context.Context, connection net.Conn, patience time.Duration) net.Conn {
+func watch(ctx context.Context, connection net.Conn, timeout time.Duration) net.Conn {
 	socket := connection
 	if secured, ok := connection.(*tls.Conn); ok {
 		socket = secured.NetConn() // closing TLS would wait to say goodbye on a connection that is stuck
 	}
-	return impatient{connection, socket, patience, context.AfterFunc(ctx, func() { socket.Close() })}
+	return deadlineConn{connection, socket, timeout, context.AfterFunc(ctx, func() { socket.Close() })}
 }

@@ -25,14 +25,14 @@ var giveUpIfUnacknowledged = grpc.WithKeepaliveParams(keepalive.ClientParameters
 const Scheme = "passthrough:///"
 
 // Dial returns a gRPC connection that connects when first used, and under TLS only to a node
-// of the role. A node counts as down if it has not accepted within patience. The options win.
-func Dial(role Role, address string, patience time.Duration, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+// of the role. A node counts as down if it has not accepted within the timeout. The options win.
+func Dial(role Role, address string, timeout time.Duration, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	// gRPC's own backoff grows to two minutes, which would hide a restarted node for that long.
 	retry := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond}
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		Expect(role),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: patience}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: timeout}),
 		grpc.WithStaticStreamWindowSize(answerWindow),
 		grpc.WithStaticConnWindowSize(answerWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),

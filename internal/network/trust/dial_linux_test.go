@@ -42,8 +42,8 @@ func TestAConnectionToAnyNodeBreaksWhenNothingIsAcknowledged(t *testing.T) {
 			t.Fatal(err)
 		}
 		_ = raw.Control(func(fd uintptr) {
-			if patience, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); patience != 5000 {
-				t.Errorf("a connection to a %v gives up after %d ms: %v", role, patience, err)
+			if timeout, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); timeout != 5000 {
+				t.Errorf("a connection to a %v gives up after %d ms: %v", role, timeout, err)
 			}
 		})
 	}

@@ -37,8 +37,8 @@ const (
 	sitesFile = "sites"
 	// maxRemembered bounds what a relay that describes ever more addresses can make a host keep.
 	maxRemembered = 4096
-	// askPatience is how long one relay may take to answer.
-	askPatience = time.Second
+	// askTimeout is how long one relay may take to answer.
+	askTimeout = time.Second
 	// askRest is the least time between two rounds of asking.
 	askRest = 200 * time.Millisecond
 	// followEvery is how often, on average, a host that has joined asks again.
@@ -347,12 +347,12 @@ func (d *directory) askRelay(ctx context.Context, address string) (*freshetv1.De
 }
 
 func (d *directory) call(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
-	connection, err := trust.Dial(trust.Relay, address, askPatience, d.credentials.DialOption())
+	connection, err := trust.Dial(trust.Relay, address, askTimeout, d.credentials.DialOption())
 	if err != nil {
 		return nil, err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	told, err := freshetv1.NewDirectoryServiceClient(connection).Describe(ctx, &freshetv1.DescribeRequest{WithoutHosts: true, WithSites: true})
 	switch {

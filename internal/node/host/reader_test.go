@@ -38,7 +38,7 @@ func testFindingAHostThatIsBack(t *testing.T, dialOptions ...grpc.DialOption) {
 
 	// gRPC fails calls between its attempts to connect. This makes that moment last.
 	seldom := grpc.WithConnectParams(grpc.ConnectParams{
-		Backoff: backoff.Config{BaseDelay: time.Hour, MaxDelay: time.Hour}, MinConnectTimeout: patience,
+		Backoff: backoff.Config{BaseDelay: time.Hour, MaxDelay: time.Hour}, MinConnectTimeout: testTimeout,
 	})
 	reader, err := client.NewReader(t.Context(), r.relays[:], append(dialOptions, seldom)...)
 	r.check(err)

@@ -27,9 +27,9 @@ import (
 )
 
 const (
-	partitions = 4
-	patience   = 60 * time.Second
-	configText = `
+	partitions  = 4
+	testTimeout = 60 * time.Second
+	configText  = `
 cluster: test
 partitions: 4
 groups: 2
@@ -186,7 +186,7 @@ func (r *region) startHost(options Options) (host *client.Host, stop func()) {
 
 func (r *region) await(condition func() error) {
 	r.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(20 * time.Millisecond) {
 		if err := condition(); err == nil || time.Now().After(deadline) || r.Failed() {
 			r.check(err)
 			return

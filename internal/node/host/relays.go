@@ -26,8 +26,8 @@ const followRelaysEvery = 250 * time.Millisecond
 const (
 	orphanedAfter = time.Second
 	standIns      = 2
-	// standInPatience is how long it tries those before it chooses others.
-	standInPatience = 5 * time.Second
+	// standInTimeout is how long it tries those before it chooses others.
+	standInTimeout = 5 * time.Second
 )
 
 // followRelays keeps the host connected to the relays of its shard until ctx ends.
@@ -66,7 +66,7 @@ func (h *host) followRelays(ctx context.Context, node *regional.Node) {
 		switch {
 		case isFed:
 			fedAt, others = now, nil
-		case now-fedAt > orphanedAfter && len(peers) == 0 && (others == nil || now-choseAt > standInPatience):
+		case now-fedAt > orphanedAfter && len(peers) == 0 && (others == nil || now-choseAt > standInTimeout):
 			others, choseAt = h.chooseStandIns(described), now
 		}
 		others = slices.DeleteFunc(others, func(relay link.Remote) bool { return h.isOwnRelay(relay.Name) })

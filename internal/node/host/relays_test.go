@@ -38,7 +38,7 @@ func TestAHostWhoseRelaysArePastTheBoundKeepsAskingForOthers(t *testing.T) {
 	for range 4 {
 		select {
 		case <-h.directory.doubt:
-		case <-time.After(patience):
+		case <-time.After(testTimeout):
 			t.Fatalf("the host does not ask, though %v", node.Ready())
 		}
 	}

@@ -22,8 +22,8 @@ const (
 	// answers. It outlasts a report to the relays, a client's five seconds between
 	// asking them, and a reconnection: the copy to turn to may have only just started.
 	lameDuck = 8 * time.Second
-	// drainPatience is how long the calls in flight then have to finish.
-	drainPatience = 2 * time.Second
+	// drainTimeout is how long the calls in flight then have to finish.
+	drainTimeout = 2 * time.Second
 )
 
 var errStopping = errors.New("stopping")
@@ -109,7 +109,7 @@ func (s *Service) Drain(log *slog.Logger) {
 	if wasReady {
 		time.Sleep(lameDuck)
 	}
-	defer time.AfterFunc(drainPatience, s.port.GRPC.Stop).Stop()
+	defer time.AfterFunc(drainTimeout, s.port.GRPC.Stop).Stop()
 	s.port.GRPC.GracefulStop()
 }
 

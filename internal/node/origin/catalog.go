@@ -33,11 +33,11 @@ import (
 const (
 	// A node polls every pollSoon while its file differs from the catalog, and otherwise every pollEvery.
 	pollSoon, pollEvery = 100 * time.Millisecond, time.Second
-	pollPatience        = time.Second
+	pollTimeout         = time.Second
 	// pollWhileChanging sets the pace of a change of relays.
 	pollWhileChanging = 250 * time.Millisecond
-	// recordPatience is how long a call waits for its table to be recorded.
-	recordPatience = 5 * time.Second
+	// recordTimeout is how long a call waits for its table to be recorded.
+	recordTimeout = 5 * time.Second
 )
 
 const noCatalog = "this node does not know the cluster's tables yet. They are recorded once every group has a leader, " +
@@ -100,7 +100,7 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 // poll asks every origin node, and learns what they know to be recorded.
 // It also returns the partitions all of whose tables are among the poll's Held.
 func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll, complete map[partition.ID]bool) {
-	ctx, cancel := context.WithTimeout(ctx, pollPatience)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	nodes := o.watcher.Current().Origin.Nodes
 	poll.Nodes, complete = len(nodes), map[partition.ID]bool{}
@@ -172,7 +172,7 @@ func (o *origin) proposeCatalog(ctx context.Context, number int, proposed *catal
 	if !o.leads(number) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, pollPatience)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	done := make(chan struct{})
 	if o.propose(ctx, number, ledger.CatalogEntry(proposed), func(uint64, error) { close(done) }) == nil {
@@ -190,7 +190,7 @@ func (o *origin) leads(number int) (leading bool) {
 
 // table finds the table that a request names. It waits a little for one that is in this node's file, and about to be recorded.
 func (o *origin) table(ctx context.Context, name string) (config.Table, error) {
-	for deadline := clock.Now() + recordPatience; ; {
+	for deadline := clock.Now() + recordTimeout; ; {
 		file, known := o.watcher.Current(), o.replica.Catalog()
 		table, err := file.RecordedTable(known, name)
 		if err == nil {

@@ -52,7 +52,7 @@ func checkOrdered(rows *freshetv1.Rows, stamp *freshetv1.Stamp, expires *freshet
 
 // forwardDeadline returns until when, on this node's clock, the rows of a request may be passed on to their leaders.
 func forwardDeadline(expires *freshetv1.ClockReading, now time.Duration) time.Duration {
-	latest := uint64((now + forwardPatience).Milliseconds())
+	latest := uint64((now + forwardTimeout).Milliseconds())
 	if expires != nil {
 		latest = min(latest, expires.Milliseconds)
 	}

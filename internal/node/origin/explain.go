@@ -16,9 +16,9 @@ import (
 	"github.com/larkfeed/freshet/internal/node/config"
 )
 
-// answerPatience is how long a connected relay may take to answer.
+// answerTimeout is how long a connected relay may take to answer.
 // On a thin link that is full, a question waits seconds behind the rows ahead of it.
-const answerPatience = 25 * time.Second
+const answerTimeout = 25 * time.Second
 
 // Explain is part of the TableService.
 func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest) (*freshetv1.ExplainResponse, error) {
@@ -40,7 +40,7 @@ func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest)
 	}
 	select {
 	case <-inquiry.Answered():
-	case <-time.After(answerPatience):
+	case <-time.After(answerTimeout):
 	case <-ctx.Done():
 	}
 	answers := inquiry.End()

@@ -19,12 +19,12 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
-// forwardPatience is how long a call that is passed on may wait for leaders.
-const forwardPatience = 15 * time.Second
+// forwardTimeout is how long a call that is passed on may wait for leaders.
+const forwardTimeout = 15 * time.Second
 
 // OpenWriter is part of the PublishService.
 func (o *origin) OpenWriter(ctx context.Context, request *freshetv1.OpenWriterRequest) (*freshetv1.OpenWriterResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	epoch, err := o.leaders.OpenWriter(ctx, request.Writer, o.shape.Groups)
 	if err != nil {

@@ -144,9 +144,9 @@ func (g *groups) audit() {
 	g.do(func(node *group.Node, _ time.Duration) { node.Audit() })
 }
 
-// resign passes on this node's groups, or gives up after patience.
-func (g *groups) resign(patience time.Duration) {
-	for deadline, leading := clock.Now()+patience, true; leading && clock.Now() < deadline; {
+// resign passes on this node's groups, or gives up after the timeout.
+func (g *groups) resign(timeout time.Duration) {
+	for deadline, leading := clock.Now()+timeout, true; leading && clock.Now() < deadline; {
 		g.do(func(node *group.Node, now time.Duration) { leading = node.Resign(now) })
 		time.Sleep(group.TickEvery)
 	}

@@ -23,9 +23,9 @@ const (
 	callsPerConnection = 8192
 	// requestOverhead keeps tiny requests from being free.
 	requestOverhead = 4 << 10
-	// A group that is busy is asked again every busyPause, for up to busyPatience.
-	busyPause    = 10 * time.Millisecond
-	busyPatience = time.Second
+	// A group that is busy is asked again every busyPause, for up to busyTimeout.
+	busyPause   = 10 * time.Millisecond
+	busyTimeout = time.Second
 )
 
 // intake bounds the memory of publishes and reads. Past proposedBytes a request waits, and
@@ -96,7 +96,7 @@ func (o *origin) proposeBefore(ctx context.Context, expires *freshetv1.ClockRead
 				err = node.Propose(now, number, entry, func(version uint64, err error) { release(); done(version, err) })
 			}
 		})
-		if !errors.Is(err, group.ErrBusy) || waited >= busyPatience || ctx.Err() != nil {
+		if !errors.Is(err, group.ErrBusy) || waited >= busyTimeout || ctx.Err() != nil {
 			break
 		}
 		time.Sleep(busyPause)

@@ -86,8 +86,8 @@ func (o *origin) awaitSafeRegions(ctx context.Context, numbers []int, led map[ui
 	if len(numbers) > 0 {
 		o.refreshClaims(ctx)
 	}
-	const patience = 4 * time.Second
-	for end := clock.Now() + patience; ; {
+	const timeout = 4 * time.Second
+	for end := clock.Now() + timeout; ; {
 		refusal = nil
 		for _, number := range numbers {
 			code := codes.FailedPrecondition

@@ -95,15 +95,15 @@ func (s *siblings) close() {
 	}
 }
 
-const dialPatience = 2 * time.Second
+const dialTimeout = 2 * time.Second
 
 // dial reaches an origin node whatever its cluster id, as asking for that id must.
 func (o *origin) dial(address string) (*grpc.ClientConn, error) {
-	return trust.Dial(trust.Origin, address, dialPatience, o.credentials.DialOption())
+	return trust.Dial(trust.Origin, address, dialTimeout, o.credentials.DialOption())
 }
 
 // dialInCluster is for the calls that this node passes on, which must not end up in another cluster.
 func (o *origin) dialInCluster(address string) (*grpc.ClientConn, error) {
 	own := trust.InCluster(func() string { return string(o.cluster.ID()) })
-	return trust.Dial(trust.Origin, address, dialPatience, o.credentials.DialOption(), own)
+	return trust.Dial(trust.Origin, address, dialTimeout, o.credentials.DialOption(), own)
 }

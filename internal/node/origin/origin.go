@@ -41,8 +41,8 @@ import (
 const (
 	checkpointBytes = 64 << 20
 	// cacheBytes, for entries that a member has yet to be sent or to apply, are shared out among the groups.
-	cacheBytes     = 96 << 20
-	resignPatience = time.Second
+	cacheBytes    = 96 << 20
+	resignTimeout = time.Second
 	// garbageBytes may gather between collections.
 	garbageBytes = 32 << 20
 )
@@ -235,7 +235,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	// The node outlives ctx by as long as it takes to pass on its groups.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	defer context.AfterFunc(ctx, func() { o.groups.resign(resignPatience); end() })()
+	defer context.AfterFunc(ctx, func() { o.groups.resign(resignTimeout); end() })()
 	tasks, life := errgroup.WithContext(life)
 	tasks.Go(func() error { return listener.Serve(life) })
 	tasks.Go(func() error { return o.exchange.Run(life, listener.Feeds) })

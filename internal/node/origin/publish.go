@@ -139,7 +139,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 // checkOpening has group 0 take every opening before any other group does. Another group may have been overridden
 // by itself, and have lost the opening of this writer's successor. Group 0 has that, unless it has begun a new era.
 func (o *origin) checkOpening(ctx context.Context, number uint32, stamp *freshetv1.Stamp) error {
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	return o.withinOneTerm(number, func() error {
 		if number == 0 {

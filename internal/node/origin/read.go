@@ -36,7 +36,7 @@ func (o *origin) Read(ctx context.Context, request *freshetv1.ReadRequest) (*fre
 		return nil, asStatus(err)
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	var response *freshetv1.ReadResponse
 	if request.LocalOnly {

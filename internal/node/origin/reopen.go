@@ -69,7 +69,7 @@ func (o *origin) Reopen(ctx context.Context, request *freshetv1.ReopenRequest) (
 		return nil, invalid(err)
 	}
 	number := int(request.Group)
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	if err := o.groups.barrier(ctx, number); err != nil {
 		return nil, asStatus(err)

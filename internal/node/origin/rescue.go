@@ -27,7 +27,7 @@ func (o *origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 	if err != nil {
 		return nil, invalid(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, forwardPatience)
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	response, err := o.rescue(ctx, request, salvaged)
 	if err == nil && !batch.RescueIntact(request) {

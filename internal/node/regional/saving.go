@@ -119,10 +119,10 @@ func (n *Node) keepSaved(ctx context.Context) {
 // saveAtStop saves what has changed, once the saving that was under way has ended.
 // It leaves a disk that is too slow, or hangs, to the end of the process.
 func (n *Node) saveAtStop(saverEnded <-chan struct{}) {
-	patience := stopGrace
+	timeout := stopGrace
 	for each := range n.Replica.Copies {
 		_, held := each.Unsaved()
-		patience += time.Duration(float64(held) / slowestSave * float64(time.Second))
+		timeout += time.Duration(float64(held) / slowestSave * float64(time.Second))
 	}
 	saved := make(chan struct{})
 	go func() {
@@ -133,7 +133,7 @@ func (n *Node) saveAtStop(saverEnded <-chan struct{}) {
 	}()
 	select {
 	case <-saved:
-	case <-time.After(patience):
-		n.log.Error("stopping before all rows are saved; the next start will fetch the rest: check the disk", "waited", patience)
+	case <-time.After(timeout):
+		n.log.Error("stopping before all rows are saved; the next start will fetch the rest: check the disk", "waited", timeout)
 	}
 }

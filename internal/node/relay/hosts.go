@@ -17,8 +17,8 @@ import (
 const (
 	// askOthersEvery is the least time between two rounds of asking the other relays, however many callers there are.
 	askOthersEvery = 500 * time.Millisecond
-	// othersPatience is how long a relay that is paused or cut off can delay a round.
-	othersPatience = 500 * time.Millisecond
+	// othersTimeout is how long a relay that is paused or cut off can delay a round.
+	othersTimeout = 500 * time.Millisecond
 )
 
 // otherHosts lets one relay list all the hosts of its region. A host connects only to the relays
@@ -51,7 +51,7 @@ func (o *otherHosts) addTo(ctx context.Context, own *freshetv1.DescribeResponse)
 
 // askAll returns the hosts that the other relays of the same cluster and region know of.
 func (o *otherHosts) askAll(ctx context.Context, own *freshetv1.DescribeResponse) []*freshetv1.Host {
-	ctx, cancel := context.WithTimeout(ctx, othersPatience)
+	ctx, cancel := context.WithTimeout(ctx, othersTimeout)
 	defer cancel()
 	o.connect(own)
 	found := make([][]*freshetv1.Host, len(own.Relays))

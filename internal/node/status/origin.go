@@ -19,8 +19,8 @@ import (
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
-// gatherPatience is how long an origin node may take to answer before it counts as down.
-const gatherPatience = 2 * time.Second
+// gatherTimeout is how long an origin node may take to answer before it counts as down.
+const gatherTimeout = 2 * time.Second
 
 // Origin is an origin node's monitor. It serves the operator's calls for the whole cluster.
 type Origin struct {
@@ -139,7 +139,7 @@ func askAll[Request, Response any](
 	ctx context.Context, options OriginOptions,
 	call func(report.ReportServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
 ) []*Response {
-	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
 	defer cancel()
 	nodes := options.Config().Origin.Nodes
 	answers := make([]*Response, len(nodes))

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	target   = 10 * time.Minute
-	patience = 20 * time.Second
+	target         = 10 * time.Minute
+	symptomTimeout = 20 * time.Second
 	// linkBytes is each link's budget, in bytes a second.
 	linkBytes = 6e6
 	groups    = 6
@@ -218,7 +218,7 @@ func TestASicknessThatStillShowsWithoutWorkMovesLeadersOnce(t *testing.T) {
 					n.load = load
 				}
 				c.strike(s.nodes[1])
-				s.run(3 * patience)
+				s.run(3 * symptomTimeout)
 				s.expect(healthy, sick, healthy)
 				if got := s.nodes[1].report.Evidence; !strings.Contains(got, c.evidence) {
 					t.Errorf("the evidence is %q", got)
@@ -226,7 +226,7 @@ func TestASicknessThatStillShowsWithoutWorkMovesLeadersOnce(t *testing.T) {
 				s.run(time.Hour)
 				s.expectVerdicts(0, 1, 0)
 				s.nodes[1].heal()
-				s.run(10 * patience)
+				s.run(10 * symptomTimeout)
 				s.expect(healthy, healthy, healthy)
 			})
 		}
@@ -249,7 +249,7 @@ func TestASicknessThatShowsOnlyUnderLoadIsTriedMoreAndMoreRarely(t *testing.T) {
 				t.Errorf("it was found sick %d times in an hour", got)
 			}
 			s.nodes[0].heal()
-			s.run(50 * patience)
+			s.run(50 * symptomTimeout)
 			s.expect(healthy, healthy, healthy)
 		})
 	}
@@ -277,7 +277,7 @@ func TestWhatIsNoNodesFaultIsNoSickness(t *testing.T) {
 		"a bad link, on which each stalls in turn": func(s *site) {
 			for i, n := range s.nodes {
 				n.carries = func(string, int) float64 {
-					if int(s.now/(2*patience))%len(s.nodes) == i {
+					if int(s.now/(2*symptomTimeout))%len(s.nodes) == i {
 						return 0
 					}
 					return 0.3
@@ -303,9 +303,9 @@ func TestWhatIsNoNodesFaultIsNoSickness(t *testing.T) {
 func TestADiskThatIsBusyForAWhileIsNotSick(t *testing.T) {
 	s := newSite(t)
 	s.nodes[0].sample.Disk = 350 * time.Millisecond
-	s.run(3 * patience)
+	s.run(3 * symptomTimeout)
 	s.expectVerdicts(0, 0, 0)
-	s.run(3 * patience)
+	s.run(3 * symptomTimeout)
 	s.expectVerdicts(1, 0, 0)
 }
 
@@ -322,7 +322,7 @@ func TestANodeThatKeepsLosingItsGroupsIsSick(t *testing.T) {
 	s := newSite(t)
 	for _, want := range []fitness.State{healthy, healthy, sick} {
 		s.nodes[2].sample.Depositions += 2
-		s.run(2 * patience)
+		s.run(2 * symptomTimeout)
 		s.expect(healthy, healthy, want)
 	}
 }
@@ -345,13 +345,13 @@ func TestATrialDoesNotEndBeforeTheNodeHasLed(t *testing.T) {
 	s := newSite(t)
 	n := s.nodes[0]
 	n.carries = everywhere(0)
-	s.run(2 * patience)
+	s.run(2 * symptomTimeout)
 	n.heal()
 	n.sample.AwaitsGroup = true
 	s.run(time.Hour)
 	s.expect(fitness.OnTrial, healthy, healthy)
 	n.sample.AwaitsGroup = false
-	s.run(5 * patience)
+	s.run(5 * symptomTimeout)
 	s.expect(healthy, healthy, healthy)
 }
 
@@ -359,23 +359,23 @@ func TestTwoNodesMayBeSickInARow(t *testing.T) {
 	s := newSite(t)
 	for _, n := range s.nodes[:2] {
 		n.carries, n.losesProbes = onlyTo("asia", 0), true
-		s.run(2 * patience)
+		s.run(2 * symptomTimeout)
 	}
 	s.expect(sick, sick, healthy)
 
 	// The last one has nobody to compare itself with until another comes back.
 	s.nodes[0].heal()
 	s.nodes[2].carries, s.nodes[2].losesProbes = everywhere(0.1), true
-	s.run(15 * patience)
+	s.run(15 * symptomTimeout)
 	s.expect(healthy, sick, sick)
 }
 
 func TestANodeThatHasTakenOnGroupsMustDeliverTheirShareToo(t *testing.T) {
 	s := newSite(t)
 	s.nodes[0].sample.Disk = time.Second
-	s.run(2 * patience)
+	s.run(2 * symptomTimeout)
 	s.nodes[1].carries = everywhere(0.5) // of four groups' share, which is as many bytes as the third node delivers
-	s.run(4 * patience)
+	s.run(4 * symptomTimeout)
 	s.expect(sick, sick, healthy)
 }
 

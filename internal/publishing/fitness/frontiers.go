@@ -14,7 +14,7 @@ import (
 //
 // It is slower than the other measures, since a frontier may rightly stand still until its rows are due.
 type frontiers struct {
-	target, patience time.Duration
+	target, symptomTimeout time.Duration
 	// groups are those that the node led when lastMoved was begun.
 	groups []int
 	// lastMoved is by region.
@@ -51,14 +51,14 @@ func (f *frontiers) examine(now time.Duration, own Vitals, peers []*Report) map[
 		age, usual := slices.Min(ownAges), otherAges[len(otherAges)/2]
 		last, known := f.lastMoved[region]
 		// It can also move back, as when relays start on old disks.
-		if !known || (now-age-last.asOf).Abs() > f.patience/2 {
+		if !known || (now-age-last.asOf).Abs() > f.symptomTimeout/2 {
 			last = movement{at: now, asOf: now - age}
 			f.lastMoved[region] = last
 		}
-		if usual > f.target+f.patience {
+		if usual > f.target+f.symptomTimeout {
 			f.recoveringUntil[region] = now + f.target
 		}
-		if now-last.at > 2*f.patience && age > f.target && usual <= f.target && now >= f.recoveringUntil[region] {
+		if now-last.at > 2*f.symptomTimeout && age > f.target && usual <= f.target && now >= f.recoveringUntil[region] {
 			findings[region] = finding{health.Present, fmt.Sprintf("its partitions stood still in %s at %v behind, while other origin nodes' were %v behind",
 				region, age.Round(time.Second), usual.Round(time.Second))}
 		}

@@ -46,7 +46,7 @@ func (r *Report) Describe() string {
 	return r.Evidence
 }
 
-// These are in units of a judge's patience, which is 20 seconds at the default staleness target.
+// These are in units of a judge's symptomTimeout, which is 20 seconds at the default staleness target.
 const (
 	trialLength    = 4
 	firstBackoff   = 10
@@ -55,8 +55,8 @@ const (
 	depositionMemory = 10
 )
 
-// leastPatience outlasts a change of leader, and the age of the other nodes' reports.
-const leastPatience = 3 * time.Second
+// minSymptomTimeout outlasts a change of leader, and the age of the other nodes' reports.
+const minSymptomTimeout = 3 * time.Second
 
 // reconnection is the longest that a publisher takes to connect to a node that is back.
 const reconnection = 5 * time.Second
@@ -66,8 +66,8 @@ const publishers = "publishers"
 
 // Judge is a node's judgement of itself. It is not safe for concurrent use.
 type Judge struct {
-	patience time.Duration
-	log      *slog.Logger
+	symptomTimeout time.Duration
+	log            *slog.Logger
 
 	state    State
 	since    time.Duration
@@ -92,14 +92,14 @@ type symptom struct {
 
 // NewJudge returns the judge of a healthy node, in a cluster with the given staleness target.
 func NewJudge(target time.Duration, log *slog.Logger) *Judge {
-	patience := max(health.Patience(target), leastPatience)
+	symptomTimeout := max(health.SymptomTimeout(target), minSymptomTimeout)
 	// After a start or a pause, a node's publishers need time to reconnect and to become steady.
-	fewPublishers := &symptom{Symptom: health.NewSymptom(patience + SteadyPublisher + reconnection)}
+	fewPublishers := &symptom{Symptom: health.NewSymptom(symptomTimeout + SteadyPublisher + reconnection)}
 	return &Judge{
-		patience: patience, log: log, symptoms: map[string]*symptom{publishers: fewPublishers},
-		frontiers: frontiers{target: target, patience: patience, recoveringUntil: map[string]time.Duration{}},
-		slowPaths: slowPaths{patience: patience, paths: map[string]*slowPath{}},
-		backoff:   health.Backoff{First: firstBackoff * patience, Longest: longestBackoff * patience},
+		symptomTimeout: symptomTimeout, log: log, symptoms: map[string]*symptom{publishers: fewPublishers},
+		frontiers: frontiers{target: target, symptomTimeout: symptomTimeout, recoveringUntil: map[string]time.Duration{}},
+		slowPaths: slowPaths{symptomTimeout: symptomTimeout, paths: map[string]*slowPath{}},
+		backoff:   health.Backoff{First: firstBackoff * symptomTimeout, Longest: longestBackoff * symptomTimeout},
 	}
 }
 
@@ -127,7 +127,7 @@ func (j *Judge) Step(now time.Duration, own Vitals, others map[string]*Report) *
 		j.log.Info("this node shows no symptoms, and takes one group on trial")
 	case j.state == OnTrial && own.AwaitsGroup:
 		j.since = now // a node that is too far behind to be handed its group has proved nothing
-	case j.state == OnTrial && inState >= trialLength*j.patience && j.isClear() && !j.slowPaths.yielding:
+	case j.state == OnTrial && inState >= trialLength*j.symptomTimeout && j.isClear() && !j.slowPaths.yielding:
 		j.evidence, j.loneWitnessFrom = "", now+j.backoff.Longest
 		j.move(now, Healthy)
 		j.log.Info("this node has recovered, and takes its groups back")
@@ -153,7 +153,7 @@ func (j *Judge) move(now time.Duration, to State) { j.state, j.since = to, now }
 
 // countDepositions counts the loss of several groups at about the same time as one.
 func (j *Judge) countDepositions(now time.Duration, deposed bool) {
-	j.depositions = slices.DeleteFunc(j.depositions, func(at time.Duration) bool { return now-at > depositionMemory*j.patience })
+	j.depositions = slices.DeleteFunc(j.depositions, func(at time.Duration) bool { return now-at > depositionMemory*j.symptomTimeout })
 	if deposed && (len(j.depositions) == 0 || now-j.depositions[len(j.depositions)-1] > 2*interval) {
 		j.depositions = append(j.depositions, now)
 	}
@@ -186,7 +186,7 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 	j.examineHolders(findings, own, peers, j.loneWitnessWeight(now, peers))
 	for name := range findings {
 		if j.symptoms[name] == nil {
-			j.symptoms[name] = &symptom{Symptom: health.NewSymptom(j.patience)}
+			j.symptoms[name] = &symptom{Symptom: health.NewSymptom(j.symptomTimeout)}
 		}
 	}
 	for name, s := range j.symptoms {

@@ -49,7 +49,7 @@ func TestWhenAllAreShortOfCPUOtherSicknessesAreStillFound(t *testing.T) {
 func TestANodeThatLacksTheCPUForASickOnesGroupsKeepsThem(t *testing.T) {
 	s := newSite(t)
 	s.nodes[0].sample.Disk = time.Second
-	s.run(2 * patience)
+	s.run(2 * symptomTimeout)
 	s.nodes[1].carries, s.nodes[1].slowdown = everywhere(0.5), 2
 	s.run(time.Hour)
 	s.expectVerdicts(1, 0, 0)
@@ -66,6 +66,6 @@ func TestANodeThatAloneIsStarvedOfCPUIsSickUntilItIsNot(t *testing.T) {
 	s.expectVerdicts(1, 0, 0)
 	n.heal()
 	n.slowdown = 6
-	s.run(10 * patience)
+	s.run(10 * symptomTimeout)
 	s.expect(healthy, healthy, healthy)
 }

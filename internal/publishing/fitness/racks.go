@@ -162,7 +162,7 @@ func (j *Judge) compareAtHolders(holders Holders, own Vitals, peers []*Report, l
 	}
 	if !connected {
 		// Relays that have just come back do not connect to all nodes at the same moment.
-		weight *= float64(j.patience) / float64(j.patience+reconnection)
+		weight *= float64(j.symptomTimeout) / float64(j.symptomTimeout+reconnection)
 		evidence = fmt.Sprintf("it has no connection to %v, while other origin nodes' rows get through to them", holders)
 	}
 	severity := shortfall(delivered/others.best, holdersRatio)

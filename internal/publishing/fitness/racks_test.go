@@ -113,15 +113,15 @@ func TestANodeThatCannotFeedOneShardHandsOverOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRacks(t, c.groups...)
 			r.paths[1] = c.paths
-			r.run(2 * patience)
+			r.run(2 * symptomTimeout)
 			r.expect(healthy, sick, healthy)
 			if got := r.nodes[1].report.Evidence; !strings.Contains(got, "eu-0a and eu-0b in europe") {
 				t.Errorf("the evidence is %q", got)
 			}
-			r.run(60 * patience)
+			r.run(60 * symptomTimeout)
 			r.expectVerdicts(0, 1, 0)
 			r.paths[1] = [2]path{}
-			r.run(10 * patience)
+			r.run(10 * symptomTimeout)
 			r.expect(healthy, healthy, healthy)
 		})
 	}
@@ -130,9 +130,9 @@ func TestANodeThatCannotFeedOneShardHandsOverOnce(t *testing.T) {
 func TestANodeThatFeedsOneShardSlowlyIsTriedMoreAndMoreRarely(t *testing.T) {
 	r := newRacks(t, everyGroup...)
 	r.paths[1] = [2]path{slow, slow}
-	r.run(2 * patience)
+	r.run(2 * symptomTimeout)
 	r.expect(healthy, sick, healthy)
-	r.run(60 * patience)
+	r.run(60 * symptomTimeout)
 	r.expectVerdicts(0, min(r.nodes[1].verdicts, 4), 0)
 }
 
@@ -147,7 +147,7 @@ func TestABadRelayOrShardIsNoOriginNodesFault(t *testing.T) {
 				t.Run(fmt.Sprint(name, ", path ", bad, ", groups ", inGroups), func(t *testing.T) {
 					r := newRacks(t, inGroups...)
 					r.paths = paths
-					r.run(10 * patience)
+					r.run(10 * symptomTimeout)
 					r.expectVerdicts(0, 0, 0)
 				})
 			}
@@ -158,9 +158,9 @@ func TestABadRelayOrShardIsNoOriginNodesFault(t *testing.T) {
 func TestARelayWhoseSiblingIsDeadCanKeepOnlyOneNodeFromLeading(t *testing.T) {
 	r := newRacks(t, everyGroup...)
 	r.paths = [3][2]path{{cut, cut}, {sound, cut}, {sound, cut}}
-	r.run(4 * patience)
+	r.run(4 * symptomTimeout)
 	r.expect(sick, healthy, healthy)
 	r.paths[1][0] = cut
-	r.run(10 * patience)
+	r.run(10 * symptomTimeout)
 	r.expectVerdicts(1, 0, 0)
 }

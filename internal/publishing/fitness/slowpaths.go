@@ -15,7 +15,7 @@ import (
 // So it yields: it hands its groups over for a while, and watches what its successor makes of the same work.
 // It is sick only if that gets clearly more through. Otherwise it takes the groups back, and nobody has been named.
 
-// These are in units of a judge's patience.
+// These are in units of a judge's symptomTimeout.
 const (
 	// slowBeforeYield leaves time for a sick relay to be found first, and for its sibling to take over.
 	slowBeforeYield = 3
@@ -39,7 +39,7 @@ type slowPath struct {
 
 // slowPaths decides when a node yields, and what that has shown.
 type slowPaths struct {
-	patience time.Duration
+	symptomTimeout time.Duration
 	// paths is by a name for an operator.
 	paths map[string]*slowPath
 	// yielding lasts until yieldEnd at most.
@@ -106,8 +106,8 @@ func (s *slowPaths) noteSlow(name string, holders Holders, delivered float64) fl
 	path := s.paths[name]
 	if path == nil {
 		path = &slowPath{
-			slow: health.NewSymptom(slowBeforeYield * s.patience), delivered: delivered,
-			betweenYields: health.Backoff{First: firstBackoff * s.patience, Longest: longestBackoff * s.patience},
+			slow: health.NewSymptom(slowBeforeYield * s.symptomTimeout), delivered: delivered,
+			betweenYields: health.Backoff{First: firstBackoff * s.symptomTimeout, Longest: longestBackoff * s.symptomTimeout},
 		}
 		s.paths[name] = path
 	}
@@ -133,8 +133,8 @@ func (s *slowPaths) yieldIfDue(now time.Duration) {
 	for _, path := range s.paths {
 		path.outdone = nil
 		if path.slow.Level() == 1 && now >= path.nextYield {
-			s.yielding, s.yieldEnd = true, now+longestYield*s.patience
-			path.outdone = new(health.NewSymptom(s.patience))
+			s.yielding, s.yieldEnd = true, now+longestYield*s.symptomTimeout
+			path.outdone = new(health.NewSymptom(s.symptomTimeout))
 			path.nextYield = s.yieldEnd + path.betweenYields.Next()
 		}
 	}

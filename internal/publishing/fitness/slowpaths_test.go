@@ -10,7 +10,7 @@ import (
 func TestANodeThatAloneFeedsAShardSlowlyIsFoundByYielding(t *testing.T) {
 	r := newRacks(t, 1)
 	r.paths[1] = [2]path{slow, slow}
-	r.run(6 * patience)
+	r.run(6 * symptomTimeout)
 	r.expect(healthy, sick, healthy)
 	if got := r.nodes[1].report.Evidence; !strings.Contains(got, "eu-0a and eu-0b in europe") {
 		t.Errorf("the evidence is %q", got)
@@ -20,7 +20,7 @@ func TestANodeThatAloneFeedsAShardSlowlyIsFoundByYielding(t *testing.T) {
 	}
 	r.expectVerdicts(0, r.nodes[1].verdicts, 0)
 	r.paths[1] = [2]path{}
-	r.run(50 * patience)
+	r.run(50 * symptomTimeout)
 	r.expect(healthy, healthy, healthy)
 }
 

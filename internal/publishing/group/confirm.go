@@ -10,9 +10,9 @@ import (
 
 const (
 	// A leader's confirmations renew its lease and date its feeds. A follower's only show that it keeps up.
-	confirmEvery    = 100 * time.Millisecond
-	followEvery     = leaseTime / 2
-	confirmPatience = 2 * time.Second
+	confirmEvery   = 100 * time.Millisecond
+	followEvery    = leaseTime / 2
+	confirmTimeout = 2 * time.Second
 	// maxConfirmations bounds those that wait for a quorum, and those that wait for the machine.
 	maxConfirmations = 1024
 
@@ -67,7 +67,7 @@ func (m *member) barrier(now time.Duration, onApplied func(time.Duration), onFai
 }
 
 func (m *member) confirmRegularly(now time.Duration) {
-	for len(m.asked) > 0 && now-m.asked[0].asOf > confirmPatience {
+	for len(m.asked) > 0 && now-m.asked[0].asOf > confirmTimeout {
 		m.asked[0].fail()
 		m.asked = m.asked[1:]
 	}

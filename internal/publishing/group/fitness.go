@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// handoverPatience is how long an unfit leader tries to hand over before it simply steps down.
-	handoverPatience = 2500 * time.Millisecond
+	// handoverTimeout is how long an unfit leader tries to hand over before it simply steps down.
+	handoverTimeout = 2500 * time.Millisecond
 	// stepDownEvery keeps a member that wins the election after all from stepping down again and again.
 	stepDownEvery = 30 * time.Second
 	// A new leader spends its group's share of the links only after its lease has begun and the budget has settled.
@@ -89,7 +89,7 @@ func (m *member) isFitVoter(now time.Duration, s seat) bool {
 // get through, while heartbeats do. But then the leader's log is the longest, and it will
 // vote for nobody. So both other voters must be up, to elect one of themselves.
 func (m *member) mustStepDown(now time.Duration) bool {
-	if !m.unfit() || now-m.leadership.fitAt < handoverPatience || now < m.mayStepDownAt {
+	if !m.unfit() || now-m.leadership.fitAt < handoverTimeout || now < m.mayStepDownAt {
 		return false
 	}
 	others, hasSuccessor := 0, false

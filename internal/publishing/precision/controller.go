@@ -58,7 +58,7 @@ const (
 	// which leaves cold rows behind on it, and while there are few periods to go by.
 	finerGain, coarserGain, earlyGain = 0.03, 0.08, 0.5
 	// A backlog grows by the second, so grids go coarser at once. They go finer only after so many periods of agreement.
-	finerPatience = 5
+	periodsBeforeFiner = 5
 	// negligibleError is about what fp16 adds by itself.
 	negligibleError = 3e-8
 	// Rows that wait for this share of the target lose nothing worth counting, and fill their blocks.
@@ -143,7 +143,7 @@ func (c *Controller) Decide(settings Settings, tables []Table) Decision {
 	case !isWorthAMove(staying, moving, len(recent)):
 		c.wantedFiner = 0
 		return Decision{Grids: present, Expected: staying}
-	case moving.Load > staying.Load && c.wantedFiner < finerPatience:
+	case moving.Load > staying.Load && c.wantedFiner < periodsBeforeFiner:
 		c.wantedFiner++
 		return Decision{Grids: present, Expected: staying}
 	default:

@@ -28,8 +28,8 @@ var regions = []struct {
 
 const (
 	// loadBudget is in force for the first load only, so that it takes no time.
-	loadBudget    config.Rate = 1e9
-	setUpPatience             = 2 * time.Minute
+	loadBudget   config.Rate = 1e9
+	setUpTimeout             = 2 * time.Minute
 )
 
 func settings(precision string) string {
@@ -107,7 +107,7 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (d *demo) setUp(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, setUpPatience)
+	ctx, cancel := context.WithTimeout(ctx, setUpTimeout)
 	defer cancel()
 	if err := d.cluster.AwaitReady(ctx); err != nil {
 		return err

@@ -24,8 +24,8 @@ import (
 // OriginSite is the name of the training site.
 const OriginSite = "training"
 
-// initPatience is for a machine that is very busy.
-const initPatience = 3 * time.Minute
+// initTimeout is for a machine that is very busy.
+const initTimeout = 3 * time.Minute
 
 // Plan says what to run.
 type Plan struct {
@@ -88,7 +88,7 @@ func Start(plan Plan) (*Cluster, error) {
 	if plan.NoInit {
 		return c, nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), initPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), initTimeout)
 	defer cancel()
 	if err := c.Init(ctx); err != nil {
 		c.Stop()

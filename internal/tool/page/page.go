@@ -23,8 +23,8 @@ import (
 
 const (
 	askEvery = time.Second
-	// askPatience leaves an origin node the time to give up on its siblings.
-	askPatience = 4 * time.Second
+	// askTimeout leaves an origin node the time to give up on its siblings.
+	askTimeout = 4 * time.Second
 )
 
 //go:embed assets
@@ -67,7 +67,7 @@ func (p *Page) Serve(ctx context.Context, listener net.Listener) error {
 
 func (p *Page) keepAsking(ctx context.Context) {
 	for range clock.Ticks(ctx, askEvery) {
-		asking, cancel := context.WithTimeout(ctx, askPatience)
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
 		status, err := p.ask(asking)
 		cancel()
 		p.record.add(time.Now(), status, err)

@@ -245,7 +245,7 @@ func (r redeleter) offerAbsences(ctx context.Context, listed slice) error {
 	slices.Sort(known)
 	request := &freshetv1.ListRequest{Table: listed.table.Name, Partition: uint32(listed.partition), WithoutValues: true, ForRescue: true}
 	for {
-		page, err := patiently(ctx, r.Origin.List, request)
+		page, err := callWithTimeout(ctx, r.Origin.List, request)
 		if err != nil {
 			return err
 		}
@@ -329,5 +329,5 @@ func (r redeleter) send(ctx context.Context, request *freshetv1.RescueRequest, d
 	if total(request.Deletes)+total(request.Versions) != (Deletes{Tombstones: deletes}).total() || r.deletes.total() != r.asRead {
 		return nil, errFlipped
 	}
-	return patiently(ctx, r.Origin.Rescue, request)
+	return callWithTimeout(ctx, r.Origin.Rescue, request)
 }

@@ -99,7 +99,7 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 }
 
 func (e Export) chooseTables(ctx context.Context) ([]client.Table, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	tables, err := e.Origin.ConfirmedTables(ctx)
 	if err != nil {
@@ -214,7 +214,7 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 	for len(pages) == 0 || piece.Next != 0 && piece.Bytes < e.FileBytes {
 		request := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), From: piece.Next}
 		requests = append(requests, request)
-		page, err := patiently(ctx, e.Origin.List, request)
+		page, err := callWithTimeout(ctx, e.Origin.List, request)
 		if err != nil {
 			return piece, err
 		}

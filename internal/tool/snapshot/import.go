@@ -169,7 +169,7 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	if m.describes(table, rows.layer) {
 		return nil // listLayouts has merged the list, and weights are sealed anew
 	}
-	live, err := patiently(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
+	live, err := callWithTimeout(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
 		return m.Origin.Read(ctx, table.Name, ids)
 	}, rows.IDs)
 	if err != nil {
@@ -213,7 +213,7 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 	request, table := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), WithoutValues: true}, idOf(s.table)
 	for err == nil {
 		var page *freshetv1.ListResponse
-		page, err = patiently(ctx, m.Origin.List, request)
+		page, err = callWithTimeout(ctx, m.Origin.List, request)
 		if err != nil {
 			break
 		}
@@ -257,7 +257,7 @@ func (m *importer) publish(ctx context.Context, rows client.Batch) error {
 	if !clock.Sleep(ctx, m.pause(8*count+len(rows.Values))) {
 		return ctx.Err()
 	}
-	_, err := patiently(ctx, m.publisher.Publish, rows)
+	_, err := callWithTimeout(ctx, m.publisher.Publish, rows)
 	return err
 }
 

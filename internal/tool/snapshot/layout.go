@@ -170,7 +170,7 @@ func (m *importer) changeLists(ctx context.Context, missing func() ([]client.Bat
 }
 
 func (m *importer) tryToChangeLists(ctx context.Context, missing func() ([]client.Batch, error)) error {
-	publisher, err := patiently(ctx, m.OpenAs, layoutsWriter)
+	publisher, err := callWithTimeout(ctx, m.OpenAs, layoutsWriter)
 	if err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (m *importer) tryToChangeLists(ctx context.Context, missing func() ([]clien
 
 func publishInOrder(ctx context.Context, publisher *client.Publisher, rows []client.Batch) (err error) {
 	for i := 0; i < len(rows) && err == nil; i++ {
-		_, err = patiently(ctx, publisher.Publish, rows[i])
+		_, err = callWithTimeout(ctx, publisher.Publish, rows[i])
 	}
 	return err
 }
@@ -221,8 +221,8 @@ func (m *importer) describe(ctx context.Context, table client.Table, value []byt
 	return publishInOrder(ctx, m.publisher, live.toDescribe(table, value))
 }
 
-// haltPatience is how long an origin may say that it is behind its regions before it is taken to await an override.
-const haltPatience = 5 * time.Second
+// haltTimeout is how long an origin may say that it is behind its regions before it is taken to await an override.
+const haltTimeout = 5 * time.Second
 
 // describeSalvaged follows a rescue, which takes or leaves each row by itself. It makes those that describe a layer 0 fit it again.
 // An origin that awaits an override takes rescues, but no reads or publishes, so then this is left to a later run.
@@ -244,7 +244,7 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 			return m.publishAsSalvaged(ctx, missing)
 		}
 		if !halted {
-			briefly, cancel := context.WithTimeout(ctx, haltPatience)
+			briefly, cancel := context.WithTimeout(ctx, haltTimeout)
 			err = repair(briefly)
 			cancel()
 			halted = err != nil && strings.Contains(err.Error(), lineage.ErrBehind.Error())

@@ -109,7 +109,7 @@ func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
 	}
 	request := &freshetv1.RescueRequest{Table: files.tables[inUse].Name, SalvageId: m.salvageID}
 	batch.SumRescue(request)
-	_, err := patiently(ctx, m.Origin.Rescue, request)
+	_, err := callWithTimeout(ctx, m.Origin.Rescue, request)
 	return err
 }
 
@@ -122,7 +122,7 @@ func (m *importer) publishAsSalvaged(ctx context.Context, batches []client.Batch
 			SalvageId: m.salvageID, Doubtful: freshetv1.RescueRequest_DOUBTFUL_TAKE,
 		}
 		batch.SumRescue(request)
-		if _, err := patiently(ctx, m.Origin.Rescue, request); err != nil {
+		if _, err := callWithTimeout(ctx, m.Origin.Rescue, request); err != nil {
 			return err
 		}
 	}
@@ -153,7 +153,7 @@ func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileR
 	if err := rows.check(); err != nil {
 		return err
 	}
-	counts, err := patiently(ctx, m.Origin.Rescue, request)
+	counts, err := callWithTimeout(ctx, m.Origin.Rescue, request)
 	if err != nil {
 		return err
 	}

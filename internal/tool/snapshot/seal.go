@@ -142,7 +142,7 @@ func (b *block) exportedLayout() []moduleLayout {
 
 // readLayer returns nil for a layer that the origin does not have.
 func readLayer(ctx context.Context, origin *client.Origin, table client.Table, id uint64) ([]byte, error) {
-	rows, err := patiently(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
+	rows, err := callWithTimeout(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
 		return origin.Read(ctx, table.Name, ids)
 	}, []uint64{id})
 	if err != nil {

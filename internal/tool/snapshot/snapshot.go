@@ -20,8 +20,8 @@ import (
 const (
 	// workers is how many files, or chunks of them, are in memory at a time.
 	workers = 6
-	// patience is how long one call may wait for a leader.
-	patience = 2 * time.Minute
+	// callTimeout is how long one call may wait for a leader.
+	callTimeout = 2 * time.Minute
 )
 
 // Progress is how far a stage has come. It is safe for concurrent use.
@@ -83,9 +83,9 @@ func eachSlice(ctx context.Context, tables []client.Table, partitions int, visit
 	return ctx.Err()
 }
 
-// patiently makes a call that would otherwise wait for ever for an origin that is down.
-func patiently[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// callWithTimeout makes a call that would otherwise wait for ever for an origin that is down.
+func callWithTimeout[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return call(ctx, request)
 }

@@ -27,7 +27,7 @@ _LINGER = 3.0
 _REFUSAL_REST = 60.0
 #: How many hosts are asked for the region's relays, each time that those which the reader knows are in doubt.
 _HOSTS_ASKED = 2
-_HOST_PATIENCE = 1.0
+_HOST_TIMEOUT = 1.0
 #: The least time between two rounds of that while some relay answers.
 _HINT_REST = 2.0
 #: How many of the relays that one host names are tried. One is enough, for it lists the others.
@@ -137,7 +137,7 @@ class Discovery:
         known, wanted = self._relays.keys() - self._hints, set()
         asked = _some_of(self._hosts_that_left(), 1)
         asked += _some_of([node for node in hosts if node not in asked], _HOSTS_ASKED - len(asked))
-        for description in describe(asked, _HOST_PATIENCE, linger=_HOST_PATIENCE):
+        for description in describe(asked, _HOST_TIMEOUT, linger=_HOST_TIMEOUT):
             if description.site == self._pin.region:
                 named = {relay.address for relay in description.relays}
                 wanted.update(_some_of(list(named - known), _HINTS_OF_A_HOST))

@@ -23,7 +23,7 @@ from typing import Any, Protocol
 _SETTING = "GRPC_ENABLE_FORK_SUPPORT"
 _THREADS = Path("/proc/self/task")
 #: Closing takes milliseconds, unless a Ctrl-C has left the connection locked. Then it never ends.
-_CLOSING_PATIENCE = 5.0
+_CLOSING_TIMEOUT = 5.0
 
 
 class Connection(Protocol):
@@ -130,7 +130,7 @@ def closing(connection: Connection) -> Iterator[None]:
     """Close a connection inside it. A fork waits for that, but calls do not, since it may never end."""
     with gate():
         _forks.open.discard(connection)
-        _forks.closing[connection] = time.monotonic() + _CLOSING_PATIENCE
+        _forks.closing[connection] = time.monotonic() + _CLOSING_TIMEOUT
     try:
         yield
     finally:

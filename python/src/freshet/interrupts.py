@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable
 from types import FrameType
 
 #: Closing takes milliseconds, unless something was left so.
-_PATIENCE = 5.0
+_JOIN_TIMEOUT = 5.0
 
 _log = logging.getLogger("freshet")
 
@@ -32,7 +32,7 @@ def close_or_abandon(close: Callable[[], None]) -> None:
         thread.start()
     except RuntimeError:  # The interpreter is ending, which closes all connections.
         return
-    thread.join(_PATIENCE)
+    thread.join(_JOIN_TIMEOUT)
     if thread.is_alive():
         _log.warning("a connection did not close, as may happen after a call was interrupted, and was left open")
 

@@ -28,7 +28,7 @@ _BYTES = 16 << 20
 _RETRY_PAUSE = 0.025
 #: How long a stream may owe an answer before its parts go again on a new one. An answer can be lost on a connection
 #: that lives on. The wait doubles each time that it runs out, so a large part on a slow path gets through in the end.
-_PATIENCE = 10.0
+_STALL_TIMEOUT = 10.0
 #: The least that a leader's clock advances in a second of this machine's.
 _SLOWEST_CLOCK = 0.99
 
@@ -143,7 +143,7 @@ class Lane:
         self._sent = 0  # how many of them are on the current stream
         self._stream = 0  # rises when a stream ends, which stops its sender
         self._sequence = 0  # the last one given out
-        self._patience = _PATIENCE
+        self._stall_timeout = _STALL_TIMEOUT
         self._owed_since = math.inf  # when the current stream began to owe its next answer
         self._reading, self._read_at = ClockReading(), time.monotonic()  # the leader's clock, and when that came
         self._round_trip = 0.0  # how long the last answer took, with its wait behind the parts before it
@@ -258,7 +258,7 @@ class Lane:
                     self._refuse(error)
             with self._changed:  # The parts that are left go on a new stream.
                 if self._stalled():
-                    self._patience *= 2
+                    self._stall_timeout *= 2
                 self._sent, self._stream, self._owed_since = 0, self._stream + 1, math.inf
                 self._drop_expired()
                 self._changed.notify_all()
@@ -277,7 +277,7 @@ class Lane:
 
     def _stalled(self) -> bool:
         """Takes no lock, since it is called under that of the leaders."""
-        return time.monotonic() - self._owed_since > self._patience
+        return time.monotonic() - self._owed_since > self._stall_timeout
 
     def _requests(self, stream: int) -> Iterator[PublishToGroupRequest]:
         """gRPC runs this on a thread of its own."""
@@ -308,7 +308,7 @@ class Lane:
         part.earlier_expired_at = part.expired_at
         part.sent_at = time.monotonic()
         if request.HasField("rows") and not isinstance(part, _Cancellation):
-            life = max(self._patience, 2 * self._round_trip)
+            life = max(self._stall_timeout, 2 * self._round_trip)
             part.expired_at = max(part.expired_at, min(part.sent_at + life, part.deadline))
             request.expires.CopyFrom(self._reading)
             request.expires.milliseconds += int(1000 * _SLOWEST_CLOCK * (part.expired_at - self._read_at))
@@ -320,7 +320,7 @@ class Lane:
                 clock, milliseconds = map(int, entry.value.split())
                 with self._changed:
                     if clock == self._reading.clock:  # The part was too slow.
-                        self._patience = max(self._patience, 2 * (time.monotonic() - self._owed_since))
+                        self._stall_timeout = max(self._stall_timeout, 2 * (time.monotonic() - self._owed_since))
                     self._reading = ClockReading(clock=clock, milliseconds=milliseconds)
                     self._read_at = time.monotonic()
 
@@ -336,7 +336,7 @@ class Lane:
             now = time.monotonic()
             self._round_trip = now - part.sent_at
             self._reading, self._read_at = answer.now, now
-            self._patience = max(_PATIENCE, 2 * (now - self._owed_since))
+            self._stall_timeout = max(_STALL_TIMEOUT, 2 * (now - self._owed_since))
             self._owed_since = now if self._sent else math.inf
             self._changed.notify_all()
             return True

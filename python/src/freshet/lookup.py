@@ -33,7 +33,7 @@ _WAVE_ROWS, _WAVE_BYTES = 1 << 16, 16 << 20
 
 
 @dataclass
-class Patience:
+class HedgeDelay:
     """How long to wait for a host before also asking another.
 
     It learns only from answers, so a stalled host does not lengthen it, and an overloaded region does.
@@ -77,13 +77,13 @@ class _Request:
 class Lookup:
     """Only the calling thread touches it."""
 
-    def __init__(self, rows: Rows, routes: Routes, patience: Patience) -> None:
+    def __init__(self, rows: Rows, routes: Routes, hedge_delay: HedgeDelay) -> None:
         self.failures: list[Exception] = []
         #: An overloaded host is no news of the routes, and its relays need no more callers.
         self.overloads = 0
         self._rows = rows
         self._routes = routes
-        self._patience = patience
+        self._hedge_delay = hedge_delay
         self._heft = 1  # how many times longer than a small one this wave may take
         self._waiting: dict[grpc.Future[LookupResponse], _Request] = {}
         self._finished: queue.SimpleQueue[grpc.Future[LookupResponse]] = queue.SimpleQueue()
@@ -170,8 +170,8 @@ class Lookup:
             request.renewed = False  # if it is still needed, its renewal has just been cancelled
 
     def _wait(self, deadline: float) -> None:
-        patience = self._patience.wait(self._heft)
-        slow = time.monotonic() + patience
+        hedge_delay = self._hedge_delay.wait(self._heft)
+        slow = time.monotonic() + hedge_delay
         # No lookup waits only to renew a row.
         while not all(self._rows.answered[request.positions].all() for request in self._waiting.values()):
             try:
@@ -184,7 +184,7 @@ class Lookup:
                         request.asked[-1].refusal = Refusal(time.monotonic(), [], silent=True)
                     self._pass_on(request)
                 self._renew()
-                slow = time.monotonic() + patience
+                slow = time.monotonic() + hedge_delay
 
     def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...]) -> bool:
         """Returns whether there was a host to ask."""
@@ -288,7 +288,7 @@ class Lookup:
             self.overloads += error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
         else:
             host.answered = True
-            self._patience.learn(time.monotonic() - request.sent, self._heft)
+            self._hedge_delay.learn(time.monotonic() - request.sent, self._heft)
             if not request.hedged:
                 host.avoid_until = 0
             return

@@ -28,7 +28,7 @@ from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows, Stamp
 
 #: How long a table that one origin node does not know is still asked of the others.
-_OTHER_NODES_PATIENCE = 5.0
+_OTHER_NODES_TIMEOUT = 5.0
 
 
 class Receipt:
@@ -278,7 +278,7 @@ class Publisher:
             while True:
                 try:
                     timeout = min(self.timeout or math.inf, 20)
-                    answers = describe(nodes, timeout, linger=_OTHER_NODES_PATIENCE, suffices=suffices)
+                    answers = describe(nodes, timeout, linger=_OTHER_NODES_TIMEOUT, suffices=suffices)
                 except SilentError as error:
                     if time.monotonic() > deadline:
                         raise TimeoutError(str(error)) from None

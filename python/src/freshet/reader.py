@@ -11,7 +11,7 @@ from freshet.credentials import Credentials, Folder
 from freshet.discovery import Discovery
 from freshet.errors import FreshetError
 from freshet.interrupts import close_or_abandon
-from freshet.lookup import Lookup, Patience
+from freshet.lookup import HedgeDelay, Lookup
 from freshet.node import list_addresses
 from freshet.owner import Owner
 from freshet.rows import Rows, UnansweredError
@@ -21,7 +21,7 @@ _REFRESH_EVERY = 5.0
 #: Limits how often failing lookups send a Reader back to the relays.
 _REFRESH_GAP = 0.25
 #: How long a relay may take to answer before it counts as down.
-_RELAY_PATIENCE = 20.0
+_RELAY_TIMEOUT = 20.0
 
 
 class Reader:
@@ -40,12 +40,12 @@ class Reader:
     ) -> None:
         self.timeout = timeout
         self._owner = Owner()
-        self._patience = Patience(least=max(hedge, 0.001))
+        self._hedge_delay = HedgeDelay(least=max(hedge, 0.001))
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._discovery = Discovery(list_addresses(relays), Credentials(tls))
         try:
-            self._routes = self._discovery.refresh(_RELAY_PATIENCE)
+            self._routes = self._discovery.refresh(_RELAY_TIMEOUT)
         except BaseException:
             self._discovery.close()
             raise
@@ -89,7 +89,7 @@ class Reader:
         rows = Rows(self.table(table), as_ids(ids))
         if rows.table.dense and len(rows.ids) != 1:
             raise ValueError(f"got {len(rows.ids)} ids for the dense table {table!r}: look up one layer at a time")
-        lookup = Lookup(rows, self._routes, self._patience)
+        lookup = Lookup(rows, self._routes, self._hedge_delay)
         try:
             lookup.run(time.monotonic() + self.timeout, lambda: self._routes)
         except (KeyboardInterrupt, SystemExit):
@@ -110,4 +110,4 @@ class Reader:
             if self._closed.is_set():
                 return
             with contextlib.suppress(FreshetError):
-                self._routes = self._discovery.refresh(_RELAY_PATIENCE)
+                self._routes = self._discovery.refresh(_RELAY_TIMEOUT)

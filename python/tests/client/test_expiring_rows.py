@@ -9,7 +9,7 @@ import grpc
 import numpy as np
 
 from freshet.discovery import Host, Routes
-from freshet.lookup import Lookup, Patience
+from freshet.lookup import HedgeDelay, Lookup
 from freshet.node import Node
 from freshet.rows import Rows
 from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
@@ -34,7 +34,7 @@ def test_a_lookup_that_waits_until_its_deadline_keeps_a_healthy_hosts_rows(reade
 
     servers, hosts = zip(serve(near_the_bound), serve(lambda *_: over.wait()), strict=True)
     rows, routes = Rows(table, ids), Routes({"users": table}, [hosts[:1], hosts[1:]], np.arange(2, dtype=np.uint16))
-    Lookup(rows, routes, Patience(0.02)).run(time.monotonic() + 4)
+    Lookup(rows, routes, HedgeDelay(0.02)).run(time.monotonic() + 4)
     over.set()
     for server, host in zip(servers, hosts, strict=True):
         host.node.close()
@@ -52,7 +52,7 @@ def test_a_partition_at_the_bound_takes_no_others_rows_with_it(reader, answer_of
 
     server, host = serve(at_the_bound)
     rows, routes = Rows(table, ids), Routes({"users": table}, [(host,)], np.zeros(4, np.uint16))
-    Lookup(rows, routes, Patience(0.02)).run(time.monotonic() + 60)
+    Lookup(rows, routes, HedgeDelay(0.02)).run(time.monotonic() + 60)
     host.node.close()
     server.stop(None).wait()
     assert (rows.answered == (table.partitions(ids, 4) != 0)).all()

@@ -32,7 +32,7 @@ def test_no_python_code_runs_between_taking_a_lanes_lock_and_its_block(publisher
 @pytest.mark.parametrize("kind", ["publisher", "reader"])
 def test_close_returns_though_a_connection_is_stuck(request, monkeypatch, caplog, kind):
     client, unstuck = request.getfixturevalue(kind), threading.Event()
-    monkeypatch.setattr(freshet.interrupts, "_PATIENCE", 0.1)
+    monkeypatch.setattr(freshet.interrupts, "_JOIN_TIMEOUT", 0.1)
     part = client._leaders if kind == "publisher" else client._discovery
     close = part.close
     monkeypatch.setattr(part, "close", lambda: (unstuck.wait(60), close()))
@@ -87,7 +87,7 @@ def test_a_fork_waits_for_a_connection_that_is_closing_but_not_for_good(monkeypa
     with forks.closing(Node.__new__(Node)):
         state.before()
         state.after_in_parent()
-    assert now == [forks._CLOSING_PATIENCE]
+    assert now == [forks._CLOSING_TIMEOUT]
 
 
 @pytest.mark.parametrize("place", range(40))

@@ -55,5 +55,5 @@ def test_a_lookup_uses_hosts_that_became_known_while_it_waited(reader, eventuall
     eventually(lambda: reader.lookup("users", IDS).answered.all())
     rows, newest = Rows(reader.table("users"), as_ids(IDS)), reader._routes
     earlier = dataclasses.replace(newest, holders=[() for _ in newest.holders])
-    Lookup(rows, earlier, reader._patience).run(time.monotonic() + 60, lambda: newest)
+    Lookup(rows, earlier, reader._hedge_delay).run(time.monotonic() + 60, lambda: newest)
     assert rows.answered.all()

@@ -23,7 +23,7 @@ def test_a_publish_that_was_given_up_on_does_not_land_late(cluster, monkeypatch,
             else:
                 yield request
 
-    monkeypatch.setattr(freshet.lane, "_PATIENCE", 4)
+    monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 4)
     monkeypatch.setattr(Node, "publish_to_group", lambda node, requests: real(node, without_rows(requests)))
     publisher = Publisher(cluster.origin_addresses[0], ending, tls=cluster.credentials("trainer"))
     publisher.timeout = 2 if ending == "timeout" else None

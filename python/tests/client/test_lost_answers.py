@@ -59,7 +59,7 @@ def lane_to_origin(lost, refused=None, flip=0, unsummed=False):
 
 @pytest.mark.parametrize(("lost", "refused"), [(1, None), (1, 2), (3, None)])
 def test_each_part_gets_its_own_answer(monkeypatch, lost, refused):
-    monkeypatch.setattr(freshet.lane, "_PATIENCE", 1, raising=False)
+    monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 1, raising=False)
     parts = [Part(PublishToGroupRequest(rows=Rows(table="users")), 0, math.inf) for _ in range(3)]
     with lane_to_origin(lost, refused) as lane:
         for part in parts:

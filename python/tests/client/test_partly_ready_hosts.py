@@ -10,7 +10,7 @@ import pytest
 from google.rpc.status_pb2 import Status
 
 from freshet.discovery import Host, Refusal, Routes
-from freshet.lookup import Lookup, Patience
+from freshet.lookup import HedgeDelay, Lookup
 from freshet.node import Node
 from freshet.rows import Rows
 from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
@@ -41,7 +41,7 @@ def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready, an
     servers, hosts = zip(*(serve(table, each, answer_of_zeros) for each in ready), strict=True)
     rows = Rows(table, ids)
     routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
-    Lookup(rows, routes, Patience(0.02)).run(time.monotonic() + 60)
+    Lookup(rows, routes, HedgeDelay(0.02)).run(time.monotonic() + 60)
     for server, host in zip(servers, hosts, strict=True):
         host.node.close()
         server.stop(None).wait()
@@ -60,7 +60,7 @@ def test_false_listings_do_not_crowd_out_a_host_that_has_answered(reader, answer
             host.ready = True
         rows = Rows(table, np.arange(1, dtype=np.uint64))
         routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
-        Lookup(rows, routes, Patience(60)).run(time.monotonic() + 60)
+        Lookup(rows, routes, HedgeDelay(60)).run(time.monotonic() + 60)
         return rows.answered.all()
 
     crowd = [Host(false.node, "europe") for _ in range(300)]
@@ -81,7 +81,7 @@ def test_a_new_reader_gets_past_dead_relays_and_two_dead_hosts(reader, answer_of
     alive.ready = False  # so that it is asked last
     rows = Rows(table, np.arange(1, dtype=np.uint64))
     routes = Routes({"users": table}, [(*dead, alive)], np.zeros(PARTITIONS, np.uint16))
-    Lookup(rows, routes, Patience(60)).run(time.monotonic() + 60)
+    Lookup(rows, routes, HedgeDelay(60)).run(time.monotonic() + 60)
     for each, host in (server, alive), (refuser, false):
         host.node.close()
         each.stop(None).wait()
@@ -100,7 +100,7 @@ def among(answer_of_zeros, reader):
     def answered(*hosts):
         rows = Rows(table, np.arange(100, dtype=np.uint64))
         routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
-        Lookup(rows, routes, Patience(60)).run(time.monotonic() + 60)
+        Lookup(rows, routes, HedgeDelay(60)).run(time.monotonic() + 60)
         return rows.answered.all()
 
     yield start, answered

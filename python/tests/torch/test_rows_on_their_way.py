@@ -71,7 +71,7 @@ def leave(cluster, monkeypatch):
         return deliver
 
     monkeypatch.setattr(Node, "publish_to_group", hold)
-    monkeypatch.setattr(freshet.lane, "_PATIENCE", 0.5)  # so that the stream ends before the mirror stops waiting
+    monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 0.5)  # so that the stream ends before the mirror stops waiting
     with Publisher(cluster.origin_addresses, "left") as publisher:
         yield leave
 
@@ -113,7 +113,7 @@ def test_a_close_that_times_out_waits_until_its_rows_have_expired(publisher, mon
         return real(node, others())
 
     monkeypatch.setattr(Node, "publish_to_group", hold)
-    monkeypatch.setattr(freshet.lane, "_PATIENCE", 3)
+    monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 3)
     with Publisher(publisher._leaders.addresses(), "hasty") as hasty:
         mirror = freshet.torch.attach(hasty, [], {"users": nn.Embedding(1, 8)})
         assert holding.wait(60)
@@ -133,7 +133,7 @@ def test_a_row_that_is_refused_as_expired_goes_again(cluster, monkeypatch, troub
 
     if trouble == "a slow path":
         monkeypatch.setattr(Node, "publish_to_group", delay)
-        monkeypatch.setattr(freshet.lane, "_PATIENCE", 0.3)
+        monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 0.3)
         monkeypatch.setattr(freshet.lane.Lane, "_stalled", lambda _: False)
     with Publisher(cluster.origin_addresses, "troubled") as publisher:
         for lane in publisher._lanes:

@@ -4,7 +4,7 @@ import { regionCard } from "./region.js";
 import { tablesCard } from "./tables.js";
 import { duration, html, plural, show } from "./write.js";
 
-const pollEvery = 1000, patience = 4000;
+const pollEvery = 1000, timeout = 4000;
 // Seconds. An answer takes two when an origin node hangs.
 const oldAfter = 6;
 
@@ -14,7 +14,7 @@ let view = {}, received;
 async function poll() {
   let failure;
   try {
-    const response = await fetch("view.json", { signal: AbortSignal.timeout(patience) });
+    const response = await fetch("view.json", { signal: AbortSignal.timeout(timeout) });
     view = await response.json();
     received = Date.now();
     failure = view.failure;

@@ -14,7 +14,7 @@ from freshet.torch.layout import LAYOUT_ID, Layout, seals_id, seals_in
 from freshet.torch.rounding import check_rounding
 
 #: How long load_dense waits for a seal that its weights have overtaken, and how often it looks.
-_SEAL_PATIENCE, _SEAL_PAUSE = 5.0, 0.02
+_SEAL_TIMEOUT, _SEAL_PAUSE = 5.0, 0.02
 _UNSEALED = (
     "were published as plain numbers, or by a version of Freshet that recorded no layouts: mirror or import the "
     "module, or call freshet.torch.migrate_dense"
@@ -68,7 +68,7 @@ def _has_seal(reader: Reader, table: str, seal: bytes) -> bool:
 
 
 def _wait_for_seal(reader: Reader, table: str, seal: bytes) -> None:
-    deadline = time.monotonic() + min(reader.timeout, _SEAL_PATIENCE)
+    deadline = time.monotonic() + min(reader.timeout, _SEAL_TIMEOUT)
     while not _has_seal(reader, table, seal):
         if time.monotonic() > deadline:
             raise FreshetError(

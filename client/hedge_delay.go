@@ -16,9 +16,9 @@ const (
 	rowsForEachWait = 4096
 )
 
-// patience decides how long a Reader waits for a host before it also asks another.
+// hedgeDelay decides how long a Reader waits for a host before it also asks another.
 // It learns only from answers, so a stalled host does not lengthen it, and an overloaded region does.
-type patience struct{ least, usual atomic.Int64 }
+type hedgeDelay struct{ least, usual atomic.Int64 }
 
 // heft is how many times longer than a small one a lookup may take.
 func heft(table Table, rows int) time.Duration {
@@ -28,12 +28,12 @@ func heft(table Table, rows int) time.Duration {
 	return time.Duration(1 + rows/rowsForEachWait)
 }
 
-func (p *patience) wait(heft time.Duration) time.Duration {
+func (p *hedgeDelay) wait(heft time.Duration) time.Duration {
 	return heft * time.Duration(max(p.least.Load(), slowAfter*p.usual.Load()))
 }
 
 // learn may lose an update to another goroutine, which an average can afford.
-func (p *patience) learn(took, heft time.Duration) {
+func (p *hedgeDelay) learn(took, heft time.Duration) {
 	usual := p.usual.Load()
 	p.usual.Store(usual + (int64(took/heft)-usual)/usualOver)
 }

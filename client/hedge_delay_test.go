@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-func TestPatienceFollowsOverloadAndRecovers(t *testing.T) {
-	var p patience
+func TestTheHedgeDelayFollowsOverloadAndRecovers(t *testing.T) {
+	var p hedgeDelay
 	p.least.Store(int64(DefaultHedge))
 	answers := func(count int, took time.Duration) time.Duration {
 		for range count {
