@@ -40,8 +40,8 @@ var promises = map[string]string{
 	"not-tested": "none: the run checked too little to count",
 }
 
-// A verdict is what the checkers found in one record.
-type verdict struct {
+// findings is what the checkers found in one record.
+type findings struct {
 	*Record
 	breaches map[string][]string // By checker, the first few.
 	counts   map[string]int
@@ -57,8 +57,8 @@ type verdict struct {
 	furthestAhead         time.Duration
 }
 
-func check(r *Record) *verdict {
-	v := &verdict{Record: r, breaches: map[string][]string{}, counts: map[string]int{}}
+func check(r *Record) *findings {
+	v := &findings{Record: r, breaches: map[string][]string{}, counts: map[string]int{}}
 	slices.SortStableFunc(r.Answers, func(a, b Answer) int { return cmp.Compare(a.Sent, b.Sent) })
 	v.learnFromWriters()
 	v.learnFromReaders()
@@ -86,14 +86,14 @@ func check(r *Record) *verdict {
 	return v
 }
 
-func (v *verdict) breach(checker, format string, args ...any) {
+func (v *findings) breach(checker, format string, args ...any) {
 	if v.counts[checker]++; v.counts[checker] <= 3 {
 		v.breaches[checker] = append(v.breaches[checker], fmt.Sprintf(format, args...))
 	}
 }
 
 // print returns the exit status.
-func (v *verdict) print(w io.Writer) (status int) {
+func (v *findings) print(w io.Writer) (status int) {
 	faults, kinds := 0, ""
 	for _, kind := range slices.Sorted(maps.Keys(v.Faults)) {
 		faults += v.Faults[kind]
@@ -125,7 +125,7 @@ func (v *verdict) print(w io.Writer) (status int) {
 }
 
 // outages lists when the Reader failed, whether or not that broke a promise.
-func (v *verdict) outages() (text string) {
+func (v *findings) outages() (text string) {
 	for _, region := range sites {
 		var spans []Span
 		for _, f := range v.Failures {
@@ -154,7 +154,7 @@ func count[T any](list []T, is func(T) bool) (n int) {
 	return n
 }
 
-func (v *verdict) name(row int32) string {
+func (v *findings) name(row int32) string {
 	r := v.Rows[row]
 	return fmt.Sprintf("%s/%d (partition %d)", v.Tables[r.Table].Name, r.ID, r.Partition)
 }
@@ -169,7 +169,7 @@ func (s Seen) String() string {
 // alike says whether two answers show the same state. An absence may be given under any version at which it was true.
 func alike(a, b Seen) bool { return a.Hash == b.Hash && (a.Hash == 0 || a.Version == b.Version) }
 
-func (v *verdict) checkRepeats() {
+func (v *findings) checkRepeats() {
 	for _, repeat := range v.Repeats {
 		b := v.Batches[repeat.Batch]
 		// In a rounded table a repeat may get the batch's version for a row that was left unchanged.
@@ -179,7 +179,7 @@ func (v *verdict) checkRepeats() {
 	}
 }
 
-func (v *verdict) checkProbes() {
+func (v *findings) checkProbes() {
 	for _, p := range v.Probes {
 		if p.Ready && p.Refused {
 			what := map[bool]string{false: "/readyz", true: "gRPC health"}[p.ByGRPC]
@@ -189,7 +189,7 @@ func (v *verdict) checkProbes() {
 }
 
 // checkBudgets takes the bytes between two samples that are certainly within 10 s of each other. So it never overstates a window.
-func (v *verdict) checkBudgets() {
+func (v *findings) checkBudgets() {
 	type link struct{ source, target string }
 	budgets := map[link][]Budget{}
 	for _, b := range v.Budgets {
@@ -250,7 +250,7 @@ const (
 
 // checkPaces finds a part of a link that two senders spend at once. That may last for under a second, which
 // a window of 10 s hides unless it is full from end to end. Like checkBudgets, it never overstates.
-func (v *verdict) checkPaces() {
+func (v *findings) checkPaces() {
 	for _, pace := range v.Paces {
 		samples := slices.DeleteFunc(slices.Clone(v.Samples), func(s Sample) bool { return s.From < pace.From || s.To > pace.To })
 		// spent returns how long the link's budget takes to pay for what all senders sent, and for the most that one did.
@@ -288,7 +288,7 @@ func (v *verdict) checkPaces() {
 
 // checkFailover finds rows that the Reader did not get, though some host had been answering for their partition all along.
 // If that goes for all the rows that it lacked, the lookup need not have failed.
-func (v *verdict) checkFailover() {
+func (v *findings) checkFailover() {
 	const before, after, gap = 8 * time.Second, time.Second, 1500 * time.Millisecond
 	answered := make([][mostPartitions][]moment, len(v.Hosts))
 	refused := make([][mostPartitions][]moment, len(v.Hosts))
@@ -403,7 +403,7 @@ func (f Failure) denied(host string, p int) bool {
 	return slices.ContainsFunc(f.Denials, func(d Denial) bool { return d.Host == host && slices.Contains(d.Partitions, p) })
 }
 
-func (v *verdict) checkCalms() {
+func (v *findings) checkCalms() {
 	for _, c := range v.Calms {
 		for _, f := range v.Failures {
 			if f.Region == c.Region && f.Sent >= c.From && f.Got <= c.To {

@@ -32,19 +32,19 @@ type fact struct {
 	unsure bool   // It may have been lost, with every copy that the origin had.
 }
 
-func (v *verdict) mayBeLost(from, to moment) bool {
+func (v *findings) mayBeLost(from, to moment) bool {
 	return slices.ContainsFunc(v.Losses, func(loss Span) bool { return to >= loss.From && from <= loss.To })
 }
 
 // find returns the place of the first fact whose version is at least the given one.
-func (v *verdict) find(row int32, version uint64) (int, bool) {
+func (v *findings) find(row int32, version uint64) (int, bool) {
 	return slices.BinarySearchFunc(v.facts[row], version, func(f fact, version uint64) int { return cmp.Compare(f.Version, version) })
 }
 
-func (v *verdict) rounded(row int32) bool { return v.Tables[v.Rows[row].Table].Rounded }
+func (v *findings) rounded(row int32) bool { return v.Tables[v.Rows[row].Table].Rounded }
 
 // learnFromWriters makes a fact of each acknowledgement.
-func (v *verdict) learnFromWriters() {
+func (v *findings) learnFromWriters() {
 	v.writes, v.facts = make([][]write, len(v.Rows)), make([][]fact, len(v.Rows))
 	for _, b := range v.Batches {
 		fencedAt := never
@@ -69,7 +69,7 @@ func (v *verdict) learnFromWriters() {
 	}
 }
 
-func (v *verdict) learn(f fact) {
+func (v *findings) learn(f fact) {
 	i, found := v.find(f.Row, f.Version)
 	if !found {
 		v.facts[f.Row] = slices.Insert(v.facts[f.Row], i, f)
@@ -84,7 +84,7 @@ func (v *verdict) learn(f fact) {
 
 // learnFromReaders checks that each value that was seen had been published, with that version.
 // A value with no acknowledgement must be from a publish whose outcome was unknown, or have its version from an override.
-func (v *verdict) learnFromReaders() {
+func (v *findings) learnFromReaders() {
 	for _, a := range v.Answers {
 		for _, s := range a.Rows {
 			if s.Hash == 0 {
@@ -105,7 +105,7 @@ func (v *verdict) learnFromReaders() {
 }
 
 // origin returns the write, if any, that a value with no acknowledged version came from.
-func (v *verdict) origin(a Answer, s Seen) *write {
+func (v *findings) origin(a Answer, s Seen) *write {
 	restamped := func(w *write) bool {
 		return w.version/era < s.Version/era && slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end })
 	}
@@ -121,7 +121,7 @@ func (v *verdict) origin(a Answer, s Seen) *write {
 	return best
 }
 
-func (v *verdict) explain(a Answer, s Seen) {
+func (v *findings) explain(a Answer, s Seen) {
 	w := v.origin(a, s)
 	if w == nil {
 		v.breach("published", "%s answered %v for %s at %s, which was never published so", v.Hosts[a.Host].Name, s, v.name(s.Row), seconds(a.Got))
@@ -168,7 +168,7 @@ func (v *verdict) explain(a Answer, s Seen) {
 
 // sentDuringLoss says whether a value that was seen before any override may be from a write with no answer that may be lost.
 // A rounded row may be sent the same bytes twice, and then either write may be the one that was seen.
-func (v *verdict) sentDuringLoss(a Answer, s Seen) bool {
+func (v *findings) sentDuringLoss(a Answer, s Seen) bool {
 	return v.rounded(s.Row) && s.Version < era && slices.ContainsFunc(v.writes[s.Row], func(w write) bool {
 		return w.hash == s.Hash && !w.acked && w.Sent <= min(a.Got, w.fencedAt) && v.mayBeLost(w.Sent, w.Sent)
 	})
@@ -176,7 +176,7 @@ func (v *verdict) sentDuringLoss(a Answer, s Seen) bool {
 
 // sinceReplaced returns how early a value that an override has raised can have been sent, if other bytes were safe before that override.
 // It is then w, or came after those, or is a write that had no answer and may have landed at any time.
-func (v *verdict) sinceReplaced(s Seen, w *write) (earliest moment) {
+func (v *findings) sinceReplaced(s Seen, w *write) (earliest moment) {
 	for _, f := range v.facts[s.Row] {
 		if f.Version/era >= s.Version/era {
 			break
@@ -196,7 +196,7 @@ func (v *verdict) sinceReplaced(s Seen, w *write) (earliest moment) {
 
 // lastSafe returns when the last write was sent that was safe before an override raised a row.
 // The raised value landed no earlier than that write, even if it is from one that had no answer and was sent long before.
-func (v *verdict) lastSafe(s Seen) (last moment) {
+func (v *findings) lastSafe(s Seen) (last moment) {
 	for _, w := range v.writes[s.Row] {
 		if w.acked && w.version/era < s.Version/era && !v.mayBeLost(w.Sent, w.Done) {
 			last = max(last, w.Sent)
@@ -206,12 +206,12 @@ func (v *verdict) lastSafe(s Seen) (last moment) {
 }
 
 // rewritten says whether a value may have been written again after a fact, as happens in rounded tables.
-func (v *verdict) rewritten(s Seen, after fact) bool {
+func (v *findings) rewritten(s Seen, after fact) bool {
 	return slices.ContainsFunc(v.writes[s.Row], func(w write) bool { return w.hash == s.Hash && (w.version == 0 || w.version > after.Version) })
 }
 
 // checkOrder checks that a row's versions follow each writer's order, and the order in time of all publishes.
-func (v *verdict) checkOrder() {
+func (v *findings) checkOrder() {
 	for row, all := range v.writes {
 		writes := slices.DeleteFunc(slices.Clone(all), func(w write) bool { return w.version == 0 || v.mayBeLost(w.Sent, w.Done) })
 		compare := func(earlier, later write, how string) {
@@ -244,7 +244,7 @@ func (v *verdict) checkOrder() {
 }
 
 // checkAbsence checks that a row did not exist at the version given with "not found".
-func (v *verdict) checkAbsence(a Answer, s Seen) {
+func (v *findings) checkAbsence(a Answer, s Seen) {
 	i, _ := v.find(s.Row, s.Version+1)
 	for i--; i >= 0 && v.facts[s.Row][i].Hash != 0; i-- {
 		f := v.facts[s.Row][i]
@@ -262,7 +262,7 @@ func (v *verdict) checkAbsence(a Answer, s Seen) {
 }
 
 // superseded returns the first change to be known that an answer lacks.
-func (v *verdict) superseded(s Seen) fact {
+func (v *findings) superseded(s Seen) fact {
 	first := fact{known: never}
 	i, _ := v.find(s.Row, s.Version+1)
 	for _, f := range v.facts[s.Row][i:] {
@@ -286,7 +286,7 @@ type view struct {
 }
 
 // inherit holds a relay that has moved to all that its old process had answered by then, as if it had restarted.
-func (v *verdict) inherit(h *view, host Host) {
+func (v *findings) inherit(h *view, host Host) {
 	for _, a := range v.Answers {
 		if a.Host != host.MovedFrom || a.Got >= host.MovedAt {
 			continue
@@ -300,7 +300,7 @@ func (v *verdict) inherit(h *view, host Host) {
 }
 
 // checkHosts plays back the answers in the order in which they were asked for.
-func (v *verdict) checkHosts() {
+func (v *findings) checkHosts() {
 	cells := map[[2]int][]int32{}
 	for number, row := range v.Rows {
 		cell := [2]int{row.Table, row.Partition}
@@ -369,7 +369,7 @@ func (v *verdict) checkHosts() {
 	}
 }
 
-func (v *verdict) checkAnswer(a *Answer, h *view, s Seen, lacks fact) {
+func (v *findings) checkAnswer(a *Answer, h *view, s Seen, lacks fact) {
 	v.checked++
 	host, age := v.Hosts[a.Host].Name, a.Sent-lacks.known
 	if a.Host == origin {
@@ -396,7 +396,7 @@ func (v *verdict) checkAnswer(a *Answer, h *view, s Seen, lacks fact) {
 }
 
 // checkScan checks that no row appears twice, and that none is missing which the host had, and which nobody has deleted since.
-func (v *verdict) checkScan(a Answer, h *view) {
+func (v *findings) checkScan(a Answer, h *view) {
 	seen := make([]bool, len(v.Rows))
 	for _, s := range a.Rows {
 		if seen[s.Row] {

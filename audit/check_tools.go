@@ -12,7 +12,7 @@ import (
 
 // checkExport checks that no row appears twice, and that each row which is missing may have been absent during the export.
 // Those that are there are checked like any other answer of the origin.
-func (v *verdict) checkExport(a Answer) {
+func (v *findings) checkExport(a Answer) {
 	seen := make([]bool, len(v.Rows))
 	for _, s := range a.Rows {
 		if seen[s.Row] {
@@ -37,7 +37,7 @@ func (v *verdict) checkExport(a Answer) {
 }
 
 // checkRescues goes by values, since a rescue gives new versions. No span of Losses excuses anything here.
-func (v *verdict) checkRescues() {
+func (v *findings) checkRescues() {
 	for _, rescue := range v.Rescues {
 		checker := "rescued"
 		if rescue.Deletes {
@@ -57,14 +57,14 @@ func (v *verdict) checkRescues() {
 }
 
 // sentAt returns a moment before which a state had not been published.
-func (v *verdict) sentAt(s Seen) moment {
+func (v *findings) sentAt(s Seen) moment {
 	if i, _ := v.find(s.Row, s.Version+1); i > 0 && v.facts[s.Row][i-1].Hash == s.Hash {
 		return v.facts[s.Row][i-1].sent
 	}
 	return 0
 }
 
-func (v *verdict) checkCounts() {
+func (v *findings) checkCounts() {
 	for _, c := range v.Counts {
 		if c.Deleted > 0 {
 			v.breach("deleted", "%s's scan at %s had %d rows that were deleted more than a bound before", v.Hosts[c.Host].Name, seconds(c.Sent), c.Deleted)

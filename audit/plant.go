@@ -13,33 +13,33 @@ import (
 // A plant is a false entry that a checker must catch. It is put in a copy of a record in which all held.
 type plant struct {
 	checker, what string
-	falsify       func(r *Record, truth *verdict)
+	falsify       func(r *Record, truth *findings)
 }
 
 const aHost = origin + 1
 
 var plants = []plant{
-	{"published", "a value with a wrong bit", func(r *Record, t *verdict) { someRow(r, aHost, found).Hash ^= 2 }},
-	{"published", "a true value under a wrong version", func(r *Record, t *verdict) {
+	{"published", "a value with a wrong bit", func(r *Record, t *findings) { someRow(r, aHost, found).Hash ^= 2 }},
+	{"published", "a true value under a wrong version", func(r *Record, t *findings) {
 		someRow(r, aHost, func(s Seen) bool { return found(s) && !t.rounded(s.Row) }).Version++
 	}},
-	{"published", "a value served before it was sent", func(r *Record, t *verdict) {
+	{"published", "a value served before it was sent", func(r *Record, t *findings) {
 		f := lastFact(t, hotRow(t))
 		answer(r, aHost, f.sent-time.Second, f.Seen)
 	}},
-	{"absent", `"not found" for a row that exists`, func(r *Record, t *verdict) {
+	{"absent", `"not found" for a row that exists`, func(r *Record, t *findings) {
 		someRow(r, aHost, func(s Seen) bool { return found(s) && len(t.writes[s.Row]) == 2 && t.writes[s.Row][1].hash != 0 }).Hash = 0
 	}},
-	{"forward", "the previous version, just after the last", func(r *Record, t *verdict) {
+	{"forward", "the previous version, just after the last", func(r *Record, t *findings) {
 		facts := t.facts[hotRow(t)]
 		answer(r, aHost, r.Settled+time.Hour, facts[len(facts)-2].Seen)
 	}},
-	{"forward", `"not found" under a lower version`, func(r *Record, t *verdict) {
+	{"forward", `"not found" under a lower version`, func(r *Record, t *findings) {
 		s := *someRow(r, aHost, func(s Seen) bool { return !found(s) && s.Version > 0 })
 		s.Version--
 		answer(r, aHost, r.Settled+time.Hour, s)
 	}},
-	{"fresh", "a row that is 10 ms past the bound", func(r *Record, t *verdict) {
+	{"fresh", "a row that is 10 ms past the bound", func(r *Record, t *findings) {
 		first := t.facts[hotRow(t)][0].Seen
 		for _, f := range t.facts[hotRow(t)] {
 			if first = f.Seen; t.superseded(first).Hash != 0 {
@@ -48,71 +48,71 @@ var plants = []plant{
 		}
 		answer(r, aHost, t.superseded(first).known+r.Bound+10*time.Millisecond, first)
 	}},
-	{"late", "a fresh answer that is past the bound when a Reader returns it", func(r *Record, t *verdict) {
+	{"late", "a fresh answer that is past the bound when a Reader returns it", func(r *Record, t *findings) {
 		facts := t.facts[hotRow(t)]
 		answer(r, aHost, facts[len(facts)-2].known, facts[len(facts)-2].Seen)
 		r.Answers[len(r.Answers)-1].Got = facts[len(facts)-1].known + r.Bound + r.Lateness + handOver + 10*time.Millisecond
 	}},
-	{"export", "an export that lacks rows", func(r *Record, t *verdict) {
+	{"export", "an export that lacks rows", func(r *Record, t *findings) {
 		r.Answers = append(r.Answers, Answer{Kind: export, Sent: r.Settled, Got: r.Settled, Rows: []Seen{lastFact(t, hotRow(t)).Seen}})
 	}},
-	{"durable", "an export with the previous version of a row", func(r *Record, t *verdict) {
+	{"durable", "an export with the previous version of a row", func(r *Record, t *findings) {
 		facts := t.facts[hotRow(t)]
 		r.Answers = append(r.Answers, Answer{Kind: export, Sent: r.Settled, Got: r.Settled, Rows: []Seen{facts[len(facts)-2].Seen}})
 	}},
-	{"rescued", "a rescue that leaves the previous value of a row, under a new version", func(r *Record, t *verdict) {
+	{"rescued", "a rescue that leaves the previous value of a row, under a new version", func(r *Record, t *findings) {
 		facts := t.facts[hotRow(t)]
 		after := make([]Seen, len(r.Rows))
 		after[hotRow(t)] = Seen{hotRow(t), era, facts[len(facts)-2].Hash}
 		r.Losses = append(r.Losses, Span{0, never})
 		r.Rescues = append(r.Rescues, Rescue{"planted", r.Settled, []Seen{facts[len(facts)-1].Seen}, after, false})
 	}},
-	{"revived", "a rescue that brings back a deleted row", func(r *Record, t *verdict) {
+	{"revived", "a rescue that brings back a deleted row", func(r *Record, t *findings) {
 		i := slices.IndexFunc(t.facts, func(f []fact) bool { return len(f) == 2 && found(f[0].Seen) && !found(f[1].Seen) })
 		after := make([]Seen, len(r.Rows))
 		after[i] = Seen{int32(i), era, t.facts[i][0].Hash}
 		r.Rescues = append(r.Rescues, Rescue{"planted", r.Settled, []Seen{t.facts[i][1].Seen}, after, true})
 	}},
-	{"deleted", "a count with a deleted row", func(r *Record, t *verdict) { r.Counts = append(r.Counts, Count{Host: aHost, Deleted: 1}) }},
-	{"deleted", "a deleted row that returns", func(r *Record, t *verdict) {
+	{"deleted", "a count with a deleted row", func(r *Record, t *findings) { r.Counts = append(r.Counts, Count{Host: aHost, Deleted: 1}) }},
+	{"deleted", "a deleted row that returns", func(r *Record, t *findings) {
 		i := slices.IndexFunc(t.facts, func(f []fact) bool { return len(f) == 2 && found(f[0].Seen) && !found(f[1].Seen) })
 		answer(r, aHost, r.Settled+time.Hour, t.facts[i][0].Seen)
 	}},
-	{"durable", "an acknowledged write that the origin lacks", func(r *Record, t *verdict) {
+	{"durable", "an acknowledged write that the origin lacks", func(r *Record, t *findings) {
 		f := lastFact(t, hotRow(t))
 		r.Batches = append(r.Batches, &Batch{Writer: "ghost", Rows: []int32{f.Row}, Hashes: []uint64{1}, Versions: []uint64{f.Version + 1}, Sent: r.Settled, Done: r.Settled})
 	}},
-	{"converge", "a host that ends one version behind", func(r *Record, t *verdict) {
+	{"converge", "a host that ends one version behind", func(r *Record, t *findings) {
 		facts := t.facts[hotRow(t)]
 		answer(r, aHost, r.Settled+time.Hour, facts[len(facts)-2].Seen)
 		r.Answers[len(r.Answers)-1].Kind = sweep
 	}},
-	{"order", "two writes that land in the wrong order", func(r *Record, t *verdict) {
+	{"order", "two writes that land in the wrong order", func(r *Record, t *findings) {
 		f := t.facts[hotRow(t)][0]
 		r.Batches = append(r.Batches, &Batch{Writer: "ghost", Rows: []int32{f.Row}, Hashes: []uint64{1}, Versions: []uint64{f.Version - 1}, Sent: r.Settled, Done: r.Settled})
 	}},
-	{"retry", "a repeat that gets a new version", func(r *Record, t *verdict) {
+	{"retry", "a repeat that gets a new version", func(r *Record, t *findings) {
 		i := slices.IndexFunc(r.Repeats, func(repeat Repeat) bool { return !t.rounded(r.Batches[repeat.Batch].Rows[0]) })
 		r.Repeats[i].Versions[0]++
 	}},
-	{"fencing", "a replaced writer that is acknowledged", func(r *Record, t *verdict) {
+	{"fencing", "a replaced writer that is acknowledged", func(r *Record, t *findings) {
 		fencedBatch(r, t).Versions = []uint64{1}
 	}},
-	{"fencing", "a replaced writer's value that is served", func(r *Record, t *verdict) {
+	{"fencing", "a replaced writer's value that is served", func(r *Record, t *findings) {
 		b := fencedBatch(r, t)
 		answer(r, aHost, b.Done, Seen{b.Rows[0], 1, b.Hashes[0]})
 	}},
-	{"scan", "a scan with a row twice", func(r *Record, t *verdict) { a := lastScan(r); a.Rows = append(a.Rows, a.Rows[0]) }},
-	{"scan", "a scan that lacks rows", func(r *Record, t *verdict) { a := lastScan(r); a.Rows = a.Rows[20:] }},
-	{"readyz", "/readyz passing between refusals", func(r *Record, t *verdict) { r.Probes = append(r.Probes, Probe{aHost, 0, true, true, false}) }},
-	{"budget", "budgets 3% lower", func(r *Record, t *verdict) {
+	{"scan", "a scan with a row twice", func(r *Record, t *findings) { a := lastScan(r); a.Rows = append(a.Rows, a.Rows[0]) }},
+	{"scan", "a scan that lacks rows", func(r *Record, t *findings) { a := lastScan(r); a.Rows = a.Rows[20:] }},
+	{"readyz", "/readyz passing between refusals", func(r *Record, t *findings) { r.Probes = append(r.Probes, Probe{aHost, 0, true, true, false}) }},
+	{"budget", "budgets 3% lower", func(r *Record, t *findings) {
 		for i := range r.Budgets {
 			r.Budgets[i].Bits -= r.Budgets[i].Bits * 3 / 100
 		}
 	}},
-	{"budget", "a link whose senders together are a few bytes over in 10 s", func(r *Record, t *verdict) { overspend(r, r.Senders[0].To) }},
-	{"budget", "the same for the egress", func(r *Record, t *verdict) { overspend(r, "*") }},
-	{"pace", "a link that carries a third more than its budget for half a second", func(r *Record, t *verdict) {
+	{"budget", "a link whose senders together are a few bytes over in 10 s", func(r *Record, t *findings) { overspend(r, r.Senders[0].To) }},
+	{"budget", "the same for the egress", func(r *Record, t *findings) { overspend(r, "*") }},
+	{"pace", "a link that carries a third more than its budget for half a second", func(r *Record, t *findings) {
 		r.Paces = append(r.Paces, Budget{Span{r.Settled + time.Hour, never}, r.Senders[0].From, r.Senders[0].To, 12_000})
 		for i := range 2 {
 			at, bytes := r.Settled+time.Hour+time.Duration(i)*500*time.Millisecond, slices.Clone(r.Samples[len(r.Samples)-1].Bytes)
@@ -120,25 +120,25 @@ var plants = []plant{
 			r.Samples = append(r.Samples, Sample{Span{at, at}, bytes})
 		}
 	}},
-	{"failover", "a Reader that fails beside a good host", func(r *Record, t *verdict) {
+	{"failover", "a Reader that fails beside a good host", func(r *Record, t *findings) {
 		for at := 10 * time.Second; at < r.Settled; at += time.Second {
 			r.Failures = append(r.Failures, Failure{r.Hosts[aHost].Region, at, at, []int{0}, "planted", nil})
 		}
 	}},
-	{"partial", "a Reader that leaves out rows which it could have had", func(r *Record, t *verdict) { leaveOut(r, 0, nil) }},
-	{"partial", "the same, where each host denied only another partition", func(r *Record, t *verdict) { leaveOut(r, 0, denyAll(r, 1)) }},
-	{"partial", "the same, where all hosts but one denied that partition", func(r *Record, t *verdict) {
+	{"partial", "a Reader that leaves out rows which it could have had", func(r *Record, t *findings) { leaveOut(r, 0, nil) }},
+	{"partial", "the same, where each host denied only another partition", func(r *Record, t *findings) { leaveOut(r, 0, denyAll(r, 1)) }},
+	{"partial", "the same, where all hosts but one denied that partition", func(r *Record, t *findings) {
 		leaveOut(r, 0, slices.Delete(denyAll(r, 0, 1), aHost, aHost+1))
 	}},
-	{"partial", "hosts that for 2 s deny a Reader what they give to others", func(r *Record, t *verdict) { leaveOut(r, 2*time.Second, denyAll(r, 0, 1)) }},
-	{"outage", "a failed lookup in a calm", func(r *Record, t *verdict) {
+	{"partial", "hosts that for 2 s deny a Reader what they give to others", func(r *Record, t *findings) { leaveOut(r, 2*time.Second, denyAll(r, 0, 1)) }},
+	{"outage", "a failed lookup in a calm", func(r *Record, t *findings) {
 		r.Calms = append(r.Calms, Calm{Span: Span{0, never}, Region: sites[1]})
 		r.Failures = append(r.Failures, Failure{Region: sites[1], Sent: 1, Got: 2})
 	}},
-	{"outage", "a slow publish in a calm", func(r *Record, t *verdict) { r.Calms = append(r.Calms, Calm{Span: Span{0, never}}) }},
-	{"hang", "a wait that ran out", func(r *Record, t *verdict) { r.Waits[0].Missing = "planted" }},
-	{"crash", "a node that exited", func(r *Record, t *verdict) { r.Crashes = append(r.Crashes, "planted") }},
-	{"not-tested", "a record with no answers", func(r *Record, t *verdict) { r.Answers = nil }},
+	{"outage", "a slow publish in a calm", func(r *Record, t *findings) { r.Calms = append(r.Calms, Calm{Span: Span{0, never}}) }},
+	{"hang", "a wait that ran out", func(r *Record, t *findings) { r.Waits[0].Missing = "planted" }},
+	{"crash", "a node that exited", func(r *Record, t *findings) { r.Crashes = append(r.Crashes, "planted") }},
+	{"not-tested", "a record with no answers", func(r *Record, t *findings) { r.Answers = nil }},
 }
 
 // plantAll shows that each checker can fail. It returns the exit status.
@@ -201,7 +201,7 @@ func denyAll(r *Record, denied ...int) (denials []Denial) {
 }
 
 // fencedBatch returns a write of an exact row that was sent under a replaced epoch. A slow run may have none, and is given one.
-func fencedBatch(r *Record, t *verdict) *Batch {
+func fencedBatch(r *Record, t *findings) *Batch {
 	for _, b := range r.Batches {
 		if b.Fenced && b.Writer == "by-hand" && b.Hashes[0] != 0 && !t.rounded(b.Rows[0]) {
 			return b
@@ -226,7 +226,7 @@ func someRow(r *Record, host int, fits func(Seen) bool) *Seen {
 
 // hotRow returns a row of the exact table that aHost holds, that was often written, and that exists at the end.
 // The origin must say so too, since a delete that had no answer leaves no fact.
-func hotRow(t *verdict) int32 {
+func hotRow(t *findings) int32 {
 	atTheEnd := make([]Seen, len(t.Rows))
 	for _, a := range t.Answers {
 		for _, s := range a.Rows {
@@ -244,7 +244,7 @@ func hotRow(t *verdict) int32 {
 	panic("the record has no such row")
 }
 
-func lastFact(t *verdict, row int32) fact { return t.facts[row][len(t.facts[row])-1] }
+func lastFact(t *findings, row int32) fact { return t.facts[row][len(t.facts[row])-1] }
 
 func answer(r *Record, host int, at moment, s Seen) {
 	row := r.Rows[s.Row]

@@ -82,12 +82,12 @@ func play(s scenario, seed uint64, freshet, out string) int {
 	r.readers.Wait()
 	r.end(syscall.SIGKILL, r.find(anySite)...)
 	r.readLogs()
-	verdict := check(&r.record)
-	status := verdict.print(os.Stdout)
-	if len(verdict.counts) == 0 && s.plant {
+	result := check(&r.record)
+	status := result.print(os.Stdout)
+	if len(result.counts) == 0 && s.plant {
 		status = plantAll(&r.record)
 	}
-	if len(verdict.counts) > 0 || s.plant {
+	if len(result.counts) > 0 || s.plant {
 		r.record.save(filepath.Join(out, "record.gz"))
 	}
 	return status
@@ -342,7 +342,7 @@ func (r *run) published(promise string, timeout time.Duration) (end func()) {
 
 // fullest returns the greatest part of a budget that any window has spent so far.
 func (r *run) fullest() float64 {
-	v := &verdict{breaches: map[string][]string{}, counts: map[string]int{}}
+	v := &findings{breaches: map[string][]string{}, counts: map[string]int{}}
 	r.update(func(record *Record) {
 		v.Record = &Record{Senders: record.Senders, Samples: record.Samples, Budgets: slices.Clone(record.Budgets)}
 	})

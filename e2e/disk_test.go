@@ -167,9 +167,9 @@ func (c cluster) awaitAnswers(witness *ranker, process *local.Process) {
 func (c cluster) expectNothingToRepair() {
 	c.t.Helper()
 	c.must(c.AwaitReady(c.ctx))
-	verdict, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
+	verified, err := client.Verify(c.ctx, local.Addresses(c.Origins), c.As(trust.Operator))
 	c.must(err)
-	for _, audit := range verdict.Audits {
+	for _, audit := range verified.Audits {
 		if !audit.Complete || audit.RelayRowsMended+audit.HostRowsMended > 0 {
 			c.t.Errorf("an audit is incomplete, or found wrong rows: %v", audit)
 		}

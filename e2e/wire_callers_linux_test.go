@@ -88,7 +88,7 @@ func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
 	r.must(err)
 
 	began := r.now()
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && r.verdict(back, began).AtLeast <= 1; {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && r.busiestWindow(back, began).AtLeast <= 1; {
 		var tries sync.WaitGroup
 		for range 100 {
 			tries.Go(func() { _, _ = r.probe(machine, host) })
@@ -158,7 +158,7 @@ func TestRefusalsOfACallerOnANodesMachineStayWithinTheBudget(t *testing.T) {
 	machine, relay, back := r.in(wireOrigin)[0].Machine, r.in("europe")[0], wireToEurope.Reverse()
 
 	began := r.now()
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && r.verdict(back, began).AtLeast <= 1; {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline) && r.busiestWindow(back, began).AtLeast <= 1; {
 		var tries sync.WaitGroup
 		for range 100 {
 			tries.Go(func() { _, _ = r.probe(machine, relay) })

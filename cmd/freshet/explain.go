@@ -42,7 +42,7 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	columns := newColumns()
 	fmt.Fprintln(columns, "NODE\tVERSION\tPUBLISHED")
 	fmt.Fprintln(columns, describeHolding(response.Origin))
-	verdicts := "\n"
+	conclusions := "\n"
 	for _, region := range response.Regions {
 		for _, relay := range region.Relays {
 			fmt.Fprintln(columns, describeHolding(relay))
@@ -50,9 +50,9 @@ func (c *explainCommand) Run(ctx context.Context) error {
 		for _, relay := range region.Silent {
 			fmt.Fprintf(columns, "%s\tunknown\tno answer\n", relay)
 		}
-		verdicts += fmt.Sprintf("%s %s.\n", region.Region, verdict(region))
+		conclusions += fmt.Sprintf("%s %s.\n", region.Region, conclusion(region))
 	}
-	fmt.Fprint(columns, verdicts)
+	fmt.Fprint(columns, conclusions)
 	return columns.Flush()
 }
 
@@ -64,7 +64,7 @@ func describeHolding(held *freshetv1.Holding) string {
 	return fmt.Sprintf("%s\t%d\t%s", held.Node, held.Version, published)
 }
 
-func verdict(region *freshetv1.RegionHolding) string {
+func conclusion(region *freshetv1.RegionHolding) string {
 	text := "is behind"
 	switch {
 	case region.Current:

@@ -147,7 +147,7 @@ func (c *planCommand) model() (plan.Model, error) {
 }
 
 func (c *planCommand) print(w io.Writer, budget config.Rate, estimate plan.Estimate) {
-	verdict := func(name string, limit time.Duration, total float64) bool {
+	conclude := func(name string, limit time.Duration, total float64) bool {
 		need := config.Rate(total / float64(c.Links))
 		word := "held"
 		if need > budget {
@@ -158,8 +158,8 @@ func (c *planCommand) print(w io.Writer, budget config.Rate, estimate plan.Estim
 		fmt.Fprintf(w, "%-20s %s: needs %v a link, %.0f%% of the budget\n", name+" "+limit.String(), word, need, 100*float64(need/budget))
 		return need <= budget
 	}
-	verdict("target", c.Target, estimate.ForTarget)
-	if verdict("bound", c.Bound, estimate.ForBound) {
+	conclude("target", c.Target, estimate.ForTarget)
+	if conclude("bound", c.Bound, estimate.ForBound) {
 		fmt.Fprintf(w, "%-20s about %v\n", "mean staleness", roundMean(estimate.Mean))
 	} else {
 		fmt.Fprintf(w, "%-20s hosts would refuse; rows would wait up to %v\n", "mean staleness", estimate.Worst.Round(time.Minute))

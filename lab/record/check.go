@@ -22,8 +22,8 @@ type Answer struct {
 	Sent, Received time.Duration
 }
 
-// Verdict is the judgement of an answer.
-type Verdict struct {
+// Finding is the judgement of an answer.
+type Finding struct {
 	Row      int
 	Host     uint32
 	Source   tally.Source
@@ -41,40 +41,40 @@ type Breach struct {
 	Text    string
 }
 
-func (v *Verdict) breach(promise tally.Promise, format string, args ...any) {
+func (v *Finding) breach(promise tally.Promise, format string, args ...any) {
 	v.Broken = append(v.Broken, Breach{promise, fmt.Sprintf(format, args...)})
 }
 
-// question is an answer on its way to a verdict.
+// question is an answer on its way to a finding.
 type question struct {
 	Answer
 	hash    uint64
-	verdict Verdict
+	finding Finding
 }
 
 // Check judges an answer. It reports false if the answer may have overtaken the
-// acknowledgement of its own publish: Settle then returns the verdict.
-func (r *Record) Check(a Answer) (Verdict, bool) {
+// acknowledgement of its own publish: Settle then returns the finding.
+func (r *Record) Check(a Answer) (Finding, bool) {
 	q := question{Answer: a, hash: hash(a.Value)}
-	q.verdict = Verdict{Row: a.Row, Host: a.Host, Source: a.Source, Received: a.Received}
+	q.finding = Finding{Row: a.Row, Host: a.Host, Source: a.Source, Received: a.Received}
 	h := r.lock(a.Row)
 	defer h.Unlock()
 	if r.options.Unversioned {
 		return r.judge(h, q), true
 	}
 	if earlier, backward := h.sight(a, time.Duration(r.horizon.Load())); backward {
-		q.verdict.breach(tally.Forward, "version %d, after the host had served version %d", a.Version, earlier)
+		q.finding.breach(tally.Forward, "version %d, after the host had served version %d", a.Version, earlier)
 	}
 	if a.Version <= h.last().version || !h.inFlight[h.at] {
 		return r.judge(h, q), true
 	}
 	q.Value = slices.Clone(q.Value)
 	h.waiting[h.at] = append(h.waiting[h.at], q)
-	return Verdict{}, false
+	return Finding{}, false
 }
 
-func (r *Record) judge(h history, q question) Verdict {
-	v := q.verdict
+func (r *Record) judge(h history, q question) Finding {
+	v := q.finding
 	var i int
 	switch {
 	case r.options.Unversioned:
@@ -104,8 +104,8 @@ func (r *Record) judge(h history, q question) Verdict {
 
 // judgeStranger judges an answer that matches no state in the history. It counts
 // as no better than a refusal.
-func (r *Record) judgeStranger(h history, q question) Verdict {
-	v, oldest := q.verdict, h.states[0]
+func (r *Record) judgeStranger(h history, q question) Finding {
+	v, oldest := q.finding, h.states[0]
 	v.Staleness = tally.FailedStaleness
 	switch {
 	case q.Version < oldest.version && !r.options.Unversioned:

@@ -36,13 +36,13 @@ func (s story) send(at int, value string) {
 	s.record.Send(0, bytesOf(value))
 }
 
-func (s story) settle(at int, version uint64) []Verdict {
+func (s story) settle(at int, version uint64) []Finding {
 	s.Helper()
 	outcome := s.record.Settle(0, version, seconds(at))
 	if outcome.Broken != nil {
 		s.Fatal(outcome.Broken)
 	}
-	return outcome.Verdicts
+	return outcome.Findings
 }
 
 // publish sends a value, or "" for a delete. Version zero is a timeout.
@@ -57,14 +57,14 @@ func answer(host uint32, sent, received int, value string, version uint64) Answe
 
 func (s story) expect(a Answer, staleness int, broken ...tally.Promise) {
 	s.Helper()
-	verdict, judged := s.record.Check(a)
+	finding, judged := s.record.Check(a)
 	if !judged {
 		s.Fatal("the answer was not judged")
 	}
-	s.expectVerdict(verdict, staleness, broken...)
+	s.expectFinding(finding, staleness, broken...)
 }
 
-func (s story) expectVerdict(v Verdict, staleness int, broken ...tally.Promise) {
+func (s story) expectFinding(v Finding, staleness int, broken ...tally.Promise) {
 	s.Helper()
 	same := slices.EqualFunc(v.Broken, broken, func(b Breach, p tally.Promise) bool { return b.Promise == p })
 	if v.Staleness != seconds(staleness) || !same {
@@ -129,11 +129,11 @@ func TestAnAnswerMayOvertakeItsAcknowledgement(t *testing.T) {
 			t.Fatalf("host %d was judged before the acknowledgement", host)
 		}
 	}
-	verdicts := s.settle(60, 5)
-	s.expectVerdict(verdicts[0], 0)
-	s.expectVerdict(verdicts[1], 900, tally.Published)
-	s.expectVerdict(verdicts[2], 2)
-	s.expectVerdict(verdicts[3], 900, tally.Published)
+	findings := s.settle(60, 5)
+	s.expectFinding(findings[0], 0)
+	s.expectFinding(findings[1], 900, tally.Published)
+	s.expectFinding(findings[2], 2)
+	s.expectFinding(findings[3], 900, tally.Published)
 	// A host had the value at 12, so it was published by then and not only at 60.
 	s.expect(answer(2, 113, 113, "", 4), 103, tally.Fresh)
 }
@@ -185,7 +185,7 @@ func TestHistoryIsBoundedAndWhatItForgotIsTooOld(t *testing.T) {
 // Hosts answer with any of a row's last few versions, to lookups that take up to five
 // seconds. A record that is told the horizon must accuse exactly those that one accuses
 // which forgets nothing, and end up smaller.
-func TestForgettingSightingsChangesNoVerdict(t *testing.T) {
+func TestForgettingSightingsChangesNoFinding(t *testing.T) {
 	const rows, hosts, longest = 4 * leastStripes, 5, 5
 	options := Options{Errors: noErrors}
 	told, untold, random := New(rows, options), New(rows, options), rand.New(rand.NewPCG(1, 1))

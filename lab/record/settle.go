@@ -13,8 +13,8 @@ type Outcome struct {
 	Unchanged bool
 	// Broken is nil unless the version acknowledged broke a promise.
 	Broken *Breach
-	// Verdicts are those of the answers that were waiting for this outcome.
-	Verdicts []Verdict
+	// Findings are those of the answers that were waiting for this outcome.
+	Findings []Finding
 }
 
 // Settle ends a row's publish with the version acknowledged, or with zero if there was none.
@@ -44,7 +44,7 @@ func (r *Record) Settle(row int, version uint64, now time.Duration) Outcome {
 	}
 
 	for _, q := range h.waiting[h.at] {
-		outcome.Verdicts = append(outcome.Verdicts, r.judge(h, q))
+		outcome.Findings = append(outcome.Findings, r.judge(h, q))
 	}
 	delete(h.waiting, h.at)
 	return outcome

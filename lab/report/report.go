@@ -27,8 +27,8 @@ type Report struct {
 	Regions      map[string]Figures `json:"regions"`
 	Minutes      []Minute           `json:"minutes"`
 	Faults       []Fault            `json:"faults"`
-	Expectations []Verdict          `json:"expectations"`
-	Targets      []Verdict          `json:"targets"`
+	Expectations []Result           `json:"expectations"`
+	Targets      []Result           `json:"targets"`
 	// Violations describes the first breaches. The figure of that name counts all.
 	Violations       []Violation      `json:"first_violations"`
 	ViolationsByKind map[string]int64 `json:"violations_by_kind"`
@@ -66,22 +66,22 @@ type Fault struct {
 	Ended float64 `json:"ended_s"`
 }
 
-// Verdict is an expectation or a target, judged.
-type Verdict struct {
+// Result is an expectation or a target, judged.
+type Result struct {
 	Figure string `json:"figure"`
 	Limits string `json:"limits"`
 	Met    bool   `json:"met"`
 }
 
-// Judge returns the verdicts on those expectations that apply to the run.
-func (r *Report) Judge(expectations []scenario.Expectation) []Verdict {
-	var verdicts []Verdict
+// Judge returns the results of those expectations that apply to the run.
+func (r *Report) Judge(expectations []scenario.Expectation) []Result {
+	var results []Result
 	for _, e := range expectations {
 		if e.Applies(r.Setting) {
-			verdicts = append(verdicts, Verdict{Figure: e.Figure, Limits: e.Limits(), Met: e.Met(r.Figures)})
+			results = append(results, Result{Figure: e.Figure, Limits: e.Limits(), Met: e.Met(r.Figures)})
 		}
 	}
-	return verdicts
+	return results
 }
 
 // Void reports whether the run lacked cores.
@@ -89,7 +89,7 @@ func (r *Report) Void() bool { return len(r.VoidReasons) > 0 }
 
 // Passed reports whether the run counts, and every promise was kept and every expectation met.
 func (r *Report) Passed() bool {
-	missed := slices.ContainsFunc(r.Expectations, func(v Verdict) bool { return !v.Met })
+	missed := slices.ContainsFunc(r.Expectations, func(v Result) bool { return !v.Met })
 	return r.Figures["violations"] == 0 && !missed && !r.Void()
 }
 
@@ -181,9 +181,9 @@ func (r *Report) WriteTable(w io.Writer) error {
 	for _, violation := range r.Violations {
 		fmt.Fprintf(table, "violation: %s\n", violation)
 	}
-	for _, verdict := range r.Expectations {
-		if !verdict.Met {
-			fmt.Fprintf(table, "expected %s to be %s, but it was %s\n", verdict.Figure, verdict.Limits, r.Figures.Show(verdict.Figure))
+	for _, result := range r.Expectations {
+		if !result.Met {
+			fmt.Fprintf(table, "expected %s to be %s, but it was %s\n", result.Figure, result.Limits, r.Figures.Show(result.Figure))
 		}
 	}
 	for _, reason := range r.VoidReasons {
@@ -207,14 +207,14 @@ func (r *Report) lastLine() string {
 // Remark says what was asked of a figure, and how that went.
 func (r *Report) Remark(figure string) string {
 	var remark string
-	add := func(verdicts []Verdict, kind, miss string) {
-		for _, verdict := range verdicts {
-			if verdict.Figure == figure {
+	add := func(results []Result, kind, miss string) {
+		for _, result := range results {
+			if result.Figure == figure {
 				outcome := miss
-				if verdict.Met {
+				if result.Met {
 					outcome = "met"
 				}
-				remark += fmt.Sprintf("%s %s: %s. ", kind, verdict.Limits, outcome)
+				remark += fmt.Sprintf("%s %s: %s. ", kind, result.Limits, outcome)
 			}
 		}
 	}

@@ -217,10 +217,10 @@ func (r *review) reviewLinks() {
 	var peak, atMost float64
 	var gap time.Duration
 	for _, link := range r.meter.links() {
-		verdict := window.Check(r.meter.samples[link], r.meter.budgets[link])
-		peak, atMost, gap = max(peak, verdict.Peak), max(atMost, verdict.AtMost), max(gap, verdict.LongestGap)
-		if err := verdict.Err(); err != nil && r.System == scenario.Freshet {
-			r.result.Violate(tally.Budget, r.Model(verdict.At), fmt.Sprintf("on %s, %v", link, err))
+		busiest := window.Check(r.meter.samples[link], r.meter.budgets[link])
+		peak, atMost, gap = max(peak, busiest.Peak), max(atMost, busiest.AtMost), max(gap, busiest.LongestGap)
+		if err := busiest.Err(); err != nil && r.System == scenario.Freshet {
+			r.result.Violate(tally.Budget, r.Model(busiest.At), fmt.Sprintf("on %s, %v", link, err))
 		}
 	}
 	r.set("budget_peak", peak)

@@ -210,7 +210,7 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	if ctx.Err() == nil {
 		o.dispatch(ctx)
 	}
-	o.traffic.count(settled.verdicts)
+	o.traffic.count(settled.findings)
 	o.traffic.update(func(r *tally.Result) {
 		r.RowsPublished += settled.acknowledged
 		r.RowsUnchanged += settled.unchanged * int64(o.traffic.options.JudgeOneIn)
@@ -222,8 +222,8 @@ type settlement struct {
 	acknowledged int64
 	// unchanged counts only rows that are judged.
 	unchanged int64
-	// verdicts are those that waited for it.
-	verdicts []record.Verdict
+	// findings are those that waited for it.
+	findings []record.Finding
 }
 
 // settle records the outcome of a publish.
@@ -258,7 +258,7 @@ func (s *settlement) add(t *Traffic, row int, outcome record.Outcome) {
 	if outcome.Broken != nil {
 		t.violate(outcome.Broken.Promise, "%s was %s", t.describe(row), outcome.Broken.Text)
 	}
-	s.verdicts = append(s.verdicts, outcome.Verdicts...)
+	s.findings = append(s.findings, outcome.Findings...)
 	if outcome.Unchanged {
 		s.unchanged++
 	}

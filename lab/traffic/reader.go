@@ -92,7 +92,7 @@ func (t *Traffic) ask(ctx context.Context, reader Reader, rows []int, timeout ti
 // judge checks answers that have just come in.
 func (t *Traffic) judge(who asker, rows []int, answers []Answer, sent time.Duration) {
 	received := t.now()
-	verdicts := make([]record.Verdict, 0, len(rows)/t.options.JudgeOneIn)
+	findings := make([]record.Finding, 0, len(rows)/t.options.JudgeOneIn)
 	var failed []int
 	for i, answer := range answers {
 		if answer.Failed {
@@ -106,15 +106,15 @@ func (t *Traffic) judge(who asker, rows []int, answers []Answer, sent time.Durat
 		if from == nil {
 			from = t.host(who.region, answer.Host)
 		}
-		verdict, judged := t.record.Check(record.Answer{
+		finding, judged := t.record.Check(record.Answer{
 			Row: rows[i], Host: from.number, Source: who.source,
 			Version: answer.Version, Value: answer.Value, Sent: sent, Received: received,
 		})
 		if judged {
-			verdicts = append(verdicts, verdict)
+			findings = append(findings, finding)
 		}
 	}
-	t.count(verdicts)
+	t.count(findings)
 	if len(failed) > 0 {
 		t.update(func(r *tally.Result) {
 			for _, row := range failed {
@@ -124,9 +124,9 @@ func (t *Traffic) judge(who asker, rows []int, answers []Answer, sent time.Durat
 	}
 }
 
-func (t *Traffic) count(verdicts []record.Verdict) {
+func (t *Traffic) count(findings []record.Finding) {
 	t.update(func(r *tally.Result) {
-		for _, v := range verdicts {
+		for _, v := range findings {
 			from := t.hosts[v.Host]
 			r.Observe(tally.Observation{
 				Source: v.Source, Region: from.region, Population: t.model.Population(v.Row),

@@ -37,8 +37,8 @@ type Budget struct {
 	BitsPerSecond float64
 }
 
-// Verdict gives the busiest window's bytes over its budget.
-type Verdict struct {
+// Busiest gives the busiest window's bytes over its budget.
+type Busiest struct {
 	// Peak is the best estimate: it takes bytes to flow evenly between samples.
 	Peak float64
 	// AtLeast and AtMost hold whenever the bytes flowed and the counter was read.
@@ -51,53 +51,53 @@ type Verdict struct {
 }
 
 // Err returns nil if the samples show that the budget was kept.
-func (v Verdict) Err() error {
+func (b Busiest) Err() error {
 	switch {
-	case v.AtLeast > 1:
-		return fmt.Errorf("the window from %v carried at least %.4f of its budget", v.At.Round(time.Millisecond), v.AtLeast)
-	case v.Samples < 2:
-		return fmt.Errorf("the budget was not checked: the counter was read %d times", v.Samples)
-	case v.AtMost > mostDoubt:
+	case b.AtLeast > 1:
+		return fmt.Errorf("the window from %v carried at least %.4f of its budget", b.At.Round(time.Millisecond), b.AtLeast)
+	case b.Samples < 2:
+		return fmt.Errorf("the budget was not checked: the counter was read %d times", b.Samples)
+	case b.AtMost > mostDoubt:
 		return fmt.Errorf("the budget was not checked: with gaps of up to %v between samples, a window may have carried %.2f of it",
-			v.LongestGap.Round(time.Millisecond), v.AtMost)
+			b.LongestGap.Round(time.Millisecond), b.AtMost)
 	}
 	return nil
 }
 
 // Check finds the busiest window between the first sample and the last.
-func Check(samples []Sample, budgets []Budget) Verdict {
-	v := Verdict{Samples: len(samples)}
+func Check(samples []Sample, budgets []Budget) Busiest {
+	b := Busiest{Samples: len(samples)}
 	// These only move forward, so the check takes linear time.
 	var inside, near, beyond int
 	last := len(samples) - 1
 	for i := range last {
 		first, next := samples[i], samples[i+1]
-		v.LongestGap = max(v.LongestGap, next.middle()-first.middle())
+		b.LongestGap = max(b.LongestGap, next.middle()-first.middle())
 		since := func(j int) float64 { return float64(samples[j].Bytes - first.Bytes) }
 
 		// All bytes from first to inside flowed in the window that starts at first.Before.
 		for inside = max(inside, i); inside < last && samples[inside+1].After <= first.Before+Length; {
 			inside++
 		}
-		if load := since(inside) / allowance(budgets, first.Before); load > v.AtLeast {
-			v.AtLeast, v.At = load, first.Before
+		if load := since(inside) / allowance(budgets, first.Before); load > b.AtLeast {
+			b.AtLeast, b.At = load, first.Before
 		}
 
 		// A window that starts between first and next has ended by beyond.
 		for beyond < last && samples[beyond].Before < next.After+Length {
 			beyond++
 		}
-		v.AtMost = max(v.AtMost, since(beyond)/max(allowance(budgets, first.Before), allowance(budgets, next.After)))
+		b.AtMost = max(b.AtMost, since(beyond)/max(allowance(budgets, first.Before), allowance(budgets, next.After)))
 
 		end := first.middle() + Length
 		for near < last && samples[near+1].middle() <= end {
 			near++
 		}
-		v.Peak = max(v.Peak, (since(near)+partAfter(samples[near:], end))/allowance(budgets, first.Before))
+		b.Peak = max(b.Peak, (since(near)+partAfter(samples[near:], end))/allowance(budgets, first.Before))
 	}
-	v.AtMost = max(v.AtMost, v.AtLeast)
-	v.Peak = min(max(v.Peak, v.AtLeast), v.AtMost)
-	return v
+	b.AtMost = max(b.AtMost, b.AtLeast)
+	b.Peak = min(max(b.Peak, b.AtLeast), b.AtMost)
+	return b
 }
 
 // partAfter estimates the bytes from the first sample until end, which is before the second.

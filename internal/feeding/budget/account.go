@@ -9,7 +9,7 @@ const (
 	// Window is the span over which a budget is promised.
 	Window = 10 * time.Second
 
-	// Step is how finely an account dates its bytes, and how often a [Gate] should deal.
+	// Step is how finely an account dates its bytes, and how often a [Limiter] should deal.
 	Step = 10 * time.Millisecond
 
 	// catchUp is how much faster than its rate an account may send, to make up

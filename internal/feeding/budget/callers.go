@@ -19,21 +19,21 @@ const (
 )
 
 // SetCallers says how many nodes of each other site keep this one dialled.
-func (g *Gate) SetCallers(now time.Duration, bySite map[string]int) {
-	g.advance(now)
-	g.callers = bySite
-	g.countUnanswered()
+func (lim *Limiter) SetCallers(now time.Duration, bySite map[string]int) {
+	lim.advance(now)
+	lim.callers = bySite
+	lim.countUnanswered()
 }
 
 // countUnanswered follows each change to the callers, the links or the accepted flows.
-func (g *Gate) countUnanswered() {
+func (lim *Limiter) countUnanswered() {
 	total := 0.0
-	for site, link := range g.links {
-		link.unanswered = unansweredRate * float64(max(0, g.callers[site]-link.accepted))
+	for site, link := range lim.links {
+		link.unanswered = unansweredRate * float64(max(0, lim.callers[site]-link.accepted))
 		total += link.unanswered
 	}
-	if g.egress != nil {
-		g.egress.unanswered = total
+	if lim.egress != nil {
+		lim.egress.unanswered = total
 	}
 }
 
@@ -42,5 +42,5 @@ func (f *Flow) Accept(now time.Duration) {
 	f.Connect(now, 0)
 	f.accepted = true
 	f.link.accepted++
-	f.gate.countUnanswered()
+	f.limiter.countUnanswered()
 }

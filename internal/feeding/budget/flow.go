@@ -21,10 +21,10 @@ const (
 
 // Flow is one connection's use of a link.
 type Flow struct {
-	gate  *Gate
-	site  string
-	link  *limit
-	meter meter
+	limiter *Limiter
+	site    string
+	link    *limit
+	meter   meter
 	// accepted says that the far end dialled.
 	accepted bool
 
@@ -58,16 +58,16 @@ type Turn struct {
 // Ask puts the flow in line for a turn. Its weight is about the number of its feeds that have a backlog.
 func (f *Flow) Ask(weight int) {
 	if !f.waiting {
-		f.askedAt = f.gate.now
+		f.askedAt = f.limiter.now
 	}
 	f.weight, f.waiting = weight, true
 }
 
 // Observe charges what the kernel has sent since the last reading. Call it every [Step].
 func (f *Flow) Observe(now time.Duration, counters Counters) {
-	f.gate.advance(now)
+	f.limiter.advance(now)
 	f.noteProgress(counters)
-	f.book(f.meter.read(f.gate.now, counters))
+	f.book(f.meter.read(f.limiter.now, counters))
 }
 
 // Finish ends a turn, whose writes must have been observed. What it did not use goes back.
@@ -80,7 +80,7 @@ func (f *Flow) Finish() {
 // Connect charges the packets that open and close a connection, and an opening of
 // so many bytes that will be written without a turn. It ends the turn that a dialling flow took for them.
 func (f *Flow) Connect(now time.Duration, opening int) {
-	f.gate.advance(now)
+	f.limiter.advance(now)
 	f.turn = 0
 	f.book(connectionCost + f.meter.onWire(opening))
 }
@@ -90,11 +90,11 @@ func (f *Flow) Close() {
 	f.turn, f.meter = 0, meter{}
 	f.book(0)
 	f.link.flows--
-	f.gate.flows = slices.DeleteFunc(f.gate.flows, func(other *Flow) bool { return other == f })
+	f.limiter.flows = slices.DeleteFunc(f.limiter.flows, func(other *Flow) bool { return other == f })
 	if f.accepted {
 		f.accepted = false
 		f.link.accepted--
-		f.gate.countUnanswered()
+		f.limiter.countUnanswered()
 	}
 }
 
@@ -102,7 +102,7 @@ func (f *Flow) Close() {
 // kernel acknowledges whatever arrives, so where the way back is much narrower
 // than the way in, TCP's flow control has to slow the far end.
 func (f *Flow) Read(now time.Duration, bytes int) (wait time.Duration) {
-	f.gate.advance(now)
+	f.limiter.advance(now)
 	if f.starves() { // acknowledgements need no turn, and could take all of the share
 		bytes *= starvedReading
 	}
@@ -113,10 +113,10 @@ func (f *Flow) Read(now time.Duration, bytes int) (wait time.Duration) {
 }
 
 func (f *Flow) limits() []*limit {
-	if f.gate.egress == nil {
+	if f.limiter.egress == nil {
 		return []*limit{f.link}
 	}
-	return []*limit{f.link, f.gate.egress}
+	return []*limit{f.link, f.limiter.egress}
 }
 
 // book brings the flow's accounts up to date, given the bytes newly on the wire.
@@ -133,7 +133,7 @@ func (f *Flow) book(sent float64) {
 		l.inFlight += inFlight - f.inFlight
 	}
 	f.committed, f.atRisk, f.inFlight = committed, atRisk, inFlight
-	f.served.decay(f.gate.now)
+	f.served.decay(f.limiter.now)
 	f.served.amount += sent
 }
 
@@ -148,10 +148,10 @@ func (f *Flow) rank() float64 {
 
 // rate is the tighter of the flow's accounts.
 func (f *Flow) rate() float64 {
-	if f.gate.egress == nil {
+	if f.limiter.egress == nil {
 		return f.link.earning()
 	}
-	return min(f.link.earning(), f.gate.egress.earning())
+	return min(f.link.earning(), f.limiter.egress.earning())
 }
 
 // nextTurn sizes a turn at about a Step of the link's time, and gives its cost on the wire.
@@ -175,7 +175,7 @@ func (f *Flow) stalled(cost float64) bool {
 func (f *Flow) fairRate() float64 {
 	own := max(f.weight, 1)
 	onLink, all := own, own
-	for _, other := range f.gate.flows {
+	for _, other := range f.limiter.flows {
 		if other == f {
 			continue
 		}
@@ -185,8 +185,8 @@ func (f *Flow) fairRate() float64 {
 		}
 	}
 	rate := spareRate(f.link.earning(), f.link.flows) * float64(own) / float64(onLink)
-	if egress := f.gate.egress; egress != nil {
-		rate = min(rate, spareRate(egress.earning(), len(f.gate.flows))*float64(own)/float64(all))
+	if egress := f.limiter.egress; egress != nil {
+		rate = min(rate, spareRate(egress.earning(), len(f.limiter.flows))*float64(own)/float64(all))
 	}
 	return rate
 }

@@ -36,7 +36,7 @@ type gain struct {
 
 // raise puts the next rate in force.
 func (a *account) raise() {
-	a.gains = slices.DeleteFunc(a.gains, func(g gain) bool { return a.now >= g.at+Window })
+	a.gains = slices.DeleteFunc(a.gains, func(lim gain) bool { return a.now >= lim.at+Window })
 	if gained := a.next - max(a.rate, a.own); gained > 0 {
 		a.gains = append(a.gains, gain{at: a.now, rate: gained, gap: maxFlight * time.Duration(a.formerHolders)})
 	}
@@ -46,12 +46,12 @@ func (a *account) raise() {
 // earning is the rate less what is being left for the late bytes of other nodes.
 func (a *account) earning() float64 {
 	rate := a.rate
-	for _, g := range a.gains {
-		switch age := a.now - g.at; {
-		case age < g.gap:
-			rate -= g.rate
-		case age >= Window-spread*g.gap && age < Window:
-			rate -= g.rate / spread
+	for _, lim := range a.gains {
+		switch age := a.now - lim.at; {
+		case age < lim.gap:
+			rate -= lim.rate
+		case age >= Window-spread*lim.gap && age < Window:
+			rate -= lim.rate / spread
 		}
 	}
 	return max(rate, min(a.rate, a.own))
@@ -68,8 +68,8 @@ func (f *Flow) mayFly() bool {
 // not silence it. All lifelines together are a round of the part of the rate that passes to no other node.
 func (f *Flow) lifeline() int {
 	rate := f.link.own / float64(f.link.flows)
-	if egress := f.gate.egress; egress != nil {
-		rate = min(rate, egress.own/float64(len(f.gate.flows)))
+	if egress := f.limiter.egress; egress != nil {
+		rate = min(rate, egress.own/float64(len(f.limiter.flows)))
 	}
 	return max(int(rate*round.Seconds()), tinyTurn)
 }

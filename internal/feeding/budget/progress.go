@@ -51,7 +51,7 @@ func (f *Flow) Held() (held time.Duration, resentBytes int64) {
 // noteProgress must see the counters before the meter does. It takes the flow
 // to have been in its present state since the last reading.
 func (f *Flow) noteProgress(counters Counters) {
-	watch, before, now := &f.watch, f.meter.last, f.gate.now
+	watch, before, now := &f.watch, f.meter.last, f.limiter.now
 	if !watch.started {
 		*watch = progressWatch{started: true, observedAt: now, ackedAt: now, heardAt: now}
 	}

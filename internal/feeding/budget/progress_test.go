@@ -23,9 +23,9 @@ func TestProgressTellsAFullLinkFromAStalledOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			now := time.Hour
-			gate := budget.NewGate(now)
-			gate.SetBudgets(now, map[string]float64{"eu": mbit}, 0)
-			flow, err := gate.Open("eu")
+			limiter := budget.NewLimiter(now)
+			limiter.SetBudgets(now, map[string]float64{"eu": mbit}, 0)
+			flow, err := limiter.Open("eu")
 			if err != nil {
 				t.Fatal(err)
 			}

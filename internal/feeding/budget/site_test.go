@@ -27,9 +27,9 @@ type site struct {
 }
 
 type node struct {
-	gate   *budget.Gate
-	conns  map[*budget.Flow]*conn
-	paused bool
+	limiter *budget.Limiter
+	conns   map[*budget.Flow]*conn
+	paused  bool
 }
 
 // conn is a TCP connection that sends what it is given at once.
@@ -58,12 +58,12 @@ func newSite(nodes int, links map[string]float64, egress float64) *site {
 
 // restart replaces a node with one that remembers nothing and has no connections.
 func (s *site) restart(i int) {
-	s.nodes[i] = &node{gate: budget.NewGate(s.now), conns: map[*budget.Flow]*conn{}}
-	s.nodes[i].gate.SetBudgets(s.now, s.links, s.egress)
+	s.nodes[i] = &node{limiter: budget.NewLimiter(s.now), conns: map[*budget.Flow]*conn{}}
+	s.nodes[i].limiter.SetBudgets(s.now, s.links, s.egress)
 }
 
 func (s *site) connect(i int, to string, weight int) *conn {
-	flow, err := s.nodes[i].gate.Open(to)
+	flow, err := s.nodes[i].limiter.Open(to)
 	if err != nil {
 		panic(err)
 	}
@@ -75,7 +75,7 @@ func (s *site) connect(i int, to string, weight int) *conn {
 func (s *site) setBudget(to string, bitsPerSecond float64) {
 	s.links[to] = bitsPerSecond
 	for _, n := range s.nodes {
-		n.gate.SetBudgets(s.now, s.links, s.egress)
+		n.limiter.SetBudgets(s.now, s.links, s.egress)
 	}
 }
 
@@ -93,7 +93,7 @@ func (s *site) run(span time.Duration) {
 				}
 			}
 			if !n.paused {
-				n.gate.SetShare(s.now, s.shareOf(i))
+				n.limiter.SetShare(s.now, s.shareOf(i))
 				s.step(n)
 			}
 		}
@@ -119,7 +119,7 @@ func (s *site) step(n *node) {
 				flow.Ask(c.weight)
 			}
 		}
-		n.gate.Deal(s.now, func(flow *budget.Flow, turn budget.Turn) {
+		n.limiter.Deal(s.now, func(flow *budget.Flow, turn budget.Turn) {
 			if c := n.conns[flow]; c.weight > 0 {
 				s.transmit(c, turn.Bytes)
 				c.counters.Unacked += turn.Bytes

@@ -56,15 +56,15 @@ func Check(budget float64, senders, connections, callers int) error {
 }
 
 // SetReverseBudgets sets the bits a second of the link back from each site. One that is left out is taken to equal the link out.
-func (g *Gate) SetReverseBudgets(bySite map[string]float64) {
-	g.reverse = bySite
+func (lim *Limiter) SetReverseBudgets(bySite map[string]float64) {
+	lim.reverse = bySite
 }
 
 // roundTurn is the largest turn that lets all flows under the same budgets have one within a round.
 func (f *Flow) roundTurn() int {
 	rate := f.link.earning() / float64(f.link.flows)
-	if egress := f.gate.egress; egress != nil {
-		rate = min(rate, egress.earning()/float64(len(f.gate.flows)))
+	if egress := f.limiter.egress; egress != nil {
+		rate = min(rate, egress.earning()/float64(len(f.limiter.flows)))
 	}
 	if f.isStarved() { // acknowledgements are taking much of the rate
 		rate /= 2
@@ -78,16 +78,16 @@ func (f *Flow) restIfSmall() {
 		return
 	}
 	narrower := f.link.budget
-	if reverse, known := f.gate.reverse[f.site]; known {
+	if reverse, known := f.limiter.reverse[f.site]; known {
 		narrower = min(narrower, reverse)
 	}
 	if narrower <= 0 {
 		return
 	}
 	// The site's other senders have about as many connections as this one.
-	headers := f.link.flows * f.gate.share.Senders * f.meter.header()
+	headers := f.link.flows * f.limiter.share.Senders * f.meter.header()
 	rest := time.Duration(float64(headers) / (narrower / 8 * smallSegmentsPart) * float64(time.Second))
-	f.restUntil = max(f.restUntil, f.gate.now-max(smallSegmentsBurst*rest, burst)) + rest
+	f.restUntil = max(f.restUntil, f.limiter.now-max(smallSegmentsBurst*rest, burst)) + rest
 }
 
 // spareRate is what one of so many flows can expect of a rate, while the others have only pings to send.
@@ -109,11 +109,11 @@ func (f *Flow) ReceiveBuffer() int {
 		grownBuffer = 512 << 10 // a node that is due more reads even the 6 MB to which a buffer grows in about a second
 	)
 	rate, enough := f.link.budget/8, float64(usualBuffer)
-	if f.gate.share.Fraction == 0 {
+	if f.limiter.share.Fraction == 0 {
 		rate, enough = f.link.next, grownBuffer
 	}
 	bytes := Intake * rate * roundTrip.Seconds()
-	if f.gate.reverse[f.site] < lopsided*f.link.budget || bytes >= enough {
+	if f.limiter.reverse[f.site] < lopsided*f.link.budget || bytes >= enough {
 		return 0
 	}
 	return int(bytes)
@@ -121,10 +121,10 @@ func (f *Flow) ReceiveBuffer() int {
 
 // starves reports whether some flow of the link has waited for a round.
 func (f *Flow) starves() bool {
-	return slices.ContainsFunc(f.gate.flows, func(other *Flow) bool { return other.link == f.link && other.isStarved() })
+	return slices.ContainsFunc(f.limiter.flows, func(other *Flow) bool { return other.link == f.link && other.isStarved() })
 }
 
 // waited returns how long the flow has been in line for a turn, once rested.
-func (f *Flow) waited() time.Duration { return f.gate.now - max(f.askedAt, f.restUntil) }
+func (f *Flow) waited() time.Duration { return f.limiter.now - max(f.askedAt, f.restUntil) }
 
 func (f *Flow) isStarved() bool { return f.waiting && f.waited() > round }

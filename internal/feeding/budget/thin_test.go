@@ -12,9 +12,9 @@ const leastBudget = 100e3
 
 // thinNode is one sender on a link of the least budget. It has lost every lease.
 type thinNode struct {
-	now   time.Duration
-	gate  *budget.Gate
-	peers []*thinPeer
+	now     time.Duration
+	limiter *budget.Limiter
+	peers   []*thinPeer
 }
 
 // thinPeer is a connection that always has another frame of some size, and that acknowledges so many segments a second.
@@ -27,12 +27,12 @@ type thinPeer struct {
 }
 
 func newThinNode(senders int, forth, back float64, peers ...*thinPeer) *thinNode {
-	n := &thinNode{gate: budget.NewGate(0), peers: peers}
-	n.gate.SetBudgets(0, map[string]float64{"far": forth}, 0)
-	n.gate.SetReverseBudgets(map[string]float64{"far": back})
-	n.gate.SetShare(0, budget.Share{Senders: senders})
+	n := &thinNode{limiter: budget.NewLimiter(0), peers: peers}
+	n.limiter.SetBudgets(0, map[string]float64{"far": forth}, 0)
+	n.limiter.SetReverseBudgets(map[string]float64{"far": back})
+	n.limiter.SetShare(0, budget.Share{Senders: senders})
 	for _, p := range peers {
-		p.flow, _ = n.gate.Open("far")
+		p.flow, _ = n.limiter.Open("far")
 		p.counters = budget.Counters{Segment: segment, Header: header}
 	}
 	return n
@@ -48,7 +48,7 @@ func (n *thinNode) run(span time.Duration) {
 			p.flow.Ask(0)
 			p.silent = max(p.silent, n.now-p.lastTurn)
 		}
-		n.gate.Deal(n.now, func(flow *budget.Flow, turn budget.Turn) {
+		n.limiter.Deal(n.now, func(flow *budget.Flow, turn budget.Turn) {
 			for _, p := range n.peers {
 				if p.flow == flow {
 					p.counters.Sent += uint64(min(p.frame, turn.Bytes))
@@ -113,7 +113,7 @@ func TestCallersWithoutAConnectionAreChargedFor(t *testing.T) {
 	sent := func(callers int) float64 {
 		p := &thinPeer{frame: 1400}
 		n := newThinNode(1, leastBudget, leastBudget, p)
-		n.gate.SetCallers(0, map[string]int{"far": callers})
+		n.limiter.SetCallers(0, map[string]int{"far": callers})
 		p.flow.Accept(0)
 		n.run(time.Minute)
 		return float64(int(p.counters.Sent)+p.turns*header) / time.Minute.Seconds()
@@ -128,7 +128,7 @@ func TestANodeWhoseLeaseHasLapsedReadsTheNextVoteInTime(t *testing.T) {
 	for _, back := range []float64{400e3, 1.6e6, 20e6} {
 		p := &thinPeer{}
 		n := newThinNode(2, back, 10*back, p)
-		n.gate.SetShare(0, budget.Share{Senders: 2, Kept: 0.05, Fraction: 0.9, Until: 2 * time.Second})
+		n.limiter.SetShare(0, budget.Share{Senders: 2, Kept: 0.05, Fraction: 0.9, Until: 2 * time.Second})
 		leased := p.flow.ReceiveBuffer()
 
 		p.flow.Read(3*time.Second, 0)
@@ -137,7 +137,7 @@ func TestANodeWhoseLeaseHasLapsedReadsTheNextVoteInTime(t *testing.T) {
 			t.Errorf("with %.0f bit/s back, the buffer is %d bytes (0 is unbounded), and takes %v to read", back, buffer, wait)
 		}
 
-		n.gate.SetShare(4*time.Second, budget.Share{Senders: 2, Kept: 0.05, Fraction: 0.9, Until: 6 * time.Second})
+		n.limiter.SetShare(4*time.Second, budget.Share{Senders: 2, Kept: 0.05, Fraction: 0.9, Until: 6 * time.Second})
 		if again := p.flow.ReceiveBuffer(); again != leased {
 			t.Errorf("with %.0f bit/s back and a new lease, the buffer is %d bytes, and was %d", back, again, leased)
 		}

@@ -17,10 +17,10 @@ func TestNoReadingOfACounterStopsALink(t *testing.T) {
 		"far too many bytes":     func(c *budget.Counters) { c.Sent = math.MaxUint64 },
 		"segments that go back":  func(c *budget.Counters) { c.Segments -= 10 },
 	} {
-		gate := budget.NewGate(0)
-		gate.SetBudgets(0, map[string]float64{"eu": bitsPerSecond}, 0)
-		gate.SetShare(0, budget.Share{Senders: 1, Kept: 1})
-		flow, err := gate.Open("eu")
+		limiter := budget.NewLimiter(0)
+		limiter.SetBudgets(0, map[string]float64{"eu": bitsPerSecond}, 0)
+		limiter.SetShare(0, budget.Share{Senders: 1, Kept: 1})
+		flow, err := limiter.Open("eu")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -31,7 +31,7 @@ func TestNoReadingOfACounterStopsALink(t *testing.T) {
 			before := counters.Sent
 			for end := now + length; now < end; now += budget.Step {
 				flow.Ask(1)
-				gate.Deal(now, func(_ *budget.Flow, turn budget.Turn) {
+				limiter.Deal(now, func(_ *budget.Flow, turn budget.Turn) {
 					counters.Sent += uint64(turn.Bytes)
 					counters.Segments += uint32(turn.Bytes / turn.Unit)
 				})

@@ -44,7 +44,7 @@ type sublessor struct {
 	heardAt    time.Duration
 
 	// spare is what the latest call of reserve found to spare, and grantable is what the call before did.
-	// Only the second may be granted: the share that leaves out the first may not have reached the gate yet.
+	// Only the second may be granted: the share that leaves out the first may not have reached the limiter yet.
 	spare, grantable linkParts
 	granted          []grant
 }

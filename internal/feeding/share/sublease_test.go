@@ -61,7 +61,7 @@ func TestAnOwnerDoesNotSpendWhatItHasSubleased(t *testing.T) {
 	o.hears(start, 2)
 	o.expectToSpend("with one partition of three", start, 1.0/3)
 	if sublease := o.grants(start); sublease != nil {
-		t.Errorf("it grants %v, though its gate may still have the old share", sublease)
+		t.Errorf("it grants %v, though its limiter may still have the old share", sublease)
 	}
 	o.expectToSpend("with one partition of three", start, 1.0/3)
 	o.hears(later, 2)

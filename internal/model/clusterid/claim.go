@@ -38,7 +38,7 @@ func (u Upstream) RelayStanding(own ID) Standing {
 		}
 	}
 	if agree+differ > 0 {
-		return verdict(agree, differ)
+		return byMajority(agree, differ)
 	}
 	for _, claim := range u.Relays {
 		if own.Matches(claim.ID) && claim.Standing == Confirmed {
@@ -47,7 +47,7 @@ func (u Upstream) RelayStanding(own ID) Standing {
 			differ++
 		}
 	}
-	return verdict(agree, differ)
+	return byMajority(agree, differ)
 }
 
 // HostStanding judges a host's id. A relay with the same id passes on its own standing,
@@ -62,15 +62,15 @@ func (u Upstream) HostStanding(own ID) Standing {
 			differ++
 		}
 	}
-	return verdict(agree, differ)
+	return byMajority(agree, differ)
 }
 
 func contradicts(claim Claim, own ID) bool {
 	return own != None && claim.Standing == Confirmed && !own.Matches(claim.ID)
 }
 
-// verdict gives a tie to the node, so that one misplaced peer cannot stop a node that has a good one.
-func verdict(agree, differ int) Standing {
+// byMajority gives a tie to the node, so that one misplaced peer cannot stop a node that has a good one.
+func byMajority(agree, differ int) Standing {
 	switch {
 	case differ > agree:
 		return Foreign

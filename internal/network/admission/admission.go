@@ -36,7 +36,7 @@ const (
 	UnreadAnswers      Excess = "unread answers"
 )
 
-// Limits are what a [Gate] allows.
+// Limits are what a [Controller] allows.
 type Limits struct {
 	// QueueRows may be read for other calls between a call's arrival and its turn.
 	// It is a wait measured in work, so a machine that merely stalls refuses nothing.
@@ -55,23 +55,23 @@ func overloaded(how string) error {
 	return status.Errorf(codes.ResourceExhausted, "overloaded: %s: ask another host of the shard, or give it more hosts", how)
 }
 
-// Gate admits one host's calls. It is safe for concurrent use.
-type Gate struct {
+// Controller admits one host's calls. It is safe for concurrent use.
+type Controller struct {
 	limits Limits
 	read   atomic.Int64 // rows, ever
 	room   room
 }
 
-// New returns an open gate.
-func New(limits Limits) *Gate {
-	return &Gate{limits: limits, room: room{size: limits.UnsentBytes, free: limits.UnsentBytes, held: map[Client]*account{}}}
+// New returns a controller that has admitted no call yet.
+func New(limits Limits) *Controller {
+	return &Controller{limits: limits, room: room{size: limits.UnsentBytes, free: limits.UnsentBytes, held: map[Client]*account{}}}
 }
 
 // Call is an admitted call, and the context to serve it in. One goroutine uses it.
 type Call struct {
 	context.Context
-	gate    *Gate
-	arrived int64 // by Gate.read
+	controller *Controller
+	arrived    int64 // by Gate.read
 	// Buffer is nil until the call has been given room.
 	Buffer *Buffer
 }
@@ -93,32 +93,32 @@ func From(ctx context.Context) *Call {
 }
 
 // Enter notes when a call arrived. It comes before the request is read.
-func (g *Gate) Enter(ctx context.Context) context.Context {
-	return &Call{Context: ctx, gate: g, arrived: g.read.Load()}
+func (ctl *Controller) Enter(ctx context.Context) context.Context {
+	return &Call{Context: ctx, controller: ctl, arrived: ctl.read.Load()}
 }
 
 // Requeue is for a call that has waited for something other than a core. It counts as having arrived now.
-func (c *Call) Requeue() { c.arrived = c.gate.read.Load() }
+func (c *Call) Requeue() { c.arrived = c.controller.read.Load() }
 
 // Begin comes before the work of an answer, and returns a buffer for it of the given
 // length. Whoever sends the answer, or gives up on it, puts back c.Buffer.
 func (c *Call) Begin(rows, bytes int) ([]byte, error) {
-	g := c.gate
-	if g.read.Load()-c.arrived > g.limits.QueueRows {
+	ctl := c.controller
+	if ctl.read.Load()-c.arrived > ctl.limits.QueueRows {
 		return nil, ErrQueue
 	}
 	from, _ := peer.FromContext(c.Context)
-	c.Buffer = g.room.take(from.AuthInfo.(Client), bytes)
+	c.Buffer = ctl.room.take(from.AuthInfo.(Client), bytes)
 	if c.Buffer == nil {
 		return nil, ErrUnsent
 	}
-	g.read.Add(int64(rows))
+	ctl.read.Add(int64(rows))
 	return c.Buffer.bytes[:bytes], nil
 }
 
 // Unsent returns the bytes of the buffers that have not come back.
-func (g *Gate) Unsent() int64 {
-	g.room.mu.Lock()
-	defer g.room.mu.Unlock()
-	return g.limits.UnsentBytes - g.room.free
+func (ctl *Controller) Unsent() int64 {
+	ctl.room.mu.Lock()
+	defer ctl.room.mu.Unlock()
+	return ctl.limits.UnsentBytes - ctl.room.free
 }

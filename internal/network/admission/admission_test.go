@@ -17,8 +17,8 @@ type client struct{ evicted bool }
 func (*client) AuthType() string { return "test" }
 func (c *client) Evict(Excess)   { c.evicted = true }
 
-func enter(t *testing.T, g *Gate, from *client) *Call {
-	return From(g.Enter(peer.NewContext(t.Context(), &peer.Peer{AuthInfo: from})))
+func enter(t *testing.T, ctl *Controller, from *client) *Call {
+	return From(ctl.Enter(peer.NewContext(t.Context(), &peer.Peer{AuthInfo: from})))
 }
 
 func TestAFullPoolEvictsTheLeastRecentlyUsed(t *testing.T) {
@@ -37,22 +37,22 @@ func TestAFullPoolEvictsTheLeastRecentlyUsed(t *testing.T) {
 }
 
 func TestACallBehindTooMuchWorkIsRefused(t *testing.T) {
-	g := New(limits)
-	queue := []*Call{enter(t, g, new(client)), enter(t, g, new(client)), enter(t, g, new(client))}
+	ctl := New(limits)
+	queue := []*Call{enter(t, ctl, new(client)), enter(t, ctl, new(client)), enter(t, ctl, new(client))}
 	for i, want := range []error{nil, nil, ErrQueue} {
 		if _, err := queue[i].Begin(600, 0); !errors.Is(err, want) {
 			t.Errorf("call %d got %v", i, err)
 		}
 	}
-	if _, err := enter(t, g, new(client)).Begin(5000, 0); err != nil {
+	if _, err := enter(t, ctl, new(client)).Begin(5000, 0); err != nil {
 		t.Errorf("a call that did not wait got %v", err)
 	}
 }
 
 // hoard takes buffers until it is refused.
-func hoard(t *testing.T, g *Gate, from *client) (buffers []*Buffer) {
+func hoard(t *testing.T, ctl *Controller, from *client) (buffers []*Buffer) {
 	for {
-		call := enter(t, g, from)
+		call := enter(t, ctl, from)
 		if _, err := call.Begin(1, 4<<10); err != nil {
 			return buffers
 		}
@@ -61,17 +61,17 @@ func hoard(t *testing.T, g *Gate, from *client) (buffers []*Buffer) {
 }
 
 func TestClientsThatDoNotReadLeaveRoomForOthers(t *testing.T) {
-	g := New(limits)
-	all := hoard(t, g, new(client))
+	ctl := New(limits)
+	all := hoard(t, ctl, new(client))
 	if len(all) != 128 {
 		t.Errorf("a client by itself got %d buffers, want half of 256", len(all))
 	}
 	var clients []*client
 	for i := range 20 {
 		clients = append(clients, new(client))
-		buffers := hoard(t, g, clients[i])
-		if len(buffers) == 0 || g.Unsent() > limits.UnsentBytes {
-			t.Fatalf("client %d got %d buffers, and %d bytes are out", i, len(buffers), g.Unsent())
+		buffers := hoard(t, ctl, clients[i])
+		if len(buffers) == 0 || ctl.Unsent() > limits.UnsentBytes {
+			t.Fatalf("client %d got %d buffers, and %d bytes are out", i, len(buffers), ctl.Unsent())
 		}
 		all = append(all, buffers...)
 	}
@@ -81,37 +81,37 @@ func TestClientsThatDoNotReadLeaveRoomForOthers(t *testing.T) {
 	for _, b := range all {
 		b.Put(nil)
 	}
-	if g.Unsent() != 0 || len(g.room.held) != 0 {
-		t.Errorf("%d bytes of %d clients are still out", g.Unsent(), len(g.room.held))
+	if ctl.Unsent() != 0 || len(ctl.room.held) != 0 {
+		t.Errorf("%d bytes of %d clients are still out", ctl.Unsent(), len(ctl.room.held))
 	}
 }
 
 func TestAmongEqualsOnlyAClientThatHasStalledIsEvicted(t *testing.T) {
-	g := New(limits)
+	ctl := New(limits)
 	clients := make([]client, 257)
 	var buffers []*Buffer
 	for i := range 256 {
-		buffers = append(buffers, g.room.take(&clients[i], 4<<10))
-		g.room.held[&clients[i]].moved += time.Hour // however slowly this test runs
+		buffers = append(buffers, ctl.room.take(&clients[i], 4<<10))
+		ctl.room.held[&clients[i]].moved += time.Hour // however slowly this test runs
 	}
-	if g.room.take(&clients[256], 4<<10) != nil {
+	if ctl.room.take(&clients[256], 4<<10) != nil {
 		t.Error("room was taken from a client that is reading")
 	}
-	g.room.held[&clients[7]].moved -= time.Hour + 2*stalledAfter
-	if g.room.take(&clients[256], 4<<10) == nil || !clients[7].evicted {
+	ctl.room.held[&clients[7]].moved -= time.Hour + 2*stalledAfter
+	if ctl.room.take(&clients[256], 4<<10) == nil || !clients[7].evicted {
 		t.Error("a client that has stalled keeps its room")
 	}
 	runtime.KeepAlive(buffers)
 }
 
 func TestBuffersThatAreDroppedFreeTheirRoom(t *testing.T) {
-	g := New(limits)
-	for _, b := range hoard(t, g, new(client))[:50] {
+	ctl := New(limits)
+	for _, b := range hoard(t, ctl, new(client))[:50] {
 		b.Put(nil)
 	}
-	for deadline := time.Now().Add(time.Minute); g.Unsent() != 0; runtime.GC() {
+	for deadline := time.Now().Add(time.Minute); ctl.Unsent() != 0; runtime.GC() {
 		if time.Now().After(deadline) {
-			t.Fatalf("%d bytes are still out", g.Unsent())
+			t.Fatalf("%d bytes are still out", ctl.Unsent())
 		}
 	}
 }

@@ -152,7 +152,7 @@ func (c *Checker) Trouble() error {
 const Remedy = "restart it on the right folder, or on an empty one if those rows may go"
 
 // Greeting is a node's side of one exchange of claims. Both ends judge
-// the claims as they were sent, so that they reach the same verdict.
+// the claims as they were sent, so that they reach the same decision.
 type Greeting struct {
 	Claim              clusterid.Claim
 	checker            *Checker

@@ -55,9 +55,9 @@ func TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped(t *testing.T) 
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	throttle := newThrottle()
-	throttle.with(func(now time.Duration, gate *budget.Gate) {
-		gate.SetBudgets(now, map[string]float64{"eu": 10e9}, 0)
-		gate.SetShare(now, Share{Senders: 1, Kept: 1})
+	throttle.with(func(now time.Duration, limiter *budget.Limiter) {
+		limiter.SetBudgets(now, map[string]float64{"eu": 10e9}, 0)
+		limiter.SetShare(now, Share{Senders: 1, Kept: 1})
 	})
 	go throttle.run(ctx)
 	check(s.meter(throttle, "eu"))
@@ -90,8 +90,8 @@ func TestALinkStillSendsOnceAConnectionsCountOfSegmentsHasWrapped(t *testing.T) 
 	}
 
 	if !getsTurn(3 * budget.Window) {
-		throttle.with(func(now time.Duration, gate *budget.Gate) {
-			t.Errorf("the count has wrapped to %d, and for %v no connection on the idle link has had a turn: %+v", segmentsReceivedBy(near), 3*budget.Window, gate.Usage(now))
+		throttle.with(func(now time.Duration, limiter *budget.Limiter) {
+			t.Errorf("the count has wrapped to %d, and for %v no connection on the idle link has had a turn: %+v", segmentsReceivedBy(near), 3*budget.Window, limiter.Usage(now))
 		})
 	}
 }

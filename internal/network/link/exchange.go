@@ -133,27 +133,27 @@ func (x *Exchange) SetPeers(remotes []Remote) {
 // site at its far end, and of all of them together. An egress of zero is no limit.
 // It reports whether that lowers a link's budget.
 func (x *Exchange) SetBudgets(links map[string]float64, egress float64) (lowered bool) {
-	x.throttle.with(func(now time.Duration, gate *budget.Gate) {
-		lowered = slices.ContainsFunc(gate.Usage(now), func(link Usage) bool { return links[link.Site] < link.Budget })
-		gate.SetBudgets(now, links, egress)
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) {
+		lowered = slices.ContainsFunc(limiter.Usage(now), func(link Usage) bool { return links[link.Site] < link.Budget })
+		limiter.SetBudgets(now, links, egress)
 	})
 	return lowered
 }
 
 // SetReverseBudgets sets the bits a second of the link back from each site, which carries the acknowledgements.
 func (x *Exchange) SetReverseBudgets(bySite map[string]float64) {
-	x.throttle.with(func(_ time.Duration, gate *budget.Gate) { gate.SetReverseBudgets(bySite) })
+	x.throttle.with(func(_ time.Duration, limiter *budget.Limiter) { limiter.SetReverseBudgets(bySite) })
 }
 
 // SetCallers says how many nodes of each other site keep this one dialled.
 func (x *Exchange) SetCallers(bySite map[string]int) {
-	x.throttle.with(func(now time.Duration, gate *budget.Gate) { gate.SetCallers(now, bySite) })
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { limiter.SetCallers(now, bySite) })
 }
 
 // Charge counts against the link to a site, if there is one, a connection that was refused with so many bytes.
 func (x *Exchange) Charge(site string, bytes int) {
-	x.throttle.with(func(now time.Duration, gate *budget.Gate) {
-		if flow, err := gate.Open(site); err == nil {
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) {
+		if flow, err := limiter.Open(site); err == nil {
 			flow.Connect(now, bytes)
 			flow.Close()
 		}
@@ -162,18 +162,18 @@ func (x *Exchange) Charge(site string, bytes int) {
 
 // SetShare sets or renews this node's part of the budgets.
 func (x *Exchange) SetShare(share Share) {
-	x.throttle.with(func(now time.Duration, gate *budget.Gate) { gate.SetShare(now, share) })
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { limiter.SetShare(now, share) })
 }
 
 // Usage lists the links out of this site.
 func (x *Exchange) Usage() (usage []Usage) {
-	x.throttle.with(func(now time.Duration, gate *budget.Gate) { usage = gate.Usage(now) })
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { usage = limiter.Usage(now) })
 	return usage
 }
 
 // Egress returns the egress budget that binds the windows that start from now on, or zero if there is none.
 func (x *Exchange) Egress() (bitsPerSecond float64) {
-	x.throttle.with(func(now time.Duration, gate *budget.Gate) { bitsPerSecond = gate.Egress(now) })
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { bitsPerSecond = limiter.Egress(now) })
 	return bitsPerSecond
 }
 
@@ -181,7 +181,7 @@ func (x *Exchange) Egress() (bitsPerSecond float64) {
 // since the last call, by the site at its far end.
 func (x *Exchange) TakeProgress() map[string][]budget.Progress {
 	bySite := map[string][]budget.Progress{}
-	x.throttle.with(func(time.Duration, *budget.Gate) {
+	x.throttle.with(func(time.Duration, *budget.Limiter) {
 		for _, permit := range x.throttle.permits {
 			if site := permit.remote.Site; site != "" {
 				progress := permit.flow.TakeProgress()

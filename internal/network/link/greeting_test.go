@@ -20,9 +20,9 @@ import (
 func TestASocketThatHasFailedNeverBlocksTheThrottle(t *testing.T) {
 	t.Parallel()
 	throttle := newThrottle()
-	throttle.with(func(now time.Duration, gate *budget.Gate) {
-		gate.SetBudgets(now, map[string]float64{"eu": 1e9}, 0)
-		gate.SetShare(now, Share{Senders: 1, Kept: 1})
+	throttle.with(func(now time.Duration, limiter *budget.Limiter) {
+		limiter.SetBudgets(now, map[string]float64{"eu": 1e9}, 0)
+		limiter.SetShare(now, Share{Senders: 1, Kept: 1})
 	})
 	go throttle.run(t.Context())
 	s := newSocket(t.Context())

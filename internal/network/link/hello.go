@@ -80,7 +80,7 @@ func readHello(r io.Reader) (h hello, err error) {
 	return h, nil
 }
 
-// admit says why the two nodes must not exchange rows, if so. Both ends reach the same verdict.
+// admit says why the two nodes must not exchange rows, if so. Both ends reach the same decision.
 func (h hello) admit(other hello) error {
 	self, remote := h.Node, other.Node
 	switch {

@@ -154,12 +154,12 @@ func (c trial) run(t *testing.T) {
 		}
 	}
 	for link, samples := range r.record(c) {
-		verdict := window.Check(samples, r.budgets[link])
+		busiest := window.Check(samples, r.budgets[link])
 		last := samples[len(samples)-1]
 		first := samples[slices.IndexFunc(samples, func(s window.Sample) bool { return s.After > last.After-tail })]
 		used := 8 * float64(last.Bytes-first.Bytes) / (last.After - first.After).Seconds() / r.budgets[link][len(r.budgets[link])-1].BitsPerSecond
-		t.Logf("%s: peak %.4f (%.4f to %.4f); %.4f used in the last %v", link, verdict.Peak, verdict.AtLeast, verdict.AtMost, used, tail)
-		if err := verdict.Err(); err != nil {
+		t.Logf("%s: peak %.4f (%.4f to %.4f); %.4f used in the last %v", link, busiest.Peak, busiest.AtLeast, busiest.AtMost, used, tail)
+		if err := busiest.Err(); err != nil {
 			t.Errorf("%s: %v", link, err)
 		}
 		if link == out && last.Bytes-first.Bytes < 100e3 {

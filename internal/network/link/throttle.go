@@ -10,12 +10,12 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
-// throttle drives a budget.Gate with the real clock and real sockets.
+// throttle drives a budget.Limiter with the real clock and real sockets.
 type throttle struct {
 	opened chan struct{} // there may be a permit
 
 	mu      sync.Mutex
-	gate    *budget.Gate
+	limiter *budget.Limiter
 	permits map[*budget.Flow]*permit
 }
 
@@ -34,14 +34,14 @@ type permit struct {
 }
 
 func newThrottle() *throttle {
-	return &throttle{opened: make(chan struct{}, 1), gate: budget.NewGate(clock.Now()), permits: map[*budget.Flow]*permit{}}
+	return &throttle{opened: make(chan struct{}, 1), limiter: budget.NewLimiter(clock.Now()), permits: map[*budget.Flow]*permit{}}
 }
 
-// with runs f under the lock. The clock is read there too, so the gate never sees it go back.
-func (t *throttle) with(f func(now time.Duration, gate *budget.Gate)) {
+// with runs f under the lock. The clock is read there too, so the limiter never sees it go back.
+func (t *throttle) with(f func(now time.Duration, limiter *budget.Limiter)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	f(clock.Now(), t.gate)
+	f(clock.Now(), t.limiter)
 }
 
 // run reads every socket's counters and deals turns, each budget.Step.
@@ -56,7 +56,7 @@ func (t *throttle) run(ctx context.Context) {
 	}
 }
 
-func (t *throttle) step(now time.Duration, _ *budget.Gate) {
+func (t *throttle) step(now time.Duration, _ *budget.Limiter) {
 	for _, permit := range t.permits {
 		permit.observe()
 		permit.followBuffer()
@@ -70,7 +70,7 @@ func (t *throttle) step(now time.Duration, _ *budget.Gate) {
 // deal never blocks: it holds the lock that all traffic between sites needs. A turn that finds
 // the last one untaken belongs to a socket that has failed, and whose Close will give it back.
 func (t *throttle) deal(now time.Duration) {
-	t.gate.Deal(now, func(flow *budget.Flow, turn budget.Turn) {
+	t.limiter.Deal(now, func(flow *budget.Flow, turn budget.Turn) {
 		select {
 		case t.permits[flow].turns <- turn:
 		default:
@@ -81,7 +81,7 @@ func (t *throttle) deal(now time.Duration) {
 func (t *throttle) open(site string) (*permit, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	flow, err := t.gate.Open(site)
+	flow, err := t.limiter.Open(site)
 	if err != nil {
 		return nil, err
 	}
@@ -106,33 +106,33 @@ func (l *permit) followBuffer() {
 }
 
 func (l *permit) setResize(resize func(bytes int)) {
-	l.throttle.with(func(time.Duration, *budget.Gate) { l.resize = resize })
+	l.throttle.with(func(time.Duration, *budget.Limiter) { l.resize = resize })
 }
 
 func (l *permit) connect(opening int) {
-	l.throttle.with(func(now time.Duration, _ *budget.Gate) { l.flow.Connect(now, opening) })
+	l.throttle.with(func(now time.Duration, _ *budget.Limiter) { l.flow.Connect(now, opening) })
 }
 
 func (l *permit) accept() {
-	l.throttle.with(func(now time.Duration, _ *budget.Gate) { l.flow.Accept(now) })
+	l.throttle.with(func(now time.Duration, _ *budget.Limiter) { l.flow.Accept(now) })
 }
 
 func (l *permit) watch(counters func() budget.Counters) {
-	l.throttle.with(func(time.Duration, *budget.Gate) {
+	l.throttle.with(func(time.Duration, *budget.Limiter) {
 		l.counters = counters
 		l.observe()
 	})
 }
 
 func (l *permit) identify(remote replica.Identity, peer peer) {
-	l.throttle.with(func(time.Duration, *budget.Gate) {
+	l.throttle.with(func(time.Duration, *budget.Limiter) {
 		l.remote = remote
 		l.tell = peer.SetHeld
 	})
 }
 
 func (l *permit) ask(weight int) <-chan budget.Turn {
-	l.throttle.with(func(now time.Duration, _ *budget.Gate) {
+	l.throttle.with(func(now time.Duration, _ *budget.Limiter) {
 		l.flow.Ask(weight)
 		l.throttle.deal(now)
 	})
@@ -142,19 +142,19 @@ func (l *permit) ask(weight int) <-chan budget.Turn {
 // finish does not deal. A busy permit asks again at once, and must be in line by
 // then to get its weight's worth. What an idle permit returns keeps until the next step.
 func (l *permit) finish() {
-	l.throttle.with(func(time.Duration, *budget.Gate) {
+	l.throttle.with(func(time.Duration, *budget.Limiter) {
 		l.observe()
 		l.flow.Finish()
 	})
 }
 
 func (l *permit) read(bytes int) (wait time.Duration) {
-	l.throttle.with(func(now time.Duration, _ *budget.Gate) { wait = l.flow.Read(now, bytes) })
+	l.throttle.with(func(now time.Duration, _ *budget.Limiter) { wait = l.flow.Read(now, bytes) })
 	return wait
 }
 
 func (l *permit) close() {
-	l.throttle.with(func(time.Duration, *budget.Gate) {
+	l.throttle.with(func(time.Duration, *budget.Limiter) {
 		l.observe()
 		l.flow.Close()
 		delete(l.throttle.permits, l.flow)

@@ -48,25 +48,25 @@ func synFilter(callers []netip.Addr, isNode func(netip.Addr) bool) []unix.SockFi
 	pass, drop := unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32}, unix.SockFilter{Code: unix.BPF_RET}
 	var of4, of6 []unix.SockFilter
 	for _, caller := range callers {
-		address, verdict := caller.AsSlice(), []unix.SockFilter{drop}
+		address, action := caller.AsSlice(), []unix.SockFilter{drop}
 		if isNode(caller) {
-			verdict = []unix.SockFilter{
+			action = []unix.SockFilter{
 				{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS}, // the source port
 				{Code: unix.BPF_JMP | unix.BPF_JGE, K: FirstFeedPort, Jf: 1},
 				pass, drop,
 			}
 		}
 		if caller.Is4() {
-			of4 = append(append(of4, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address), Jf: uint8(len(verdict))}), verdict...)
+			of4 = append(append(of4, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address), Jf: uint8(len(action))}), action...)
 			continue
 		}
-		// A word that differs skips the other words of this address, and its verdict.
+		// A word that differs skips the other words of this address, and its action.
 		for word := range 4 {
 			of6 = append(of6,
 				unix.SockFilter{Code: loadWord, K: source6 + uint32(4*word)},
-				unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address[4*word:]), Jf: uint8(2*(3-word) + len(verdict))})
+				unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address[4*word:]), Jf: uint8(2*(3-word) + len(action))})
 		}
-		of6 = append(of6, verdict...)
+		of6 = append(of6, action...)
 	}
 	of4 = slices.Concat([]unix.SockFilter{{Code: loadWord, K: source4}}, of4, []unix.SockFilter{pass})
 	return slices.Concat([]unix.SockFilter{

@@ -16,10 +16,10 @@ type metrics struct {
 	failures *prometheus.CounterVec
 }
 
-func newMetrics(registry prometheus.Registerer, gate *admission.Gate) metrics {
+func newMetrics(registry prometheus.Registerer, controller *admission.Controller) metrics {
 	with := promauto.With(registry)
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshet_lookup_unsent_bytes", Help: "Memory of answers that wait for the network."},
-		func() float64 { return float64(gate.Unsent()) })
+		func() float64 { return float64(controller.Unsent()) })
 	return metrics{
 		rows: with.NewCounter(prometheus.CounterOpts{Name: "freshet_lookup_rows_total", Help: "Rows answered, found or not."}),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{

@@ -35,7 +35,7 @@ const (
 	UnsentBytes = 4 * freshetv1.MaxLookupBytes
 )
 
-func newGate() *admission.Gate {
+func newAdmissionController() *admission.Controller {
 	return admission.New(admission.Limits{
 		QueueRows: int64(queueRowsPerCore * runtime.GOMAXPROCS(0)), UnsentBytes: UnsentBytes,
 	})
@@ -62,5 +62,5 @@ func (s *Service) admit(ctx context.Context, method string) context.Context {
 	if !strings.HasPrefix(method, lookupMethods) {
 		return ctx
 	}
-	return s.gate.Enter(ctx)
+	return s.controller.Enter(ctx)
 }

@@ -32,9 +32,9 @@ var errStopping = errors.New("stopping")
 // ServerOptions, Register it there, Open it once the node has its copies, and Drain it before stopping.
 type Service struct {
 	freshetv1.UnimplementedLookupServiceServer
-	shard   partition.Shard
-	waiting func() error
-	gate    *admission.Gate
+	shard      partition.Shard
+	waiting    func() error
+	controller *admission.Controller
 
 	// These are set by Register.
 	name    string
@@ -48,12 +48,12 @@ type Service struct {
 
 // New returns a service for a shard. Until it is opened it refuses, for the reason that waiting gives.
 func New(shard partition.Shard, waiting func() error) *Service {
-	return &Service{shard: shard, waiting: waiting, gate: newGate()}
+	return &Service{shard: shard, waiting: waiting, controller: newAdmissionController()}
 }
 
 // Register puts the service on a port, and has it answer the port's health checks. Answers carry the node's name.
 func (s *Service) Register(listener *port.Port, name string) {
-	s.name, s.port, s.metrics = name, listener, newMetrics(listener.Metrics, s.gate)
+	s.name, s.port, s.metrics = name, listener, newMetrics(listener.Metrics, s.controller)
 	listener.Ready, listener.Enter = s.Ready, s.admit
 	freshetv1.RegisterLookupServiceServer(listener.GRPC, s)
 }

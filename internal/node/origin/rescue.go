@@ -130,14 +130,14 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 	response := &freshetv1.RescueResponse{}
 	for i, judged := range judgements {
 		switch {
-		case judged.Verdict == ledger.Same:
+		case judged.Relation == ledger.Same:
 			response.Unchanged++
-		case judged.Verdict == ledger.Superseded:
+		case judged.Relation == ledger.Superseded:
 			response.Superseded++
-		case judged.Verdict == ledger.Conflicting && !takesAll:
+		case judged.Relation == ledger.Conflicting && !takesAll:
 			response.Doubtful++
 			response.Conflicting++
-		case judged.Verdict == ledger.Mergeable && !merges:
+		case judged.Relation == ledger.Mergeable && !merges:
 			response.Doubtful++
 		case rows[i].Deleted():
 			response.Deleted++

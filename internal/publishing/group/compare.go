@@ -116,8 +116,8 @@ func (m *member) roundAwaited(now time.Duration) bool {
 	})
 }
 
-// verdicts is how the other voters' digests stand to a member's.
-type verdicts struct {
+// digestVotes is how the other voters' digests stand to a member's.
+type digestVotes struct {
 	// vouched: one agrees, and neither has its rows from the other.
 	vouched bool
 	// agreed: one agrees, whether or not.
@@ -129,7 +129,7 @@ type verdicts struct {
 	absent []string
 }
 
-func (m *member) gatherVerdicts(now time.Duration) (v verdicts) {
+func (m *member) gatherDigestVotes(now time.Duration) (v digestVotes) {
 	own := m.condition.Digest
 	for _, s := range m.known.Seats {
 		switch a := m.answers[s.Node]; {
@@ -167,7 +167,7 @@ func (m *member) judge(now time.Duration) {
 		return
 	}
 	wasUnverified := m.unverified()
-	switch v := m.gatherVerdicts(now); {
+	switch v := m.gatherDigestVotes(now); {
 	case v.vouched:
 		m.disagreeing, m.loaded = nil, false
 		m.endAudit(round, m.machine.Audit)

@@ -60,9 +60,9 @@ type answer struct {
 	Term uint64
 	// Last includes entries that are not yet durable.
 	Last position
-	// Log describes the member's log, and Verdict is on the asker's. A node without a member gives neither.
-	Log     *excerpt `json:",omitempty"`
-	Verdict *verdict `json:",omitempty"`
+	// Log describes the member's log, and LogCheck is what it found of the asker's. A node without a member gives neither.
+	Log      *excerpt  `json:",omitempty"`
+	LogCheck *logCheck `json:"Verdict,omitempty"`
 	// Leading says that the member leads in Term. Working and Eligible are what its methods of
 	// those names report, and HasRivals says that it has heard a member of another history.
 	Leading, Working, Eligible, HasRivals bool `json:",omitempty"`

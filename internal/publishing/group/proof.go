@@ -21,17 +21,17 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxHeld bounds the messages of a leader that wait for its verdict.
+// maxHeld bounds the messages of a leader that wait for its check of this member's log.
 const maxHeld = 4
 
-// subject names the state of a member's log on which a verdict was given.
+// subject names the state of a member's log that was checked.
 type subject struct {
 	ID, Term, Committed uint64
 	Last                position
 }
 
-// verdict is what outline.judge found of the asker's log.
-type verdict struct {
+// logCheck is what outline.judge found of the asker's log.
+type logCheck struct {
 	Of           subject
 	Holds, Clash bool
 	// HoldsAll says that it also has the entries that the asker does not know to be committed.
@@ -48,7 +48,7 @@ type proof struct {
 	provedBy leaderInTerm
 	// hasOwnTail says that the member then had entries which that leader lacked, and which were not known to be void.
 	hasOwnTail bool
-	// held are messages of a leader whose verdict has not come, so that it need not send them again.
+	// held are messages of a leader whose logCheck has not come, so that it need not send them again.
 	held    []heldMessage
 	proveAt time.Duration
 }
@@ -78,8 +78,8 @@ func (m *member) claimedCommit() uint64 {
 
 func (m *member) excerpt() *excerpt { return m.outline.excerpt(m.claimedCommit()) }
 
-func (m *member) verdictOn(from string, q *question) *verdict {
-	v := &verdict{Of: q.Subject, Sums: m.sumsFor(from, q.Log)}
+func (m *member) checkLogOf(from string, q *question) *logCheck {
+	v := &logCheck{Of: q.Subject, Sums: m.sumsFor(from, q.Log)}
 	v.Holds, v.Clash = m.outline.judge(q.Log)
 	v.HoldsAll, _ = m.outline.judge(&excerpt{q.Log.outline, q.Log.Last})
 	v.Void, v.MayHaveLost = m.outline.judgeTail(q.Log)
@@ -96,7 +96,7 @@ func (m *member) weigh(h *heard, earlier heard) {
 	// A leader has all that was committed by its term. Otherwise one of the two has all that the other has committed.
 	h.differs = clash || !holdsTheirs && m.leadership != nil && m.hard.Term >= h.Term
 	holdsOurs := true
-	if v := h.Verdict; v != nil && v.Of.ID == m.id {
+	if v := h.LogCheck; v != nil && v.Of.ID == m.id {
 		holdsOurs = v.Holds
 		h.differs = h.differs || v.Clash || !v.Holds && (!holdsTheirs || h.Leading && h.Term >= v.Of.Term)
 	}
@@ -108,7 +108,7 @@ func (m *member) weigh(h *heard, earlier heard) {
 
 // heldBy reports whether an answer shows that its node has the member's committed entries, as they are now.
 func (m *member) heldBy(a *answer) bool {
-	v, own := a.Verdict, m.subject()
+	v, own := a.LogCheck, m.subject()
 	return v != nil && v.Holds && v.Of.ID == own.ID && v.Of.Committed == own.Committed && v.Of.Last == own.Last
 }
 
@@ -120,8 +120,8 @@ func (m *member) takeProof(now time.Duration, from string, h heard) {
 	if h.differs || !m.heldBy(h.answer) {
 		return // following it could lose committed entries
 	}
-	m.hasOwnTail = !h.Verdict.HoldsAll && h.Verdict.Void == 0
-	if m.hasOwnTail && h.Verdict.MayHaveLost {
+	m.hasOwnTail = !h.LogCheck.HoldsAll && h.LogCheck.Void == 0
+	if m.hasOwnTail && h.LogCheck.MayHaveLost {
 		if !m.saving { // or else at a later answer
 			m.quarantine("it has entries that the group went on without, perhaps from a backup", false, m.last.Index)
 		}

@@ -45,10 +45,10 @@ func (m *member) leave(now time.Duration) (waiting string) {
 		if !s.Voter || !m.seated(now, s.Node) {
 			continue
 		}
-		if h.Verdict == nil || h.Verdict.Of != m.subject() && !m.heldBy(h.answer) {
+		if h.LogCheck == nil || h.LogCheck.Of != m.subject() && !m.heldBy(h.answer) {
 			continue
 		}
-		v, held := h.Verdict, m.heldBy(h.answer)
+		v, held := h.LogCheck, m.heldBy(h.answer)
 		// After an override the voter's disk may be the only other one, so its word is not enough.
 		if held && (m.overruled() || sameEra && !h.differs && (v.HoldsAll || v.Void != 0)) {
 			m.vacate(why)

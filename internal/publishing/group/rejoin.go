@@ -89,7 +89,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 		a := g.standing(now)
 		a.Start, a.AskedAt, a.Confirmed = q.Start, q.At, confirmed
 		if m := g.member; m != nil && q.Log != nil {
-			a.Verdict = m.verdictOn(from, q)
+			a.LogCheck = m.checkLogOf(from, q)
 		}
 		g.node.send(from, Message{Group: g.number, answer: a})
 	}
@@ -184,7 +184,7 @@ func (g *group) believes(now time.Duration, h heard) bool {
 
 // vouchedBy reports whether a leader's answer is for this member's id and history.
 func (m *member) vouchedBy(h heard) bool {
-	return h.Membership.has(m.id) && m.known.has(m.id) && h.Membership.Era == m.known.Era && !h.differs && (h.Verdict == nil || h.Verdict.Holds)
+	return h.Membership.has(m.id) && m.known.has(m.id) && h.Membership.Era == m.known.Era && !h.differs && (h.LogCheck == nil || h.LogCheck.Holds)
 }
 
 // reconsider takes the next step toward a place in the group, and notes what it waits for.

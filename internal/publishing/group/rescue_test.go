@@ -197,9 +197,9 @@ func (p *process) quarantine(now time.Duration, state group.QuarantinedState) er
 // merge is an operator who imports with --doubtful merge.
 func (r *rescues) merge() (kept int) { return r.importQuarantined(ledger.Mergeable) }
 
-// importQuarantined imports each file that was quarantined, and takes the rows in doubt that have one of some verdicts.
+// importQuarantined imports each file that was quarantined, and takes the rows in doubt that have one of some relations to the group's.
 // It deletes the files that leave none in doubt, and counts the others.
-func (r *rescues) importQuarantined(chosen ...ledger.Verdict) (kept int) {
+func (r *rescues) importQuarantined(chosen ...ledger.Relation) (kept int) {
 	for _, m := range r.machines {
 		names, _ := m.folder.List()
 		for _, name := range names {
@@ -233,7 +233,7 @@ func (r *rescues) importQuarantined(chosen ...ledger.Verdict) (kept int) {
 	return kept
 }
 
-func (r *rescues) importPartition(image []byte, from ledger.Salvage, chosen []ledger.Verdict) (whole bool) {
+func (r *rescues) importPartition(image []byte, from ledger.Salvage, chosen []ledger.Relation) (whole bool) {
 	rows, err := rowset.Load(bytes.NewReader(image))
 	if err != nil {
 		r.violate("what was set aside does not load: %v", err)
@@ -250,8 +250,8 @@ func (r *rescues) importPartition(image []byte, from ledger.Salvage, chosen []le
 	lost := batch.Batch{Table: table}
 	for i, judged := range judgements {
 		switch {
-		case judged.Verdict == ledger.Same, judged.Verdict == ledger.Superseded:
-		case judged.Verdict == ledger.Lost, slices.Contains(chosen, judged.Verdict), from.Guessed && r.takesGuesses:
+		case judged.Relation == ledger.Same, judged.Relation == ledger.Superseded:
+		case judged.Relation == ledger.Lost, slices.Contains(chosen, judged.Relation), from.Guessed && r.takesGuesses:
 			lost.IDs = append(lost.IDs, table.ID(salvaged[i].Key))
 			lost.Values = append(lost.Values, salvaged[i].Value...)
 		default:

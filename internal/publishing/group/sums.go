@@ -6,7 +6,7 @@ package group
 //
 //   - An append, a heartbeat and an acknowledgement each rest on one entry, and carry its sum. One that contradicts
 //     the receiver's log is dropped. So nothing is applied on top of another future, or counted for it.
-//   - A verdict (proof.go) has the sums of the last entries that both logs have, so that the two are known to differ.
+//   - A logCheck (proof.go) has the sums of the last entries that both logs have, so that the two are known to differ.
 //
 // A sum of zero is unknown, and contradicts nothing: the oldest format of checkpoint has none.
 // Nor are the sums of trimmed entries known, but for those that another node last asked about.
@@ -65,7 +65,7 @@ func (s summed) next(e wal.Entry) summed {
 type sums struct {
 	// log runs from storage.base to the last entry that Raft has, durable or not. It is never empty.
 	log []summed
-	// told has the sums of the last verdict for each node. They outlast their entries,
+	// told has the sums of the last logCheck for each node. They outlast their entries,
 	// so that a member which differs is not taken for one that lags once the log has been trimmed.
 	told map[string][]summed
 }
@@ -203,14 +203,14 @@ func (m *member) sumsFor(node string, other *excerpt) (shared []summed) {
 	return shared
 }
 
-// checkSums returns the answer with its verdict as the sums in it show that to be.
+// checkSums returns the answer with its LogCheck as the sums in it show that to be.
 func (m *member) checkSums(a *answer) *answer {
-	if a.Verdict == nil || a.Verdict.Of.ID != m.id || !slices.ContainsFunc(a.Verdict.Sums, m.sums.contradict) {
+	if a.LogCheck == nil || a.LogCheck.Of.ID != m.id || !slices.ContainsFunc(a.LogCheck.Sums, m.sums.contradict) {
 		return a
 	}
-	checked, v := *a, *a.Verdict
+	checked, v := *a, *a.LogCheck
 	v.Clash, v.HoldsAll = true, false
 	v.Holds = v.Holds && !slices.ContainsFunc(v.Sums, func(s summed) bool { return s.Index <= v.Of.Committed && m.sums.contradict(s) })
-	checked.Verdict = &v
+	checked.LogCheck = &v
 	return &checked
 }

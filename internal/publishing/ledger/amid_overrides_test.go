@@ -76,9 +76,9 @@ func TestImagesThatAreSavedAmidOverridesHideNoChange(t *testing.T) {
 			}
 			for id, got := range judged {
 				wasChanged := changed[uint64(id)]
-				rightlyMergeable := got.Verdict == Mergeable && !wasChanged
-				if got.Verdict != Conflicting && !rightlyMergeable {
-					t.Fatalf("seed %d, round %d, row %d: changed is %v, and the verdict is %v", seed, round, id, wasChanged, got.Verdict)
+				rightlyMergeable := got.Relation == Mergeable && !wasChanged
+				if got.Relation != Conflicting && !rightlyMergeable {
+					t.Fatalf("seed %d, round %d, row %d: changed is %v, and the relation is %v", seed, round, id, wasChanged, got.Relation)
 				}
 			}
 		}

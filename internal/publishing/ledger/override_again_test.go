@@ -10,8 +10,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// verdictAfterRestart judges a state of row 1. A value of zero is a delete.
-func (f fixture) verdictAfterRestart(version row.Version, value byte, from history.Position) Verdict {
+// relationAfterRestart judges a state of row 1. A value of zero is a delete.
+func (f fixture) relationAfterRestart(version row.Version, value byte, from history.Position) Relation {
 	f.t.Helper()
 	var image bytes.Buffer
 	if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
@@ -25,7 +25,7 @@ func (f fixture) verdictAfterRestart(version row.Version, value byte, from histo
 	if !ok {
 		f.t.Fatal("no view")
 	}
-	return judged[0].Verdict
+	return judged[0].Relation
 }
 
 // The origin was restored from a backup, rescued the row's second value, and fed that to a region under a late version. Then the folders
@@ -43,7 +43,7 @@ func TestARowThatABackupHadRescuedDoesNotOverwriteACommittedOne(t *testing.T) {
 		f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
 		f.mustApply(changeOfRow(noon.Add(2*time.Second), 1, 3))
 		f.mustApply(OverrideEntry(noon.Add(time.Hour), 7, 0), nil)
-		if got := f.verdictAfterRestart(rescuedAt, 2, restored); got != Conflicting {
+		if got := f.relationAfterRestart(rescuedAt, 2, restored); got != Conflicting {
 			t.Errorf("after %d earlier overrides: got %v", earlierOverrides, got)
 		}
 	}
@@ -55,7 +55,7 @@ func TestARowThatALostOverrideOnlyRestampedIsNotInDoubt(t *testing.T) {
 	for name, c := range map[string]struct {
 		// before and after say whether the region's history issued a version before its override, and wrote the row after it.
 		before, after bool
-		want          Verdict
+		want          Relation
 	}{
 		"only restamped":                   {want: Superseded},
 		"written after the override":       {after: true, want: Conflicting},
@@ -78,7 +78,7 @@ func TestARowThatALostOverrideOnlyRestampedIsNotInDoubt(t *testing.T) {
 			f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
 			f.mustApply(OverrideEntry(noon.Add(time.Hour), 8, 1), nil)
 			for value := range byte(2) {
-				if got := f.verdictAfterRestart(version, value, lost.At(highest)); got != c.want {
+				if got := f.relationAfterRestart(version, value, lost.At(highest)); got != c.want {
 					t.Errorf("value %d: got %v, want %v", value, got, c.want)
 				}
 			}

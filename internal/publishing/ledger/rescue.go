@@ -44,12 +44,12 @@ type Salvage struct {
 	Guessed bool
 }
 
-// Verdict says how a salvaged row compares with the group's.
-type Verdict int
+// Relation says how a salvaged row compares with the group's.
+type Relation int
 
 const (
 	// Same: the group has those very bytes.
-	Same Verdict = iota
+	Same Relation = iota
 	// Lost: the salvaged state is from after the fork, and nobody has used the group since.
 	Lost
 	// Superseded: the salvaged state is from before the fork, so the group has had it, and has gone on.
@@ -60,10 +60,10 @@ const (
 	Conflicting
 )
 
-// Judgement is a verdict, and whether the group has a value for the row.
+// Judgement is a row's relation to the group's, and whether the group has a value for it.
 type Judgement struct {
-	Verdict Verdict
-	Exists  bool
+	Relation Relation
+	Exists   bool
 }
 
 // errOvertaken has the caller judge again.
@@ -132,15 +132,15 @@ func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, from
 	judgement := Judgement{Exists: value != nil}
 	switch {
 	case bytes.Equal(value, salvaged.Value):
-		judgement.Verdict = Same
+		judgement.Relation = Same
 	case salvaged.Version <= fork, isOnlyRestamped(salvaged, from.Position, fork):
-		judgement.Verdict = Superseded
+		judgement.Relation = Superseded
 	case changedBy > fork:
-		judgement.Verdict = Conflicting
+		judgement.Relation = Conflicting
 	case from.Guessed, c.Use.lastOtherThan(from.ID) > fork:
-		judgement.Verdict = Mergeable
+		judgement.Relation = Mergeable
 	default:
-		judgement.Verdict = Lost
+		judgement.Relation = Lost
 	}
 	return judgement
 }

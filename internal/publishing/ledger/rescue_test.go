@@ -78,7 +78,7 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 		shared, since steps
 		// old says that the salvaged row is from before the fork.
 		old, guessed bool
-		want         Verdict
+		want         Relation
 	}{
 		"only the lost history has the row":         {want: Lost},
 		"the group has an older value":              {shared: steps{open("a", 1), write(noon, id, 1)}, want: Lost},
@@ -133,7 +133,7 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 			for _, step := range c.since {
 				step(f)
 			}
-			if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{ID: this, Position: lost, Guessed: c.guessed}); !ok || got[0].Verdict != c.want {
+			if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{ID: this, Position: lost, Guessed: c.guessed}); !ok || got[0].Relation != c.want {
 				t.Errorf("got %v, %v, want %v", got, ok, c.want)
 			}
 		})
@@ -149,7 +149,7 @@ func TestNoClockChoosesBetweenTheWritesOfTwoHistories(t *testing.T) {
 		salvaged := fork.Next(noon.Add(10 * time.Minute))
 		lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged)
 		f.mustApply(changeOfRow(noon.Add(time.Minute+skew), 1, 2))
-		if got := f.verdictAfterRestart(salvaged, 9, lost); got != Conflicting {
+		if got := f.relationAfterRestart(salvaged, 9, lost); got != Conflicting {
 			t.Errorf("with a skew of %v: got %v", skew, got)
 		}
 	}
@@ -209,7 +209,7 @@ func TestAnOverridesHigherVersionsSupersedeNoLaterWrite(t *testing.T) {
 	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(salvaged.Version)
 	f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
 	f.mustApply(changeOfRow(noon.Add(2*time.Minute), 1, 2))
-	if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{Position: lost}); !ok || got[0].Verdict != Conflicting {
+	if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{Position: lost}); !ok || got[0].Relation != Conflicting {
 		t.Errorf("got %v, %v, want %v", got, ok, Conflicting)
 	}
 }
@@ -229,7 +229,7 @@ func TestANewClustersRowsSupersedeNoSalvageOfTheOldOne(t *testing.T) {
 	f := newFixture(t)
 	f.mustApply(changeOfRow(noon.Add(time.Hour), 1, 1))
 	salvaged := row.Row{Key: table.Key(1), Version: row.Version(0).Next(noon), Value: []byte{9, 0, 0, 0}}
-	if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{}); !ok || got[0].Verdict != Conflicting {
+	if got, ok := f.View().Judge(table, []row.Row{salvaged}, Salvage{}); !ok || got[0].Relation != Conflicting {
 		t.Errorf("got %v, %v, want %v", got, ok, Conflicting)
 	}
 }
@@ -240,8 +240,8 @@ func TestASalvagedDeleteIsLostOnlyIfItCameAfterTheFork(t *testing.T) {
 	f.mustApply(changeOfRow(noon, 1, 1))
 	fork := f.mustApply(changeOfRow(noon, 2, 1))
 	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(fork + 9)
-	for version, want := range map[row.Version]Verdict{fork: Superseded, fork + 1: Lost} {
-		if got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1), Version: version}}, Salvage{Position: lost}); !ok || got[0].Verdict != want {
+	for version, want := range map[row.Version]Relation{fork: Superseded, fork + 1: Lost} {
+		if got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1), Version: version}}, Salvage{Position: lost}); !ok || got[0].Relation != want {
 			t.Errorf("%d after the fork: got %v, %v, want %v", version-fork, got, ok, want)
 		}
 	}
@@ -257,7 +257,7 @@ func TestARowThatWasAddedAfterTheForkIsNotDeletedForBeingAbsent(t *testing.T) {
 	f.mustApply(changeOfRow(noon.Add(time.Second), 2, 1))
 	f.mustApply(OverrideEntry(noon.Add(time.Hour), 7, 0), nil)
 	got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(2), Version: horizon}}, Salvage{Position: lost})
-	if !ok || got[0].Verdict != Conflicting {
+	if !ok || got[0].Relation != Conflicting {
 		t.Errorf("got %v, %v, want %v", got, ok, Conflicting)
 	}
 }
@@ -272,7 +272,7 @@ func TestAnExportsRowOverwritesNothingThatTheGroupWroteLater(t *testing.T) {
 	f.mustApply(changeOfRow(noon.Add(2*time.Second), 1, 3))
 	f.mustApply(OverrideEntry(noon.Add(time.Minute), 7, 0), nil)
 	deleted := row.Row{Key: exported.Key, Version: exported.Version}
-	if got, ok := f.View().Judge(table, []row.Row{exported, deleted}, Salvage{Position: region}); !ok || got[0].Verdict == Lost || got[1].Verdict == Lost {
+	if got, ok := f.View().Judge(table, []row.Row{exported, deleted}, Salvage{Position: region}); !ok || got[0].Relation == Lost || got[1].Relation == Lost {
 		t.Errorf("got %v, %v", got, ok)
 	}
 }

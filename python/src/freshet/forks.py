@@ -43,7 +43,7 @@ class _Forks:
         #: Set in a child whose copy of gRPC has lost its threads. A call there would never end.
         self.grpc_is_dead = False
         #: Held while a call starts, and across a fork, for as long as gRPC may have fork support.
-        self.gate = threading.RLock() if may_have_fork_support else None
+        self.fork_lock = threading.RLock() if may_have_fork_support else None
         self._held: threading.RLock | None = None
         self._hung_up: list[Connection] = []
         self._idle_channel: Any = None  # never connects
@@ -56,10 +56,10 @@ class _Forks:
             _grpc_has_threads() if _THREADS.exists() else self.ever_connected
         )
         if self._no_fork_support[0]:
-            self.gate = None
-        if gate := self.gate:
-            gate.acquire()
-            self._held, self._hung_up = gate, list(self.open)
+            self.fork_lock = None
+        if fork_lock := self.fork_lock:
+            fork_lock.acquire()
+            self._held, self._hung_up = fork_lock, list(self.open)
             while time.monotonic() < max(self.closing.copy().values(), default=0):
                 time.sleep(0.001)
             if self._grpc_was_running:  # With no channel gRPC would stop its threads, and the child would be misled.
@@ -68,7 +68,7 @@ class _Forks:
                 connection.hang_up()
 
     def after_in_parent(self) -> None:
-        if gate := self._held:
+        if fork_lock := self._held:
             hung_up, self._held, self._hung_up = self._hung_up, None, []
             try:
                 for connection in hung_up:
@@ -77,12 +77,12 @@ class _Forks:
                     self._idle_channel.close()
                     self._idle_channel = None
             finally:
-                gate.release()
+                fork_lock.release()
 
     def after_in_child(self) -> None:
         self.open, self._held, self._hung_up = weakref.WeakSet(), None, []
         self.closing = {}
-        self.gate = self.gate and threading.RLock()
+        self.fork_lock = self.fork_lock and threading.RLock()
         if self._grpc_was_running and not (_THREADS.exists() and len(os.listdir(_THREADS)) > 1):
             self.grpc_is_dead = True
             self._no_fork_support[0] = _THREADS.exists()
@@ -102,9 +102,9 @@ def _switch_off_fork_support() -> bool:
     return "grpc" not in sys.modules
 
 
-def gate() -> contextlib.AbstractContextManager[object]:
+def fork_lock() -> contextlib.AbstractContextManager[object]:
     """Hold it to open a connection, and to start a call."""
-    return _forks.gate or contextlib.nullcontext()
+    return _forks.fork_lock or contextlib.nullcontext()
 
 
 def why_unusable() -> str | None:
@@ -128,7 +128,7 @@ def opened(connection: Connection) -> None:
 @contextlib.contextmanager
 def closing(connection: Connection) -> Iterator[None]:
     """Close a connection inside it. A fork waits for that, but calls do not, since it may never end."""
-    with gate():
+    with fork_lock():
         _forks.open.discard(connection)
         _forks.closing[connection] = time.monotonic() + _CLOSING_TIMEOUT
     try:

@@ -85,7 +85,7 @@ class Node:
         self.refused = False
         if reason := forks.why_unusable():
             raise FreshetError(reason)
-        with forks.gate():
+        with forks.fork_lock():
             self.dial()
             forks.opened(self)
 
@@ -108,33 +108,33 @@ class Node:
         return Node(self.address, self.role, self._credentials, self._pin)
 
     def describe(self, timeout: float) -> "grpc.Future[DescribeResponse]":
-        with forks.gate():
+        with forks.fork_lock():
             call = self._channel.unary_unary(*_method("DirectoryService/Describe", DescribeResponse))
             return call.future(DescribeRequest(only_own_hosts=True), timeout, self._pin.header())
 
     def lookup(self, request: LookupRequest) -> "grpc.Future[LookupResponse]":
-        with forks.gate():
+        with forks.fork_lock():
             call = self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse))
             return call.future(request, metadata=self._pin.header())
 
     def read(self, request: ReadRequest, timeout: float) -> "grpc.Future[ReadResponse]":
-        with forks.gate():
+        with forks.fork_lock():
             call = self._channel.unary_unary(*_method("PublishService/Read", ReadResponse))
             return call.future(request, timeout, self._pin.header())
 
     def list_rows(self, request: ListRequest, timeout: float) -> "grpc.Future[ListResponse]":
-        with forks.gate():
+        with forks.fork_lock():
             call = self._channel.unary_unary(*_method("TableService/List", ListResponse))
             return call.future(request, timeout, self._pin.header())
 
     def watch_leaders(self, client: int) -> Stream[WatchLeadersResponse]:
-        with forks.gate():
+        with forks.fork_lock():
             call = self._channel.unary_stream(*_method("PublishService/WatchLeaders", WatchLeadersResponse))
             request = WatchLeadersRequest(client=client)
             return cast(Stream[WatchLeadersResponse], call(request, metadata=self._pin.header()))
 
     def publish_to_group(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
-        with forks.gate():
+        with forks.fork_lock():
             call = self._channel.stream_stream(*_method("PublishService/PublishToGroup", PublishToGroupResponse))
             return cast(Stream[PublishToGroupResponse], call(requests, metadata=self._pin.header()))
 

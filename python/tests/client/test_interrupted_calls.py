@@ -64,7 +64,7 @@ def ends(work):
 
 
 def test_a_connection_that_is_stuck_in_closing_holds_up_no_other(monkeypatch):
-    monkeypatch.setattr(forks._forks, "gate", threading.RLock())  # as if grpc had been imported first
+    monkeypatch.setattr(forks._forks, "fork_lock", threading.RLock())  # as if grpc had been imported first
     node, stuck, unstuck = Node("127.0.0.1:1", "host", None), threading.Event(), threading.Event()
     channel = node._channel
     node._channel = SimpleNamespace(close=lambda: (stuck.set(), unstuck.wait(), channel.close()))

@@ -122,7 +122,7 @@ func TestALoweredBudgetBindsOnceReported(t *testing.T) {
 		s.connect(0, "eu", 1).loss = 0.1
 		s.run(3 * time.Second)
 		s.setBudget("eu", lowered)
-		for waited := 0; s.nodes[0].gate.Usage(s.now)[0].Budget != lowered; waited++ {
+		for waited := 0; s.nodes[0].limiter.Usage(s.now)[0].Budget != lowered; waited++ {
 			if s.run(budget.Step); waited > window {
 				t.Fatal("the lowered budget never came into force")
 			}
@@ -136,31 +136,31 @@ func TestALoweredBudgetBindsOnceReported(t *testing.T) {
 }
 
 func TestALapsedLeaseLeavesTheFloor(t *testing.T) {
-	gate := budget.NewGate(0)
-	gate.SetBudgets(0, map[string]float64{"eu": 100 * mbit}, 0)
-	gate.SetShare(0, budget.Share{Senders: 3, Fraction: 1, Until: 2 * time.Second})
-	if share := gate.Usage(time.Second)[0].Share; share < 98*mbit {
+	limiter := budget.NewLimiter(0)
+	limiter.SetBudgets(0, map[string]float64{"eu": 100 * mbit}, 0)
+	limiter.SetShare(0, budget.Share{Senders: 3, Fraction: 1, Until: 2 * time.Second})
+	if share := limiter.Usage(time.Second)[0].Share; share < 98*mbit {
 		t.Errorf("under the lease the share is %v", share)
 	}
-	if share := gate.Usage(2 * time.Second)[0].Share; share <= 0 || share > mbit {
+	if share := limiter.Usage(2 * time.Second)[0].Share; share <= 0 || share > mbit {
 		t.Errorf("after the lease the share is %v", share)
 	}
-	if _, err := gate.Open("ap"); err == nil {
+	if _, err := limiter.Open("ap"); err == nil {
 		t.Error("a flow was opened to a site with no link")
 	}
 }
 
 func TestASubleaseChangesOneLinkAndLapsesWithTheLease(t *testing.T) {
-	gate := budget.NewGate(0)
-	gate.SetBudgets(0, map[string]float64{"ap": 100 * mbit, "eu": 100 * mbit, "us": 100 * mbit}, 0)
+	limiter := budget.NewLimiter(0)
+	limiter.SetBudgets(0, map[string]float64{"ap": 100 * mbit, "eu": 100 * mbit, "us": 100 * mbit}, 0)
 	subleased := map[string]float64{"ap": -0.25, "us": 0.25}
-	gate.SetShare(0, budget.Share{Senders: 2, Fraction: 0.5, Until: 2 * time.Second, Subleased: subleased})
-	for i, usage := range gate.Usage(time.Second) {
+	limiter.SetShare(0, budget.Share{Senders: 2, Fraction: 0.5, Until: 2 * time.Second, Subleased: subleased})
+	for i, usage := range limiter.Usage(time.Second) {
 		if want := 25 * mbit * float64(i+1); usage.Share < want-mbit || usage.Share > want+mbit {
 			t.Errorf("the share of the link to %s is %v, and not %v", usage.Site, usage.Share, want)
 		}
 	}
-	for _, usage := range gate.Usage(2 * time.Second) {
+	for _, usage := range limiter.Usage(2 * time.Second) {
 		if usage.Share > mbit {
 			t.Errorf("after the lease the share of the link to %s is %v", usage.Site, usage.Share)
 		}
@@ -168,10 +168,10 @@ func TestASubleaseChangesOneLinkAndLapsesWithTheLease(t *testing.T) {
 }
 
 func TestReadingIsNoFasterThanCanBeAcknowledged(t *testing.T) {
-	gate := budget.NewGate(0)
-	gate.SetBudgets(0, map[string]float64{"origin": mbit}, 0)
-	gate.SetShare(0, budget.Share{Senders: 1, Kept: 1})
-	flow, err := gate.Open("origin")
+	limiter := budget.NewLimiter(0)
+	limiter.SetBudgets(0, map[string]float64{"origin": mbit}, 0)
+	limiter.SetShare(0, budget.Share{Senders: 1, Kept: 1})
+	flow, err := limiter.Open("origin")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -183,7 +183,7 @@ func TestReadingIsNoFasterThanCanBeAcknowledged(t *testing.T) {
 		counters.OutOfOrder++
 		flow.Observe(now, counters)
 	}
-	if used := 8 * float64(gate.Usage(budget.Window)[0].Bytes) / 10 / mbit; used > 1 || used < 0.7 {
+	if used := 8 * float64(limiter.Usage(budget.Window)[0].Bytes) / 10 / mbit; used > 1 || used < 0.7 {
 		t.Errorf("acknowledgements took %.3f of the budget", used)
 	}
 }

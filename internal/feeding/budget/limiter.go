@@ -7,7 +7,7 @@
 // It also leaves room for what the kernel of the share's last holder may still send.
 //
 // Bytes are charged from TCP's own [Counters], so headers, retransmissions and
-// acknowledgements count. A [Flow] writes only in turns that the [Gate] deals.
+// acknowledgements count. A [Flow] writes only in turns that the [Limiter] deals.
 //
 // The package has no clock and no sockets, and is not safe for concurrent use.
 package budget
@@ -20,8 +20,8 @@ import (
 	"time"
 )
 
-// Gate is one node's way out of its site.
-type Gate struct {
+// Limiter is one node's way out of its site.
+type Limiter struct {
 	now    time.Duration
 	share  Share
 	links  map[string]*limit // by the site at the far end
@@ -51,43 +51,43 @@ type Usage struct {
 	Bytes  int64   // on the wire since the node started
 }
 
-// NewGate returns a gate that lets nothing through until it has budgets and a share.
-func NewGate(now time.Duration) *Gate {
-	return &Gate{now: now, links: map[string]*limit{}}
+// NewLimiter returns a limiter that lets nothing through until it has budgets and a share.
+func NewLimiter(now time.Duration) *Limiter {
+	return &Limiter{now: now, links: map[string]*limit{}}
 }
 
 // SetBudgets sets the bits a second of each link out of the site, and of all of
 // them together. An egress of zero is no limit. A site left out gets nothing.
-func (g *Gate) SetBudgets(now time.Duration, links map[string]float64, egress float64) {
-	g.advance(now)
+func (lim *Limiter) SetBudgets(now time.Duration, links map[string]float64, egress float64) {
+	lim.advance(now)
 	for site := range links {
-		if g.links[site] == nil {
-			g.links[site] = g.newLimit()
+		if lim.links[site] == nil {
+			lim.links[site] = lim.newLimit()
 		}
 	}
-	for site, link := range g.links {
+	for site, link := range lim.links {
 		link.setBudget(links[site])
 	}
-	g.setEgress(egress)
-	g.countUnanswered()
-	g.applyShare()
+	lim.setEgress(egress)
+	lim.countUnanswered()
+	lim.applyShare()
 }
 
-func (g *Gate) newLimit() *limit { return &limit{account: account{now: g.now}} }
+func (lim *Limiter) newLimit() *limit { return &limit{account: account{now: lim.now}} }
 
-func (g *Gate) setEgress(budget float64) {
+func (lim *Limiter) setEgress(budget float64) {
 	if budget <= 0 {
-		g.egress = nil
+		lim.egress = nil
 		return
 	}
-	if g.egress == nil {
-		g.egress = g.newLimit()
-		for _, flow := range g.flows {
-			g.egress.atRisk += flow.atRisk
-			g.egress.inFlight += flow.inFlight
+	if lim.egress == nil {
+		lim.egress = lim.newLimit()
+		for _, flow := range lim.flows {
+			lim.egress.atRisk += flow.atRisk
+			lim.egress.inFlight += flow.inFlight
 		}
 	}
-	g.egress.setBudget(budget)
+	lim.egress.setBudget(budget)
 }
 
 func (l *limit) setBudget(budget float64) {
@@ -98,44 +98,44 @@ func (l *limit) setBudget(budget float64) {
 }
 
 // SetShare sets or renews this node's share.
-func (g *Gate) SetShare(now time.Duration, share Share) {
-	g.advance(now)
-	g.share = share
-	if share.Until <= g.now {
-		g.share.Fraction = 0
+func (lim *Limiter) SetShare(now time.Duration, share Share) {
+	lim.advance(now)
+	lim.share = share
+	if share.Until <= lim.now {
+		lim.share.Fraction = 0
 	}
-	g.applyShare()
+	lim.applyShare()
 }
 
-func (g *Gate) applyShare() {
-	own := Share{Senders: g.share.Senders, Kept: g.share.Kept}
-	for site, link := range g.links {
-		link.formerHolders = g.share.formerHolders()
-		link.setRate(g.share.On(site).of(link.budget), own.of(link.budget))
+func (lim *Limiter) applyShare() {
+	own := Share{Senders: lim.share.Senders, Kept: lim.share.Kept}
+	for site, link := range lim.links {
+		link.formerHolders = lim.share.formerHolders()
+		link.setRate(lim.share.On(site).of(link.budget), own.of(link.budget))
 	}
-	if g.egress != nil {
-		g.egress.formerHolders = g.share.formerHolders()
-		g.egress.setRate(g.share.of(g.egress.budget), own.of(g.egress.budget))
+	if lim.egress != nil {
+		lim.egress.formerHolders = lim.share.formerHolders()
+		lim.egress.setRate(lim.share.of(lim.egress.budget), own.of(lim.egress.budget))
 	}
 }
 
-func (g *Gate) eachLimit(visit func(*limit)) {
-	for _, link := range g.links {
+func (lim *Limiter) eachLimit(visit func(*limit)) {
+	for _, link := range lim.links {
 		visit(link)
 	}
-	if g.egress != nil {
-		visit(g.egress)
+	if lim.egress != nil {
+		visit(lim.egress)
 	}
 }
 
-func (g *Gate) advance(now time.Duration) {
-	if g.share.Fraction > 0 && g.share.Until <= now {
-		g.eachLimit(func(l *limit) { l.advance(g.share.Until) })
-		g.share.Fraction = 0
-		g.applyShare()
+func (lim *Limiter) advance(now time.Duration) {
+	if lim.share.Fraction > 0 && lim.share.Until <= now {
+		lim.eachLimit(func(l *limit) { l.advance(lim.share.Until) })
+		lim.share.Fraction = 0
+		lim.applyShare()
 	}
-	g.now = max(g.now, now)
-	g.eachLimit(func(l *limit) {
+	lim.now = max(lim.now, now)
+	lim.eachLimit(func(l *limit) {
 		l.advance(now)
 		if l.rate == l.next && (l.room() >= 0 || l.budget == 0) {
 			l.inForce = l.budget // what is left in the sockets fits the new budget
@@ -144,14 +144,14 @@ func (g *Gate) advance(now time.Duration) {
 }
 
 // Open returns a flow for one connection to a site.
-func (g *Gate) Open(site string) (*Flow, error) {
-	link := g.links[site]
+func (lim *Limiter) Open(site string) (*Flow, error) {
+	link := lim.links[site]
 	if link == nil || link.budget == 0 {
 		return nil, fmt.Errorf("no link to site %q has a budget; add one under links in the configuration", site)
 	}
-	flow := &Flow{gate: g, site: site, link: link}
+	flow := &Flow{limiter: lim, site: site, link: link}
 	link.flows++
-	g.flows = append(g.flows, flow)
+	lim.flows = append(lim.flows, flow)
 	return flow, nil
 }
 
@@ -161,12 +161,12 @@ func (g *Gate) Open(site string) (*Flow, error) {
 // The flow that has lately sent least for its weight goes first. So busy flows
 // share a link, and the egress, by weight, however long their backlogs are,
 // and a flow with only a ping to send is next in line.
-func (g *Gate) Deal(now time.Duration, give func(*Flow, Turn)) {
-	g.advance(now)
+func (lim *Limiter) Deal(now time.Duration, give func(*Flow, Turn)) {
+	lim.advance(now)
 	var waiting []*Flow
-	for _, flow := range g.flows {
-		if flow.waiting && flow.restUntil <= g.now {
-			flow.served.decay(g.now)
+	for _, flow := range lim.flows {
+		if flow.waiting && flow.restUntil <= lim.now {
+			flow.served.decay(lim.now)
 			waiting = append(waiting, flow)
 		}
 	}
@@ -176,7 +176,7 @@ func (g *Gate) Deal(now time.Duration, give func(*Flow, Turn)) {
 		if !mayFly || flow.stalled(cost) || !flow.link.allows(cost) {
 			continue
 		}
-		if g.egress != nil && !g.egress.allows(cost) {
+		if lim.egress != nil && !lim.egress.allows(cost) {
 			return // or flows with smaller turns could keep this one out for ever
 		}
 		flow.waiting, flow.turn = false, cost
@@ -188,11 +188,11 @@ func (g *Gate) Deal(now time.Duration, give func(*Flow, Turn)) {
 }
 
 // Usage lists the links by site.
-func (g *Gate) Usage(now time.Duration) []Usage {
-	g.advance(now)
+func (lim *Limiter) Usage(now time.Duration) []Usage {
+	lim.advance(now)
 	var usage []Usage
-	for _, site := range slices.Sorted(maps.Keys(g.links)) {
-		if link := g.links[site]; link.inForce > 0 {
+	for _, site := range slices.Sorted(maps.Keys(lim.links)) {
+		if link := lim.links[site]; link.inForce > 0 {
 			usage = append(usage, Usage{Site: site, Budget: link.inForce, Share: 8 * link.rate, Bytes: link.bytes})
 		}
 	}
@@ -200,10 +200,10 @@ func (g *Gate) Usage(now time.Duration) []Usage {
 }
 
 // Egress returns the egress budget that binds the windows that start from now on, or zero if there is none.
-func (g *Gate) Egress(now time.Duration) float64 {
-	g.advance(now)
-	if g.egress == nil {
+func (lim *Limiter) Egress(now time.Duration) float64 {
+	lim.advance(now)
+	if lim.egress == nil {
 		return 0
 	}
-	return g.egress.inForce
+	return lim.egress.inForce
 }
