@@ -167,19 +167,19 @@ func (c cluster) fingerprint() string {
 func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 	c := start(t, smallest())
 	for role, folder := range c.holders() {
-		for _, claim := range []string{"origin-2", "origin-3"} {
+		for _, identity := range []string{"origin-2", "origin-3"} {
 			if role == "nobody" {
 				continue
 			}
-			query := url.Values{"cluster": {c.fingerprint()}, "from": {claim}, "to": {"origin-1"}, "group": {"0"}}
+			query := url.Values{"cluster": {c.fingerprint()}, "from": {identity}, "to": {"origin-1"}, "group": {"0"}}
 			for _, path := range []string{"/raft/messages", "/raft/snapshot"} {
 				connection := c.secure(c.Origins[0], folder, nil)
 				fmt.Fprintf(connection, "GET %s?%s HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: freshet-raft/2\r\nFreshet-Cluster-Id: %s\r\n\r\n",
 					path, query.Encode(), c.id())
 				response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 				c.must(err)
-				if genuine := role == "origin" && claim == "origin-2"; genuine == (response.StatusCode == http.StatusForbidden) {
-					t.Errorf("%s asks for %s as %s: %s", role, path, claim, response.Status)
+				if genuine := role == "origin" && identity == "origin-2"; genuine == (response.StatusCode == http.StatusForbidden) {
+					t.Errorf("%s asks for %s as %s: %s", role, path, identity, response.Status)
 				}
 			}
 		}
@@ -190,20 +190,20 @@ func TestOnlyAnOriginNodeSpeaksRaftAndOnlyAsItself(t *testing.T) {
 }
 
 // hello returns what opens a feed connection: a StartTLS hello, and then under TLS the same without it.
-func (c cluster) hello(claim replica.Identity, startTLS bool) []byte {
-	claim.Cluster = c.fingerprint()
+func (c cluster) hello(identity replica.Identity, startTLS bool) []byte {
+	identity.Cluster = c.fingerprint()
 	body, err := json.Marshal(map[string]any{
-		"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Cluster": clusterid.Claim{ID: c.id()},
-		"Node": claim, "Knock": startTLS,
+		"Protocol": link.Protocol, "Shape": partition.Shape{Partitions: 6, Groups: 3}, "Cluster": clusterid.Affiliation{ID: c.id()},
+		"Node": identity, "Knock": startTLS,
 	})
 	c.must(err)
 	return append([]byte{port.FeedByte, byte(len(body) >> 8), byte(len(body))}, body...)
 }
 
-// feeds reports whether a node opens a feed connection with a holder of credentials who makes a claim.
-func (c cluster) feeds(node *local.Process, folder string, claim replica.Identity) bool {
-	connection := c.secure(node, folder, c.hello(claim, true))
-	connection.Write(c.hello(claim, false)) // the node may hang up first
+// feeds reports whether a node opens a feed connection with a holder of credentials who gives an identity.
+func (c cluster) feeds(node *local.Process, folder string, identity replica.Identity) bool {
+	connection := c.secure(node, folder, c.hello(identity, true))
+	connection.Write(c.hello(identity, false)) // the node may hang up first
 	var head [3]byte
 	if _, err := io.ReadFull(connection, head[:]); err != nil {
 		return false
@@ -228,10 +228,10 @@ func TestFeedsAreOnlyBetweenTheRightNodes(t *testing.T) {
 	foreignRelay, foreignHost := c.Credentials(trust.Relay, "asia-relay-1"), c.Credentials(trust.Host, "asia")
 	var trying sync.WaitGroup
 	for name, test := range map[string]struct {
-		node   *local.Process
-		folder string
-		claim  replica.Identity
-		fed    bool
+		node     *local.Process
+		folder   string
+		identity replica.Identity
+		fed      bool
 	}{
 		"a relay at the origin":               {origin, own["relay"], asRelay, true},
 		"a host at its relay":                 {relay, own["host"], asHost, true},
@@ -251,7 +251,7 @@ func TestFeedsAreOnlyBetweenTheRightNodes(t *testing.T) {
 		"an origin node at an origin node":    {origin, own["origin"], asOrigin, false},
 	} {
 		trying.Go(func() { // side by side, since a refusal takes some seconds to end
-			if fed := c.feeds(test.node, test.folder, test.claim); fed != test.fed {
+			if fed := c.feeds(test.node, test.folder, test.identity); fed != test.fed {
 				t.Errorf("%s: connected is %v", name, fed)
 			}
 		})

@@ -27,11 +27,11 @@ type impostor struct {
 	frames     *bufio.Reader
 }
 
-func (c cluster) impersonate(claim replica.Identity, credentials string, to *local.Process) impostor {
+func (c cluster) impersonate(identity replica.Identity, credentials string, to *local.Process) impostor {
 	c.t.Helper()
-	i := impostor{cluster: c, connection: c.secure(to, credentials, c.hello(claim, true))}
+	i := impostor{cluster: c, connection: c.secure(to, credentials, c.hello(identity, true))}
 	i.frames = bufio.NewReader(i.connection)
-	_, err := i.connection.Write(c.hello(claim, false))
+	_, err := i.connection.Write(c.hello(identity, false))
 	c.must(err)
 	var head [3]byte
 	_, err = io.ReadFull(i.frames, head[:])

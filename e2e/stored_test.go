@@ -136,14 +136,14 @@ func (s storedCluster) checkServed(c cluster, node *local.Process) {
 // startOnFolders starts every node on its stored folder, and at the address that it had.
 func (s storedCluster) startOnFolders(t *testing.T) cluster {
 	// Another run of these tests may be using the addresses. It holds this socket, as local.FreeAddress does.
-	claim, err := net.ListenPacket("udp", s.Addresses["origin-1"])
-	for deadline := time.Now().Add(testTimeout); err != nil; claim, err = net.ListenPacket("udp", s.Addresses["origin-1"]) {
+	reservation, err := net.ListenPacket("udp", s.Addresses["origin-1"])
+	for deadline := time.Now().Add(testTimeout); err != nil; reservation, err = net.ListenPacket("udp", s.Addresses["origin-1"]) {
 		if time.Now().After(deadline) {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Second)
 	}
-	t.Cleanup(func() { claim.Close() })
+	t.Cleanup(func() { reservation.Close() })
 	plan := s.plan(t)
 	plan.NoInit = true
 	plan.Addresses = s.Addresses

@@ -6,7 +6,7 @@
 
 **Fix.** The file is a line of JSON and a line with its checksum. If either is what this node would have written, the folder is its own, and it writes the file again.
 
-**Tests.** `TestAnOriginNodeRejoinsWithAFlippedBitInItsIdentityFile`, and `TestOnlyItsOwnerClaimsAFolderWithAFlippedBitInItsIdentity`, which flips every bit.
+**Tests.** `TestAnOriginNodeRejoinsWithAFlippedBitInItsIdentityFile`, and `TestOnlyItsOwnerAcquiresAFolderWithAFlippedBitInItsIdentity`, which flips every bit.
 
 **Cost.** None. If both lines are damaged, the node still exits and says to delete the file.
 

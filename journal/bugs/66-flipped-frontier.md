@@ -21,7 +21,7 @@ Its host then said "not found" for 256 rows that had been published five minutes
 | `Start`, `Progress` and `Gone` on their way | 32 bits of checksum | the session ends |
 
 **Tests.** `TestABitThatFlipsInAFrontierLosesNoRow`, which failed before. `TestAFlippedMarkProvesNothing`, `TestAFlippedFloorLetsNoFrontierPassARow`,
-`TestAProgressThatFlipsOnItsWayMovesNoFrontier`, `TestAFlippedClaimOfACopyIsNoticedEvenOnceItHasMovedOn`, `TestAFlippedClaimOfAReceiverLosesNoChange`, `TestASessionWhoseSendersHorizonHasFlippedEnds` and `TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers`.
+`TestAProgressThatFlipsOnItsWayMovesNoFrontier`, `TestAFlippedWatermarkOfACopyIsNoticedEvenOnceItHasMovedOn`, `TestAFlippedFrontierOfAReceiverLosesNoChange`, `TestASessionWhoseSendersHorizonHasFlippedEnds` and `TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers`.
 
 **Cost,** by arithmetic. 5 bytes for each of those messages, and none for a row. 16 bytes of memory for each mark, about 20 for each distinct floor, and 8 for each 256 spilled slots.
 Counting floors again is one pass over a backlog under the copy's lock, and happens only after a flip.

@@ -2,8 +2,8 @@
 //
 // A partition has two or more relays in each region, in an order of preference. Three choices make one of them carry its rows:
 //
-//   - each relay decides whether to claim the partition from its sender ([Importer]);
-//   - the sender feeds one claimant, which settles it when relays cannot see each other ([Arbiter]);
+//   - each relay decides whether to bid for the partition at its sender ([Importer]);
+//   - the sender feeds one bidder, which settles it when relays cannot see each other ([Arbiter]);
 //   - each host takes its rows from the relay that imports, and from the others when in doubt ([Follow]).
 //
 // A relay that package health has found sick goes to the end of the order.

@@ -43,25 +43,25 @@ func (s *scene) expectAfter(length time.Duration, state State, action Action) {
 
 var (
 	nothing   = Action{}
-	asks      = Action{Claim: true}
-	standsIn  = Action{Claim: true, Announce: true}
-	displaces = Action{Claim: true, Announce: true, Displace: true}
+	asks      = Action{Bid: true}
+	standsIn  = Action{Bid: true, Announce: true}
+	displaces = Action{Bid: true, Announce: true, Displace: true}
 )
 
 func TestRelaysStandInByOrder(t *testing.T) {
-	newScene(t, "a").expectAfter(tick, Claiming, displaces)
+	newScene(t, "a").expectAfter(tick, Bidding, displaces)
 
 	b := newScene(t, "b")
 	b.expectAfter(Handover, Waiting, nothing)
-	b.expectAfter(Handover, Claiming, standsIn)
+	b.expectAfter(Handover, Bidding, standsIn)
 	b.relay("a").Imports = true
 	b.expectAfter(tick, Standby, nothing)
 	b.relay("a").Connected = false
-	b.expectAfter(tick, Claiming, standsIn)
+	b.expectAfter(tick, Bidding, standsIn)
 
 	c := newScene(t, "c")
 	c.expectAfter(2*Handover, Waiting, nothing)
-	c.expectAfter(Handover, Claiming, standsIn)
+	c.expectAfter(Handover, Bidding, standsIn)
 }
 
 func TestARelayCatchesUpBeforeItTakesAPartitionBack(t *testing.T) {
@@ -70,9 +70,9 @@ func TestARelayCatchesUpBeforeItTakesAPartitionBack(t *testing.T) {
 	a.expectAfter(target, CatchingUp, nothing)
 	// If the rows stop coming it may ask, but must not push the other out.
 	a.relay("b").Stuck = true
-	a.expectAfter(tick, Claiming, asks)
+	a.expectAfter(tick, Bidding, asks)
 	a.relay("b").Stuck, a.relay("b").Session = false, CaughtUp
-	a.expectAfter(tick, Claiming, displaces)
+	a.expectAfter(tick, Bidding, displaces)
 }
 
 func TestASickRelayImportsUntilAnotherDoes(t *testing.T) {
@@ -82,20 +82,20 @@ func TestASickRelayImportsUntilAnotherDoes(t *testing.T) {
 	a.relay("a").Suspicion = 1
 	a.expectAfter(target, Importing, standsIn)
 	a.Accepted = false
-	a.expectAfter(tick, Claiming, asks)
+	a.expectAfter(tick, Bidding, asks)
 	a.relay("b").Imports = true
 	a.expectAfter(tick, Standby, nothing)
 
 	b := newScene(t, "b")
 	b.relay("a").Imports, b.relay("a").Suspicion = true, 1
-	b.expectAfter(tick, Claiming, displaces)
+	b.expectAfter(tick, Bidding, displaces)
 }
 
 func TestNobodyWaitsLongForASickSibling(t *testing.T) {
 	b := newScene(t, "b")
 	b.relay("a").Imports, b.relay("a").Suspicion, b.relay("a").Session = true, 1, Behind
 	b.expectAfter(Handover/2, CatchingUp, nothing)
-	b.expectAfter(Handover, Claiming, displaces)
+	b.expectAfter(Handover, Bidding, displaces)
 	if ignored := b.importer.Ignored(); !slices.Equal(ignored, []string{"a"}) {
 		t.Fatalf("it ignores %v", ignored)
 	}
@@ -135,14 +135,14 @@ func TestSessionsThatEndAtOnceAreRefusals(t *testing.T) {
 func TestAnElectionIsNoRefusal(t *testing.T) {
 	a := newScene(t, "a")
 	a.Offered = false
-	a.expectAfter(target, Claiming, displaces)
+	a.expectAfter(target, Bidding, displaces)
 }
 
 func TestNobodyWaitsForASiblingOfAnotherHistory(t *testing.T) {
 	b := newScene(t, "b")
 	b.relay("a").Session = NotAccepted
 	b.expectAfter(time.Second, CatchingUp, nothing)
-	b.expectAfter(1500*time.Millisecond, Claiming, asks)
+	b.expectAfter(1500*time.Millisecond, Bidding, asks)
 }
 
 func TestARelayThatIsCutFromTheOriginLeavesItToOneThatIsNot(t *testing.T) {
@@ -150,23 +150,23 @@ func TestARelayThatIsCutFromTheOriginLeavesItToOneThatIsNot(t *testing.T) {
 	a.relay("a").HearsOrigin = false
 	a.expectAfter(2*Handover, NoSource, nothing)
 	a.relay("b").Suspicion, a.relay("c").Suspicion = 1, 1
-	a.expectAfter(tick, Claiming, displaces)
+	a.expectAfter(tick, Bidding, displaces)
 }
 
 func TestArbiter(t *testing.T) {
 	for _, c := range []struct {
-		name          string
-		claim, holder Claim
-		admitted      bool
+		name        string
+		bid, holder Bid
+		admitted    bool
 	}{
-		{"a stand-in waits its turn", Claim{}, Claim{}, false},
-		{"the preferred relay takes over", Claim{Displace: true}, Claim{}, true},
-		{"two that are preferred do not take turns", Claim{Displace: true}, Claim{Displace: true}, false},
-		{"anyone takes over from a sick relay", Claim{}, Claim{Displace: true, Sick: true}, true},
-		{"a sick relay takes over from nobody", Claim{Displace: true, Sick: true}, Claim{}, false},
+		{"a stand-in waits its turn", Bid{}, Bid{}, false},
+		{"the preferred relay takes over", Bid{Displace: true}, Bid{}, true},
+		{"two that are preferred do not take turns", Bid{Displace: true}, Bid{Displace: true}, false},
+		{"anyone takes over from a sick relay", Bid{}, Bid{Displace: true, Sick: true}, true},
+		{"a sick relay takes over from nobody", Bid{Displace: true, Sick: true}, Bid{}, false},
 	} {
-		c.claim.Relay, c.holder.Relay = "a", "b"
-		if admitted := new(Arbiter).Admits(0, c.claim, &c.holder); admitted != c.admitted {
+		c.bid.Relay, c.holder.Relay = "a", "b"
+		if admitted := new(Arbiter).Admits(0, c.bid, &c.holder); admitted != c.admitted {
 			t.Errorf("%s: admitted is %v", c.name, admitted)
 		}
 	}
@@ -174,11 +174,11 @@ func TestArbiter(t *testing.T) {
 
 func TestASickRelayIsFedOnlyIfNoOtherAsks(t *testing.T) {
 	var arbiter Arbiter
-	sick, healthy := Claim{Relay: "a", Sick: true}, Claim{Relay: "b"}
+	sick, healthy := Bid{Relay: "a", Sick: true}, Bid{Relay: "b"}
 	if arbiter.Admits(0, sick, nil) || !arbiter.Admits(Handover, healthy, nil) || arbiter.Admits(target, sick, nil) {
 		t.Fatal("the sick relay won a race with the healthy one")
 	}
-	if !arbiter.Admits(target+sickClaimantWait, sick, nil) {
+	if !arbiter.Admits(target+sickBidderWait, sick, nil) {
 		t.Fatal("the region is left unfed")
 	}
 	sick.Covered = true

@@ -27,17 +27,17 @@ const (
 	Standby
 	// Waiting: none of those does, but one is in sight and is given time to.
 	Waiting
-	// Claiming: it asks the sender for the partition, and tells its region that it imports.
-	Claiming
+	// Bidding: it asks the sender for the partition, and tells its region that it imports.
+	Bidding
 	// Importing: the sender has accepted.
 	Importing
-	// Refused: it has been claiming for too long. The sender may be feeding another relay, or may have locked
+	// Refused: it has been bidding for too long. The sender may be feeding another relay, or may have locked
 	// this one out. It goes on asking, but no longer says that it imports, so that the next relay steps in.
 	Refused
 )
 
 func (s State) String() string {
-	return [...]string{"no source", "catching up", "standby", "waiting", "claiming", "importing", "refused"}[s]
+	return [...]string{"no source", "catching up", "standby", "waiting", "bidding", "importing", "refused"}[s]
 }
 
 // View is what a relay sees of one partition.
@@ -57,8 +57,8 @@ type View struct {
 
 // Action is what a relay should do about one partition.
 type Action struct {
-	// Claim: keep a session with the sender, or else end it.
-	Claim bool
+	// Bid: keep a session with the sender, or else end it.
+	Bid bool
 	// Displace: ask the sender to end another relay's session for this one.
 	Displace bool
 	// Announce: tell hosts, siblings and other regions that this relay imports.
@@ -71,7 +71,7 @@ type Importer struct {
 	state          State
 	entered        time.Duration
 
-	// unfedSince is when a claim was first made, or last had a session that lasted.
+	// unfedSince is when a bid was first made, or last had a session that lasted.
 	unfedSince time.Duration
 	// A refused relay displaces the one that stood in for it only now and then, since it may be refused again.
 	nextDisplace     time.Duration
@@ -128,7 +128,7 @@ func (i *Importer) Step(now time.Duration, view View) Action {
 		i.unfedSince = now
 		i.betweenDisplaces.Reset()
 	}
-	if !i.claims() || !view.Offered {
+	if !i.isBidding() || !view.Offered {
 		i.unfedSince = now
 	}
 	if next := i.next(now, s); next != i.state {
@@ -139,28 +139,28 @@ func (i *Importer) Step(now time.Duration, view View) Action {
 	}
 
 	i.ignored = nil
-	if i.state == Claiming || i.state == Importing {
+	if i.state == Bidding || i.state == Importing {
 		i.ignored = s.sick
 	}
 	// Only a relay that has all that its siblings have may take the partition from one of them.
 	entitled := s.first && s.caughtUp && !s.passedOver
 	switch i.state {
-	case Claiming:
-		// A claim that will probably be refused is not announced: other regions would wait for rows from it, and it would keep its share.
-		return Action{Claim: true, Displace: entitled, Announce: !s.passedOver && !s.suspected}
+	case Bidding:
+		// A bid that will probably be refused is not announced: other regions would wait for rows from it, and it would keep its share.
+		return Action{Bid: true, Displace: entitled, Announce: !s.passedOver && !s.suspected}
 	case Importing:
-		return Action{Claim: true, Displace: entitled, Announce: true}
+		return Action{Bid: true, Displace: entitled, Announce: true}
 	case Refused:
 		if now >= i.nextDisplace+Handover {
 			i.nextDisplace = now + i.betweenDisplaces.Next()
 		}
-		return Action{Claim: true, Displace: entitled && now >= i.nextDisplace}
+		return Action{Bid: true, Displace: entitled && now >= i.nextDisplace}
 	}
 	return Action{}
 }
 
-func (i *Importer) claims() bool {
-	return i.state == Claiming || i.state == Importing || i.state == Refused
+func (i *Importer) isBidding() bool {
+	return i.state == Bidding || i.state == Importing || i.state == Refused
 }
 
 func (i *Importer) next(now time.Duration, s situation) State {
@@ -171,14 +171,14 @@ func (i *Importer) next(now time.Duration, s situation) State {
 		return CatchingUp
 	case slices.ContainsFunc(s.ahead, func(relay Relay) bool { return relay.Imports }):
 		return Standby
-	case len(s.ahead) > 0 && !i.claims() && (i.state != Waiting || now-i.entered < s.wait()):
+	case len(s.ahead) > 0 && !i.isBidding() && (i.state != Waiting || now-i.entered < s.wait()):
 		return Waiting
 	case s.Accepted:
 		return Importing
 	case now-i.unfedSince >= i.symptomTimeout || i.state == Refused:
 		return Refused
 	}
-	return Claiming
+	return Bidding
 }
 
 // wait is how long to stay in Waiting. Each relay leaves time for those before it to stand in.

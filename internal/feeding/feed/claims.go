@@ -12,10 +12,10 @@ import (
 // Some messages carry no rows, but make a receiver ignore or delete rows, or believe itself fresh. They wait
 // in buffers at both ends, where TLS does not cover them. So they have a checksum, as a block of rows has.
 
-var errDamagedClaim = errors.New("a message fails its checksum: check the memory of both machines")
+var errDamagedMessage = errors.New("a message fails its checksum: check the memory of both machines")
 
-// claimsIntact reports false if a message is of such a kind, and fails its checksum.
-func claimsIntact(message *wire.Message) bool {
+// passesChecksum reports false if a message is of such a kind, and fails its checksum.
+func passesChecksum(message *wire.Message) bool {
 	switch body := message.Body.(type) {
 	case *wire.Message_Start:
 		return body.Start.Checksum == sumOfStart(body.Start)
@@ -45,7 +45,7 @@ func SumOfClaims(claims *wire.Claims) uint32 {
 // CheckClaims returns an error if a frame has claims, and they fail their checksum.
 func CheckClaims(claims *wire.Claims) error {
 	if claims != nil && claims.Checksum != SumOfClaims(claims) {
-		return errDamagedClaim
+		return errDamagedMessage
 	}
 	return nil
 }

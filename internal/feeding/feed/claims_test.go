@@ -33,8 +33,8 @@ func TestAProgressThatFlipsOnItsWayMovesNoFrontier(t *testing.T) {
 	}
 }
 
-func TestAFlippedClaimOfACopyIsNoticedEvenOnceItHasMovedOn(t *testing.T) {
-	for name, claim := range map[string]func(*rowset.Set) *row.Version{
+func TestAFlippedWatermarkOfACopyIsNoticedEvenOnceItHasMovedOn(t *testing.T) {
+	for name, watermark := range map[string]func(*rowset.Set) *row.Version{
 		"frontier":  func(s *rowset.Set) *row.Version { return &s.Frontier },
 		"horizon":   func(s *rowset.Set) *row.Version { return &s.Horizon },
 		"restamped": func(s *rowset.Set) *row.Version { return &s.Restamped },
@@ -43,7 +43,7 @@ func TestAFlippedClaimOfACopyIsNoticedEvenOnceItHasMovedOn(t *testing.T) {
 		p := newDeltaPair(t).to
 		p.Rows.Advance(1000)
 		p.Rows.RaiseHorizon(500)
-		*claim(p.Rows) ^= 64
+		*watermark(p.Rows) ^= 64
 		p.Merge(p.Rows.Table(deltaTable), row.Row{Key: 1, Version: 1001}, Arrival{})
 		p.Restamp(2000)
 		if !p.Rows.Damaged() {
@@ -75,10 +75,10 @@ func TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers(t *testing.T) 
 	}
 }
 
-func TestAFlippedClaimOfAReceiverLosesNoChange(t *testing.T) {
+func TestAFlippedFrontierOfAReceiverLosesNoChange(t *testing.T) {
 	p := newDeltaPair(t)
 	p.feed.Open(0, &wire.Subscribe{})
-	p.feed.claimed[0] ^= 1 << 40
+	p.feed.openingFrontier[0] ^= 1 << 40
 	p.from.Merge(p.from.Rows.Table(deltaTable), row.Row{Key: 1, Version: 5}, Arrival{})
 	p.from.Rows.Advance(5)
 	if got := p.feed.Frontier(); got >= 5 {

@@ -42,10 +42,10 @@ type Feed struct {
 	// ahead is the rows of which the receiver has a newer version than we do, or the only one.
 	// Our value is no base for those. Each version is kept twice, since changes up to it are not recorded.
 	ahead map[rowName]frontier.Floor
-	// claimed is the frontier with which the receiver last subscribed. No comparison looks
+	// openingFrontier is the frontier with which the receiver last subscribed. No comparison looks
 	// below it, so until ours has reached it, we do not know the receiver's older rows.
 	// It is kept twice, since changes at or below it are not recorded.
-	claimed frontier.Floor
+	openingFrontier frontier.Floor
 	// unknownKeysUpTo is the newest version at which the receiver may have a row that we did not have yet.
 	// Until our frontier reaches it, a prefix that names one row here might name two there.
 	unknownKeysUpTo row.Version

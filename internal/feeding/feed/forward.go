@@ -102,7 +102,7 @@ func (s *Sender) stopForwarding(now time.Duration) {
 
 // recordBlock believes that the receiver lacks a block's rows.
 func (f *Feed) recordBlock(now time.Duration, block loggedBlock) {
-	floor := max(block.floor.Version(), f.claimed.Version())
+	floor := max(block.floor.Version(), f.openingFrontier.Version())
 	for _, key := range block.keys {
 		slot, present := block.table.Find(key)
 		if !present {

@@ -88,8 +88,8 @@ func (r *Receiver) ConflictsWith(other *Receiver) bool {
 
 // Handle applies a message from the sender, and returns the reply, if any.
 func (r *Receiver) Handle(context Context, message *wire.Message) (*wire.Differences, error) {
-	if !claimsIntact(message) || r.horizon^r.restamped != r.parity {
-		return nil, errDamagedClaim
+	if !passesChecksum(message) || r.horizon^r.restamped != r.parity {
+		return nil, errDamagedMessage
 	}
 	if start := message.GetStart(); start != nil || r.state == Opening {
 		return nil, r.start(start)

@@ -43,7 +43,7 @@ func (f *Feed) record(c *change) {
 	if isAhead && ahead <= c.new.Version {
 		delete(f.ahead, name)
 	}
-	if f == c.From || max(ahead, f.claimed.Version()) >= c.new.Version {
+	if f == c.From || max(ahead, f.openingFrontier.Version()) >= c.new.Version {
 		f.forget(c.ref)
 		return
 	}
@@ -82,12 +82,12 @@ func (f *Feed) newPendingRow(c *change, ahead row.Version) pendingRow {
 		ref: c.ref, floor: f.partition.Rows.Frontier, held: c.old.Version, heldDeleted: c.old.Deleted(),
 		bytes: uint32(rawBytes(c.new)),
 	}
-	switch claimed := f.claimed.Version(); {
+	switch openingFrontier := f.openingFrontier.Version(); {
 	case ahead != 0:
 		entry.held = ahead
-	case max(entry.floor, entry.held) < claimed, entry.held == f.partition.restampedTo && entry.floor < claimed:
+	case max(entry.floor, entry.held) < openingFrontier, entry.held == f.partition.restampedTo && entry.floor < openingFrontier:
 		// The second is a row that was restamped in place. Its version says nothing of what the receiver has.
-		entry.floor, entry.held = claimed, claimed // as in believe
+		entry.floor, entry.held = openingFrontier, openingFrontier // as in believe
 	default:
 		entry.base = f.shareBase(c)
 	}

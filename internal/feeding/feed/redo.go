@@ -111,19 +111,19 @@ func (p *Partition) TakeRedo(dst []byte) (_ []byte, complete bool) {
 		p.StopRedo()
 		return dst, false
 	}
-	claims := &wire.RedoBatch{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Restamped: uint64(rows.Restamped)}
+	closing := &wire.RedoBatch{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Restamped: uint64(rows.Restamped)}
 	if len(rows.Tables()) != r.tables {
 		for _, table := range rows.Tables() {
-			claims.Tables = append(claims.Tables, uint64(table.ID()))
+			closing.Tables = append(closing.Tables, uint64(table.ID()))
 		}
 	}
 	if !slices.Equal(rows.History.Terms, r.history.Terms) || rows.History.Restamped != r.history.Restamped {
-		claims.History = encodeHistory(rows)
+		closing.History = encodeHistory(rows)
 	}
-	if len(r.steps) == 0 && rows.Frontier == r.frontier && claims.Tables == nil && claims.History == nil {
+	if len(r.steps) == 0 && rows.Frontier == r.frontier && closing.Tables == nil && closing.History == nil {
 		return dst, true
 	}
-	dst = appendBatch(append(dst, r.steps...), claims)
+	dst = appendBatch(append(dst, r.steps...), closing)
 	r.frontier, r.tables, r.history = rows.Frontier, len(rows.Tables()), rows.History
 	if cap(r.steps) > 4*len(r.steps) {
 		r.steps = nil // the room that a burst made

@@ -73,7 +73,7 @@ func (f *Feed) Open(now time.Duration, request *wire.Subscribe) *Sender {
 	rows, theirs := f.partition.Rows, row.Version(request.Frontier)
 	wasDated := f.PendingSince() != frontier.Never
 	f.ahead, f.hints = nil, hintsOf(now, request)
-	f.claimed, f.unknownKeysUpTo = frontier.NewFloor(theirs), max(f.unknownKeysUpTo, theirs)
+	f.openingFrontier, f.unknownKeysUpTo = frontier.NewFloor(theirs), max(f.unknownKeysUpTo, theirs)
 	f.catchUp(theirs)
 	f.requeue(now, wasDated)
 	start := &wire.Start{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Drops: f.partition.drops(), WantsHistory: f.wantsHistory()}

@@ -41,7 +41,7 @@ func (c *relayCopy) watchForIdler(now time.Duration, peers []*replica.Peer, curr
 	comparedFor := c.timeComparison(now, current)
 	waitsForUs := current != nil && current.Refill != nil && current.Refill.Fetching()
 	// A sender rightly refuses us while it feeds a sibling that we cannot see.
-	if sender == nil || sender.Remote.Role != replica.Relay || !c.action.Claim || waitsForUs || !c.seesAllImporters(peers) {
+	if sender == nil || sender.Remote.Role != replica.Relay || !c.action.Bid || waitsForUs || !c.seesAllImporters(peers) {
 		c.idlers.asked = ""
 		return
 	}

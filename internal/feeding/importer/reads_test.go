@@ -14,7 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// A relay that serves is busy with lookups, and has little of the way back. If the origin does not hear its claim, it is refused.
+// A relay that serves is busy with lookups, and has little of the way back. If the origin does not hear its bid, it is refused.
 func TestReportsOfLookupsKeepToTheirShareOfAThinWayBack(t *testing.T) {
 	const rows, span, step = 2000, time.Minute, 10 * time.Millisecond
 	table := row.NewTable("items", row.FP32, 1)

@@ -119,7 +119,7 @@ func (c *relayCopy) noteOffers() {
 	subscribed := map[*replica.Peer]bool{}
 	for _, out := range c.Outbound {
 		if out.Peer.Remote.Role == replica.Host {
-			offers, subscribed[out.Peer] = append(offers, offer{out.Peer, out.Claimed}), true
+			offers, subscribed[out.Peer] = append(offers, offer{out.Peer, out.OpeningFrontier}), true
 		}
 	}
 	for _, earlier := range c.offers {

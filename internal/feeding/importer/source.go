@@ -35,8 +35,8 @@ type sources struct {
 	action failover.Action
 	// accepted is whether a sender has taken it at its word since it began to say that it imports.
 	accepted bool
-	// nextClaim is the earliest that a refused relay may ask again.
-	nextClaim time.Duration
+	// nextBid is the earliest that a refused relay may ask again.
+	nextBid time.Duration
 	// hops is how far its rows have come from the origin. It is route.MaxHops when none are coming.
 	hops int
 	// offeredAge is renewed once a second, or on a great fall, so that the node's offer seldom changes.
@@ -109,15 +109,15 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 	}
 	if current != nil {
 		replaced := source != nil && !offers(current.Peer)
-		if c.action.Claim && current.Peer.Remote.Site == site && !replaced {
+		if c.action.Bid && current.Peer.Remote.Site == site && !replaced {
 			return
 		}
 		current.Unsubscribe()
 	}
-	if c.action.Claim && source != nil && now >= c.nextClaim {
+	if c.action.Bid && source != nil && now >= c.nextBid {
 		c.subscribe(now, source)
 		if c.choice.State() == failover.Refused {
-			c.nextClaim = now + refusedRetry
+			c.nextBid = now + refusedRetry
 		}
 	}
 }

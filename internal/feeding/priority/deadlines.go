@@ -2,8 +2,8 @@ package priority
 
 import "math/bits"
 
-// deadlines holds waiting rows by age, and claims for the oldest the share of
-// the link that they need. It claims as little and as late as is safe, since
+// deadlines holds waiting rows by age, and reserves for the oldest the share of
+// the link that they need. It reserves as little and as late as is safe, since
 // the rows that reach a deadline are those that hardly anyone reads.
 type deadlines struct {
 	wheel      // by period of birth
@@ -18,7 +18,7 @@ type deadlines struct {
 	// Rows born before hurried are awaited by a host that refuses lookups meanwhile.
 	hurried tick
 
-	// share is the part of the link that is claimed, as last worked out at planned.
+	// share is the part of the link that is reserved, as last worked out at planned.
 	share   float32
 	planned tick
 	// credit is the bytes that the oldest rows are owed.
@@ -30,7 +30,7 @@ const (
 	periodShift = 3
 	planEvery   = 4 // ticks
 
-	// The claim grows from nothing, when this share of the link would meet all
+	// The reservation grows from nothing, when this share of the link would meet all
 	// deadlines, to everything, when all of it would. A burst is thus spread
 	// over the time that it has, and a link that slows down has a margin.
 	calmNeed = 1.0 / 3
@@ -94,8 +94,8 @@ func (d *deadlines) oldest() Ticket {
 	return ticket
 }
 
-// claim reports whether the oldest row, born at oldest, should go next.
-func (d *deadlines) claim(now, oldest tick, bytesInTick float32) bool {
+// isDue reports whether the oldest row, born at oldest, should go next.
+func (d *deadlines) isDue(now, oldest tick, bytesInTick float32) bool {
 	switch age := now - oldest; {
 	case age >= d.deadline() && age <= ticksInTarget:
 		d.share, d.planned = 1, longAgo
@@ -114,9 +114,9 @@ func (d *deadlines) claim(now, oldest tick, bytesInTick float32) bool {
 	return d.share == 1 || d.credit > 0
 }
 
-// spend takes in the row that went, and whether it was claimed.
-func (d *deadlines) spend(claimed bool, bytes uint32) {
-	if claimed {
+// spend takes in the row that went, and whether it was due.
+func (d *deadlines) spend(due bool, bytes uint32) {
+	if due {
 		d.credit = max(0, d.credit) - (1-d.share)*float32(bytes)
 	} else {
 		d.credit += d.share * float32(bytes)

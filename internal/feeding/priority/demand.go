@@ -45,7 +45,7 @@ const standInBound = ticksInTarget * 3 / 2
 
 func (p *Planner) time(at tick) time.Duration { return time.Duration(at) * p.tickLength }
 
-// Demand is part of Pacer. Like the claim of the oldest rows, it is worked out again only every few ticks.
+// Demand is part of Pacer. Like the reservation for the oldest rows, it is worked out again only every few ticks.
 func (q *scheduler) Demand(now time.Duration) Demand {
 	q.advance(now)
 	if q.count == 0 {

@@ -218,7 +218,7 @@ func (q *scheduler) choose(bytesInTick float32) Ticket {
 	if !q.price.known() {
 		q.price.start(q.now, q.guessPrice(oldest))
 	}
-	due := q.deadlines.claim(q.now, q.born(oldest), bytesInTick)
+	due := q.deadlines.isDue(q.now, q.born(oldest), bytesInTick)
 	if !due {
 		ticket = q.nextInTurn(ticket)
 	}

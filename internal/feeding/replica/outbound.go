@@ -52,8 +52,8 @@ type Outbound struct {
 	Feed   *feed.Feed
 	Sender *feed.Sender // nil once closed
 	Region *RegionFeed  // nil inside a site
-	// Claimed is the frontier with which the receiver subscribed.
-	Claimed row.Version
+	// OpeningFrontier is the frontier with which the receiver subscribed.
+	OpeningFrontier row.Version
 
 	stream *mux.Stream
 	// cursorLock guards the Sender among those that hold only the copy's read lock; see takeBlocks.
@@ -80,11 +80,11 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	if old := c.OutboundTo(s.Peer); old != nil {
 		old.close(keepForSibling)
 	}
-	out := &Outbound{Session: s, movedAt: now, Claimed: row.Version(request.Frontier), preferred: request.Preferred}
+	out := &Outbound{Session: s, movedAt: now, OpeningFrontier: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
 	c.hearSubscriber(now, s.Peer, request, theirs)
 	mustWait := c.Unverified() && !request.TakesUnverified
-	if s.Peer.Removed() || mustWait || !c.Policy.Admit(now, s.Peer, request, theirs) || c.passingOverride(out.Claimed) || !out.attachFeed(now) {
+	if s.Peer.Removed() || mustWait || !c.Policy.Admit(now, s.Peer, request, theirs) || c.passingOverride(out.OpeningFrontier) || !out.attachFeed(now) {
 		s.Post(endMessage())
 		return
 	}
@@ -113,7 +113,7 @@ func (c *Copy) passingOverride(receiver row.Version) bool {
 	return c.Partition.Rows.Frontier < restamped && receiver != 0 && receiver < restamped
 }
 
-// attachFeed finds a session its feed. It fails if another relay of the same region has the better claim to that.
+// attachFeed finds a session its feed. It fails if another relay of the same region has the better bid for that.
 func (out *Outbound) attachFeed(now time.Duration) bool {
 	c := out.copy
 	remote := out.Peer.Remote
@@ -121,12 +121,12 @@ func (out *Outbound) attachFeed(now time.Duration) bool {
 		out.Feed = c.Partition.NewFeed(feed.Options{Policy: priority.OldestFirst, Eager: true})
 		return true
 	}
-	region := c.RegionFor(remote.Site, out.Claimed)
-	var holder *failover.Claim
+	region := c.RegionFor(remote.Site, out.OpeningFrontier)
+	var holder *failover.Bid
 	if region.Session != nil {
-		holder = new(region.Session.claim())
+		holder = new(region.Session.bid())
 	}
-	if !region.arbiter.Admits(now, out.claim(), holder) {
+	if !region.arbiter.Admits(now, out.bid(), holder) {
 		return false
 	}
 	if region.Session != nil {
@@ -136,22 +136,22 @@ func (out *Outbound) attachFeed(now time.Duration) bool {
 	return true
 }
 
-func (out *Outbound) claim() failover.Claim {
+func (out *Outbound) bid() failover.Bid {
 	remote := out.Peer.Remote
-	claim := failover.Claim{Relay: remote.Name, Displace: out.preferred, Sick: out.Peer.replaceable()}
-	if claim.Sick {
-		claim.Covered = slices.ContainsFunc(out.copy.Node.Peers(), func(other *Peer) bool {
+	bid := failover.Bid{Relay: remote.Name, Displace: out.preferred, Sick: out.Peer.replaceable()}
+	if bid.Sick {
+		bid.Covered = slices.ContainsFunc(out.copy.Node.Peers(), func(other *Peer) bool {
 			sibling := other.Remote.Role == Relay && other.Remote.Site == remote.Site && !other.replaceable()
 			return sibling && other.Offered().Imports(out.copy.ID)
 		})
 	}
-	return claim
+	return bid
 }
 
 // endNeedless ends the sessions of sick relays whose siblings have taken over by another route.
 func (c *Copy) endNeedless() {
 	for _, region := range c.Regions {
-		if out := region.Session; out != nil && out.claim().Needless() {
+		if out := region.Session; out != nil && out.bid().Needless() {
 			out.end()
 		}
 	}

@@ -46,8 +46,8 @@ func TestPrevailing(t *testing.T) {
 }
 
 func TestOneMisplacedPeerStopsNoNodeThatHasAGoodOne(t *testing.T) {
-	good, other, left := Claim{a, Confirmed}, Claim{b, Confirmed}, Claim{a, Foreign}
-	for relays, want := range map[[2]Claim]Standing{
+	good, other, left := Affiliation{a, Confirmed}, Affiliation{b, Confirmed}, Affiliation{a, Foreign}
+	for relays, want := range map[[2]Affiliation]Standing{
 		{good, other}:          Confirmed,
 		{good, left}:           Confirmed,
 		{{ID: b}, {ID: None}}:  Unconfirmed,
@@ -55,13 +55,13 @@ func TestOneMisplacedPeerStopsNoNodeThatHasAGoodOne(t *testing.T) {
 		{left, {b, Confirmed}}: Foreign,
 		{left, left}:           Foreign,
 	} {
-		upstream := Upstream{Relays: map[string]Claim{"1": relays[0], "2": relays[1]}}
+		upstream := Upstream{Relays: map[string]Affiliation{"1": relays[0], "2": relays[1]}}
 		if got := upstream.HostStanding(a); got != want {
 			t.Errorf("a host under %v: got %v, want %v", relays, got, want)
 		}
 	}
 	// For a relay the origin outranks a sibling, but one origin node does not outrank two.
-	upstream := Upstream{Origins: map[string]Claim{"1": other, "2": other, "3": {ID: a}}, Relays: map[string]Claim{"sibling": good}}
+	upstream := Upstream{Origins: map[string]Affiliation{"1": other, "2": other, "3": {ID: a}}, Relays: map[string]Affiliation{"sibling": good}}
 	if upstream.RelayStanding(a) != Foreign || upstream.RelayStanding(b) != Confirmed {
 		t.Error("a relay did not follow most origin nodes")
 	}

@@ -34,15 +34,15 @@ type Checker struct {
 	role replica.Role
 	save func(clusterid.ID) error
 	log  *slog.Logger
-	// claim is written under mu, and read by every lookup without it.
-	claim atomic.Pointer[clusterid.Claim]
+	// affiliation is written under mu, and read by every lookup without it.
+	affiliation atomic.Pointer[clusterid.Affiliation]
 
 	mu       sync.Mutex
 	upstream clusterid.Upstream
 	// wasReady says that a relay has been fed since it started.
 	wasReady bool
 	refused  map[string]Refusal // by name
-	// Each of these ends, and is replaced, when the claim changes: the
+	// Each of these ends, and is replaced, when the affiliation changes: the
 	// first on any change, the second only to or from Foreign.
 	unchanged, unmoved signal
 }
@@ -71,19 +71,19 @@ type Refusal struct {
 func New(role replica.Role, id clusterid.ID, save func(clusterid.ID) error, log *slog.Logger) *Checker {
 	c := &Checker{
 		role: role, save: save, log: log, refused: map[string]Refusal{},
-		upstream: clusterid.Upstream{Origins: map[string]clusterid.Claim{}, Relays: map[string]clusterid.Claim{}},
+		upstream: clusterid.Upstream{Origins: map[string]clusterid.Affiliation{}, Relays: map[string]clusterid.Affiliation{}},
 	}
-	c.claim.Store(&clusterid.Claim{ID: id})
+	c.affiliation.Store(&clusterid.Affiliation{ID: id})
 	c.unchanged.renew()
 	c.unmoved.renew()
 	return c
 }
 
-// Claim returns what the node says of itself.
-func (c *Checker) Claim() clusterid.Claim { return *c.claim.Load() }
+// Affiliation returns what the node says of itself.
+func (c *Checker) Affiliation() clusterid.Affiliation { return *c.affiliation.Load() }
 
 // ID returns the node's cluster id.
-func (c *Checker) ID() clusterid.ID { return c.Claim().ID }
+func (c *Checker) ID() clusterid.ID { return c.Affiliation().ID }
 
 // Adopt saves an id and makes it the node's own, if the one that it has allows that.
 func (c *Checker) Adopt(id clusterid.ID) error {
@@ -100,7 +100,7 @@ func (c *Checker) adopt(id clusterid.ID) error {
 		return fmt.Errorf("saving the cluster's id: %w", err)
 	}
 	c.log.Info("took the cluster's id", "id", id)
-	c.setClaim(clusterid.Claim{ID: id})
+	c.setAffiliation(clusterid.Affiliation{ID: id})
 	return nil
 }
 
@@ -108,7 +108,7 @@ func (c *Checker) adopt(id clusterid.ID) error {
 func (c *Checker) SetStanding(standing clusterid.Standing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.setClaim(clusterid.Claim{ID: c.ID(), Standing: standing})
+	c.setAffiliation(clusterid.Affiliation{ID: c.ID(), Standing: standing})
 }
 
 // NoteReady says that a relay or host is fresh, which only a running origin with its id can bring about.
@@ -119,12 +119,12 @@ func (c *Checker) NoteReady() {
 	c.judge()
 }
 
-func (c *Checker) setClaim(next clusterid.Claim) {
-	last := c.Claim()
+func (c *Checker) setAffiliation(next clusterid.Affiliation) {
+	last := c.Affiliation()
 	if next == last {
 		return
 	}
-	c.claim.Store(&next)
+	c.affiliation.Store(&next)
 	c.unchanged.renew()
 	if next.Standing == clusterid.Foreign {
 		c.log.Error("this node is not part of the running cluster", "reason", c.Trouble())
@@ -136,14 +136,14 @@ func (c *Checker) setClaim(next clusterid.Claim) {
 
 // Trouble returns why the node can play no part, or nil.
 func (c *Checker) Trouble() error {
-	switch claim := c.Claim(); {
-	case claim.ID == clusterid.None && c.role == replica.Origin:
+	switch affiliation := c.Affiliation(); {
+	case affiliation.ID == clusterid.None && c.role == replica.Origin:
 		return errors.New("its data folder is empty, and no other origin node has a cluster for it to join: " +
 			"mount the volume with its data and restart it, or run `freshet init` if the cluster is new")
-	case claim.ID == clusterid.None:
+	case affiliation.ID == clusterid.None:
 		return errors.New("its data folder is empty, and it has yet to learn the cluster's id from upstream: see `freshet status`")
-	case claim.Standing == clusterid.Foreign:
-		return fmt.Errorf("its data folder belongs to %s, which is not the one that is running under this name: %s", claim.ID.Describe(), Remedy)
+	case affiliation.Standing == clusterid.Foreign:
+		return fmt.Errorf("its data folder belongs to %s, which is not the one that is running under this name: %s", affiliation.ID.Describe(), Remedy)
 	}
 	return nil
 }
@@ -151,26 +151,26 @@ func (c *Checker) Trouble() error {
 // Remedy is what to do about a node of another cluster.
 const Remedy = "restart it on the right folder, or on an empty one if those rows may go"
 
-// Greeting is a node's side of one exchange of claims. Both ends judge
-// the claims as they were sent, so that they reach the same decision.
+// Greeting is a node's side of one exchange of affiliations. Both ends judge
+// the affiliations as they were sent, so that they reach the same decision.
 type Greeting struct {
-	Claim              clusterid.Claim
+	Affiliation        clusterid.Affiliation
 	checker            *Checker
 	unchanged, unmoved context.Context
 }
 
-// Greet begins an exchange of claims.
+// Greet begins an exchange of affiliations.
 func (c *Checker) Greet() Greeting {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Greeting{Claim: c.Claim(), checker: c, unchanged: c.unchanged.ctx, unmoved: c.unmoved.ctx}
+	return Greeting{Affiliation: c.Affiliation(), checker: c, unchanged: c.unchanged.ctx, unmoved: c.unmoved.ctx}
 }
 
-// Meet takes the claim of a peer whose certificate and role have been checked.
+// Meet takes the affiliation of a peer whose certificate and role have been checked.
 // Unless it returns an error the two may exchange rows, until valid ends.
 // They must then greet each other again, for there is news.
-func (g Greeting) Meet(peer replica.Identity, theirs clusterid.Claim) (valid context.Context, err error) {
-	c, own := g.checker, g.Claim.ID
+func (g Greeting) Meet(peer replica.Identity, theirs clusterid.Affiliation) (valid context.Context, err error) {
+	c, own := g.checker, g.Affiliation.ID
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if theirs.ID != clusterid.None && !theirs.ID.Valid() {
@@ -187,7 +187,7 @@ func (g Greeting) Meet(peer replica.Identity, theirs clusterid.Claim) (valid con
 		return nil, mismatch(peer.Name, own, theirs.ID)
 	}
 	delete(c.refused, peer.Name)
-	if g.Claim.Standing == clusterid.Foreign || theirs.Standing == clusterid.Foreign {
+	if g.Affiliation.Standing == clusterid.Foreign || theirs.Standing == clusterid.Foreign {
 		return nil, fmt.Errorf("%q and this node are both left from a cluster that is no longer the one running; see `freshet status`", peer.Name)
 	}
 	if own == clusterid.Legacy || theirs.ID == clusterid.Legacy {
@@ -198,16 +198,16 @@ func (g Greeting) Meet(peer replica.Identity, theirs clusterid.Claim) (valid con
 }
 
 // hear lets a relay or host learn from upstream. Nothing is learned from a host, or by an origin node.
-func (c *Checker) hear(peer replica.Identity, theirs clusterid.Claim) error {
+func (c *Checker) hear(peer replica.Identity, theirs clusterid.Affiliation) error {
 	if c.role == replica.Origin || peer.Role == replica.Host {
 		return nil
 	}
-	claims := c.upstream.Relays
+	affiliations := c.upstream.Relays
 	if peer.Role == replica.Origin {
-		claims = c.upstream.Origins
+		affiliations = c.upstream.Origins
 	}
-	if _, known := claims[peer.Name]; known || len(claims) < maxPeers {
-		claims[peer.Name] = theirs
+	if _, known := affiliations[peer.Name]; known || len(affiliations) < maxPeers {
+		affiliations[peer.Name] = theirs
 	}
 	// A relay that knows an origin node of another cluster does not take a sibling's word against it.
 	if theirs.Standing == clusterid.Confirmed && c.standingOf(theirs.ID) == clusterid.Confirmed {
@@ -231,7 +231,7 @@ func (c *Checker) judge() {
 	if standing == clusterid.Unconfirmed && c.wasReady {
 		standing = clusterid.Confirmed
 	}
-	c.setClaim(clusterid.Claim{ID: c.ID(), Standing: standing})
+	c.setAffiliation(clusterid.Affiliation{ID: c.ID(), Standing: standing})
 }
 
 func mismatch(peer string, own, theirs clusterid.ID) error {
@@ -292,11 +292,11 @@ func (c *Checker) CheckCaller(theirs clusterid.ID) error {
 
 // Describe adds the node's id to its description of the cluster.
 func (c *Checker) Describe(description *freshetv1.DescribeResponse) {
-	claim := c.Claim()
-	description.ClusterId, description.ClusterIdDoubt = string(claim.ID), ""
+	affiliation := c.Affiliation()
+	description.ClusterId, description.ClusterIdDoubt = string(affiliation.ID), ""
 	if err := c.Trouble(); err != nil {
 		description.ClusterIdDoubt = err.Error()
-	} else if claim.Standing == clusterid.Unconfirmed {
+	} else if affiliation.Standing == clusterid.Unconfirmed {
 		description.ClusterIdDoubt = "since it started it has reached no other node that vouches for its cluster id: see `freshet status`"
 	}
 }

@@ -14,7 +14,7 @@ func TestARelayOnAnEmptyFolderAccusesNoHostOfItsOwnCluster(t *testing.T) {
 	ours, others := clusterid.New([16]byte{1}), clusterid.New([16]byte{2})
 	relay := New(replica.Relay, clusterid.None, func(clusterid.ID) error { return nil }, slog.New(slog.DiscardHandler))
 	for name, id := range map[string]clusterid.ID{"ours": ours, "foreign": others} {
-		if _, err := relay.Greet().Meet(replica.Identity{Name: name, Role: replica.Host}, clusterid.Claim{ID: id}); err == nil {
+		if _, err := relay.Greet().Meet(replica.Identity{Name: name, Role: replica.Host}, clusterid.Affiliation{ID: id}); err == nil {
 			t.Fatal("a relay without an id took a host")
 		}
 	}

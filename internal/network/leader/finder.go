@@ -48,7 +48,7 @@ type Finder struct {
 	client   uint64 // see freshetv1.WatchLeadersRequest
 
 	mu    sync.Mutex
-	nodes map[string]*claims // by address; nil while a node is out of reach
+	nodes map[string]*announcement // by address; nil while a node is out of reach
 	terms map[route]*term
 	// hiddenSince says for each group since when other nodes have reached a later leader than the Finder has.
 	hiddenSince map[int]time.Time
@@ -58,8 +58,8 @@ type Finder struct {
 	grids map[string]*freshetv1.Grid
 }
 
-// claims is a node's last word on one connection.
-type claims struct {
+// announcement is a node's last word on one connection.
+type announcement struct {
 	connection *grpc.ClientConn
 	terms      map[uint32]uint64
 	grids      map[string]*freshetv1.Grid
@@ -83,7 +83,7 @@ type term struct {
 
 // NewFinder starts to watch the given origin nodes, and any that they name.
 func NewFinder(addresses []string, dial func(address string) (*grpc.ClientConn, error)) *Finder {
-	f := &Finder{dial: dial, client: rand.Uint64(), nodes: map[string]*claims{}, terms: map[route]*term{}, hiddenSince: map[int]time.Time{}}
+	f := &Finder{dial: dial, client: rand.Uint64(), nodes: map[string]*announcement{}, terms: map[route]*term{}, hiddenSince: map[int]time.Time{}}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -213,11 +213,11 @@ func (f *Finder) current(to route) *term {
 
 // choose returns the node with the highest claim to lead, unless that has long been lower than a term that another node reaches.
 func (f *Finder) choose(to route) *grpc.ClientConn {
-	leader, led := f.highest(func(node *claims) uint64 { return node.terms[uint32(to.group)] })
+	leader, led := f.highest(func(node *announcement) uint64 { return node.terms[uint32(to.group)] })
 	if !to.mayDetour {
 		return leader
 	}
-	between, reached := f.highest(func(node *claims) uint64 { return node.reached[uint32(to.group)] })
+	between, reached := f.highest(func(node *announcement) uint64 { return node.reached[uint32(to.group)] })
 	if reached <= led {
 		delete(f.hiddenSince, to.group)
 		return leader
@@ -232,7 +232,7 @@ func (f *Finder) choose(to route) *grpc.ClientConn {
 }
 
 // highest returns the node that gives the highest term. Of several it takes the same one each time.
-func (f *Finder) highest(termOf func(*claims) uint64) (connection *grpc.ClientConn, term uint64) {
+func (f *Finder) highest(termOf func(*announcement) uint64) (connection *grpc.ClientConn, term uint64) {
 	var first string
 	for address, node := range f.nodes {
 		if node == nil {
@@ -291,7 +291,7 @@ func (f *Finder) watch(address string) {
 		news, err = stream.Recv()
 		if err == nil {
 			silent.Reset(silence)
-			f.record(address, &claims{connection, news.Terms, news.Grids, news.Reached, news.ReachedGrids}, news.Origins)
+			f.record(address, &announcement{connection, news.Terms, news.Grids, news.Reached, news.ReachedGrids}, news.Origins)
 		}
 	}
 	f.mu.Lock()
@@ -299,7 +299,7 @@ func (f *Finder) watch(address string) {
 	f.mu.Unlock()
 }
 
-func (f *Finder) record(address string, node *claims, origins []string) {
+func (f *Finder) record(address string, node *announcement, origins []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.nodes[address] = node

@@ -15,7 +15,7 @@ import (
 func TestACallThatEndsInMidAttemptSaysWhyItWasRefused(t *testing.T) {
 	f := NewFinder(nil, nil)
 	defer f.Close()
-	f.record("origin", &claims{connection: &grpc.ClientConn{}, terms: map[uint32]uint64{0: 1}}, nil)
+	f.record("origin", &announcement{connection: &grpc.ClientConn{}, terms: map[uint32]uint64{0: 1}}, nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	attempts := 0

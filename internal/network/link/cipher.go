@@ -91,11 +91,11 @@ func (c *cipher) endGreeting() {
 }
 
 // vouch returns an error unless the other end's certificate bears out who it says that it is.
-func (s *socket) vouch(claim replica.Identity) error {
+func (s *socket) vouch(identity replica.Identity) error {
 	if s.cipher == nil {
 		return nil
 	}
-	return s.cipher.holder.Covers(trust.Role(claim.Role.String()), claim.Site, claim.Name)
+	return s.cipher.holder.Covers(trust.Role(identity.Role.String()), identity.Site, identity.Name)
 }
 
 // stream is where all is read, and where sayHello writes.

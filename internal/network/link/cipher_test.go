@@ -51,7 +51,7 @@ func TestAHandshakeWaitsForTheBudget(t *testing.T) {
 }
 
 // Each impostor says that it is the relay b of eu, and tries both ends of a connection.
-func TestAClaimMustMatchItsCertificate(t *testing.T) {
+func TestAnIdentityMustMatchItsCertificate(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	for name, c := range map[string]struct {

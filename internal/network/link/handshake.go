@@ -146,7 +146,7 @@ func (x *Exchange) newGreeting() greeting {
 	g.hello.NoCatalog = x.LacksCatalog != nil && x.LacksCatalog()
 	if x.Cluster != nil {
 		g.check = x.Cluster.Greet()
-		g.hello.Cluster = &g.check.Claim
+		g.hello.Cluster = &g.check.Affiliation
 	}
 	return g
 }
@@ -156,7 +156,7 @@ func (g greeting) meet(s *socket, other hello) error {
 	if g.hello.Cluster == nil {
 		return nil
 	}
-	valid, err := g.check.Meet(other.Node, other.claim())
+	valid, err := g.check.Meet(other.Node, other.affiliation())
 	if err != nil {
 		return err
 	}

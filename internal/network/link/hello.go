@@ -26,7 +26,7 @@ type hello struct {
 	Shape    partition.Shape
 	Node     replica.Identity
 	// Cluster is absent from a StartTLS hello.
-	Cluster *clusterid.Claim `json:",omitempty"`
+	Cluster *clusterid.Affiliation `json:",omitempty"`
 	// StartTLS says that its sender talks only under TLS, and tells nothing but its site.
 	StartTLS bool `json:"Knock,omitzero"`
 	// NoCatalog says that a relay has none.
@@ -40,9 +40,9 @@ func (h hello) startTLS() hello {
 	return hello{Protocol: h.Protocol, Node: replica.Identity{Site: h.Node.Site}, StartTLS: true}
 }
 
-func (h hello) claim() clusterid.Claim {
+func (h hello) affiliation() clusterid.Affiliation {
 	if h.Cluster == nil {
-		return clusterid.Claim{} // which matches no cluster
+		return clusterid.Affiliation{} // which matches no cluster
 	}
 	return *h.Cluster
 }

@@ -111,10 +111,10 @@ func required[T any](f field, example string, parse func(string) (T, error)) T {
 	return optional(f, zero, parse)
 }
 
-// claims remembers which field first used each value that must be unique.
-type claims map[string]field
+// firstUses remembers which field first used each value that must be unique.
+type firstUses map[string]field
 
-func (c claims) add(f field, value string) string {
+func (c firstUses) add(f field, value string) string {
 	if earlier, taken := c[value]; taken {
 		f.fail("%q is already used by %s on line %d: choose another", value, earlier.path, earlier.line)
 	}

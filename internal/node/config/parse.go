@@ -50,7 +50,7 @@ func Parse(text []byte) (*Config, error) {
 	if len(document.Content) > 0 {
 		root = root.child("", document.Content[0])
 	}
-	p := parser{sites: claims{}, nodes: claims{}, addresses: claims{}}
+	p := parser{sites: firstUses{}, nodes: firstUses{}, addresses: firstUses{}}
 	config := p.config(root)
 	if mistake != nil {
 		return nil, mistake
@@ -59,7 +59,7 @@ func Parse(text []byte) (*Config, error) {
 }
 
 // parser holds what must be unique across the sections of a file.
-type parser struct{ sites, nodes, addresses claims }
+type parser struct{ sites, nodes, addresses firstUses }
 
 func (p parser) config(f field) *Config {
 	top := f.section("cluster", "partitions", "groups", "staleness", "feeds", "tables", "origin", "regions", "links")
@@ -114,7 +114,7 @@ func parseTopK(f field) priority.Rounds {
 
 func parseTables(f field) []Table {
 	var tables []Table
-	taken := claims{}
+	taken := firstUses{}
 	for _, item := range f.list(1, "for the trainer to publish to") {
 		fields := item.section("name", "format", "dimension", "dense", "weight", "retired", "precision", "max_step")
 		table := Table{
@@ -149,7 +149,7 @@ func (p parser) origin(f field) Origin {
 // networkList reads one site's networks. Several sites may have the same one: that of machines which reach each without crossing a link.
 func networkList(f field) []netip.Prefix {
 	var networks []netip.Prefix
-	listed := claims{}
+	listed := firstUses{}
 	for _, item := range f.list(0, "") {
 		network := required(item, "10.1.0.0/16", parseNetwork)
 		listed.add(item, network.String())
@@ -231,7 +231,7 @@ func parseLinks(f field, origin string, regions []string) []Link {
 		return text, nil
 	}
 	var links []Link
-	listed := claims{}
+	listed := firstUses{}
 	for _, item := range f.list(1, "from the origin to each region") {
 		fields := item.section("from", "to", "budget")
 		link := Link{

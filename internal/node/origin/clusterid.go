@@ -162,7 +162,7 @@ func (e *enrolment) run(ctx context.Context) error {
 			return fmt.Errorf("data folder %s: %w", e.folder, err)
 		}
 		rest := surveySeldom
-		if e.checker.Claim().Standing == clusterid.Unconfirmed || e.founding() {
+		if e.checker.Affiliation().Standing == clusterid.Unconfirmed || e.founding() {
 			rest = surveyOften
 		}
 		if !clock.Sleep(ctx, rest) {

@@ -95,8 +95,8 @@ type origin struct {
 	newcomers newcomers
 	// terms has the groups that this node led at its last tick, so that no number of watchers can hold up the groups.
 	terms atomic.Pointer[map[uint32]uint64]
-	// claimsChanged wakes the streams of WatchLeaders.
-	claimsChanged bell
+	// leadershipChanged wakes the streams of WatchLeaders.
+	leadershipChanged bell
 }
 
 // Run runs an origin node until ctx ends, and returns nil after a clean stop.
@@ -120,11 +120,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		return fmt.Errorf("--data: %w", err)
 	}
 	owner := disk.Identity{Cluster: cluster.Cluster, Role: "origin", Node: self.Name, Partitions: cluster.Partitions, Groups: cluster.Groups}
-	claim, id, err := disk.Claim(folder, owner, group.FilePrefixes...)
+	lock, id, err := disk.Acquire(folder, owner, group.FilePrefixes...)
 	if err != nil {
 		return err
 	}
-	defer claim.Close()
+	defer lock.Close()
 	o := newOrigin(watcher, self, credentials, options.Log)
 	defer o.replica.Close()
 	o.enrol(folder, id)
@@ -243,7 +243,7 @@ func (o *origin) serve(ctx context.Context, listener *port.Port) error {
 	tasks.Go(func() error { return o.enrolment.run(life) })
 	tasks.Go(func() error { o.watcher.Run(life, o.apply); return nil })
 	tasks.Go(func() error { o.pollCatalog(life, others, &changeObserver{monitor: monitor}); return nil })
-	tasks.Go(func() error { o.pollClaims(life); return nil })
+	tasks.Go(func() error { o.pollLeadership(life); return nil })
 	tasks.Go(func() error { o.followRelays(life); return nil })
 	tasks.Go(func() error { o.copyCatalog(life); return nil })
 	tasks.Go(func() error { o.keepCatalogSigned(life); return nil })

@@ -13,15 +13,15 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
-// repeatClaims is how often a watcher is told what it knows already, so that it can tell silence from no news.
-const repeatClaims = time.Second
+// announceEvery is how often a watcher is told what it knows already, so that it can tell silence from no news.
+const announceEvery = time.Second
 
 // WatchLeaders is part of the PublishService.
 func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
 	o.checkup.countPublisher(stream.Context(), request.Client)
 	for {
-		changed := o.claimsChanged.next() // before the claims are read, so that no change is missed
-		terms, grids := o.claims()
+		changed := o.leadershipChanged.next() // before the leadership is read, so that no change is missed
+		terms, grids := o.leadership()
 		origins := config.Addresses(o.watcher.Current().Origin.Nodes)
 		news := &freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}
 		news.Reached, news.ReachedGrids = o.leaders.Reached()
@@ -32,13 +32,13 @@ func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream fre
 		case <-stream.Context().Done():
 			return nil
 		case <-changed:
-		case <-time.After(repeatClaims):
+		case <-time.After(announceEvery):
 		}
 	}
 }
 
-// claims returns the terms of the groups that this node leads, and the grids if it leads group 0.
-func (o *origin) claims() (terms map[uint32]uint64, grids map[string]grid.Grid) {
+// leadership returns the terms of the groups that this node leads, and the grids if it leads group 0.
+func (o *origin) leadership() (terms map[uint32]uint64, grids map[string]grid.Grid) {
 	terms = maps.Clone(*o.terms.Load()) // all callers share the map
 	if o.steering.isReplaying() {
 		delete(terms, 0) // publishers would believe its old grids
@@ -49,14 +49,14 @@ func (o *origin) claims() (terms map[uint32]uint64, grids map[string]grid.Grid) 
 	return terms, grids
 }
 
-// pollClaims wakes the watchers when the claims change. If each looked for itself, thousands of idle ones would take whole cores.
-func (o *origin) pollClaims(ctx context.Context) {
+// pollLeadership wakes the watchers when this node's leadership changes. If each looked for itself, thousands of idle ones would take whole cores.
+func (o *origin) pollLeadership(ctx context.Context) {
 	var lastTerms map[uint32]uint64
 	var lastGrids map[string]grid.Grid
 	for range clock.Ticks(ctx, group.TickEvery) {
-		if terms, grids := o.claims(); !maps.Equal(terms, lastTerms) || !maps.Equal(grids, lastGrids) {
+		if terms, grids := o.leadership(); !maps.Equal(terms, lastTerms) || !maps.Equal(grids, lastGrids) {
 			lastTerms, lastGrids = terms, grids
-			o.claimsChanged.ring()
+			o.leadershipChanged.ring()
 		}
 	}
 }

@@ -72,7 +72,7 @@ type Node struct {
 	lostRowsTrouble atomic.Pointer[error]
 }
 
-// Open claims the data folder. The node holds no rows until Run.
+// Open acquires the data folder. The node holds no rows until Run.
 func Open(options Options) (*Node, error) {
 	log := options.Replica.Options().Log
 	catalog := &catalogCache{node: options.Replica.Node, folder: options.Folder, log: log}
@@ -116,7 +116,7 @@ func Open(options Options) (*Node, error) {
 		catalog.load()
 	}
 	options.Port.Metrics.MustRegister(n.Exchange, status.Collector{Replica: n.Replica.Node})
-	options.Port.Metrics.MustRegister(status.WrongFolderGauge(func() bool { return n.Cluster.Claim().Standing == clusterid.Foreign }))
+	options.Port.Metrics.MustRegister(status.WrongFolderGauge(func() bool { return n.Cluster.Affiliation().Standing == clusterid.Foreign }))
 	registerMetrics(options.Port.Metrics, cache)
 	return n, nil
 }

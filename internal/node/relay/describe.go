@@ -38,7 +38,7 @@ func (r *relay) Describe(ctx context.Context, request *freshetv1.DescribeRequest
 
 func (r *relay) describeCluster(request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	description := r.watcher.Current().DescribeRelay(r.self.Name, r.region)
-	if r.node.Cluster.Claim().Standing == clusterid.Foreign {
+	if r.node.Cluster.Affiliation().Standing == clusterid.Foreign {
 		return nil, fmt.Errorf("%s is not ready: %w", r.self.Name, r.node.Cluster.Trouble())
 	}
 	if !config.Overlay(description, r.node.Replica.Catalog(), request) {

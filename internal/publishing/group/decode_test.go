@@ -10,7 +10,7 @@ import (
 func FuzzDecode(f *testing.F) {
 	one, two := new(uint64(1)), new(uint64(2))
 	for _, m := range []Message{
-		{Group: 3, question: &question{Start: 1, Claim: 9}},
+		{Group: 3, question: &question{Start: 1, RequestedID: 9}},
 		{answer: &answer{Membership: foundingMembership(0, []string{"a", "b", "c"})}},
 		{era: 5, raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: one, Index: one, Entries: []*raftpb.Entry{{Index: two, Data: []byte("x")}}}},
 	} {

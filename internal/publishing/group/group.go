@@ -28,8 +28,8 @@ type group struct {
 	checked bool
 	// restarted has the last run of each node that has asked while it was silent.
 	restarted map[string]uint64
-	// claim is the id under which the node asks for its seat, or zero.
-	claim uint64
+	// requestedID is the id under which the node asks for its seat, or zero.
+	requestedID uint64
 	// known is the newest membership that the node knows to be committed.
 	known membership
 
@@ -172,7 +172,7 @@ func (g *group) seat(c bootstrap) *member {
 		last: c.Base, outline: outlineAt(c.Base), handed: c.Base, saved: c.Base.Index,
 		sums: sums{log: sumsOf(c.Base, nil, nil)},
 	}
-	g.known, g.claim, g.lost = c.Membership, 0, true
+	g.known, g.requestedID, g.lost = c.Membership, 0, true
 	g.member.restart(&wal.Write{Bootstrap: toJSON(c)})
 	return g.member
 }

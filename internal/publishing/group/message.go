@@ -32,10 +32,10 @@ type question struct {
 	At time.Duration `json:",omitempty"`
 	// Silent says that the asker counts in no quorum yet, and wants a leader's confirmation.
 	Silent bool
-	// Claim asks the leader to give the asker's seat to this new id, if the membership
-	// is still Seen. The condition makes a late or repeated claim harmless.
-	Claim uint64
-	Seen  membership
+	// RequestedID asks the leader to give the asker's seat to this new id, if the membership
+	// is still Seen. The condition makes a late or repeated request harmless.
+	RequestedID uint64 `json:"Claim"`
+	Seen        membership
 	// Log describes the asker's log, which Subject names, if it has a member. See proof.go.
 	Log     *excerpt `json:",omitempty"`
 	Subject subject  `json:",omitzero"`

@@ -64,19 +64,19 @@ type heldMessage struct {
 }
 
 func (m *member) subject() subject {
-	return subject{ID: m.id, Term: m.hard.Term, Committed: m.claimedCommit(), Last: m.last}
+	return subject{ID: m.id, Term: m.hard.Term, Committed: m.requiredCommit(), Last: m.last}
 }
 
-// claimedCommit is how much of its log the member asks others to hold. One that went on alone and was
+// requiredCommit is how much of its log the member asks others to hold. One that went on alone and was
 // overruled has acknowledged nothing since, so what it then declared to be committed does not count.
-func (m *member) claimedCommit() uint64 {
+func (m *member) requiredCommit() uint64 {
 	if m.overruled() {
 		return m.membership.Base
 	}
 	return m.hard.Commit
 }
 
-func (m *member) excerpt() *excerpt { return m.outline.excerpt(m.claimedCommit()) }
+func (m *member) excerpt() *excerpt { return m.outline.excerpt(m.requiredCommit()) }
 
 func (m *member) checkLogOf(from string, q *question) *logCheck {
 	v := &logCheck{Of: q.Subject, Sums: m.sumsFor(from, q.Log)}

@@ -52,7 +52,7 @@ func (g *group) ask(now time.Duration) {
 	if g.waiting != "" || m != nil && (m.last.compare(m.floor) < 0 || m.loaded && m.leadership != nil) {
 		g.askAt = now + askEagerly
 	}
-	q := &question{Start: g.node.start, At: now, Silent: m != nil && !m.admitted, Claim: g.claim, Seen: g.known}
+	q := &question{Start: g.node.start, At: now, Silent: m != nil && !m.admitted, RequestedID: g.requestedID, Seen: g.known}
 	if m != nil {
 		q.Log, q.Subject = m.excerpt(), m.subject()
 	}
@@ -98,7 +98,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 		if q.Silent {
 			m.confirm(now, confirmation{onQuorum: func(now time.Duration) { reply(now, true) }})
 		}
-		m.grantClaim(from, q)
+		m.grantSeat(from, q)
 		m.drive(now)
 	}
 }

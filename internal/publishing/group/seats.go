@@ -27,11 +27,11 @@ func (g *group) seekSeat() (waiting string) {
 	number := r.seatOf(g.name())
 	switch {
 	case number < 0:
-		g.claim = 0
+		g.requestedID = 0
 		return ""
-	case g.claim != 0 && r.Seats[number].ID == g.claim:
-		g.log.Info("joining the group as a learner", "id", g.claim)
-		g.seat(bootstrap{ID: g.claim, Membership: r}).admitted = true // a new id has nothing to forget
+	case g.requestedID != 0 && r.Seats[number].ID == g.requestedID:
+		g.log.Info("joining the group as a learner", "id", g.requestedID)
+		g.seat(bootstrap{ID: g.requestedID, Membership: r}).admitted = true // a new id has nothing to forget
 		return ""
 	case fresh && len(missing) == 0 && !g.node.options.MayFound:
 		return "no origin node holds any of the group's data: mount the volumes of its members, and restart them"
@@ -44,8 +44,8 @@ func (g *group) seekSeat() (waiting string) {
 	case fresh:
 		return fmt.Sprintf("its folder is empty, and only %s can say whether the group is new: start every origin node", list(missing))
 	}
-	if g.claim == 0 {
-		g.claim = seats + 1 + g.node.options.Random.Uint64N(1<<52)
+	if g.requestedID == 0 {
+		g.requestedID = seats + 1 + g.node.options.Random.Uint64N(1<<52)
 	}
 	return "it holds none of the group's data, and needs the other two members to elect a leader and take it in: " +
 		"start them, or if one has lost its data too see `freshet override`"
@@ -71,10 +71,10 @@ func (n *Node) Founded() bool {
 	return true
 }
 
-// grantClaim puts a new id in a node's seat, as a learner.
-func (m *member) grantClaim(node string, q *question) {
-	if number := m.membership.seatOf(node); q.Claim != 0 && q.Seen == m.membership && number >= 0 {
-		_ = m.reseat(number, seat{Node: node, ID: q.Claim}) // the node will ask again
+// grantSeat puts a new id in a node's seat, as a learner.
+func (m *member) grantSeat(node string, q *question) {
+	if number := m.membership.seatOf(node); q.RequestedID != 0 && q.Seen == m.membership && number >= 0 {
+		_ = m.reseat(number, seat{Node: node, ID: q.RequestedID}) // the node will ask again
 	}
 }
 

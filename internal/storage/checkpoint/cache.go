@@ -84,7 +84,7 @@ type file struct {
 // Totals counts what a Cache has done.
 type Totals struct{ Saves, FailedSaves, BytesWritten, Discarded uint64 }
 
-// OpenCache claims a folder. It fails only if the folder is in use or is another node's, or if a failing disk hides whose it is.
+// OpenCache acquires a folder. It fails only if the folder is in use or is another node's, or if a failing disk hides whose it is.
 func OpenCache(folder disk.FS, self disk.Identity, target time.Duration, log *slog.Logger) (*Cache, error) {
 	lock, err := folder.Lock()
 	if err != nil {

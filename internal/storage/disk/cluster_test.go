@@ -44,7 +44,7 @@ func TestAFolderKeepsTheFirstRegionThatItIsGiven(t *testing.T) {
 	}
 }
 
-func TestOnlyItsOwnerClaimsAFolderWithAFlippedBitInItsIdentity(t *testing.T) {
+func TestOnlyItsOwnerAcquiresAFolderWithAFlippedBitInItsIdentity(t *testing.T) {
 	folder, id, other := NewMemory(), clusterid.New([16]byte{1}), owner
 	other.Node += "2"
 	if err := errors.Join(Sign(folder, owner), WriteClusterID(folder, id)); err != nil {
@@ -54,10 +54,10 @@ func TestOnlyItsOwnerClaimsAFolderWithAFlippedBitInItsIdentity(t *testing.T) {
 	for bit := range 8 * uint64(len(text)) {
 		damaged := folder.Clone()
 		damaged.FlipBit(IdentityFile, bit)
-		if _, _, err := Claim(damaged, other); err == nil {
+		if _, _, err := Acquire(damaged, other); err == nil {
 			t.Fatalf("bit %d: another node claimed the folder", bit)
 		}
-		if _, got, err := Claim(damaged, owner); err != nil || got != id {
+		if _, got, err := Acquire(damaged, owner); err != nil || got != id {
 			t.Fatalf("bit %d: got %q, %v", bit, got, err)
 		}
 	}

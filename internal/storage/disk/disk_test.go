@@ -126,15 +126,15 @@ func TestAFullDiskKeepsTheOldFile(t *testing.T) {
 
 var owner = Identity{Cluster: "prod", Role: "relay", Node: "eu-1", Partitions: 24, Groups: 6}
 
-func claim(folder FS) io.Closer {
-	lock, _, err := Claim(folder, owner)
+func acquire(folder FS) io.Closer {
+	lock, _, err := Acquire(folder, owner)
 	check(err)
 	return lock
 }
 
-func TestClaimRefusesAnotherNodesFolder(t *testing.T) {
+func TestAcquireRefusesAnotherNodesFolder(t *testing.T) {
 	folder := NewMemory()
-	check(claim(folder).Close())
+	check(acquire(folder).Close())
 	for want, change := range map[string]func(*Identity){
 		`cluster "prod", not "test"`:     func(i *Identity) { i.Cluster = "test" },
 		`relay "eu-1", not relay "eu-2"`: func(i *Identity) { i.Node = "eu-2" },
@@ -143,11 +143,11 @@ func TestClaimRefusesAnotherNodesFolder(t *testing.T) {
 	} {
 		other := owner
 		change(&other)
-		if _, _, err := Claim(folder, other); !errors.Is(err, ErrForeign) || !strings.Contains(err.Error(), want) {
+		if _, _, err := Acquire(folder, other); !errors.Is(err, ErrForeign) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
-	check(claim(folder).Close())
+	check(acquire(folder).Close())
 	check(Replace(folder, IdentityFile, signature{Format: format + 1, Identity: owner}.writeTo))
 	if err := Sign(folder, owner); !errors.Is(err, ErrForeign) || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("a later format gave %v", err)

@@ -50,9 +50,9 @@ type signature struct {
 	ClusterID *clusterid.ID `json:"cluster_id,omitempty"`
 }
 
-// Claim locks a folder, signs it, and returns its cluster id, as ReadClusterID
+// Acquire locks a folder, signs it, and returns its cluster id, as ReadClusterID
 // does. Closing the lock frees the folder.
-func Claim(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id clusterid.ID, err error) {
+func Acquire(folder FS, self Identity, dataPrefixes ...string) (lock io.Closer, id clusterid.ID, err error) {
 	lock, err = folder.Lock()
 	if err != nil {
 		return nil, id, fmt.Errorf("data folder %s: %w", folder, err)

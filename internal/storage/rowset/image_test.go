@@ -12,7 +12,7 @@ import (
 func sample(t testing.TB, rows int) []byte {
 	set := New()
 	defer set.Close()
-	set.setClaim(&set.Frontier, 9)
+	set.setWatermark(&set.Frontier, 9)
 	set.RaiseHorizon(3)
 	set.RaiseCeiling(row.Version(9 + rows))
 	items, layers := set.Table(row.NewTable("items", row.FP16, 4)), set.Table(row.NewTable("layers", row.FP32, 0))

@@ -75,21 +75,21 @@ func (s *Set) Get(table *Table, key row.Key) (found row.Row) {
 
 // Advance moves the frontier up to a version that has come from upstream.
 func (s *Set) Advance(frontier row.Version) {
-	s.setClaim(&s.Frontier, frontier)
+	s.setWatermark(&s.Frontier, frontier)
 	s.RaiseCeiling(frontier)
 }
 
 // RaiseHorizon moves the horizon up to a version, unless it is there already.
-func (s *Set) RaiseHorizon(version row.Version) { s.setClaim(&s.Horizon, max(s.Horizon, version)) }
+func (s *Set) RaiseHorizon(version row.Version) { s.setWatermark(&s.Horizon, max(s.Horizon, version)) }
 
 // RaiseRestamped notes the version of an override, unless a later one is known.
 func (s *Set) RaiseRestamped(version row.Version) {
-	s.setClaim(&s.Restamped, max(s.Restamped, version))
+	s.setWatermark(&s.Restamped, max(s.Restamped, version))
 }
 
-func (s *Set) setClaim(claim *row.Version, version row.Version) {
-	s.parity ^= *claim ^ version
-	*claim = version
+func (s *Set) setWatermark(watermark *row.Version, version row.Version) {
+	s.parity ^= *watermark ^ version
+	*watermark = version
 }
 
 // SetDropped notes that all the table's rows were deleted at a version. It removes none.

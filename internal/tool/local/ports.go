@@ -12,20 +12,20 @@ import (
 // which could otherwise take a node's port while it is down.
 const firstPort, portCount = 10_000, 22_000
 
-// claims keeps a UDP socket open on each port that was handed out. So no other
+// reservations keeps a UDP socket open on each port that was handed out. So no other
 // process hands it out too while its node has yet to start, or is down.
-var claims sync.Map
+var reservations sync.Map
 
 // FreeAddress returns a loopback address that nothing listens on, and that
 // no living process has had from this function.
 func FreeAddress() (string, error) {
 	for range 1000 {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(portCount))
-		claim, err := net.ListenPacket("udp", address)
+		reservation, err := net.ListenPacket("udp", address)
 		if err != nil {
 			continue
 		}
-		claims.Store(address, claim)
+		reservations.Store(address, reservation)
 		// Probing by listening would leak the socket into a child being forked just then.
 		probe, err := net.Dial("tcp", address)
 		if err != nil {

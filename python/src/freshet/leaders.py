@@ -110,10 +110,10 @@ class Leaders:
 
     def _leader(self, group: int) -> Node | None:
         """The node to publish to: the leader, or one that passes the stream on to it."""
-        claims = [(watch.terms.get(group, 0), True, watch.node) for watch in self._watches.values()]
+        announced = [(watch.terms.get(group, 0), True, watch.node) for watch in self._watches.values()]
         if group in self._detoured:
-            claims += [(watch.reached.get(group, 0), False, watch.node) for watch in self._watches.values()]
-        term, _, node = max(claims, key=lambda claim: claim[:2], default=(0, False, None))
+            announced += [(watch.reached.get(group, 0), False, watch.node) for watch in self._watches.values()]
+        term, _, node = max(announced, key=lambda each: each[:2], default=(0, False, None))
         return node if term else None
 
     def _find_detours(self) -> None:

@@ -21,7 +21,7 @@ _REGION = "region"
 #: Ports come from below the range for outgoing connections, which could take a node's port while it is down.
 _PORTS = range(10_000, 32_000)
 #: A UDP socket stays open on each port that was handed out, so that no other local cluster takes it too.
-_claims = contextlib.ExitStack()
+_reservations = contextlib.ExitStack()
 
 
 class Process:
@@ -160,9 +160,13 @@ def _command() -> str:
 
 def _free_address() -> str:
     for port in random.SystemRandom().sample(_PORTS, 1000):
-        with socket.socket(type=socket.SOCK_DGRAM) as claim, socket.socket() as probe, contextlib.suppress(OSError):
-            claim.bind(("127.0.0.1", port))
+        with (
+            socket.socket(type=socket.SOCK_DGRAM) as reservation,
+            socket.socket() as probe,
+            contextlib.suppress(OSError),
+        ):
+            reservation.bind(("127.0.0.1", port))
             if probe.connect_ex(("127.0.0.1", port)) != 0:
-                _claims.enter_context(claim.dup())
+                _reservations.enter_context(reservation.dup())
                 return f"127.0.0.1:{port}"
     raise FreshetError("found no free port on 127.0.0.1")

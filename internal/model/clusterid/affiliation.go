@@ -16,34 +16,34 @@ const (
 	Foreign
 )
 
-// Claim is what a node says of itself when it connects.
-type Claim struct {
+// Affiliation is what a node says of itself when it connects.
+type Affiliation struct {
 	ID       ID
 	Standing Standing
 }
 
-// Upstream is the last claim of each origin node and relay that a relay or host has met, by name.
-type Upstream struct{ Origins, Relays map[string]Claim }
+// Upstream is the last affiliation of each origin node and relay that a relay or host has met, by name.
+type Upstream struct{ Origins, Relays map[string]Affiliation }
 
 // RelayStanding judges a relay's id. Origin nodes have the say. Other relays
 // count only in their absence, as in a region that is fed through another.
 func (u Upstream) RelayStanding(own ID) Standing {
 	var agree, differ int
-	for _, claim := range u.Origins {
+	for _, affiliation := range u.Origins {
 		// An origin node that has just started is not yet confirmed, and will not say hello again once it is.
-		if own.Matches(claim.ID) && claim.Standing != Foreign {
+		if own.Matches(affiliation.ID) && affiliation.Standing != Foreign {
 			agree++
-		} else if contradicts(claim, own) {
+		} else if contradicts(affiliation, own) {
 			differ++
 		}
 	}
 	if agree+differ > 0 {
 		return byMajority(agree, differ)
 	}
-	for _, claim := range u.Relays {
-		if own.Matches(claim.ID) && claim.Standing == Confirmed {
+	for _, affiliation := range u.Relays {
+		if own.Matches(affiliation.ID) && affiliation.Standing == Confirmed {
 			agree++
-		} else if contradicts(claim, own) {
+		} else if contradicts(affiliation, own) {
 			differ++
 		}
 	}
@@ -54,19 +54,19 @@ func (u Upstream) RelayStanding(own ID) Standing {
 // so a whole region that is left from an earlier cluster stops once its relays find out.
 func (u Upstream) HostStanding(own ID) Standing {
 	var agree, differ int
-	for _, claim := range u.Relays {
+	for _, affiliation := range u.Relays {
 		switch {
-		case own.Matches(claim.ID) && claim.Standing != Foreign:
+		case own.Matches(affiliation.ID) && affiliation.Standing != Foreign:
 			agree++
-		case own.Matches(claim.ID) || contradicts(claim, own):
+		case own.Matches(affiliation.ID) || contradicts(affiliation, own):
 			differ++
 		}
 	}
 	return byMajority(agree, differ)
 }
 
-func contradicts(claim Claim, own ID) bool {
-	return own != None && claim.Standing == Confirmed && !own.Matches(claim.ID)
+func contradicts(affiliation Affiliation, own ID) bool {
+	return own != None && affiliation.Standing == Confirmed && !own.Matches(affiliation.ID)
 }
 
 // byMajority gives a tie to the node, so that one misplaced peer cannot stop a node that has a good one.
