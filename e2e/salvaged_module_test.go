@@ -39,8 +39,8 @@ func TestASalvagedModuleIsImportedBeforeTheOverride(t *testing.T) {
 	}
 }
 
-// The salvage has a tower's weights and their seal, but not the partition of its layout. The origin has written its seals since.
-func TestAPartialSalvageWithoutATowersLayoutSealsItsWeights(t *testing.T) {
+// The salvage has a tower's weights and their tag, but not the partition of its layout. The origin has written its tags since.
+func TestAPartialSalvageWithoutATowersLayoutTagsItsWeights(t *testing.T) {
 	c := start(t, smallest())
 	const layoutID = 1<<63 - 1
 	cluster, err := config.Load(c.ConfigPath)
@@ -48,9 +48,9 @@ func TestAPartialSalvageWithoutATowersLayoutSealsItsWeights(t *testing.T) {
 	table, err := cluster.Table("tower")
 	c.must(err)
 	partitionOf := func(id uint64) partition.ID { return partition.Of(table.ID().Key(id), cluster.Partitions) }
-	sealsID := uint64(layoutID - 1)
-	for partitionOf(sealsID) != partitionOf(0) {
-		sealsID--
+	tagsID := uint64(layoutID - 1)
+	for partitionOf(tagsID) != partitionOf(0) {
+		tagsID--
 	}
 	if partitionOf(layoutID) == partitionOf(0) {
 		t.Fatal("the layout is in the weights' partition")
@@ -58,12 +58,12 @@ func TestAPartialSalvageWithoutATowersLayoutSealsItsWeights(t *testing.T) {
 	layout, bits := [16]byte{7: 4}, make([]float32, 128) // four weights, and a digest of zero
 	bits[61] = 1
 	weightsOf := func(value float32) []byte { return client.Encode(nil, client.FP32, []float32{value, 0, 0, 0}) }
-	sealOf := func(value float32) []byte {
-		sum, seal := xxh3.Hash(append(layout[:], weightsOf(value)...)), make([]float32, 8)
-		for i := range seal {
-			seal[i] = float32(byte(sum >> (56 - 8*i)))
+	tagOf := func(value float32) []byte {
+		sum, tag := xxh3.Hash(append(layout[:], weightsOf(value)...)), make([]float32, 8)
+		for i := range tag {
+			tag[i] = float32(byte(sum >> (56 - 8*i)))
 		}
-		return client.Encode(nil, client.FP32, seal)
+		return client.Encode(nil, client.FP32, tag)
 	}
 	trainer := newTrainer(c.publisher("trainer"))
 	write := func(id uint64, value []byte) {
@@ -71,7 +71,7 @@ func TestAPartialSalvageWithoutATowersLayoutSealsItsWeights(t *testing.T) {
 	}
 	write(layoutID, client.Encode(nil, client.FP32, bits))
 	backups := c.backUpOrigin()
-	write(sealsID, sealOf(1))
+	write(tagsID, tagOf(1))
 	write(0, weightsOf(1))
 	c.awaitEqual(trainer)
 	host, rescued := c.Hosts[0], t.TempDir()
@@ -84,14 +84,14 @@ func TestAPartialSalvageWithoutATowersLayoutSealsItsWeights(t *testing.T) {
 	c.awaitStatus(`holds publishes that the origin has lost`)
 	c.overrideOnceRegionsAreSafe()
 	trainer.publisher = c.publisher("restarted")
-	write(sealsID, sealOf(2)) // and it is stopped before it has published those weights
+	write(tagsID, tagOf(2)) // and it is stopped before it has published those weights
 
 	c.chooseForDoubtful("import", rescued, "merge")
 	rows, err := c.origin().Read(c.ctx, "tower", []uint64{0})
 	c.must(err)
-	seals, err := c.origin().Read(c.ctx, "tower", []uint64{sealsID})
+	tags, err := c.origin().Read(c.ctx, "tower", []uint64{tagsID})
 	c.must(err)
-	if !bytes.Equal(rows[0].Value, weightsOf(1)) || !bytes.Contains(seals[0].Value, sealOf(1)) {
-		t.Errorf("the weights are %v, and their seal is not among %v", rows[0].Value, client.Decode(nil, client.FP32, seals[0].Value))
+	if !bytes.Equal(rows[0].Value, weightsOf(1)) || !bytes.Contains(tags[0].Value, tagOf(1)) {
+		t.Errorf("the weights are %v, and their seal is not among %v", rows[0].Value, client.Decode(nil, client.FP32, tags[0].Value))
 	}
 }

@@ -72,6 +72,6 @@ Both were also run once on the folders of a real `a173961` cluster, upgraded in 
 |---|---|---|
 | `test_a_new_layout_vouches_for_no_other_weights_that_the_table_has` | expects the new tower to load, and a host's old weights not to | it expected the refusal that is deleted |
 | `test_ones_and_zeros_do_not_pass_for_a_rounding_of_other_weights` | lost its last assertion | the same refusal; it still checks that nothing is sealed |
-| `test_a_rollback_warns_of_a_tower_that_rankers_will_refuse` | now `test_a_rollback_to_a_tower_that_rankers_would_refuse_publishes_nothing` | the warning is a refusal; `test_a_rollback_seals_its_weights_again` has the sealed case |
-| `test_a_rollback_seals_no_weights_that_had_no_seal` | passes `--layout laundered=none` | without it the import is refused |
-| `test_a_rollback_to_an_earlier_freshets_export_seals_its_tower` | passes `--layout`, and is no longer expected to fail | the export alone cannot say |
+| `test_a_rollback_warns_of_a_tower_that_rankers_will_refuse` | now `test_a_rollback_to_a_tower_that_rankers_would_refuse_publishes_nothing` | the warning is a refusal; `test_a_rollback_tags_its_weights_again` has the sealed case |
+| `test_a_rollback_tags_no_weights_that_had_no_tag` | passes `--layout laundered=none` | without it the import is refused |
+| `test_a_rollback_to_an_earlier_freshets_export_tags_its_tower` | passes `--layout`, and is no longer expected to fail | the export alone cannot say |

@@ -406,7 +406,7 @@ The old form failed in 1, passed in 2, and was stopped in 3.
 
 ## A host that had the previous test's weights
 
-`test_weights_are_sealed_in_each_format` failed in one run of the suite, once rows [waited for their seals](bugs/served-before-it-is-noted.md). It shares its tables with an earlier test, which leaves 12 weights in each.
+`test_weights_are_tagged_in_each_format` failed in one run of the suite, once rows [waited for their seals](bugs/served-before-it-is-noted.md). It shares its tables with an earlier test, which leaves 12 weights in each.
 It loaded as soon as the origin had acknowledged its own 35, and so assumed that the host had them too, which nothing promises. `load_dense` rightly refused the 12.
 It now waits through that one refusal, and fails on any other as before. With relays that take 80 ms more for each save, the old form failed in all four formats, and the new one passed twice.
 

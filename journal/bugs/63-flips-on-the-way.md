@@ -12,7 +12,7 @@ Each time hosts served a value that nobody had published. In the first case it h
 | from, to | checksum | on a mismatch |
 |---|---|---|
 | the client's batch, the leader's entry | `Rows.checksum`, made in Go and Python, and again for each part by a node that splits a `Publish` | `DATA_LOSS`. The client sends the part again, or fails it if its own copy is damaged. |
-| the leader's entry, each member's ledger | a [seal](../../internal/publishing/group/seal.go) on every entry, whatever its kind | It is sent again, or the member reloads. A node that was about to log it stops. |
+| the leader's entry, each member's ledger | a [seal](../../internal/publishing/group/checksum.go) on every entry, whatever its kind | It is sent again, or the member reloads. A node that was about to log it stops. |
 | the ledger or a decoded block, the store | `row.Sum`, checked after the store has made its own, under the same lock | The copy is damaged, and repaired. |
 | a row that was vouched for, in a refill or after an override, the store | `row.Sum` (`TestABitThatFlipsInARowThatWasVouchedForIsNotStored`) | The row is fetched as if it were missing. |
 | the store, a block or a dense layer | each row is held to the store again after it has been coded | The same. |
@@ -23,7 +23,7 @@ The Python client at first summed the copy that it sent, so a bit that flipped d
 (`test_a_bit_that_flips_while_a_part_is_copied_from_its_batch_fails_the_checksum`).
 
 **Tests.** These failed before: `TestABitThatFlipsBeforeTheLogIsNotAcknowledged`, `TestABitThatFlipsInALeadersEntryIsNotServed`, `TestAnEntryThatHasFlippedInMemoryIsNotStored`
-and `TestABitThatFlipsBetweenDecodingAndStoringIsNotServed`. New are `TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache`, `TestEveryFlippedBitBreaksASeal`,
+and `TestABitThatFlipsBetweenDecodingAndStoringIsNotServed`. New are `TestMembersApplyNoEntryThatFlippedInAMessageOrInTheirCache`, `TestEveryFlippedBitFailsAnEntrysChecksum`,
 `TestALedgerThatMissedAnEntryVouchesForNothing`, `TestABitThatFlipsWhileABlockIsMadeIsNotSent`, `TestADenseLayersChecksumCoversItsKeyAndVersion`, `TestARequestsChecksumCoversItsRows`
 and `test_rows_that_arrive_damaged_go_again_unless_our_copy_is_damaged`.
 

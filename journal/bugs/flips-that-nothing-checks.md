@@ -37,7 +37,7 @@ None of these had been seen to happen.
 |---|---|---|---|
 | a rounded batch, before it is split | It was published. | Go sums each row as it is rounded. A Python `Batch` keeps a parity for each row. | `TestABitThatFlipsInARoundedBatchBeforeItIsSplitIsNoticed`, `test_a_batch_that_was_damaged_while_it_waited_is_not_published` |
 | a publish's stamp | A fenced trainer took its successor's epoch, or a writer's later publishes were all refused. | `Stamp.checksum`, which holds until the entry is sealed | `TestNoRequestThatWasDamagedOnItsWayPublishesARow`, `test_a_flipped_epoch_does_not_let_a_fenced_trainer_publish` |
-| a rescue's rows | They were published. | `RescueRequest.checksum`, likewise | the same, and `TestARescueIsSealedOnlyIfItsRowsAreThoseOfTheRequest` |
+| a rescue's rows | They were published. | `RescueRequest.checksum`, likewise | the same, and `TestARescueIsChecksummedOnlyIfItsRowsAreThoseOfTheRequest` |
 | which rows a feed has waiting or spilled | The frontier stood still for good, or the node crashed, or a row was never sent. | a parity for each entry and each spilled batch, and each search is held to the entry that it finds | `TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired` |
 | a version at which the receiver is ahead | The frontier passed a row that was not sent. | kept twice | the same |
 | the last ping, and its arrival | Marks looked newer than they were. | kept twice | `TestAFlippedPingMakesNoMarkLookNewer` |

@@ -9,7 +9,7 @@ The import took the weights, left the seals as newer at the origin, and exited 0
 
 **Fix.** It does so if the salvage has any of the three rows that describe a tower (`hasModule` in [`snapshot/layout.go`](../../internal/tool/snapshot/layout.go)).
 
-**Test.** `TestAPartialSalvageWithoutATowersLayoutSealsItsWeights`.
+**Test.** `TestAPartialSalvageWithoutATowersLayoutTagsItsWeights`.
 
 **Cost.** A few reads more in such an import.
 

@@ -18,8 +18,8 @@ a small tower's seals waited behind that one, and 20 of 31 calls were refused. K
 In the same setting, with six towers, none of 891 calls was then refused.
 
 **Tests.** `test_load_dense_takes_no_earlier_freshets_import_for_the_listed_layout`, `test_a_new_layout_vouches_for_no_older_weights_that_a_host_has`,
-`test_weights_are_sealed_in_each_format`, `test_a_rollback_seals_its_weights_again`, `test_a_rollback_seals_no_weights_that_had_no_seal`,
-`test_load_dense_takes_weights_that_are_ahead_of_their_seal_or_behind_it`.
+`test_weights_are_tagged_in_each_format`, `test_a_rollback_tags_its_weights_again`, `test_a_rollback_tags_no_weights_that_had_no_tag`,
+`test_load_dense_takes_weights_that_are_ahead_of_their_tag_or_behind_it`.
 
 **Cost.**
 

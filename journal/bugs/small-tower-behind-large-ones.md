@@ -10,7 +10,7 @@ The next row of seals had only the last 16, and had dropped theirs: their number
 
 **Fix.** Each tower is published straight after its own seal. The number of seals goes by all of the mirror's towers in that partition. In both settings the small tower was then never refused.
 
-**Tests.** `test_no_other_tower_is_published_between_a_seal_and_its_weights`, `test_a_small_tower_keeps_as_many_seals_as_the_large_one_that_it_waits_behind`.
+**Tests.** `test_no_other_tower_is_published_between_a_tag_and_its_weights`, `test_a_small_tower_keeps_as_many_tags_as_the_large_one_that_it_waits_behind`.
 
 **Cost.** A round waits for one more acknowledgement for each tower. A small tower's seals take up to 8,192 weights beside a large one.
 Weights can still overtake their seal: in those runs each large tower was refused for 12 to 30 s, against 11 to 24 s before. Towers of other mirrors are not counted, and that case was not measured.

@@ -13,7 +13,7 @@
 - **A salvage** was imported into a cluster with another number of `partitions`, and the seals kept their old id, which depends on that number.
   The import now reads the weights that the origin has afterwards, and adds their seal if the salvage has it. That also covers a rescue which took the weights and not the seals.
 
-**Tests.** `test_a_mirror_seals_the_tower_that_the_cluster_already_has`, `test_a_mirror_seals_a_tower_that_was_rounded_to_an_earlier_grid`, `test_a_mirror_seals_no_other_weights_that_the_cluster_has`, `test_a_salvaged_tower_is_sealed_in_a_cluster_with_other_partitions`.
+**Tests.** `test_a_mirror_tags_the_tower_that_the_cluster_already_has`, `test_a_mirror_tags_a_tower_that_was_rounded_to_an_earlier_grid`, `test_a_mirror_seals_no_other_weights_that_the_cluster_has`, `test_a_salvaged_tower_is_tagged_in_a_cluster_with_other_partitions`.
 
 **Cost.** Such a mirror reads each tower once, so its first flush needs the origin even if nothing has changed. The salvage's seals also stay under their old id, as an unused layer.
 
@@ -22,7 +22,7 @@
 If one is imported, as for a rollback, rankers keep the tower that was to be rolled back. The import ends with status 0, and warns of each such table: `test_a_rollback_warns_of_a_tower_that_rankers_will_refuse`.
 
 Such an export may have a layout beside the weights. But its files are the same whether a mirror of that layout wrote those weights, or an import of another layout with as many.
-To seal the first would seal the second, which `test_a_rollback_seals_no_weights_that_had_no_seal` forbids. Only a module can say what they are.
+To seal the first would seal the second, which `test_a_rollback_tags_no_weights_that_had_no_tag` forbids. Only a module can say what they are.
 
 **Until then.** Attach a module that has those weights, or import its own file.
 

@@ -16,7 +16,7 @@ import (
 // cipher is the TLS of one socket.
 //
 // A record costs 22 bytes whatever its size. So frames gather in the clear until
-// they fill a turn, and are sealed together.
+// they fill a turn, and are encrypted together.
 type cipher struct {
 	conn   *tls.Conn
 	below  *underside
@@ -114,7 +114,7 @@ func (s *socket) queue() *bytes.Buffer {
 	return &s.cipher.clear
 }
 
-// queued is how many bytes wait for a turn, sealed or not.
+// queued is how many bytes wait for a turn, encrypted or not.
 func (s *socket) queued() int {
 	if s.cipher == nil {
 		return s.outbox.Len()
@@ -122,8 +122,8 @@ func (s *socket) queued() int {
 	return s.outbox.Len() + s.cipher.clear.Len()
 }
 
-// sealAndFlush hands the kernel at most limit bytes of what is queued.
-func (s *socket) sealAndFlush(limit int) error {
+// encryptAndFlush hands the kernel at most limit bytes of what is queued.
+func (s *socket) encryptAndFlush(limit int) error {
 	if c := s.cipher; c != nil && c.clear.Len() > 0 {
 		c.below.writeWith(s.outbox.Write)
 		_, err := c.clear.WriteTo(c.conn)

@@ -232,14 +232,14 @@ func (s *session) use(turn budget.Turn) (more bool, err error) {
 		want, began := min(left, step), clock.Now()
 		for s.socket.queued() < want {
 			if !s.queueFrame(turn) {
-				err := s.socket.sealAndFlush(want)
-				return s.socket.queued() > 0, err // sealing adds bytes
+				err := s.socket.encryptAndFlush(want)
+				return s.socket.queued() > 0, err // encryption adds bytes
 			}
 			if s.socket.queued() < want && clock.Now()-began > longestFill {
-				return true, s.socket.sealAndFlush(want)
+				return true, s.socket.encryptAndFlush(want)
 			}
 		}
-		if err := s.socket.sealAndFlush(want); err != nil {
+		if err := s.socket.encryptAndFlush(want); err != nil {
 			return false, err
 		}
 	}

@@ -89,7 +89,7 @@ func TestNoRequestThatWasDamagedOnItsWayPublishesARow(t *testing.T) {
 	}
 }
 
-func TestARescueIsSealedOnlyIfItsRowsAreThoseOfTheRequest(t *testing.T) {
+func TestARescueIsChecksummedOnlyIfItsRowsAreThoseOfTheRequest(t *testing.T) {
 	table := row.NewTable("items", row.FP16, 1)
 	for _, place := range []string{"nowhere", "request", "chosen rows", "entry"} {
 		flipIn := func(here string, data []byte) {
@@ -108,7 +108,7 @@ func TestARescueIsSealedOnlyIfItsRowsAreThoseOfTheRequest(t *testing.T) {
 			t.Fatal(err)
 		}
 		flipIn("entry", entry)
-		if _, err := sealRescue(entry, 9, request, salvaged, lost); (err == nil) != (place == "nowhere") {
+		if _, err := checksumRescue(entry, 9, request, salvaged, lost); (err == nil) != (place == "nowhere") {
 			t.Errorf("with a flip in %s: %v", place, err)
 		}
 	}

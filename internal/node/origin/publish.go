@@ -102,7 +102,7 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGroupRequest, result chan<- published) error {
 	began := clock.Now()
 	entry, err := o.entry(ctx, request)
-	// The entry is sealed by now, so the client's checksum can be let go. Damage also explains any other error.
+	// The entry has its own checksum by now, so the client's can be let go. Damage also explains any other error.
 	if !batch.Intact(request.Rows) || !batch.StampIntact(request.Stamp) {
 		return batch.ErrDamaged
 	}
@@ -191,7 +191,7 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 		if err != nil {
 			return nil, err
 		}
-		return sealIf(entry, func(inside []byte) bool { return ledger.HasStamp(inside, stampOf(request)) })
+		return checksumIf(entry, func(inside []byte) bool { return ledger.HasStamp(inside, stampOf(request)) })
 	}
 	if err := checkOrdered(request.Rows, request.Stamp, request.Expires); err != nil {
 		return nil, err
@@ -207,7 +207,7 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 	if err != nil {
 		return nil, err
 	}
-	return sealIf(o.withFlags(entry, request.Rows), func(inside []byte) bool {
+	return checksumIf(o.withFlags(entry, request.Rows), func(inside []byte) bool {
 		return ledger.Publishes(inside, b) && ledger.HasStamp(inside, stampOf(request))
 	})
 }
@@ -217,13 +217,13 @@ func stampOf(request *freshetv1.PublishToGroupRequest) ledger.Stamp {
 	return ledger.Stamp{Writer: given.GetWriter(), Epoch: given.GetEpoch(), Sequence: given.GetSequence(), After: request.After}
 }
 
-// sealIf seals an entry, and only then asks whether what is under the seal is right.
-func sealIf(entry []byte, isRight func(inside []byte) bool) ([]byte, error) {
-	sealed := group.Seal(entry)
-	if inside, intact := group.Unseal(sealed); !intact || !isRight(inside) {
+// checksumIf adds a checksum to an entry, and only then asks whether what is under the checksum is right.
+func checksumIf(entry []byte, isRight func(inside []byte) bool) ([]byte, error) {
+	checksummed := group.WithChecksum(entry)
+	if inside, intact := group.VerifyChecksum(checksummed); !intact || !isRight(inside) {
 		return nil, asStatus(batch.ErrDamaged)
 	}
-	return sealed, nil
+	return checksummed, nil
 }
 
 func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, error) {

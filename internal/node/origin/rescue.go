@@ -89,7 +89,7 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	}
 	entry, err := ledger.PublishEntry(time.Now(), ledger.Stamp{}, lost, o.shape, number)
 	if err == nil {
-		entry, err = sealRescue(entry, row.Version(judgedAt), request, salvaged, lost)
+		entry, err = checksumRescue(entry, row.Version(judgedAt), request, salvaged, lost)
 	}
 	if err == nil {
 		_, err = o.proposeAndWait(ctx, number, entry)
@@ -106,9 +106,9 @@ func positionOf(request *freshetv1.RescueRequest) history.Position {
 	return from
 }
 
-// sealRescue seals the entry that publishes the lost rows, and then follows them back to the request's checksum.
-func sealRescue(entry []byte, judgedAt row.Version, request *freshetv1.RescueRequest, salvaged, lost batch.Batch) ([]byte, error) {
-	return sealIf(ledger.AsRescue(entry, judgedAt), func(inside []byte) bool {
+// checksumRescue adds a checksum to the entry that publishes the lost rows, and then follows them back to the request's checksum.
+func checksumRescue(entry []byte, judgedAt row.Version, request *freshetv1.RescueRequest, salvaged, lost batch.Batch) ([]byte, error) {
+	return checksumIf(ledger.AsRescue(entry, judgedAt), func(inside []byte) bool {
 		return ledger.HasStamp(inside, ledger.Stamp{After: uint64(judgedAt)}) &&
 			ledger.Publishes(inside, lost) && lost.Within(salvaged) && batch.RescueIntact(request)
 	})

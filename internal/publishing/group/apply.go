@@ -22,8 +22,8 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 	if m.membership.voters() < 2 {
 		return fmt.Errorf("%w: it has one voter, and a publish needs two disks", ErrBusy)
 	}
-	if !isSealed(entry) {
-		entry = Seal(entry)
+	if !hasChecksum(entry) {
+		entry = WithChecksum(entry)
 	} else if !isIntact(entry) {
 		return fmt.Errorf("%w: %w", ErrNotLeader, errDamagedEntry) // which has the proposer's client send it again
 	}
@@ -40,11 +40,11 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 // nameTerm reports whether the member leads, and has its term's entry in the log.
 func (m *member) nameTerm(now time.Duration) bool {
 	r := m.leadership
-	if r != nil && !r.named && m.raft.Propose(Seal(m.node.options.TermEntry(false))) == nil {
+	if r != nil && !r.named && m.raft.Propose(WithChecksum(m.node.options.TermEntry(false))) == nil {
 		r.named = true
 		m.drive(now)
 	}
-	if r != nil && r.renaming && m.leadership == r && m.raft.Propose(Seal(m.node.options.TermEntry(false))) == nil {
+	if r != nil && r.renaming && m.leadership == r && m.raft.Propose(WithChecksum(m.node.options.TermEntry(false))) == nil {
 		r.renaming = false
 		m.drive(now)
 	}
@@ -82,7 +82,7 @@ func (m *member) apply(message *raftpb.Message) {
 	}
 	entries := message.Entries
 	waiting := make([]func(uint64, error), len(entries))
-	// A seal shows that an entry is whole, but not that it is the right one: a flipped pointer may lead to another.
+	// A checksum shows that an entry is whole, but not that it is the right one: a flipped pointer may lead to another.
 	// So each is held to the log's own record of its place. A follower that skipped one would not know.
 	logged := make([]wal.Entry, len(entries))
 	for i, e := range entries {
@@ -114,7 +114,7 @@ func (m *member) apply(message *raftpb.Message) {
 
 // applyEntry runs on the machine's lane.
 func (m *member) applyEntry(now time.Duration, data []byte, logged wal.Entry) (uint64, error) {
-	if _, entry := cutSeal(data); logged.Matches(entry) {
+	if _, entry := cutChecksum(data); logged.Matches(entry) {
 		result, err := m.machine.Apply(now, entry)
 		// A refusal may be of a bit that flipped meanwhile, and then the other members have not refused.
 		if err == nil || logged.Matches(entry) {

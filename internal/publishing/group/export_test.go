@@ -76,7 +76,7 @@ func (m Message) WithFlippedEntry(random *rand.Rand) Message {
 // Unverified reports whether the node's member of a group would feed no region if it led.
 func (n *Node) Unverified(group int) bool { return n.groups[group].member.unverified() }
 
-// MisplaceCachedEntry does to the newest entry that each member has in memory what a flipped pointer may. Every seal stays whole.
+// MisplaceCachedEntry does to the newest entry that each member has in memory what a flipped pointer may. Every checksum still matches.
 func (n *Node) MisplaceCachedEntry(random *rand.Rand) {
 	n.eachMember(func(m *member) {
 		cache := m.storage.cache
@@ -84,7 +84,7 @@ func (n *Node) MisplaceCachedEntry(random *rand.Rand) {
 			return
 		}
 		e := proto.CloneOf(cache[len(cache)-1])
-		e.Data = [][]byte{nil, make([]byte, len(e.Data)), Seal([]byte{0})}[random.IntN(3)]
+		e.Data = [][]byte{nil, make([]byte, len(e.Data)), WithChecksum([]byte{0})}[random.IntN(3)]
 		cache[len(cache)-1] = e
 	})
 }

@@ -118,9 +118,9 @@ func (m Message) Size() int {
 // Encode returns the message in pieces, so that entries need no copying:
 //
 //	| 1 byte: kind | 4: group | 8: era | JSON of a question or an answer
-//	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data | seals
+//	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data | checksums
 //
-// In an append, seals has each entry's seal, or zeros.
+// In an append, checksums has each entry's checksum, or zeros.
 func (m Message) Encode() [][]byte {
 	front := make([]byte, envelopeBytes, 128)
 	binary.LittleEndian.PutUint32(front[1:], uint32(m.Group))
@@ -139,13 +139,13 @@ func (m Message) Encode() [][]byte {
 		Snapshot: r.Snapshot, Reject: r.Reject, RejectHint: r.RejectHint, Context: r.Context,
 	}
 	pieces := make([][]byte, 1, 1+2*len(r.Entries))
-	var seals []byte
+	var checksums []byte
 	for _, e := range r.Entries {
 		data := e.Data
 		if r.GetType() == raftpb.MsgApp {
-			var seal []byte
-			seal, data = cutSeal(data)
-			seals = append(append(seals, seal...), make([]byte, sealBytes-len(seal))...)
+			var checksum []byte
+			checksum, data = cutChecksum(data)
+			checksums = append(append(checksums, checksum...), make([]byte, checksumBytes-len(checksum))...)
 		}
 		bare.Entries = append(bare.Entries, &raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type})
 		pieces = append(pieces, binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data)
@@ -156,8 +156,8 @@ func (m Message) Encode() [][]byte {
 	}
 	binary.LittleEndian.PutUint32(front[envelopeBytes:], uint32(len(front)-envelopeBytes-4))
 	pieces[0] = front
-	if seals != nil {
-		pieces = append(pieces, seals)
+	if checksums != nil {
+		pieces = append(pieces, checksums)
 	}
 	return pieces
 }
@@ -205,12 +205,12 @@ func decodeRaft(body []byte) (*raftpb.Message, error) {
 		}
 	}
 	if r.GetType() == raftpb.MsgApp {
-		if len(body) != sealBytes*len(r.Entries) {
+		if len(body) != checksumBytes*len(r.Entries) {
 			return nil, errors.New("its entries come without their checksums")
 		}
 		for i, e := range r.Entries {
-			if seal := body[sealBytes*i:][:sealBytes]; isSealed(seal) {
-				e.Data = slices.Concat(seal, e.Data)
+			if checksum := body[checksumBytes*i:][:checksumBytes]; hasChecksum(checksum) {
+				e.Data = slices.Concat(checksum, e.Data)
 			}
 		}
 	}

@@ -174,7 +174,7 @@ func (g *group) giveUpWithLog(why string, log orphanLog, loaded bool) {
 func (m *member) orphanInMemory() orphanLog {
 	data := map[uint64][]byte{}
 	for i, e := range m.storage.entries {
-		_, data[e.Index] = cutSeal(m.storage.entry(i).Data)
+		_, data[e.Index] = cutChecksum(m.storage.entry(i).Data)
 	}
 	return orphanLog{
 		entries: slices.Clone(m.storage.entries), read: func(e wal.Entry) ([]byte, error) { return data[e.Index], nil }, whole: true,

@@ -278,7 +278,7 @@ func (m *member) goAlone(now time.Duration) {
 	m.hard.Commit = m.last.Index + 2
 	m.restart(&wal.Write{Entries: []*raftpb.Entry{
 		{Term: new(m.hard.Term), Index: new(m.hard.Commit - 1), Type: raftpb.EntryConfChange.Enum(), Data: data},
-		{Term: new(m.hard.Term), Index: new(m.hard.Commit), Type: raftpb.EntryNormal.Enum(), Data: Seal(m.node.options.OverrideEntry(m.number))},
+		{Term: new(m.hard.Term), Index: new(m.hard.Commit), Type: raftpb.EntryNormal.Enum(), Data: WithChecksum(m.node.options.OverrideEntry(m.number))},
 	}})
 }
 

@@ -85,7 +85,7 @@ func (m *member) quarantine(why string, outvoted bool, last uint64) {
 		state := QuarantinedState{Group: m.number, Outvoted: outvoted}
 		for i := slices.IndexFunc(m.storage.entries, func(e wal.Entry) bool { return e.Index > m.handed.Index }); i >= 0 && i < len(m.storage.entries); i++ {
 			if e := m.storage.entries[i]; e.Type == raftpb.EntryNormal && e.Length > 0 && e.Index <= last {
-				entry, intact := Unseal(m.storage.entry(i).Data)
+				entry, intact := VerifyChecksum(m.storage.entry(i).Data)
 				if !intact {
 					m.node.fail(errDamagedEntry)
 				}

@@ -80,7 +80,7 @@ func (m *member) nameTermAfterRestart() {
 	}
 	status := m.raft.BasicStatus()
 	if status.RaftState == raft.StateLeader && status.GetTerm() == m.restartTerm && m.leadership == nil &&
-		m.raft.Propose(Seal(m.node.options.TermEntry(true))) == nil {
+		m.raft.Propose(WithChecksum(m.node.options.TermEntry(true))) == nil {
 		m.namedTerm = m.restartTerm
 	}
 }
@@ -89,7 +89,7 @@ func (m *member) nameTermAfterRestart() {
 func (m *member) extendOutline(at position, kind raftpb.EntryType, length int, data func() []byte) {
 	m.outline.add(at, kind, length, data)
 	if run := &m.outline.Runs[len(m.outline.Runs)-1]; run.NamedAt == at.Index {
-		_, entry := cutSeal(data())
+		_, entry := cutChecksum(data())
 		run.AfterRestart = m.node.options.IsAfterRestart(entry)
 	}
 }

@@ -46,7 +46,7 @@ func weight(e wal.Entry) uint64 {
 
 // asLogged returns what the log will note of an entry.
 func asLogged(e *raftpb.Entry) wal.Entry {
-	_, data := cutSeal(e.Data)
+	_, data := cutChecksum(e.Data)
 	return wal.Describe(&raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type, Data: data})
 }
 

@@ -13,7 +13,7 @@ import (
 // entriesOf reads a log of two characters for each entry: its term, and its data.
 func entriesOf(log string) (entries []*raftpb.Entry) {
 	for i, e := range strings.Fields(log) {
-		entries = append(entries, &raftpb.Entry{Term: new(uint64(e[0] - '0')), Index: new(founding.Index + 1 + uint64(i)), Data: Seal([]byte(e[1:]))})
+		entries = append(entries, &raftpb.Entry{Term: new(uint64(e[0] - '0')), Index: new(founding.Index + 1 + uint64(i)), Data: WithChecksum([]byte(e[1:]))})
 	}
 	return entries
 }

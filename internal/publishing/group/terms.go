@@ -63,7 +63,7 @@ func (o *outline) add(at position, kind raftpb.EntryType, length int, data func(
 		o.Runs = append(o.Runs, termRun{Number: at.Term, First: at.Index})
 	}
 	if run := &o.Runs[len(o.Runs)-1]; run.First != 0 && run.NamedAt == 0 && kind == raftpb.EntryNormal && length > 0 {
-		_, entry := cutSeal(data())
+		_, entry := cutChecksum(data())
 		run.ID, run.NamedAt = xxh3.Hash(entry), at.Index
 	}
 	o.Last = at.Index

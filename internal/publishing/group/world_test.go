@@ -160,7 +160,7 @@ func (w *world) send(from *machine, node string, message group.Message) {
 		}
 	}
 	if w.flips > 0 && w.chance(w.flips) {
-		// Its seal must survive the wire.
+		// Its checksum must survive the wire.
 		message, _ = group.Decode(bytes.Join(message.Encode(), nil))
 		message = message.WithFlippedEntry(w.random)
 	}

@@ -37,20 +37,20 @@ type record struct {
 	entries   []Entry
 }
 
-// sealRecord is all that a seal holds. It is stored as the state of a group that does not exist.
-var sealRecord = record{group: math.MaxInt32}
+// footerRecord is all that a footer holds. It is stored as the state of a group that does not exist.
+var footerRecord = record{group: math.MaxInt32}
 
-var sealBytes = int64(len(sealFrame(0, 0)))
+var footerBytes = int64(len(footerFrame(0, 0)))
 
-func sealFrame(segment uint64, offset int64) []byte {
-	frame := sealRecord.appendTo(make([]byte, headerBytes))
+func footerFrame(segment uint64, offset int64) []byte {
+	frame := footerRecord.appendTo(make([]byte, headerBytes))
 	directory := frame[headerBytes:]
 	header{directoryBytes: uint32(len(directory)), directoryChecksum: checksum(directory)}.put(frame, segment, offset)
 	return frame
 }
 
-func isSeal(records []record) bool {
-	return len(records) == 1 && records[0].group == sealRecord.group && records[0].action == keepBootstrap
+func isFooter(records []record) bool {
+	return len(records) == 1 && records[0].group == footerRecord.group && records[0].action == keepBootstrap
 }
 
 // header gives the sizes of the two parts that follow it.

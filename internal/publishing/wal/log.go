@@ -11,7 +11,7 @@
 // with nothing good after it may be a torn write, and any other is damage.
 //
 // Once the next segment is durable, and before it takes a write, a segment is ended with a frame called its
-// seal. So a log whose last segment is sealed has lost a file, and cannot pass for a shorter one.
+// footer. So a log whose last segment ends in a footer has lost a file, and cannot pass for a shorter one.
 package wal
 
 import (
@@ -67,8 +67,8 @@ type Log struct {
 	directory []byte
 	segment   uint64
 	size      int64
-	// sealed is the last segment that Open found to have a seal.
-	sealed uint64
+	// lastWithFooter is the last segment that Open found to have a footer.
+	lastWithFooter uint64
 	// err is final: after a failed write or fsync nobody knows what the disk holds.
 	err error
 
@@ -178,16 +178,16 @@ func (l *Log) Rotate() (uint64, error) {
 	if err := l.fail(l.folder.SyncFolder()); err != nil {
 		return 0, err
 	}
-	return l.segment, l.fail(l.seal(l.segment-1, previousSize))
+	return l.segment, l.fail(l.writeFooter(l.segment-1, previousSize))
 }
 
-// seal writes a segment's seal at its end. The first segment has none before it.
-func (l *Log) seal(segment uint64, end int64) error {
+// writeFooter writes a segment's footer at its end. The first segment has none before it.
+func (l *Log) writeFooter(segment uint64, end int64) error {
 	file := l.file(segment)
 	if file == nil {
 		return nil
 	}
-	if _, err := file.WriteAt(sealFrame(segment, end), end); err != nil {
+	if _, err := file.WriteAt(footerFrame(segment, end), end); err != nil {
 		return err
 	}
 	return file.Sync()

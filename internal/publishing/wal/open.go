@@ -128,8 +128,8 @@ func (l *Log) recover() (Contents, error) {
 		} else {
 			err = l.replay(segment, contents.Groups)
 		}
-		if err == nil && i == len(segments)-1 && l.sealed == l.segment && l.sealed != 0 {
-			err = missing(l.sealed + 1)
+		if err == nil && i == len(segments)-1 && l.lastWithFooter == l.segment && l.lastWithFooter != 0 {
+			err = missing(l.lastWithFooter + 1)
 			l.segment = max(l.segment, segment)
 		}
 		if errors.Is(err, disk.ErrDamaged) {
@@ -183,11 +183,11 @@ func (l *Log) replay(segment uint64, groups map[int]*Group) error {
 				break
 			}
 		}
-		if errors.Is(err, errBadFrame) && segment < l.segment && offset > 0 && r.size-offset <= sealBytes {
-			break // a torn seal
+		if errors.Is(err, errBadFrame) && segment < l.segment && offset > 0 && r.size-offset <= footerBytes {
+			break // a torn footer
 		}
-		if err == nil && isSeal(records) {
-			l.sealed = segment
+		if err == nil && isFooter(records) {
+			l.lastWithFooter = segment
 			return nil
 		}
 		if err == nil {
@@ -201,7 +201,7 @@ func (l *Log) replay(segment uint64, groups map[int]*Group) error {
 		previous, offset = offset, end
 	}
 	if offset > 0 {
-		l.size = offset // where its seal goes
+		l.size = offset // where its footer goes
 	}
 	if segment < l.segment {
 		return nil

@@ -80,7 +80,7 @@ func (r *Remains) readSegment(s *segmentReader, last, pastDamage bool) (err erro
 			if end, err = s.nextFrame(offset); err != nil {
 				return err
 			}
-			if torn := end == s.size && (last || offset > 0 && s.size-offset <= sealBytes); !torn {
+			if torn := end == s.size && (last || offset > 0 && s.size-offset <= footerBytes); !torn {
 				r.note(fmt.Errorf("%s is %w at byte %d", segmentName(s.segment), disk.ErrDamaged, offset))
 			}
 			if !pastDamage {
@@ -91,7 +91,7 @@ func (r *Remains) readSegment(s *segmentReader, last, pastDamage bool) (err erro
 		if err != nil {
 			return err
 		}
-		if isSeal(records) {
+		if isFooter(records) {
 			if last {
 				r.note(missing(s.segment + 1))
 			}

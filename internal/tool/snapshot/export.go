@@ -225,7 +225,7 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 	}
 	piece.First, piece.Terms = pages[0].AsOf, formatTerms(termsOf(pages))
 	var err error
-	if piece.sealedLayout, err = e.sealedLayout(ctx, s.table, pages); err != nil {
+	if piece.taggedLayout, err = e.taggedLayout(ctx, s.table, pages); err != nil {
 		return piece, err
 	}
 	return piece, disk.Replace(e.Folder, name, func(w io.Writer) error {
@@ -264,8 +264,8 @@ func (e Export) writePiece(w io.Writer, table client.Table, piece Piece, pages [
 	if versions := formatPages(piece.From, pages); versions != "" {
 		header.Metadata[pagesKey] = versions
 	}
-	if piece.sealedLayout != "" {
-		header.Metadata[layoutKey+table.Name+".0"] = piece.sealedLayout
+	if piece.taggedLayout != "" {
+		header.Metadata[layoutKey+table.Name+".0"] = piece.taggedLayout
 	}
 	var data, values [][]byte
 	add := func(name, kind string, shape []int64, parts ...[]byte) {

@@ -73,7 +73,7 @@ type Outcome struct {
 	DoubtfulDeletes int
 	// Retired says that a salvage's rows were only counted, since the table takes no publishes.
 	Retired bool
-	// Unchecked says that the origin awaits an override, so that a salvaged module's layout and seal could not be fitted to its weights.
+	// Unchecked says that the origin awaits an override, so that a salvaged module's layout and tag could not be fitted to its weights.
 	Unchecked bool
 }
 
@@ -167,7 +167,7 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	table := rows.table
 	if m.describes(table, rows.layer) {
-		return nil // listLayouts has merged the list, and weights are sealed anew
+		return nil // listLayouts has merged the list, and weights are tagged anew
 	}
 	live, err := callWithTimeout(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
 		return m.Origin.Read(ctx, table.Name, ids)
@@ -200,7 +200,7 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 		if err := m.describe(ctx, table, value); err != nil {
 			return err
 		}
-		if err := m.seal(ctx, rows.block, value); err != nil {
+		if err := m.tag(ctx, rows.block, value); err != nil {
 			return err
 		}
 	}

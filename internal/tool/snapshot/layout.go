@@ -232,7 +232,7 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 		if table.Retired || m.DryRun || !files.hasModule(table) {
 			continue
 		}
-		saved, err := files.salvagedSeals(table)
+		saved, err := files.salvagedTags(table)
 		if err != nil {
 			return err
 		}
@@ -262,7 +262,7 @@ func (m *importer) describeSalvaged(ctx context.Context, files *contents) error 
 
 // hasModule reports whether a salvage shows that a table has held a module. One that is partial may have only some of these rows.
 func (c *contents) hasModule(table client.Table) bool {
-	return table.Dimension == 0 && slices.ContainsFunc([]uint64{layoutID, historyID, sealsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
+	return table.Dimension == 0 && slices.ContainsFunc([]uint64{layoutID, historyID, tagsID(table, len(c.salvage.Partitions))}, func(id uint64) bool {
 		return c.layer(table, id) != nil
 	})
 }
@@ -279,8 +279,8 @@ func (c *contents) layer(table client.Table, id uint64) *block {
 	return nil
 }
 
-// missingDescription returns the writes that give the origin's layer 0 its layout, and its seal if that is among saved.
-func (m *importer) missingDescription(ctx context.Context, table client.Table, saved []seal) ([]client.Batch, error) {
+// missingDescription returns the writes that give the origin's layer 0 its layout, and its tag if that is among saved.
+func (m *importer) missingDescription(ctx context.Context, table client.Table, saved []tag) ([]client.Batch, error) {
 	value, err := readLayer(ctx, m.Origin, table, 0)
 	if err != nil || value == nil {
 		return nil, err
@@ -291,15 +291,15 @@ func (m *importer) missingDescription(ctx context.Context, table client.Table, s
 	}
 	writes := append(live.toHold(table, live.all()), live.toDescribe(table, value)...)
 	for _, l := range live.all() {
-		if ours := sealOf(l, value); slices.Contains(saved, ours) {
-			sealing, err := m.toSeal(ctx, table, ours)
-			return append(writes, sealing...), err
+		if ours := tagOf(l, value); slices.Contains(saved, ours) {
+			tagging, err := m.toTag(ctx, table, ours)
+			return append(writes, tagging...), err
 		}
 	}
 	return writes, nil
 }
 
-// layouts returns that of a module or of sealed weights that were exported, or those of a list that was.
+// layouts returns that of a module or of tagged weights that were exported, or those of a list that was.
 func (b *block) layouts() ([]moduleLayout, error) {
 	if b.givenLayout != nil {
 		return b.givenLayout, nil

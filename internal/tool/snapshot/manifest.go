@@ -26,7 +26,7 @@ const (
 	headerChecksumKey = "freshet.header.xxh3"
 	// roundedKey is present if the table's precision was not exact.
 	roundedKey = "freshet.rounded"
-	// layoutKey, and a tensor's name, gives the layout under which a layer 0 was sealed.
+	// layoutKey, and a tensor's name, gives the layout under which a layer 0 was tagged.
 	layoutKey = "freshet.layout."
 	// pagesKey gives each page's first key and version, as FROM:VERSION with spaces between, if the versions differ. Earlier versions of Freshet left it out.
 	pagesKey = "freshet.pages"
@@ -64,8 +64,8 @@ type Piece struct {
 
 	// partition is worked out when a manifest is read.
 	partition int
-	// sealedLayout is known only while the piece is written. See layoutKey.
-	sealedLayout string
+	// taggedLayout is known only while the piece is written. See layoutKey.
+	taggedLayout string
 }
 
 func (m *Manifest) listsAsEmpty(table string) bool {

@@ -322,7 +322,7 @@ class Sender:
                 self._towers_due = now + self._options.dense_every
 
         for tower, snapshot in towers:
-            layer = HostCopy(LAYER, snapshot.read())  # The first always goes out: the origin's may lack a seal.
+            layer = HostCopy(LAYER, snapshot.read())  # The first always goes out: the origin's may lack a tag.
             for batch in self._batches(tower.changes, [layer], 1, as_attached=False, flushing=flushing):
                 self._send_tower(tower, batch)
         batches: list[Batch] = []

@@ -11,7 +11,7 @@ from torch import nn
 import freshet.torch
 from freshet import FreshetError, Publisher
 from freshet.local import Cluster
-from freshet.torch.layout import HISTORY_ID, LAYOUT_ID, Layout, seals_id, seals_in, whole_list
+from freshet.torch.layout import HISTORY_ID, LAYOUT_ID, Layout, tags_id, tags_in, whole_list
 
 FORMATS = ["fp32", "fp16", "bf16", "int8"]
 
@@ -152,7 +152,7 @@ def test_a_mirror_lists_its_layout_again_if_the_origin_has_lost_it(publisher):
 def test_a_new_layout_vouches_for_no_other_weights_that_the_table_has(
     publisher, reader, eventually, import_module, monkeypatch, way
 ):
-    """Its list and its seal may reach a host long before its weights do. The host's answer for row 0 is kept."""
+    """Its list and its tag may reach a host long before its weights do. The host's answer for row 0 is kept."""
     table, earlier, other, lookup = f"undescribed_{way}", matrix(4, 8), matrix(8, 4), reader.lookup
     publisher.publish(table, [0], earlier.weight.detach().ravel())  # as a173961 did
     eventually(lambda: lookup(table, [0]).found[0])
@@ -221,19 +221,19 @@ def test_a_new_layout_vouches_for_no_older_weights_that_a_host_has(publisher, re
     expect_not_to_load(reader, "lagging", matrix(4, 8), older)
 
 
-def id_of_seals(publisher, table):
-    return seals_id(publisher.table(table), publisher._partitions)
+def id_of_tags(publisher, table):
+    return tags_id(publisher.table(table), publisher._partitions)
 
 
-def is_sealed(publisher, table, module):
-    """Whether the origin has a seal of its weights for that module."""
+def is_tagged(publisher, table, module):
+    """Whether the origin has a tag of its weights for that module."""
     known = publisher.table(table)
-    weights, seals = (publisher._read(known, id, lambda: True) for id in (0, id_of_seals(publisher, table)))
-    return Layout(module).seal(weights.view(np.uint8)) in seals_in(seals)
+    weights, tags = (publisher._read(known, id, lambda: True) for id in (0, id_of_tags(publisher, table)))
+    return Layout(module).tag(weights.view(np.uint8)) in tags_in(tags)
 
 
 @pytest.mark.parametrize("format", FORMATS)
-def test_weights_are_sealed_in_each_format(publisher, reader, eventually, import_module, format):
+def test_weights_are_tagged_in_each_format(publisher, reader, eventually, import_module, format):
     ranker = matrix(5, 7)
 
     def is_loaded(trained):
@@ -252,7 +252,7 @@ def test_weights_are_sealed_in_each_format(publisher, reader, eventually, import
     eventually(lambda: is_loaded(imported))
 
 
-def test_a_rollback_seals_its_weights_again(publisher, run, tmp_path):
+def test_a_rollback_tags_its_weights_again(publisher, run, tmp_path):
     tower = matrix(4, 8)
     with freshet.torch.attach(publisher, [], {"sealed": tower}) as attached:
         attached.flush()
@@ -260,32 +260,30 @@ def test_a_rollback_seals_its_weights_again(publisher, run, tmp_path):
         for _ in range(20):
             tower.weight.data += 1
             attached.flush()
-    assert (
-        len(seals_in(publisher._read(publisher.table("sealed"), id_of_seals(publisher, "sealed"), lambda: True))) == 16
-    )
+    assert len(tags_in(publisher._read(publisher.table("sealed"), id_of_tags(publisher, "sealed"), lambda: True))) == 16
     assert not run("import", tmp_path / "saved")
-    assert is_sealed(publisher, "sealed", tower)
+    assert is_tagged(publisher, "sealed", tower)
     assert not run("import", tmp_path / "saved", "--table=copy", "--rename=sealed.0=copy.0")
-    assert is_sealed(publisher, "copy", tower)
+    assert is_tagged(publisher, "copy", tower)
     assert is_listed(publisher, "copy", tower)
 
 
-def test_a_rollback_seals_no_weights_that_had_no_seal(publisher, run, tmp_path):
+def test_a_rollback_tags_no_weights_that_had_no_tag(publisher, run, tmp_path):
     tower = matrix(4, 8)
     mirror(publisher, "laundered", tower)
     publisher.publish("laundered", [0], matrix(8, 4).weight.detach().ravel())
     assert not run("export", "--table=laundered", tmp_path / "saved")
     mirror(publisher, "laundered", tower)
     assert not run("import", tmp_path / "saved", "--layout=laundered=none")
-    assert not is_sealed(publisher, "laundered", tower)
+    assert not is_tagged(publisher, "laundered", tower)
 
 
 @pytest.mark.parametrize("what", ["weights", "seal"])
-def test_load_dense_takes_weights_that_are_ahead_of_their_seal_or_behind_it(
+def test_load_dense_takes_weights_that_are_ahead_of_their_tag_or_behind_it(
     publisher, reader, eventually, monkeypatch, what
 ):
     towers, ranker, lookup = [matrix(4, 8), matrix(4, 8)], matrix(4, 8), reader.lookup
-    late = id_of_seals(publisher, "late") if what == "seal" else 0
+    late = id_of_tags(publisher, "late") if what == "seal" else 0
 
     def serve(tower):
         mirror(publisher, "late", tower)
@@ -301,16 +299,16 @@ def test_load_dense_takes_weights_that_are_ahead_of_their_seal_or_behind_it(
     assert ranker.weight.equal(towers[bool(late)].weight)
 
 
-def test_no_other_tower_is_published_between_a_seal_and_its_weights(publisher, monkeypatch):
+def test_no_other_tower_is_published_between_a_tag_and_its_weights(publisher, monkeypatch):
     sent, submit = [], publisher.submit_batch
     monkeypatch.setattr(publisher, "submit_batch", lambda batch: sent.append(batch) or submit(batch))
     freshet.torch.attach(publisher, [], {"first": matrix(4, 8), "second": matrix(4, 8)}, every=3600).close()
     assert [(batch.table.name, int(batch.ids[0])) for batch in sent] == [
-        (table, id) for table in ("first", "second") for id in (id_of_seals(publisher, table), 0)
+        (table, id) for table in ("first", "second") for id in (id_of_tags(publisher, table), 0)
     ]
 
 
-def test_a_small_tower_keeps_as_many_seals_as_the_large_one_that_it_waits_behind():
+def test_a_small_tower_keeps_as_many_tags_as_the_large_one_that_it_waits_behind():
     towers = {"small": matrix(4, 8), "large": matrix(64, 64)}
     tables = [{"name": name, "format": "fp32", "dense": True} for name in towers]
     with (
@@ -321,8 +319,8 @@ def test_a_small_tower_keeps_as_many_seals_as_the_large_one_that_it_waits_behind
         for _ in range(20):
             towers["small"].weight.data += 1
             attached.flush()
-        row = publisher._read(publisher.table("small"), id_of_seals(publisher, "small"), lambda: True)
-        assert len(seals_in(row)) >= 20
+        row = publisher._read(publisher.table("small"), id_of_tags(publisher, "small"), lambda: True)
+        assert len(tags_in(row)) >= 20
 
 
 def test_a_rollback_to_a_tower_that_rankers_would_refuse_publishes_nothing(publisher, run, tmp_path):

@@ -11,7 +11,7 @@ from torch import nn
 import freshet.torch
 from freshet import FencedError, Grid, Publisher, Reader
 from freshet.local import Cluster
-from freshet.torch.layout import HISTORY_ID, LAYOUT_ID, Layout, seals_id, seals_in
+from freshet.torch.layout import HISTORY_ID, LAYOUT_ID, Layout, tags_id, tags_in
 from freshet.v1.lookup_pb2 import LookupRequest
 
 
@@ -33,15 +33,15 @@ class NoCheckError(Exception):
     pass
 
 
-class NoSealError(Exception):
+class NoTagError(Exception):
     pass
 
 
-def expect_a_seal(publisher, name, module):
+def expect_a_tag(publisher, name, module):
     table = publisher.table(name)
-    weights, seals = (publisher._read(table, id, lambda: True) for id in (0, seals_id(table, publisher._partitions)))
-    if Layout(module).seal(weights.view(np.uint8)) not in seals_in(seals):
-        raise NoSealError
+    weights, tags = (publisher._read(table, id, lambda: True) for id in (0, tags_id(table, publisher._partitions)))
+    if Layout(module).tag(weights.view(np.uint8)) not in tags_in(tags):
+        raise NoTagError
 
 
 def test_an_earlier_freshets_ranker_refuses_another_shape_after_a_resize(publisher):
@@ -136,14 +136,14 @@ def test_a_ranker_loads_the_old_weights_until_those_of_a_new_size_come(publisher
     assert ranker.weight.equal(old.weight)
 
 
-def test_a_mirror_seals_the_tower_that_the_cluster_already_has(publisher):
+def test_a_mirror_tags_the_tower_that_the_cluster_already_has(publisher):
     tower = nn.Linear(8, 4, bias=False)
     publisher.publish("frozen", [0], tower.weight.detach().ravel())  # as an earlier Freshet's mirror
     freshet.torch.attach(publisher, [], {"frozen": tower}, initial=False).close()
-    expect_a_seal(publisher, "frozen", tower)
+    expect_a_tag(publisher, "frozen", tower)
 
 
-def test_a_mirror_seals_a_tower_that_was_rounded_to_an_earlier_grid(publisher, reader, eventually):
+def test_a_mirror_tags_a_tower_that_was_rounded_to_an_earlier_grid(publisher, reader, eventually):
     tower, ranker, table = matrix(4, 8), matrix(4, 8), publisher.table("rounded")
     rounded = freshet.decode(table.format, Grid(2**-10).encode(table.format, [0], tower.weight.detach().view(1, -1)))
     publisher.publish("rounded", [0], rounded[0])
@@ -157,11 +157,11 @@ def test_a_mirror_replaces_other_weights_that_the_cluster_has(publisher):
     publisher.publish("foreign", [0], matrix(8, 4).weight.detach().ravel())
     freshet.torch.attach(publisher, [], {"foreign": tower}, initial=False).close()
     assert np.array_equal(read(publisher, "foreign", 0), tower.weight.detach().ravel())
-    expect_a_seal(publisher, "foreign", tower)
-    assert len(seals_in(read(publisher, "foreign", seals_id(table, publisher._partitions)))) == 1
+    expect_a_tag(publisher, "foreign", tower)
+    assert len(tags_in(read(publisher, "foreign", tags_id(table, publisher._partitions)))) == 1
 
 
-def test_a_rollback_to_an_earlier_freshets_export_seals_its_tower(cluster, publisher, tmp_path):
+def test_a_rollback_to_an_earlier_freshets_export_tags_its_tower(cluster, publisher, tmp_path):
     tower = matrix(4, 8)
     publisher.submit_batch(Layout(tower).row(publisher.table("exported"))).wait()  # as an earlier Freshet's mirror
     publisher.publish("exported", [0], tower.weight.detach().ravel())
@@ -170,10 +170,10 @@ def test_a_rollback_to_an_earlier_freshets_export_seals_its_tower(cluster, publi
     save_model(nn.ModuleDict({"exported": matrix(4, 8)}), tmp_path / "like.safetensors")
     run(cluster, "import", tmp_path / "saved", f"--layout=exported={tmp_path / 'like.safetensors'}")
     assert np.array_equal(read(publisher, "exported", 0), tower.weight.detach().ravel())
-    expect_a_seal(publisher, "exported", tower)
+    expect_a_tag(publisher, "exported", tower)
 
 
-def test_a_salvaged_tower_is_sealed_in_a_cluster_with_other_partitions(
+def test_a_salvaged_tower_is_tagged_in_a_cluster_with_other_partitions(
     cluster, publisher, reader, eventually, tmp_path
 ):
     tower = nn.Linear(8, 4, bias=False)
@@ -189,7 +189,7 @@ def test_a_salvaged_tower_is_sealed_in_a_cluster_with_other_partitions(
             ["freshet", "import", tmp_path / "saved", "--doubtful=take", "--config", other.config], check=True
         )
         with Publisher(other.origin_addresses, "trainer") as theirs:
-            expect_a_seal(theirs, "salvaged", tower)
+            expect_a_tag(theirs, "salvaged", tower)
 
 
 def salvage(cluster, folder):

@@ -11,7 +11,7 @@ from safetensors.torch import load_model, save_model
 import freshet.torch
 from freshet import FreshetError
 from freshet.local import Cluster
-from freshet.torch.layout import LAYOUT_ID, seals_id
+from freshet.torch.layout import LAYOUT_ID, tags_id
 
 FOLDER = Path(__file__).with_name("old_towers")
 WRITER = runpy.run_path(str(FOLDER / "write.py"))
@@ -43,7 +43,7 @@ def roll_back(cluster, version):
 @pytest.fixture(autouse=True)
 def upgraded(publisher, reader, eventually, roll_back):
     """Leaves the cluster with the old version's rows, bit for bit, and no others."""
-    ids = {name: [0, LAYOUT_ID, seals_id(publisher.table(name), publisher._partitions)] for name in WRITER["FORMATS"]}
+    ids = {name: [0, LAYOUT_ID, tags_id(publisher.table(name), publisher._partitions)] for name in WRITER["FORMATS"]}
     deleted = {name: publisher.delete(name, ids[name]) for name in ids}
     assert not roll_back()
     for name, (weights, *descriptions) in ids.items():

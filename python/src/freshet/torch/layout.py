@@ -31,9 +31,9 @@ LAYOUT_ID = 2**63 - 1
 #: the row LAYOUT_ID. Together the two are the table's list, which only grows, and has one layout for each length.
 #: Deleting the row LAYOUT_ID empties it. `freshet import` keeps the same rows, in internal/tool/snapshot/layout.go.
 HISTORY_ID = 2**63 - 2**32
-#: How many seals are kept. A host's weights lag further the larger they and the other towers of their partition are,
+#: How many tags are kept. A host's weights lag further the larger they and the other towers of their partition are,
 #: so between these it is 1 for 64 weights of them all.
-_FEWEST_SEALS, _MOST_SEALS = 16, 1024
+_FEWEST_TAGS, _MOST_TAGS = 16, 1024
 #: The only writer of lists. Each change opens it before it reads the list, which fences any other change that began
 #: with an older list.
 _WRITER = "freshet-layouts"
@@ -147,11 +147,11 @@ class Layout:
                 return np.array_equal(theirs, ours)
         return None
 
-    def seal(self, values: NDArray[np.uint8]) -> bytes:
+    def tag(self, values: NDArray[np.uint8]) -> bytes:
         """Says that these bytes of row 0 have this layout."""
-        seal = xxhash.xxh3_64(np.packbits(self._bits()).tobytes())
-        seal.update(np.ascontiguousarray(values).data)
-        return seal.digest()
+        tag = xxhash.xxh3_64(np.packbits(self._bits()).tobytes())
+        tag.update(np.ascontiguousarray(values).data)
+        return tag.digest()
 
     def _bits(self) -> NDArray[np.uint8]:
         return np.unpackbits(np.array([self.size, self.digest], ">u8").view(np.uint8))
@@ -173,12 +173,12 @@ def _listing(table: Table, id: int, bits: NDArray[np.uint8] | NDArray[np.float32
 
 
 @functools.cache
-def seals_id(table: Table, partitions: int) -> int:
-    """The id of the row with the seals of row 0's latest weights, oldest first.
+def tags_id(table: Table, partitions: int) -> int:
+    """The id of the row with the tags of row 0's latest weights, oldest first.
 
-    Anyone may write row 0, and only a seal says that its writer had a certain layout. It is a hash of that and of the
+    Anyone may write row 0, and only a tag says that its writer had a certain layout. It is a hash of that and of the
     weights' bytes, is published before them, and takes 8 weights from 0 to 255, which any format holds. One that is
-    late or lost makes load_dense refuse, and never load wrongly. internal/tool/snapshot/seal.go seals imports.
+    late or lost makes load_dense refuse, and never load wrongly. internal/tool/snapshot/tag.go tags imports.
 
     It is the highest id below LAYOUT_ID in row 0's partition. In another, a full link could keep it far behind row 0.
     """
@@ -190,14 +190,14 @@ def _partition(table: Table, id: int, partitions: int) -> int:
     return int(table.partitions(np.array([id], np.uint64), partitions)[0])
 
 
-def seals_in(row: NDArray[np.float32] | None) -> list[bytes]:
+def tags_in(row: NDArray[np.float32] | None) -> list[bytes]:
     if row is None or len(row) % 8:
         return []
-    return [seal.tobytes() for seal in np.rint(row).clip(0, 255).astype(np.uint8).reshape(-1, 8)]
+    return [tag.tobytes() for tag in np.rint(row).clip(0, 255).astype(np.uint8).reshape(-1, 8)]
 
 
 class LayoutRow:
-    """A mirror's part in the rows LAYOUT_ID and HISTORY_ID, and in that of the seals."""
+    """A mirror's part in the rows LAYOUT_ID and HISTORY_ID, and in that of the tags."""
 
     def __init__(self, table: Table, layout: Layout) -> None:
         self._table, self._layout = table, layout
@@ -205,19 +205,19 @@ class LayoutRow:
     def publish(
         self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
     ) -> None:
-        """Returns once the origin lists the layout, and has the seal of some weights."""
+        """Returns once the origin lists the layout, and has the tag of some weights."""
         self._list(publisher, withdrawn)
-        self._seal(publisher, values, towers, withdrawn)
+        self._tag(publisher, values, towers, withdrawn)
 
-    def _seal(
+    def _tag(
         self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
     ) -> None:
         ours = _partition(self._table, 0, publisher._partitions)
         queued = sum(size for table, size in towers.items() if _partition(table, 0, publisher._partitions) == ours)
-        seal, kept = self._layout.seal(values), min(max(queued // 64, _FEWEST_SEALS), _MOST_SEALS)
-        id = seals_id(self._table, publisher._partitions)
-        seals = [other for other in seals_in(self._read(publisher, withdrawn, id)) if other != seal] + [seal]
-        row = np.frombuffer(b"".join(seals[-kept:]), np.uint8).astype(np.float32)
+        tag, kept = self._layout.tag(values), min(max(queued // 64, _FEWEST_TAGS), _MOST_TAGS)
+        id = tags_id(self._table, publisher._partitions)
+        tags = [other for other in tags_in(self._read(publisher, withdrawn, id)) if other != tag] + [tag]
+        row = np.frombuffer(b"".join(tags[-kept:]), np.uint8).astype(np.float32)
         batch = Batch.writing(self._table, [id], row, None, Grid(), bulk=True)
         publisher.submit_batch(dataclasses.replace(batch, withdrawn=withdrawn)).wait()
 

@@ -1,4 +1,4 @@
-"""Towers that 5d53c00 and a173961 published. They are a row 0 with no layout and no seal, which load_dense refuses."""
+"""Towers that 5d53c00 and a173961 published. They are a row 0 with no layout and no tag, which load_dense refuses."""
 
 import threading
 from typing import Literal
@@ -12,7 +12,7 @@ from freshet.formats import decode, encode
 from freshet.grid import Grid
 from freshet.publisher import Publisher
 from freshet.table import Table
-from freshet.torch.layout import Layout, LayoutRow, seals_id, seals_in
+from freshet.torch.layout import Layout, LayoutRow, tags_id, tags_in
 
 _EMBEDDINGS = (nn.Embedding, nn.EmbeddingBag)
 
@@ -35,18 +35,18 @@ def migrate_dense(
     if not stored:
         raise ValueError(f"table {table!r} has no weights to migrate: mirror or import the module")
     values = np.frombuffer(stored, np.uint8)
-    if layout.seal(values) in seals_in(publisher._read(known, seals_id(known, publisher._partitions), lambda: True)):
+    if layout.tag(values) in tags_in(publisher._read(known, tags_id(known, publisher._partitions), lambda: True)):
         return
     held = decode(known.format, values[np.newaxis])[0]
     weights = _rearrange(held, _old_order(module, layout, written_by, table), layout, table)
     if np.array_equal(weights, held):
-        _seal(publisher, known, layout, values)
+        _tag(publisher, known, layout, values)
         return
-    _seal(publisher, known, layout, encode(known.format, weights[np.newaxis])[0])
+    _tag(publisher, known, layout, encode(known.format, weights[np.newaxis])[0])
     publisher.submit_batch(publisher.round(table, [0], weights, grid=Grid(), bulk=True)).wait()
 
 
-def _seal(publisher: Publisher, table: Table, layout: Layout, values: NDArray[np.uint8]) -> None:
+def _tag(publisher: Publisher, table: Table, layout: Layout, values: NDArray[np.uint8]) -> None:
     LayoutRow(table, layout).publish(publisher, values, {table: layout.size}, threading.Event())
 
 

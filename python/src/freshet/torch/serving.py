@@ -10,12 +10,12 @@ from torch import nn
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
-from freshet.torch.layout import LAYOUT_ID, Layout, seals_id, seals_in
+from freshet.torch.layout import LAYOUT_ID, Layout, tags_id, tags_in
 from freshet.torch.rounding import check_rounding
 
-#: How long load_dense waits for a seal that its weights have overtaken, and how often it looks.
-_SEAL_TIMEOUT, _SEAL_PAUSE = 5.0, 0.02
-_UNSEALED = (
+#: How long load_dense waits for a tag that its weights have overtaken, and how often it looks.
+_TAG_TIMEOUT, _TAG_PAUSE = 5.0, 0.02
+_UNTAGGED = (
     "were published as plain numbers, or by a version of Freshet that recorded no layouts: mirror or import the "
     "module, or call freshet.torch.migrate_dense"
 )
@@ -49,33 +49,33 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
             f"table {table!r} has the weights of a module whose tensors have other names or shapes, or whose integer "
             "buffers have other values: build it as the trainer does"
         )
-    seal = layout.seal(rows.values[0])
+    tag = layout.tag(rows.values[0])
     if matches:
-        _wait_for_seal(reader, table, seal)
-    elif not _has_seal(reader, table, seal):  # While a table changes size, that row may be for the other weights.
+        _wait_for_tag(reader, table, tag)
+    elif not _has_tag(reader, table, tag):  # While a table changes size, that row may be for the other weights.
         raise FreshetError(
             f"the region has no weights of table {table!r} yet whose layout it knows: try again. If this lasts, they "
-            f"{_UNSEALED}"
+            f"{_UNTAGGED}"
         )
     check_rounding(reader.table(table), module, layout.by_name(), weights.numpy())
     _copy_all_or_none(tensors, torch.split(weights, sizes))
     return int(rows.versions[0])
 
 
-def _has_seal(reader: Reader, table: str, seal: bytes) -> bool:
-    id = seals_id(reader.table(table), len(reader._routes.places))
-    return seal in seals_in(reader.lookup(table, [id]).weights()[0])
+def _has_tag(reader: Reader, table: str, tag: bytes) -> bool:
+    id = tags_id(reader.table(table), len(reader._routes.places))
+    return tag in tags_in(reader.lookup(table, [id]).weights()[0])
 
 
-def _wait_for_seal(reader: Reader, table: str, seal: bytes) -> None:
-    deadline = time.monotonic() + min(reader.timeout, _SEAL_TIMEOUT)
-    while not _has_seal(reader, table, seal):
+def _wait_for_tag(reader: Reader, table: str, tag: bytes) -> None:
+    deadline = time.monotonic() + min(reader.timeout, _TAG_TIMEOUT)
+    while not _has_tag(reader, table, tag):
         if time.monotonic() > deadline:
             raise FreshetError(
                 f"the region has weights of table {table!r} whose layout it does not know yet: try again. If this "
-                f"lasts, they {_UNSEALED}"
+                f"lasts, they {_UNTAGGED}"
             )
-        time.sleep(_SEAL_PAUSE)
+        time.sleep(_TAG_PAUSE)
 
 
 @torch.no_grad()

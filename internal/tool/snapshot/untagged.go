@@ -31,7 +31,7 @@ func (m Import) checkTowers(ctx context.Context, files *contents) error {
 		if b.module != nil {
 			err = m.checkRounding(ctx, b)
 		} else {
-			err = m.checkSealable(ctx, files, b)
+			err = m.checkTaggable(ctx, files, b)
 		}
 		if err != nil {
 			return err
@@ -40,8 +40,8 @@ func (m Import) checkTowers(ctx context.Context, files *contents) error {
 	return nil
 }
 
-// checkSealable passes weights that have a layout, those whose seal the origin still has, and those of a table that has held no module.
-func (m Import) checkSealable(ctx context.Context, files *contents, b *block) error {
+// checkTaggable passes weights that have a layout, those whose tag the origin still has, and those of a table that has held no module.
+func (m Import) checkTaggable(ctx context.Context, files *contents, b *block) error {
 	layouts, err := b.layouts()
 	if err != nil || len(layouts) > 0 {
 		return err
@@ -54,12 +54,12 @@ func (m Import) checkSealable(ctx context.Context, files *contents, b *block) er
 	if err != nil {
 		return err
 	}
-	live, err := readLayer(ctx, m.Origin, b.table, sealsID(b.table, m.Origin.Partitions()))
+	live, err := readLayer(ctx, m.Origin, b.table, tagsID(b.table, m.Origin.Partitions()))
 	if err != nil {
 		return err
 	}
 	for _, l := range list.all() {
-		if slices.Contains(decodeSeals(b.table.Format, live), sealOf(l, value)) {
+		if slices.Contains(decodeTags(b.table.Format, live), tagOf(l, value)) {
 			return nil
 		}
 	}

@@ -8,18 +8,18 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
-func TestEveryFlippedBitBreaksASeal(t *testing.T) {
+func TestEveryFlippedBitFailsAnEntrysChecksum(t *testing.T) {
 	entry := []byte{1, 2, 3}
-	sealed := group.Seal(entry)
-	for _, sound := range [][]byte{sealed, entry} {
-		if got, intact := group.Unseal(sound); !intact || !bytes.Equal(got, entry) {
-			t.Errorf("%x unseals to %x, %v", sound, got, intact)
+	checksummed := group.WithChecksum(entry)
+	for _, sound := range [][]byte{checksummed, entry} {
+		if got, intact := group.VerifyChecksum(sound); !intact || !bytes.Equal(got, entry) {
+			t.Errorf("%x has the entry %x, %v", sound, got, intact)
 		}
 	}
-	for bit := range 8 * len(sealed) {
-		damaged := bytes.Clone(sealed)
+	for bit := range 8 * len(checksummed) {
+		damaged := bytes.Clone(checksummed)
 		damaged[bit/8] ^= 1 << (bit % 8)
-		if _, intact := group.Unseal(damaged); intact {
+		if _, intact := group.VerifyChecksum(damaged); intact {
 			t.Errorf("bit %d flips unnoticed", bit)
 		}
 	}

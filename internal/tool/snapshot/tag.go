@@ -1,0 +1,152 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// Anyone may write a dense table's layer 0, so its list of layouts cannot say which weights have one.
+// A tag does: it is a hash of a layout and of the layer's bytes. One row has the latest tags,
+// oldest first, and load_dense loads no weights without one.
+//
+// Invariant: weights are tagged only by a writer that knows their layout, and before they are published.
+//
+// Python's freshet/torch/layout.py keeps the same row, with the same hashes.
+const (
+	// tagWeights is the weights that a tag takes in the row. They are from 0 to 255, which any format holds.
+	tagWeights = 8
+	mostTags   = 1024
+)
+
+// tagsID is the highest id below layoutID in layer 0's partition. In another, a full link could keep the tags far behind the weights.
+func tagsID(table client.Table, partitions int) uint64 {
+	keys, id := idOf(table), uint64(layoutID-1)
+	for partition.Of(keys.Key(id), partitions) != partition.Of(keys.Key(0), partitions) {
+		id--
+	}
+	return id
+}
+
+// describes reports whether a row is one of those that say how layer 0 is laid out.
+func (m *importer) describes(table client.Table, id uint64) bool {
+	return table.Dimension == 0 && (id == layoutID || id == historyID || id == tagsID(table, m.ids.partitions))
+}
+
+type tag [tagWeights]byte
+
+func tagOf(l moduleLayout, value []byte) (s tag) {
+	sum := xxh3.New()
+	_, _ = sum.Write(l[:]) // a hash cannot fail
+	_, _ = sum.Write(value)
+	binary.BigEndian.PutUint64(s[:], sum.Sum64())
+	return s
+}
+
+// decodeTags returns none for a row that holds no tags.
+func decodeTags(format client.Format, value []byte) []tag {
+	if len(value) == 0 {
+		return nil
+	}
+	weights := client.Decode(nil, format, value)
+	if len(weights)%tagWeights != 0 {
+		return nil
+	}
+	tags := make([]tag, len(weights)/tagWeights)
+	for i, weight := range weights {
+		tags[i/tagWeights][i%tagWeights] = byte(math.Round(float64(weight)))
+	}
+	return tags
+}
+
+func encodeTags(format client.Format, tags []tag) []byte {
+	weights := make([]float32, tagWeights*len(tags))
+	for i := range weights {
+		weights[i] = float32(tags[i/tagWeights][i%tagWeights])
+	}
+	return client.Encode(nil, format, weights)
+}
+
+// tag adds that of the bytes which a block's layer 0 is about to have, if the files say what their layout is.
+func (m *importer) tag(ctx context.Context, b *block, value []byte) error {
+	layouts, err := b.layouts()
+	if err != nil || len(layouts) == 0 || m.publisher == nil {
+		return err
+	}
+	writes, err := m.toTag(ctx, b.table, tagOf(layouts[0], value))
+	if err != nil {
+		return err
+	}
+	return publishInOrder(ctx, m.publisher, writes)
+}
+
+// toTag returns the write that adds a tag, unless the origin has it.
+func (m *importer) toTag(ctx context.Context, table client.Table, ours tag) ([]client.Batch, error) {
+	id := tagsID(table, m.ids.partitions)
+	live, err := readLayer(ctx, m.Origin, table, id)
+	tags := decodeTags(table.Format, live)
+	if err != nil || slices.Contains(tags, ours) {
+		return nil, err
+	}
+	tags = append(tags[max(0, len(tags)-mostTags+1):], ours)
+	return []client.Batch{exactLayer(table, id, encodeTags(table.Format, tags))}, nil
+}
+
+// salvagedTags returns those that a salvage has for a table. Their id depends on the partitions of the cluster that it is from.
+func (c *contents) salvagedTags(table client.Table) ([]tag, error) {
+	b := c.layer(table, tagsID(table, len(c.salvage.Partitions)))
+	if b == nil {
+		return nil, nil
+	}
+	rows, err := b.chunks()[0].read()
+	return decodeTags(table.Format, rows.Values), err
+}
+
+// taggedLayout returns the text for layoutKey if some pages have a layer 0 that is tagged, or else nothing.
+// The export's own row of tags will not do, since it may have been read before those weights were tagged, or long after.
+func (e Export) taggedLayout(ctx context.Context, table client.Table, pages []*freshetv1.ListResponse) (string, error) {
+	origin, live := e.Origin.(*client.Origin)
+	at := slices.IndexFunc(pages, func(page *freshetv1.ListResponse) bool { return slices.Equal(page.Ids, []uint64{0}) })
+	if !live || table.Dimension > 0 || at < 0 {
+		return "", nil
+	}
+	tags, err := readLayer(ctx, origin, table, tagsID(table, origin.Partitions()))
+	if err != nil || tags == nil {
+		return "", err
+	}
+	list, err := readLayouts(ctx, origin, table)
+	for _, l := range list.all() {
+		if slices.Contains(decodeTags(table.Format, tags), tagOf(l, pages[at].Values)) {
+			return hex.EncodeToString(l[:]), nil
+		}
+	}
+	return "", err
+}
+
+// exportedLayout returns the layout that an export has noted for a block, if any.
+func (b *block) exportedLayout() []moduleLayout {
+	noted, err := hex.DecodeString(b.source.header.Metadata[layoutKey+b.weights.Name])
+	if err != nil || len(noted) != len(moduleLayout{}) || b.layer != 0 || b.table.Dimension > 0 {
+		return nil
+	}
+	return []moduleLayout{moduleLayout(noted)}
+}
+
+// readLayer returns nil for a layer that the origin does not have.
+func readLayer(ctx context.Context, origin *client.Origin, table client.Table, id uint64) ([]byte, error) {
+	rows, err := callWithTimeout(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
+		return origin.Read(ctx, table.Name, ids)
+	}, []uint64{id})
+	if err != nil {
+		return nil, err
+	}
+	return rows[0].Value, nil
+}
