@@ -89,6 +89,8 @@ func TestNodesThatWereFrozenWithTheirClocksServeNothingPastTheBound(t *testing.T
 		"the same, with a relay stranded":  {frozen: slices.Concat(host, relays), stranded: relays[1]},
 		"the same, and the relays restart": {frozen: slices.Concat(host, relays), restartedAfter: relays},
 		"the same, and one relay restarts": {frozen: slices.Concat(host, relays), restartedAfter: relays[:1]},
+		"the same, and the other stranded": {frozen: slices.Concat(host, relays), restartedAfter: relays[:1], stranded: relays[1]},
+		"the same, with no host frozen":    {frozen: relays, restartedAfter: relays[:1], stranded: relays[1]},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachWithWallClocks(t, func(w *world) {
@@ -166,6 +168,21 @@ func TestSteppedWallClocksCostNoReadiness(t *testing.T) {
 			w.run(time.Second, func() {
 				for _, n := range w.withRole(replica.Relay, replica.Host) {
 					w.expectReady(n)
+				}
+			})
+		}
+	})
+}
+
+// In a cut, the new process gets no marks from its sibling. The hosts must do with those that they have.
+func TestARelayThatRestartsInAShortCutCostsItsHostsNoReadiness(t *testing.T) {
+	eachWithWallClocks(t, func(w *world) {
+		for _, relay := range []string{"east-relay-0", "east-relay-1"} {
+			w.cutOffEast(bound / 3)
+			w.wipe(relay)
+			w.run(2*bound, func() {
+				for _, host := range w.withRole(replica.Host) {
+					w.expectReady(host)
 				}
 			})
 		}

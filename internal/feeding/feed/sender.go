@@ -53,6 +53,8 @@ type Sender struct {
 	awaitsReceipt bool
 	// The session will not forward again before retryAt. backoff is how long it last had to wait.
 	retryAt, backoff time.Duration
+	// holdsMarks is from HoldMarks.
+	holdsMarks bool
 }
 
 // Pace is what the connection can take.
@@ -261,7 +263,18 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 		Drained: s.state == CaughtUp, Restored: s.restored, Unverified: s.feed.partition.Unverified,
 	}
 	s.saidUnverified = progress.Unverified
-	previous := from
+	if !s.holdsMarks {
+		s.addMarks(progress, pingArrived)
+	}
+	progress.Checksum = sumOfProgress(progress)
+	return progress
+}
+
+// HoldMarks says whether Progress is to leave the marks out. Those that it leaves out are sent once the hold ends.
+func (s *Sender) HoldMarks(hold bool) { s.holdsMarks = hold }
+
+func (s *Sender) addMarks(progress *wire.Progress, pingArrived time.Duration) {
+	previous := row.Version(progress.From)
 	for _, mark := range s.feed.partition.Timeline.After(s.marksSent) {
 		progress.MarkVersions = append(progress.MarkVersions, int64(mark.Version-previous))
 		progress.MarkAgesMs = append(progress.MarkAgesMs, frontier.Age(mark, pingArrived))
@@ -270,8 +283,6 @@ func (s *Sender) Progress(pingArrived time.Duration, restored bool) *wire.Progre
 			break // later marks would prove no more to this ping
 		}
 	}
-	progress.Checksum = sumOfProgress(progress)
-	return progress
 }
 
 // RepeatMarks has the next Progress carry every mark above the receiver's frontier again.

@@ -11,6 +11,7 @@
 // the node adds the jump to the age of its proofs, until it has a mark that the origin made after the jump was seen (jump.go).
 // That mark has come past a comparison of boot clocks at every hop, so any lost time has been counted by then.
 // A relay that has just restarted has had nothing to compare with, so its marks do not count yet; see Detector.Marked.
+// It could never find out that a sibling's old marks look too young, so the sibling holds them back until it has had a new one.
 // Marks come about twice a second anyway, so a suspicion causes no traffic. The jump of a caller's or a
 // receiver's clock counts only in the answers to that caller or receiver.
 //
@@ -50,12 +51,12 @@ type Options struct {
 	Target time.Duration
 	// Wall reads the node's wall clock, as the time since 1970.
 	Wall func() time.Duration
-	// AgeProofs makes all of the node's proofs older. It must not call Tick, Epoch or ObserveSender.
+	// AgeProofs makes all of the node's proofs older. It must not call Tick, Epoch, MetAt or ObserveSender.
 	AgeProofs func(by time.Duration)
 }
 
 // Detector watches one node's clock. It is safe for concurrent use.
-// Tick, Epoch and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
+// Tick, Epoch, MetAt and ObserveSender may wait for AgeProofs. The other methods may be called under a copy's lock.
 type Detector struct {
 	options   Options
 	tolerance time.Duration
@@ -146,7 +147,8 @@ func (d *Detector) SetOldestProof(asOf time.Duration) { d.oldestProof.store(asOf
 //
 // Say that a host is frozen together with its relay, and the relay then restarts. The new process cannot know of the
 // lost time, so nobody ages the host's old marks. Its own marks therefore settle a jump only once the old ones are out of use.
-func (d *Detector) Marked(asOf, metAfter time.Duration) {
+// Nor may they settle it by way of a sibling that was frozen too. So a mark settles nothing after senderCheckedAt, its sender's CheckedAt.
+func (d *Detector) Marked(asOf, senderCheckedAt, metAfter time.Duration) {
 	// Two partitions may race here. The earlier time may then win, until the next mark.
 	if asOf > d.newestMark.load() {
 		d.newestMark.store(asOf)
@@ -154,10 +156,14 @@ func (d *Detector) Marked(asOf, metAfter time.Duration) {
 	if metAfter != frontier.Never && d.oldestProof.load() <= metAfter {
 		return
 	}
-	if d.senderJump.load() == 0 && asOf > d.markedAt.load() {
-		d.markedAt.store(asOf)
+	checkedAt := min(asOf, senderCheckedAt)
+	if d.senderJump.load() == 0 && checkedAt > d.markedAt.load() {
+		d.markedAt.store(checkedAt)
 	}
 }
+
+// CheckedAt returns a time such that the node has counted any freeze before it, or frontier.Never.
+func (d *Detector) CheckedAt() time.Duration { return d.markedAt.load() }
 
 // Settled reports whether the node has a mark from after it saw a jump. Any lost time has been counted by then.
 func (d *Detector) Settled(jump Jump) bool { return d.markedAt.load() > jump.SeenAt }

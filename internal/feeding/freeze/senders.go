@@ -35,8 +35,8 @@ type sender struct {
 	upstream    bool
 	heardAt     time.Duration
 	wall        Clock
-	// metAfter is for ObserveSender to return.
-	metAfter time.Duration
+	// metAfter is for ObserveSender to return, and metAt for MetAt.
+	metAfter, metAt time.Duration
 	// jump is what its wall clock showed when it was met. Detector.senderJump is the largest of these.
 	// Without that jump, its wall clock would be ahead of its boot clock by leadWithoutJump.
 	jump, leadWithoutJump time.Duration
@@ -69,7 +69,7 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 		if len(d.senders) >= manySenders {
 			maps.DeleteFunc(d.senders, func(_ string, other *sender) bool { return d.longAgo(now, other.heardAt) })
 		}
-		s = &sender{metAfter: d.newestMark.load()}
+		s = &sender{metAfter: d.newestMark.load(), metAt: now}
 		d.senders[reading.Name] = s
 	}
 	jump := d.observeBetween(&s.wall, reading.After, reading.Before, reading.Wall)
@@ -77,6 +77,7 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 	if s.incarnation != reading.Incarnation {
 		s.incarnation = reading.Incarnation
 		s.metAfter = d.newestMark.load()
+		s.metAt = now
 		s.measured = false
 		s.leadWithoutJump = reading.Wall - reading.Boot - s.jump // it may have another boot clock
 	}
@@ -95,6 +96,17 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 		return frontier.Never
 	}
 	return s.metAfter
+}
+
+// MetAt returns when the node first read the clocks of a sender's present process, or now if it never has.
+func (d *Detector) MetAt(name string, now time.Duration) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s := d.senders[name]
+	if s == nil {
+		return now
+	}
+	return s.metAt
 }
 
 // sameBootClock reports whether an origin node's new process has a boot clock that reads what the last one's would.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
@@ -27,6 +28,8 @@ type peerClocks struct {
 	receiver freeze.Clock
 	// metAfter is the time.Duration that freeze.Detector.ObserveSender last returned.
 	metAfter atomic.Int64
+	// metAt is from freeze.Detector.MetAt. It is nil before the first reading.
+	metAt atomic.Pointer[time.Duration]
 }
 
 // Freezes returns the node's detector.
@@ -67,8 +70,12 @@ func (n *Node) noteOldestProof(now time.Duration) {
 }
 
 // noteMark tells the detector that the peer has brought a copy's marks up to some time.
-func (p *Peer) noteMark(asOf time.Duration) {
-	p.node.freezes.Marked(asOf, time.Duration(p.clocks.metAfter.Load()))
+func (p *Peer) noteMark(asOf time.Duration, progress *wire.Progress, pingSent time.Duration) {
+	checkedAt := asOf
+	if progress.ClockCheckedAgeMs != 0 {
+		checkedAt = frontier.Anchor(progress.ClockCheckedAgeMs, pingSent)
+	}
+	p.node.freezes.Marked(asOf, checkedAt, time.Duration(p.clocks.metAfter.Load()))
 }
 
 func (p *Peer) tier() freeze.Tier {
@@ -112,6 +119,9 @@ func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Du
 			After: pingSent, Before: now,
 		})
 		p.clocks.metAfter.Store(int64(metAfter))
+		if p.clocks.metAt.Load() == nil {
+			p.clocks.metAt.Store(new(p.node.freezes.MetAt(p.Remote.Name, now)))
+		}
 	}
 	if p.predatesFreeze() {
 		return ErrFrozen
@@ -129,6 +139,27 @@ func (p *Peer) sendsMarks() bool {
 
 // predatesFreeze reports whether the node has corrected its proofs since the connection opened.
 func (p *Peer) predatesFreeze() bool { return p.node.freezes.Ended(p.clocks.epoch) }
+
+// holdsMarks reports whether the peer is a sibling that must wait for its marks.
+//
+// Say that two relays are frozen together, and one restarts with its wall clock still behind. It shows the other no jump, and has
+// no earlier reading of the origin's clock. It would keep marks that look too young, and pass them on to its hosts.
+// So a relay sends a sibling's process no marks until its own clock has been checked since they met.
+func (p *Peer) holdsMarks() bool {
+	if p.node.options.Wall == nil || p.tier() != freeze.OwnRegion || !p.sendsMarks() {
+		return false
+	}
+	metAt := p.clocks.metAt.Load()
+	return metAt == nil || p.node.freezes.CheckedAt() <= *metAt
+}
+
+// clockCheckedAge returns the ClockCheckedAgeMs of a Progress for the peer. Only its own region can have been frozen with a relay.
+func (p *Peer) clockCheckedAge(turn mux.Turn) uint64 {
+	if p.node.options.Wall == nil || p.node.hooks.MakesMarks || !p.Local() {
+		return 0
+	}
+	return max(1, frontier.Age(frontier.Mark{AsOf: p.node.freezes.CheckedAt()}, turn.PingArrived))
+}
 
 // clockJump returns what to add to the ages of the marks that the session sends now. If the receiver's clock
 // has jumped, this node may have been frozen, and its marks would be older than they look.

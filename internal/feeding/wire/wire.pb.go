@@ -2979,9 +2979,11 @@ type Progress struct {
 	// Of the fields above, or zero for none.
 	Checksum uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Claims that the sender does not cover; see replica/doubts.go. They replace the last ones.
-	Doubts        []*Claim `protobuf:"bytes,160,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Doubts []*Claim `protobuf:"bytes,160,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// From a relay, inside its region: how long ago it last knew that it had counted any freeze; see package freeze. Zero is not set.
+	ClockCheckedAgeMs uint64 `protobuf:"varint,170,opt,name=clock_checked_age_ms,json=clockCheckedAgeMs,proto3" json:"clock_checked_age_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -3082,6 +3084,13 @@ func (x *Progress) GetDoubts() []*Claim {
 		return x.Doubts
 	}
 	return nil
+}
+
+func (x *Progress) GetClockCheckedAgeMs() uint64 {
+	if x != nil {
+		return x.ClockCheckedAgeMs
+	}
+	return 0
 }
 
 // Audited follows the last repair of an audit.
@@ -3896,7 +3905,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
 	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xc3\x02\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xf5\x02\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -3910,7 +3919,8 @@ const file_wire_proto_rawDesc = "" +
 	"unverified\x18A \x01(\bR\n" +
 	"unverified\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\x12,\n" +
-	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubtsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
+	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubts\x120\n" +
+	"\x14clock_checked_age_ms\x18\xaa\x01 \x01(\x04R\x11clockCheckedAgeMsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
 	"\aAudited\"\b\n" +
 	"\x06Verify\"O\n" +
 	"\bVerified\x12\x1a\n" +
