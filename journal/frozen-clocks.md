@@ -42,7 +42,7 @@ Only the last was built.
 
 ## What is left
 
-[A later try at breaking this](tries-against-restarts-clocks-and-budgets.md) found a wrong answer and three false alarms, and lists what their fixes leave.
+[A later try at breaking this](tries-against-restarts-clocks-and-budgets.md) found two wrong answers and three false alarms, and lists what their fixes leave.
 
 - If every clock that a node can see has stopped with it, an hour looks like a second. A new caller whose clock is slow by as much as the freeze shows nothing either.
 - An origin node's boot clock is the reference. If that is frozen, the marks that it made earlier look young to a region that still needs them. To correct it by the relays' clocks would let one region age another's proofs.
@@ -51,4 +51,4 @@ Only the last was built.
 ## Tests that were replaced
 
 `TestAHostThatWasFrozenWithItsClockServesNothingPastTheBound` asked with no clock but the host's, which nothing can pass. Its lookup now has a new caller's clock.
-`TestNodesThatWereFrozenWithTheirClocksServeNothingPastTheBound` freezes hosts and relays in seven ways. The simulation's check of leases leaves out a thawed relay until that has found out.
+`TestNodesThatWereFrozenWithTheirClocksServeNothingPastTheBound` freezes hosts and relays in eleven ways. The simulation's check of leases leaves out a thawed relay until that has found out.

@@ -40,10 +40,28 @@ We did not use the kernel's boot id: it needs a field on the wire, and two time 
 
 With all four fixes, `tangle` passed at 12 MB on cores that were 95% busy: no bystander missed a probe, and no node logged a freeze. We did not run `origin-faults`, `clock-step` or the audit's `clocks` again.
 
+### Stale rows, after three faults at once
+
+Both relays are frozen. One restarts with its wall clock still behind, and the other can reach no other site. That one never finds out, and the new one passed its marks on, even to a host that was not frozen.
+In the simulation a host served a row that was over twice the bound old. The cases "the same, and the other stranded" and "the same, with no host frozen" show it.
+
+| option | verdict |
+|---|---|
+| Relays pass the origin's clocks on | It needs a range for each sender, and a rule for each order of meeting. A false correction would spread. Not built. |
+| A new relay believes the origin's wall clock against its sibling's | Two slow clocks and a restart would age the hosts' proofs. Not built. |
+| A new relay takes no mark from before its start | On a full link its hosts could wait a target for proofs. Not built. |
+| **A relay sends a sibling's process no marks until it has had one that settles a jump, from after they met** | Chosen: `Peer.holdsMarks`. Without it both cases fail within their 3 seeds. |
+| **A relay's marks settle a jump only as far as its own have** | Chosen too: `Progress.clock_checked_age_ms`. The stranded relay passed on the new one's true marks, and a frozen host let those settle its jump. |
+
+With both, both cases hold on 24 seeds. Without the second, they pass their usual 3 seeds, and the first case fails with `-seeds 192`. So that rule has a unit test of its own.
+
+The field adds 3 or 4 bytes to a Progress inside a region, and none between regions. A restarted relay gets its sibling's marks one origin mark later, and in a cut not until that ends. Rows are not held back.
+Its hosts keep the marks that they have: `TestARelayThatRestartsInAShortCutCostsItsHostsNoReadiness`. A relay that hears only a restarted sibling settles no jump for its hosts until its frontier has passed that restart.
+We ran no real cluster with these rules.
+
 ### Left
 
-- **Stale rows, after three faults at once.** Both relays are frozen. One restarts with its wall clock still behind, and the other can reach no other site. That one never finds out, and the new one passes its marks on, even to a host that was not frozen.
-  To see it, add `stranded: relays[1]` to the case "the same, and one relay restarts". Without that, the case held on 25 seeds. The first option above should close it.
+- Only read: those two rules hold inside a region. They do not cover the relays of two regions that are frozen together, where one feeds the other.
 - If a machine reboots with a wall clock that is ahead, or a relay restarts with one, and no other sender is up for 10 s, the jump is still believed. Nothing then tells it from a freeze.
 - Only read: a sender's wall clock counts only when its process is new, so a relay that NTP sets right after a common freeze shows its hosts nothing until it hears the origin.
 - Only read: a lookup that waited in a paused host passes for a caller's clock that has gone back. In a cut, that connection's next lookups count the pause twice, and are refused that much sooner.
