@@ -35,6 +35,9 @@ One run each, with two regions, speed 10 and seed 1. The first two ran side by s
 |---|---|---|---|---|---|---|
 | `chaos`, 16 MB | `8be687e0` | 49.7% | 742 | 0 | | passed |
 | `chaos`, 16 MB | `712b9ddc` with the fix | 52.4% | not within the run | 0 | 0 | void: the last three hosts were ready just too late |
+| `chaos`, 48 MB | with the fix | 40.2% | 614 | 0 | 0 | passed, on cores 84% busy |
+| `origin-faults`, 32 MB | with the fix | 0.18% | 0 | 0 | 0 | passed, on cores 91% busy. Three cold starts ended by themselves |
 
-With the fix no cold start had to be witnessed. Whether a restart meets a pause depends on timing, though: a third run, without the fix, had ended none when we stopped it at minute 28.
+With the fix `chaos` had no cold start to be witnessed. Whether a restart meets a pause depends on timing, though: a third run, without the fix, had ended none when we stopped it at minute 28.
 Hosts come back later than at `8be687e0`, probably because each restarted host now waits for its frontier.
+We did not run `8be687e0` at 48 MB, where [an earlier run](hurrying-a-frontier.md) left 31% late. Nor did we run `chaos` at its own 128 MB, or `disk-faults`.
