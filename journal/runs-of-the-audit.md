@@ -3,6 +3,46 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## The run from 712b9ddc to 1f993221
+
+34 runs played 31 of the 98 scenarios, chosen for the new rules of restarts, cold starts, rescues and expiries.
+**30 held, and four failed. None showed lost data, a wrong answer or a broken budget,** and the fullest window was 98.4%.
+Each cluster had two cores, which builds and other tests shared at times. The tester wrote none of those rules, and changed no checker, limit or fault. The tester did write the fix 7808f588.
+
+| commit | held, with the seed |
+|---|---|
+| 712b9ddc | `upgrade` 3801006, `restore-hidden` 3801102, `clocks` 3801013, `power` 3801001, `restore-relays` 3801007, `restore` 3801002, `override` 3801003, `chaos-direct` 3801005, `two-disks` 3801004 |
+| 5ef1f7b6 | `restore-interrupted` 3801010, `override-merge` 3801103, `override-ahead` 3801011, `moving-relays` 3801008, `override-intact` 3801012, `clocks` 3801201, `upgrade-in-chaos` 3801014 |
+| fa44a250 | `newer-folders` 3801019, `lost-history` 3801020, `replace-all` 3801017, `unstamped` 3801034, `tangle` 3801018, `python` 3801035 |
+| 2cea0309, with 7808f588 | `chaos-mesh` 3801009, `origin-chaos` 3801037 |
+| 1f993221, with 7808f588 | `restore-salvage` 3801022, `override-stuck` 3801028, `restore-import` 3801023, `cold-starts` 3801202, `planted` 3801042, `restore-host` 3801024 |
+
+The upgrades began from 8be687e0. `planted` caught all 37 false entries.
+
+Three scenarios are new. Nothing had checked that an origin waits for a missing relay, goes on without a suspended one, or stays closed: `cold-starts` and `restore-hidden` do.
+`override-intact` had lost its running trainers when the merge became an operator's step, and `override-merge` has them again.
+
+### What did not hold
+
+- **`rolling` 3801016 at 5ef1f7b6 broke `outage` (P36): nine cancelled publishes took 10 s to return, most with no origin node restarting.** A fence ends its stream, so the requests behind the refused one got no answer,
+  and the publisher waited for them to expire, though none could land. 7808f588 fixes that in Go and in Python's `close`. `TestAFencedPublisherWaitsForNoRequestToExpire` and `test_fenced_lane.py` took 10 s without it.
+- **`rolling` 3801016 failed again with that fix, and that is open.** The waits came at one moment, where there had been four: a trainer was replaced about a second after an origin node's restart, and nine of its publishes took 10 s to return.
+  The likely cause, from the code and not traced: a change of leader broke one group's stream, and cancelled requests are not sent again, so that lane hears neither an answer nor the fence.
+  The wait is safe, and [api.md](../docs/api.md#publish-safely) allows it, but the scenario allows 5 s. An empty request under the same sequence, as Python sends for withdrawn rows, could settle it in a round trip.
+- **`failing-disks` 3801015 at 5ef1f7b6 broke `failover` and `partial` (P23), and that is [an open bug](bugs/late-lookup-looks-like-a-jump.md).** After a pause and a cut, a relay refused one `Reader` a few seconds before the bound, for a jump that no clock had made.
+- **`cold-starts` 3801101 at 712b9ddc broke `hang` (P28), and the record points to a lack of cores.** Its 15 nodes shared two cores with a run of `e2e`, and one origin node ran for 44% of the time.
+  The cold start ended 5 s after the last relay's start. The other writers were then acknowledged, in a median of 2 to 3 s, but not the one that gives up after 1 s. The seed was not played again, and nobody else has checked this judgement.
+
+Two more runs of `origin-chaos` at 1f993221 have no verdict, and are not counted. The tester's script deleted the folder of 3801037 as it ran, and time ran out on 3801203, 70 s after its last fault, when not every node was ready yet.
+
+### What was not covered
+
+- Any later commit. That includes a6b022fa, which changes how frozen clocks are found.
+- For want of time: `thin`, `reshard`, `sick`, `change-relays`, `change-in-chaos`, `replace-ahead`, `call-off`, `storm`, `first-link`, `override-early`, `replace`, `one-down`, `bad-path`, `siblings-cut`, `halves`, `slow-link`, `round-slow-link`, `both-relays`, `sublease`, `take-back`, `resets`, `islands`, `tombstones`, `crash-loops`, `restore-and-wipe`, `restore-unseen`, `tables`, `budgets`, `restore-aside`, `restore-catalog`, `begin-again`, `override-cut`, `override-loading`, `override-relays`, `bulk-delete`, `bulk-delete-chaos`, `snapshots`, `late-answers`, `python-rolling`, `full-disks`, `idle`, `elections`, `standstill`, `names-return`, `region-returns`, `wandering-seats`, `audits`, `plain-feeds`, `flips`, `flipped-versions`, `jumbled-links`, `jumbled-lopsided`, `four-regions`, `new-tables`, `no-bound`, `dead-hosts`, `odd-weights`, `late-resends`, `mixed-folders`, `no-descriptors`, `forbidden-files`, `unlisted-hosts`, `reshard-in-chaos`, `lower-bound`, `odd-shapes`.
+- `lopsided` and `large-layers`, which are known to fail.
+- A frozen boot clock (P81), callers that are in no site (P64), `override --from` (P71), and a drill on live folders (P82). No scenario aims at them.
+- A needless request for `resume` can pass unseen. The audit's operator grants it for any relay whose folder was harmed earlier in the run. It did so once, in `power`, for a folder that had just been emptied.
+
 ## The run at 6453b051
 
 46 runs played 46 of the 95 scenarios at 6453b051, on new seeds, with 1,759 faults and flipped bits. 19.6 million rows were acknowledged, and 592 million checked.
