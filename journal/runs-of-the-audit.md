@@ -33,7 +33,8 @@ Three scenarios are new. Nothing had checked that an origin waits for a missing 
 - **`cold-starts` 3801101 at 712b9ddc broke `hang` (P28), and the record points to a lack of cores.** Its 15 nodes shared two cores with a run of `e2e`, and one origin node ran for 44% of the time.
   The cold start ended 5 s after the last relay's start. The other writers were then acknowledged, in a median of 2 to 3 s, but not the one that gives up after 1 s. The seed was not played again, and nobody else has checked this judgement.
 
-Two more runs of `origin-chaos` at 1f993221 have no verdict, and are not counted. The tester's script deleted the folder of 3801037 as it ran, and time ran out on 3801203, 70 s after its last fault, when not every node was ready yet.
+Two more runs of `origin-chaos` at 1f993221 have no verdict, and are not counted. The tester's script deleted the folder of 3801037 as it ran, and time ran out on 3801203, 70 s after its last fault.
+That one was heading for a `hang`: no host was ready, the regions were falling further behind, and all three origin nodes had been found sick. One ran for 44% of the time, which suggests a lack of cores, but the cause was not traced.
 
 ### What was not covered
 
