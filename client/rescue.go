@@ -40,7 +40,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		some := &freshetv1.RescueRequest{
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
 			Terms: request.Terms, Highest: request.Highest, Doubtful: request.Doubtful, DryRun: request.DryRun,
-			SalvageId: request.SalvageId, Guessed: request.Guessed, Restamped: request.Restamped,
+			SalvageId: request.SalvageId, Guessed: request.Guessed, Restamped: request.Restamped, DeleteUnknown: request.DeleteUnknown,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])
@@ -63,6 +63,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		total.Superseded += counts.Superseded
 		total.Doubtful += counts.Doubtful
 		total.Conflicting += counts.Conflicting
+		total.Unknown += counts.Unknown
 	}
 	return total, nil
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"maps"
 	"regexp"
 	"slices"
 	"testing"
@@ -54,4 +55,63 @@ func TestADeleteThatALostOriginKnewOfOnlyFromAnImportIsNotUndoneUnasked(t *testi
 		t.Errorf("the deleted rows should be in doubt: %v: %s", err, output)
 	}
 	c.must(c.originHas(c.origin(), trainer, "users", slices.Concat(hundredUsers(0), added)))
+
+	// The operator takes them. The second history's copy lacks them, and must say so.
+	c.mustCommand("import", older, "--doubtful", "take")
+	c.deleteFiftyUnknownUsers(second)
+	c.must(c.originHas(c.origin(), trainer, "users", slices.Concat(hundredUsers(0), added)))
+}
+
+// Only an export knows that 50 added rows were deleted, and the second history only from importing that.
+// Half of them had been deleted once before the backup, so the second history has those older tombstones.
+func TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host, added, exported := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(1000), t.TempDir()
+	salvage := func(folders ...string) string {
+		rescued := t.TempDir()
+		if output, err := c.salvage(rescued, folders...); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return rescued
+	}
+	c.publishUsers(trainer, 1, hundredUsers(0), added[75:])
+	c.awaitEqual(trainer)
+	early := c.moveAway(host)[host]
+	c.startAll(host)
+	backups := c.backUpOrigin()
+	restore := func() { c.resumeOnBackupsAndEmptyRelays(backups) }
+	c.publishUsers(trainer, 2, added, nil)
+	c.awaitEqual(trainer)
+	c.stopAll(host)
+	c.publishUsers(trainer, 3, nil, added[50:])
+	c.mustCommand("export", exported)
+	older, newer := salvage(host.Data), salvage(early, exported)
+
+	restore()
+	c.mustCommand("import", newer)
+	c.mustCommand("redelete", newer)
+	second := salvage(slices.Collect(maps.Values(c.moveAway(c.Origins...)))...)
+
+	restore()
+	c.mustCommand("import", older)
+	c.mustCommand("import", second)
+	c.deleteFiftyUnknownUsers(second)
+	c.must(c.originHas(c.origin(), trainer, "users", slices.Concat(hundredUsers(0), added)))
+}
+
+// deleteFiftyUnknownUsers requires redelete to fail and count 50 rows, until the operator chooses to delete them.
+func (c cluster) deleteFiftyUnknownUsers(salvage string) {
+	c.t.Helper()
+	for _, doubtful := range []string{"ask", "merge", "take"} {
+		output, err := c.command("redelete", salvage, "--doubtful", doubtful)
+		if err == nil || !regexp.MustCompile(`(?s)users +0 +0 +50\n.*--unknown delete`).MatchString(output) {
+			c.t.Errorf("with --doubtful %s, the deleted rows should be unknown: %v: %s", doubtful, err, output)
+		}
+	}
+	c.mustCommand("redelete", salvage, "--unknown", "keep")
+	output := c.mustCommand("redelete", salvage, "--unknown", "delete")
+	if !regexp.MustCompile(`users +50 +0 +0\n`).MatchString(output) {
+		c.t.Errorf("the unknown rows should be deleted: %s", output)
+	}
+	c.mustCommand("redelete", salvage)
 }

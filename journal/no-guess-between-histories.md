@@ -36,6 +36,20 @@ Regions used to set rows aside on being fed. So a closed group asks relays that 
 **A wrong guess.** Deleting the comparisons of times in `override.go` looked like enough. But eras of the roster are numbered by wall clocks too, and restarted members set themselves aside on hearing a higher one that leaves them out.
 They now keep their seats until that history has a leader. A group that has a leader still takes in a member of a lower era without asking, and that member's rows are kept.
 
+## A delete that was only imported
+
+**A second wrong guess** was that counting another salvage as use replaces the record of inherited deletes. It does only if the newer salvage is imported first.
+A history that imports the delete of a row which it never had gets no tombstone. If it is lost too, and an older salvage adds the row,
+the newer one seems to have lacked it since before the fork. `redelete` counted nothing and succeeded, with 50 deleted rows back.
+
+Only the last of these options was built.
+
+1. **Bring back the mark in term ids.** It is more exact, but is a record of its own, and takes 20 bits of those ids.
+2. **Call every row unknown that the origin has added since the fork.** That needs no state, but asks whenever a trainer has added a row.
+3. **Do so only if another salvage was loaded since the fork.** That is one more number in the checkpoint, and the relation `Unknown`. Only `--unknown delete` deletes such a row, and `--doubtful take` does not.
+
+A row does not say who added it, so after two salvages a trainer's new rows are counted too. `redelete` now always lists the origin's ids in the partitions that the salvage has whole. That was not timed.
+
 ## Cost
 
 - One more command, and hosts refuse if a rescue takes longer than the bound. Nothing was timed.
@@ -54,6 +68,6 @@ They now keep their seats until that history has a leader. A group that has a le
 | e2e tests of overrides and returning disks | They add `reopen`, `--from`, a salvage or a choice, and check the same rows. `chooseForDoubtful` also requires that the command asked and changed nothing. Two no longer wait for a merged folder to go. One expects 100 rows in doubt for 50. |
 | `TestSalvagesOfOneHistoryAreImportedInAnyOrder` | Now `TestASecondSalvageChangesNothingUnasked`: `take` of an older salvage does overwrite. |
 | `TestAnImportKeepsToItsRateWithRowsThatItCountsAsUnchanged` | No such row is published. Now `TestTheImportOfASalvageKeepsToItsRate`. |
-| `TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport`, and the end of the test before it | Deleted. They counted rows as unknown because a lost history had imported their deletes. If the operator loads an older salvage first, those rows now stay uncounted. |
+| `TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport`, and the end of the test before it | Deleted by mistake, and [restored](#a-delete-that-was-only-imported). They now also require that `redelete` fails, and that `--unknown delete` leaves the right rows. |
 | The audit's rescues | They reopen, and `verify` comes after that. `override-ahead` takes, and `restore-host` and `restore-relays` merge. `override-intact` salvages the disk, and its trainers now wait until then, which is a lighter workload: `TestAReturningDiskBringsBackItsDeletesAndOverwritesNothingNewer` has a trainer that ran. |
 | Five e2e tests that restart the origin while its region is cut off | They add `freshet resume`, which a cold start needs, and check the same. |

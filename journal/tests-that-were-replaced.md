@@ -454,6 +454,7 @@ Most were of one kind. A cold start now stops everything, so a test of some late
 | `restoreAmidFaults`, in the simulation | It resumed any origin that still waited, which would hide a wait that should end by itself. | It resumes only in place of emptied relays, and within the old time. |
 | `TestImagesThatAreSavedAmidOverridesHideNoChange` | It was deleted with its file. But an image still has to keep what the group has changed, and no case of `TestASalvagedRowIsJudgedFromTheFork` saves one amid writes. | It is back with its 40 seeds, and requires every changed row to be a conflict. It fails if an override does not note the last write before it. |
 | `test_a_thread_that_ends_during_a_collection_crashes_no_look_at_its_stack` | It was deleted when the mirror stopped reading other threads' stacks. 2dbdbea7 reads one again. | It is back as `test_a_thread_that_ends_during_a_collection_crashes_no_look_at_a_stack`. Without `gc.disable` it had not ended after 100 s. |
+| `TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport`, and the end of the test before it | They were deleted, and a property with them: after an older salvage had brought deleted rows back, `redelete` of the newer one did not count them. | Both are back, with [a fix](no-guess-between-histories.md#a-delete-that-was-only-imported). `redelete` must fail until the operator chooses. |
 | `TestExactRowsPayNothingForGrids` | It summed three samples, so a gain in one could hide a loss in another. | Each has its own size, measured again on 8be687e0. The 10.67 of the test of abbreviations was confirmed there too. |
 | `test_a_signal_between_two_updates_loses_neither_or_says_so` | A second `close` no longer had to succeed. | It must again, wherever the first does. |
 
@@ -461,7 +462,6 @@ Most were of one kind. A cold start now stops everything, so a test of some late
 
 | test | what changed | verdict |
 |---|---|---|
-| `TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport`, and the end of the test before it | Deleted. | **This gives up a property, and not only a test.** If an older salvage is imported first, rows that a later lost history knew to be deleted come back, and `redelete` no longer counts them. [recovery.md](../docs/recovery.md#salvaging-a-regions-rows) now gives the order. |
 | The three tests that an open update holds back no other tower | The other tower had to be published. Now it waits, and then the trainer gets an error. | Less availability, and no wrong answer. It follows from one safe moment for the whole mirror. [trainers.md](../docs/trainers.md#safe-moments) now says so. |
 | The audit's `override-intact` | Its trainers are stopped while the disk returns and crashes. | A lighter workload. `rescued` excuses no row, which needs `--doubtful take`, and that is right only if no trainer has run. `lost-history` still has a member return under load, but nothing audits a merge of its rows. |
 | The audit's operator | It resumes for a relay whose folder was harmed at any earlier time in the run. | A later, needless wait for that same relay would pass. A wait for any other still fails. |

@@ -14,3 +14,5 @@ After a second restore, an older salvage added the 50 rows. `redelete` of the se
 **Cost.** `redelete` of such a salvage has its tombstones judged twice more. No format has changed.
 
 **Tried against it.** Another tester read the change, which only adds to a count, and ran three more random orders of restores, imports and `redelete` on real processes. Two ended right. In the third, with two lost histories, 2,563 rows differed from what was last published, and `--doubtful take` changed each of them, so all had been in doubt.
+
+**Since then.** `countInherited` is gone. The origin calls such rows [unknown after any other salvage](../no-guess-between-histories.md#a-delete-that-was-only-imported), and `redelete` fails until the operator chooses.

@@ -449,10 +449,12 @@ type RescueRequest struct {
 	// The version that the last override of that history gave to all rows, or 0.
 	Restamped uint64                 `protobuf:"fixed64,17,opt,name=restamped,proto3" json:"restamped,omitempty"`
 	Doubtful  RescueRequest_Doubtful `protobuf:"varint,20,opt,name=doubtful,proto3,enum=freshet.v1.RescueRequest_Doubtful" json:"doubtful,omitempty"`
+	// Delete the rows that would be counted in RescueResponse.unknown.
+	DeleteUnknown bool `protobuf:"varint,21,opt,name=delete_unknown,json=deleteUnknown,proto3" json:"delete_unknown,omitempty"`
 	// Only count.
 	DryRun bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
-	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed and dry_run.
+	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown.
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
 	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -573,6 +575,13 @@ func (x *RescueRequest) GetDoubtful() RescueRequest_Doubtful {
 	return RescueRequest_DOUBTFUL_UNSPECIFIED
 }
 
+func (x *RescueRequest) GetDeleteUnknown() bool {
+	if x != nil {
+		return x.DeleteUnknown
+	}
+	return false
+}
+
 func (x *RescueRequest) GetDryRun() bool {
 	if x != nil {
 		return x.DryRun
@@ -601,7 +610,10 @@ type RescueResponse struct {
 	// Left out, because the group cannot tell which state is newer.
 	Doubtful uint64 `protobuf:"varint,5,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Those of doubtful that both may have changed. DOUBTFUL_MERGE publishes the others.
-	Conflicting   uint64 `protobuf:"varint,8,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
+	Conflicting uint64 `protobuf:"varint,8,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
+	// Deletes that were left out. The group has written those rows since, and has loaded another
+	// salvage, so they may be rows that the salvaged history knew to be deleted again.
+	Unknown       uint64 `protobuf:"varint,9,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +693,13 @@ func (x *RescueResponse) GetDoubtful() uint64 {
 func (x *RescueResponse) GetConflicting() uint64 {
 	if x != nil {
 		return x.Conflicting
+	}
+	return 0
+}
+
+func (x *RescueResponse) GetUnknown() uint64 {
+	if x != nil {
+		return x.Unknown
 	}
 	return 0
 }
@@ -1120,7 +1139,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\xd6\x04\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"\xfd\x04\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1135,7 +1154,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
 	"\ahighest\x18\a \x01(\x06R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x11 \x01(\x06R\trestamped\x12>\n" +
-	"\bdoubtful\x18\x14 \x01(\x0e2\".freshet.v1.RescueRequest.DoubtfulR\bdoubtful\x12\x17\n" +
+	"\bdoubtful\x18\x14 \x01(\x0e2\".freshet.v1.RescueRequest.DoubtfulR\bdoubtful\x12%\n" +
+	"\x0edelete_unknown\x18\x15 \x01(\bR\rdeleteUnknown\x12\x17\n" +
 	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x1a,\n" +
 	"\x04Term\x12\x0e\n" +
@@ -1144,7 +1164,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bDoubtful\x12\x18\n" +
 	"\x14DOUBTFUL_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDOUBTFUL_MERGE\x10\x01\x12\x11\n" +
-	"\rDOUBTFUL_TAKE\x10\x02J\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\xdc\x01\n" +
+	"\rDOUBTFUL_TAKE\x10\x02J\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\xf6\x01\n" +
 	"\x0eRescueResponse\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\x04R\tunchanged\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x14\n" +
@@ -1154,7 +1174,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"superseded\x18\x04 \x01(\x04R\n" +
 	"superseded\x12\x1a\n" +
 	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\x12 \n" +
-	"\vconflicting\x18\b \x01(\x04R\vconflictingJ\x04\b\a\x10\b\"%\n" +
+	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x18\n" +
+	"\aunknown\x18\t \x01(\x04R\aunknownJ\x04\b\a\x10\b\"%\n" +
 	"\rReopenRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\"/\n" +
 	"\x0eReopenResponse\x12\x1d\n" +

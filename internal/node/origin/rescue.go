@@ -139,6 +139,8 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 			response.Conflicting++
 		case judged.Relation == ledger.Mergeable && !merges:
 			response.Doubtful++
+		case judged.Relation == ledger.Unknown && !request.DeleteUnknown:
+			response.Unknown++
 		case rows[i].Deleted():
 			response.Deleted++
 			lost.Deletes = append(lost.Deletes, salvaged.ID(i))

@@ -45,8 +45,8 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 		terms = append(terms, term.Id, term.After)
 	}
 	rows := &freshetv1.Rows{Table: r.Table, Ids: r.Ids, Values: r.Values, Deletes: r.Deletes}
-	words := []uint64{checksum(rows), hashWords(r.Versions), hashWords(terms), r.Highest, r.Restamped, r.SalvageId, uint64(r.Doubtful), 0, 0}
-	for i, flag := range []bool{r.Guessed, r.DryRun} {
+	words := []uint64{checksum(rows), hashWords(r.Versions), hashWords(terms), r.Highest, r.Restamped, r.SalvageId, uint64(r.Doubtful), 0, 0, 0}
+	for i, flag := range []bool{r.Guessed, r.DryRun, r.DeleteUnknown} {
 		if flag {
 			words[7+i] = 1
 		}

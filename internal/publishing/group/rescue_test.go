@@ -250,7 +250,7 @@ func (r *rescues) importPartition(image []byte, from ledger.Salvage, chosen []le
 	lost := batch.Batch{Table: table}
 	for i, judged := range judgements {
 		switch {
-		case judged.Relation == ledger.Same, judged.Relation == ledger.Superseded:
+		case judged.Relation == ledger.Same, judged.Relation == ledger.Superseded, judged.Relation == ledger.Unknown:
 		case judged.Relation == ledger.Lost, slices.Contains(chosen, judged.Relation), from.Guessed && r.takesGuesses:
 			lost.IDs = append(lost.IDs, table.ID(salvaged[i].Key))
 			lost.Values = append(lost.Values, salvaged[i].Value...)

@@ -21,6 +21,15 @@ type use struct {
 	SalvageID uint64
 	// BySalvage is the last version that that salvage took, and ByOthers the last that any other use did.
 	BySalvage, ByOthers row.Version
+	// ByOtherSalvages is the last version that any other salvage took.
+	ByOtherSalvages row.Version `json:",omitempty"`
+}
+
+func (u use) lastSalvageOtherThan(salvageID uint64) row.Version {
+	if salvageID == u.SalvageID {
+		return u.ByOtherSalvages
+	}
+	return max(u.ByOtherSalvages, u.BySalvage)
 }
 
 func (u use) lastOtherThan(salvageID uint64) row.Version {
@@ -39,6 +48,7 @@ func changesOf(saved *summary) changes {
 	}
 	if c.Use == (use{}) {
 		c.Use.ByOthers = c.Written
+		c.Use.ByOtherSalvages = c.Written
 		for _, w := range saved.Writers {
 			c.Use.ByOthers = max(c.Use.ByOthers, w.Active)
 		}
@@ -70,7 +80,7 @@ func (c changes) afterDrop(version row.Version) changes {
 }
 
 func (c changes) afterSalvage(version row.Version, id uint64) changes {
-	c.Use = use{SalvageID: id, BySalvage: version, ByOthers: c.Use.lastOtherThan(id)}
+	c.Use = use{SalvageID: id, BySalvage: version, ByOthers: c.Use.lastOtherThan(id), ByOtherSalvages: c.Use.lastSalvageOtherThan(id)}
 	return c
 }
 

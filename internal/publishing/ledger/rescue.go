@@ -58,6 +58,9 @@ const (
 	Mergeable
 	// Conflicting: both histories may have changed the row since the fork.
 	Conflicting
+	// Unknown: the salvage has lacked the row since before the fork, and another salvage may have given it to the group.
+	// The salvaged history may have imported that row's delete, which leaves no tombstone where there is no row.
+	Unknown
 )
 
 // Judgement is a row's relation to the group's, and whether the group has a value for it.
@@ -130,10 +133,15 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from Salvage) ([]Judgem
 func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, from Salvage, fork row.Version) Judgement {
 	value, changedBy := c.lastChange(rows, rows.Existing(table), salvaged.Key)
 	judgement := Judgement{Exists: value != nil}
+	beforeFork := salvaged.Version <= fork || isOnlyRestamped(salvaged, from.Position, fork)
+	fromOtherSalvage := changedBy > fork && c.Use.lastSalvageOtherThan(from.ID) > fork // or from a trainer: a row does not say
+	whollyShared := fork != 0 && fork == from.Position.Highest
 	switch {
 	case bytes.Equal(value, salvaged.Value):
 		judgement.Relation = Same
-	case salvaged.Version <= fork, isOnlyRestamped(salvaged, from.Position, fork):
+	case beforeFork && salvaged.Deleted() && fromOtherSalvage && !whollyShared:
+		judgement.Relation = Unknown
+	case beforeFork:
 		judgement.Relation = Superseded
 	case changedBy > fork:
 		judgement.Relation = Conflicting

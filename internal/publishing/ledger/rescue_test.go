@@ -276,3 +276,45 @@ func TestAnExportsRowOverwritesNothingThatTheGroupWroteLater(t *testing.T) {
 		t.Errorf("got %v, %v", got, ok)
 	}
 }
+
+// The salvage lacks a row that the group has added since the fork.
+func TestALackedRowIsUnknownOnlyAfterAnotherSalvage(t *testing.T) {
+	const this, another = 11, 12
+	for name, c := range map[string]struct {
+		shared, since []uint64 // the salvages that were loaded
+		endsAtFork    bool
+		want          Relation
+	}{
+		"no other salvage":                  {since: []uint64{this}, want: Superseded},
+		"another before the fork":           {shared: []uint64{another}, since: []uint64{this}, want: Superseded},
+		"another since":                     {since: []uint64{another}, want: Unknown},
+		"another between two runs of this":  {since: []uint64{this, another, this, this}, want: Unknown},
+		"the group has all of this history": {since: []uint64{another}, endsAtFork: true, want: Superseded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.mustApply(TermEntry(3), nil)
+			f.mustApply(changeOfRow(noon, 2, 1))
+			for _, id := range c.shared {
+				f.mustApply(SalvageEntry(noon, id), nil)
+			}
+			lost := history.Position{History: f.history, Highest: f.version.Next(noon.Add(time.Minute))}
+			if c.endsAtFork {
+				lost.Highest = f.version
+			}
+			f.mustApply(TermEntry(5), nil)
+			f.mustApply(changeOfRow(noon, 1, 1))
+			for _, id := range c.since {
+				f.mustApply(SalvageEntry(noon, id), nil)
+			}
+			var image bytes.Buffer
+			if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
+				t.Fatal(err)
+			}
+			got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1)}}, Salvage{ID: this, Position: lost})
+			if !ok || got[0].Relation != c.want {
+				t.Errorf("got %v, %v, want %v", got, ok, c.want)
+			}
+		})
+	}
+}

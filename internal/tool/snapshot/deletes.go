@@ -5,7 +5,8 @@ package snapshot
 //
 // A copy knows of a delete in two ways. It has the tombstone, or it has had every change up to some version, has dropped
 // the tombstones up to that, and lacks the row. The second proves nothing of a row that the copy's history may
-// never have had, so such a row is unknown, and takes a choice of its own.
+// never have had, so such a row is unknown, and takes a choice of its own. So does one that the copy lacks and
+// that another salvage may have added: see ledger.Unknown.
 
 import (
 	"context"
@@ -211,13 +212,16 @@ func (r redeleter) run(ctx context.Context) error {
 		r.count(r.slice.table, func(o *Outcome) {
 			o.Deleted += int(counts.Deleted)
 			o.DoubtfulDeletes += int(counts.Doubtful)
+			o.Kept += int(counts.Unknown)
 			if r.Redelete {
 				o.Conflicting += int(counts.Conflicting)
 			}
 		})
 	}
-	if r.deletes.lastAbsent() == 0 {
-		return nil // every delete has left a tombstone
+	// Even a copy that has dropped no tombstone has none for a delete that its history only imported.
+	whole := r.salvage.Partitions[r.slice.partition].Frontier() != 0
+	if r.deletes.lastAbsent() == 0 && !(r.Redelete && whole) {
+		return nil
 	}
 	if r.ids.partitions == len(r.salvage.Partitions) {
 		return r.offerAbsences(ctx, r.slice)
@@ -306,7 +310,7 @@ func (r redeleter) offerAbsent(ctx context.Context, pick func() (earliest, lates
 	r.count(r.slice.table, func(o *Outcome) {
 		o.Deleted += deleted
 		o.DoubtfulDeletes += doubtful
-		o.Kept += max(0, int(atMost.Deleted)-deleted-doubtful)
+		o.Kept += max(0, int(atMost.Deleted+atMost.Unknown)-deleted-doubtful)
 	})
 	return nil
 }
@@ -315,6 +319,7 @@ func (r redeleter) offerAbsent(ctx context.Context, pick func() (earliest, lates
 func (r redeleter) request(deletes []Tombstone, doubtful freshetv1.RescueRequest_Doubtful) *freshetv1.RescueRequest {
 	request := r.newRescue(r.salvage, r.slice)
 	request.Doubtful = doubtful
+	request.DeleteUnknown = r.DeleteUnknown
 	request.DryRun = request.DryRun || !r.Redelete
 	for _, deleted := range deletes {
 		request.Deletes = append(request.Deletes, deleted.ID)

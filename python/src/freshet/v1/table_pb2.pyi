@@ -67,7 +67,7 @@ class DropResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class RescueRequest(_message.Message):
-    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "dry_run", "checksum")
+    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "checksum")
     class Doubtful(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         DOUBTFUL_UNSPECIFIED: _ClassVar[RescueRequest.Doubtful]
@@ -95,6 +95,7 @@ class RescueRequest(_message.Message):
     HIGHEST_FIELD_NUMBER: _ClassVar[int]
     RESTAMPED_FIELD_NUMBER: _ClassVar[int]
     DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
+    DELETE_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     table: str
@@ -109,12 +110,13 @@ class RescueRequest(_message.Message):
     highest: int
     restamped: int
     doubtful: RescueRequest.Doubtful
+    delete_unknown: bool
     dry_run: bool
     checksum: int
-    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., dry_run: bool = ..., checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class RescueResponse(_message.Message):
-    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting")
+    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting", "unknown")
     UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     CHANGED_FIELD_NUMBER: _ClassVar[int]
     ADDED_FIELD_NUMBER: _ClassVar[int]
@@ -122,6 +124,7 @@ class RescueResponse(_message.Message):
     SUPERSEDED_FIELD_NUMBER: _ClassVar[int]
     DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
     CONFLICTING_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     unchanged: int
     changed: int
     added: int
@@ -129,7 +132,8 @@ class RescueResponse(_message.Message):
     superseded: int
     doubtful: int
     conflicting: int
-    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ...) -> None: ...
+    unknown: int
+    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ..., unknown: _Optional[int] = ...) -> None: ...
 
 class ReopenRequest(_message.Message):
     __slots__ = ("group",)
