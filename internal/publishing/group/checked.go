@@ -12,6 +12,9 @@ import (
 // A member that hears of a restart while the third is out of reach must assume that the third has restarted too. If that one was
 // only paused or cut off, it assumes the same. Both are then *survivors*: each has run, with all that it ever acknowledged, since the
 // log was last checked. Every quorum included one of the two, so between them they lack nothing, and they are checked again when they meet.
+//
+// A restarted member hears that the log is checked before it has caught up. Until it has, that is *hearsay*: its disk may be old, so it
+// does not count as running, and tells nobody. Otherwise it would vouch for a lagging third member when the second returns on an old disk too.
 
 // Checked reports whether this run of the node has founded a group, has had SetChecked called, or has heard a member that is checked.
 // It turns false again if a second member restarts, or for as long as one may have.
@@ -26,7 +29,7 @@ func (n *Node) SetChecked(group int) {
 
 func (g *group) setChecked(checked bool) {
 	changed := g.checked != checked
-	g.checked = checked
+	g.checked, g.checkedByPeer = checked, false
 	if tell := g.node.options.CheckedChanged; changed && tell != nil {
 		tell(g.number, checked)
 	}
@@ -34,21 +37,44 @@ func (g *group) setChecked(checked bool) {
 
 // learnChecked needs a member too. Without a log to compare, every answer seems to be of this node's history,
 // and the node would carry the word over to whichever history it joins later.
-func (g *group) learnChecked(h heard) {
-	if g.member != nil && g.busy == "" && h.ID != 0 && !h.Unchecked && !h.differs && h.recent(h.at) {
-		g.setChecked(true)
+func (g *group) learnChecked(from string, h heard) {
+	if g.member == nil || g.busy != "" {
+		return
 	}
+	vouches := h.ID != 0 && !h.Unchecked && !h.differs && g.speaksForNow(h.at, from)
+	switch {
+	case vouches && !g.checked:
+		g.setChecked(true)
+		g.checkedByPeer = true
+	case !vouches && g.hasOnlyHearsay() && !g.hearsCheckedVoter(h.at, ""):
+		g.doubt(h.at) // whoever said so has taken it back
+	}
+}
+
+// hasOnlyHearsay reports whether the node has another's word that the log is checked, and has yet to catch up with a leader.
+func (g *group) hasOnlyHearsay() bool {
+	return g.checkedByPeer && (g.member == nil || g.member.currentAsOf == 0)
+}
+
+// vouches reports whether the node tells others that the log is checked.
+func (g *group) vouches() bool { return g.checked && !g.hasOnlyHearsay() }
+
+// hearsCheckedVoter reports whether a voter on any other node but except has said lately that it is checked.
+func (g *group) hearsCheckedVoter(now time.Duration, except string) bool {
+	return slices.ContainsFunc(g.known.Seats[:], func(s seat) bool {
+		return s.Voter && s.Node != except && g.seated(now, s.Node) && g.speaksForNow(now, s.Node) && !g.answers[s.Node].Unchecked
+	})
 }
 
 // meetSurvivor checks the group again if this member and the one that answers are survivors, and a quorum.
 // While a membership is pending, a quorum of that one may have gone on without either.
-func (g *group) meetSurvivor(h heard) {
+func (g *group) meetSurvivor(from string, h heard) {
 	m := g.member
 	if m == nil || g.busy != "" || !m.isSurvivor() || !h.Survivor {
 		return
 	}
 	sameVoters := h.Membership == g.known && len(h.Pending) == 0 && len(m.pending) == 0
-	if sameVoters && !h.differs && h.recent(h.at) {
+	if sameVoters && !h.differs && g.speaksForNow(h.at, from) {
 		g.setChecked(true)
 	}
 }
@@ -64,34 +90,95 @@ func (m *member) isCaughtUpVoter() bool {
 // recent reports whether an answer was given lately. One that has only been read lately may have waited out a pause of this node.
 func (h heard) recent(now time.Duration) bool { return now-h.AskedAt < absence }
 
-// stillSeated is seated, by an answer that is recent.
-func (g *group) stillSeated(now time.Duration, node string) bool {
-	return g.seated(now, node) && g.answers[node].recent(now)
+// nodeRun names one run of a node.
+type nodeRun struct {
+	Node  string
+	Start uint64
 }
 
-// noteRestart comes before the answer to a question. A voter that has restarted asks before it joins any quorum, so a member
+// heardRestart is the last restart of another node that this one has heard of.
+type heardRestart struct {
+	start uint64
+	at    time.Duration
+}
+
+// speaksForNow reports whether an answer is recent, and cannot be from before its node's last restart, or this node's last doubt.
+func (g *group) speaksForNow(now time.Duration, node string) bool {
+	h, restart := g.answers[node], g.restarted[node]
+	ofLastRun := h.Run == restart.start || h.AskedAt >= restart.at
+	return h.recent(now) && ofLastRun && h.AskedAt >= g.doubtedAt
+}
+
+// noteRestarts comes before the answer to a question. A voter that has restarted asks before it joins any quorum, so a member
 // that may have missed what the other two published stops being checked before it can tell them so, or lead them.
-func (g *group) noteRestart(now time.Duration, from string, q *question) {
-	if !q.Silent || g.restarted[from] == q.Start {
+// If it is cut off from one of the two, the other passes that one's restart on.
+func (g *group) noteRestarts(now time.Duration, from string, q *question) {
+	if q.Silent {
+		g.noteRestart(now, nodeRun{from, q.Start})
+	}
+	if other := q.AlsoRestarted; other.Node != "" && other.Node != g.name() {
+		g.noteRestart(now, other)
+	}
+}
+
+// noteMissedRestart comes before an answer is recorded. The node may have counted on that voter's previous answer when another
+// restarted. If this one is from a new run, the voter may have been down by then, though none of its questions came.
+func (g *group) noteMissedRestart(now time.Duration, from string, a *answer) {
+	previous, ok := g.answers[from]
+	if !ok || previous.Run == a.Run || a.AskedAt < previous.AskedAt {
+		return
+	}
+	for node, restart := range g.restarted {
+		if node != from && restart.at > previous.AskedAt {
+			g.noteRestart(now, nodeRun{from, a.Run})
+			return
+		}
+	}
+}
+
+// noteEmptiedVoter has a restarted member pass on that another voter has lost its member. Such a node is never silent, so it does not tell.
+func (g *group) noteEmptiedVoter(now time.Duration, from string, a *answer) {
+	if m := g.member; m != nil && !m.admitted && a.ID == 0 {
+		g.noteRestart(now, nodeRun{from, a.Run})
+	}
+}
+
+func (g *group) noteRestart(now time.Duration, run nodeRun) {
+	if g.restarted[run.Node].start == run.Start {
 		return
 	}
 	if g.restarted == nil {
-		g.restarted = map[string]uint64{}
+		g.restarted = map[string]heardRestart{}
 	}
-	g.restarted[from] = q.Start
-	m, number := g.member, g.known.seatOf(from)
-	if m == nil || number < 0 || !g.known.Seats[number].Voter || !m.admitted && m.last.Index <= founding.Index {
-		return // founders are silent at first, too
+	g.restarted[run.Node] = heardRestart{run.Start, now}
+	switch {
+	case !g.restartMatters(run.Node):
+	case g.vouches():
+		g.member.survived = g.member.isCaughtUpVoter()
+		if !g.hearsCheckedVoter(now, run.Node) {
+			g.doubt(now)
+		}
+	case g.member.isSurvivor():
+		g.doubt(now)
+	default:
+		g.alsoRestarted, g.askAt = run, 0
+		g.doubt(now)
 	}
-	another := slices.ContainsFunc(g.known.Seats[:], func(s seat) bool {
-		return s.Voter && s.Node != from && g.stillSeated(now, s.Node) && !g.answers[s.Node].Unchecked
-	})
-	if g.checked {
-		m.survived = m.isCaughtUpVoter()
+}
+
+// doubt makes the node unchecked. An answer that is already on its way cannot undo that.
+func (g *group) doubt(now time.Duration) {
+	g.doubtedAt = now
+	g.setChecked(false)
+}
+
+// restartMatters reports whether a silent node is a voter that may have forgotten entries. Founders are silent at first, too.
+func (g *group) restartMatters(node string) bool {
+	m, number := g.member, g.known.seatOf(node)
+	if m == nil || number < 0 || !g.known.Seats[number].Voter {
+		return false
 	}
-	if !another {
-		g.setChecked(false)
-	}
+	return m.admitted || m.last.Index > founding.Index
 }
 
 // Seatless reports whether the group is known to have no seat for this node.

@@ -26,8 +26,14 @@ type group struct {
 	lost bool
 	// checked is what Node.Checked reports.
 	checked bool
-	// restarted has the last run of each node that has asked while it was silent.
-	restarted map[string]uint64
+	// checkedByPeer says that it is so on another member's word.
+	checkedByPeer bool
+	// doubtedAt is when it last had a reason to be unchecked.
+	doubtedAt time.Duration
+	// restarted has the last run of each node that is known to have asked while it was silent.
+	restarted map[string]heardRestart
+	// alsoRestarted goes into the node's questions until it vouches for the log again.
+	alsoRestarted nodeRun
 	// requestedID is the id under which the node asks for its seat, or zero.
 	requestedID uint64
 	// known is the newest membership that the node knows to be committed.

@@ -32,6 +32,8 @@ type question struct {
 	At time.Duration `json:",omitempty"`
 	// Silent says that the asker counts in no quorum yet, and wants a leader's confirmation.
 	Silent bool
+	// AlsoRestarted is another voter that restarted while the asker could not vouch for the log. See checked.go.
+	AlsoRestarted nodeRun `json:",omitzero"`
 	// RequestedID asks the leader to give the asker's seat to this new id, if the membership
 	// is still Seen. The condition makes a late or repeated request harmless.
 	RequestedID uint64 `json:"Claim"`
@@ -73,7 +75,7 @@ type answer struct {
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
 	Warm  bool
 	Reach int
-	// Unchecked is the opposite of Node.Checked.
+	// Unchecked says that the node does not vouch for the log: it is not checked, or only by hearsay.
 	Unchecked bool `json:",omitempty"`
 	// Survivor says that the member has run, with all that it ever acknowledged, since the group was last checked.
 	Survivor bool `json:",omitempty"`

@@ -53,6 +53,10 @@ func (g *group) ask(now time.Duration) {
 		g.askAt = now + askEagerly
 	}
 	q := &question{Start: g.node.start, At: now, Silent: m != nil && !m.admitted, RequestedID: g.requestedID, Seen: g.known}
+	if g.vouches() {
+		g.alsoRestarted = nodeRun{}
+	}
+	q.AlsoRestarted = g.alsoRestarted
 	if m != nil {
 		q.Log, q.Subject = m.excerpt(), m.subject()
 	}
@@ -84,7 +88,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 	if m := g.member; m != nil && q.Silent && m.provedBy.node == from {
 		m.provedBy = leaderInTerm{}
 	}
-	g.noteRestart(now, from, q)
+	g.noteRestarts(now, from, q)
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
 		a.Start, a.AskedAt, a.Confirmed = q.Start, q.At, confirmed
@@ -105,7 +109,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 
 func (g *group) standing(now time.Duration) *answer {
 	a := &answer{Run: g.node.start, Membership: g.known, Lost: g.lost, OutvotedIn: g.outvotedIn, Override: g.override}
-	a.Unchecked = !g.checked
+	a.Unchecked = !g.vouches()
 	a.Unfit = g.unfit()
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
@@ -139,9 +143,11 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 		h.answer = g.member.checkSums(a)
 		g.member.weigh(&h, g.answers[from])
 	}
+	g.noteMissedRestart(now, from, a)
+	g.noteEmptiedVoter(now, from, a)
 	g.answers[from] = h
-	g.learnChecked(h)
-	g.meetSurvivor(h)
+	g.learnChecked(from, h)
+	g.meetSurvivor(from, h)
 	if g.believes(now, h) {
 		g.learn(a.Membership)
 	}
