@@ -477,3 +477,17 @@ Most were of one kind. A cold start now stops everything, so a test of some late
 - **Steps that were added,** such as `resume`, `reopen`, `--from`, a choice for rows in doubt, a stamp or a forward pass, are those that the new rules ask of a user. The rows that are checked are the same.
 - **Lanes** ask each test program for its tests, examples and fuzz targets, and a target's job runs its seeds. Every test under a build tag matches its suite's pattern, and every Python file is found.
   The race detector covers the same packages, from the same four cores up. Two things differ: the runner's timeout is 30 minutes for a test, where it was 10 to 60 for a package, and nodes under the race detector mostly run with `GOMAXPROCS=4 GOGC=400`.
+
+## Changes since b15cc472
+
+**Checked** up to 29539f51, by reading, by a tester who wrote none of them. The commits that only rename were left out. No test or scenario was deleted, and no limit or seed has changed.
+
+| what changed | verdict |
+|---|---|
+| `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed` run on cores of their own. | The same assertions under **easier conditions.** They no longer ask that a relay on busy cores fill its link behind a narrow way back. The product was not changed. |
+| The operator in `group`'s simulation of rescues passes over a row whose relation is `Unknown`. | The same rows: they were `Superseded` before. |
+| Five end-to-end tests of rescues run `resume`. | Forced: their origin restarts while its region is cut off. They check the same rows. |
+| `TestAHostThatHasHeardFromNoRelayKeepsItsCallersWithinTheBudget` lists its probe's network. | Forced, since a caller that nothing places is refused. |
+| Senders in `freeze`'s tests boot again with each incarnation, and a thawed node in the simulation has a second caller. | The same expectations, and the second is stricter. |
+| The mutant `old-claims-witness` quotes new text, and the audit's `override-intact` was split up. | The same bug, and the same steps. |
+| Slow linters run beside the tests. | The same seven targets, and each still fails the run. |

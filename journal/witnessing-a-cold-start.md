@@ -65,6 +65,22 @@ We meant to refuse a host's folder in the same way. But a host that was down whi
 In both cases the old addresses are useless or harmful, so the host forgets them and goes on. It needs no flag.
 A relay's folder from an earlier version has no record, and must open, so a drill on one of those is not caught.
 
+## Two old disks that are soon back
+
+A tester who wrote none of this tried to break the rule for [survivors](one-restart-is-no-cold-start.md). In `group`'s simulation two members acknowledged a publish that the third missed,
+and came back on old disks at random times within 7 s. Of 451 runs that lost the publish, **161 passed for witnessed, with that rule and without it.** So the bug was older. Earlier tests kept the third away for over 3 s.
+
+| cause | fix | unseen losses left |
+|---|---|---|
+| The first to return took the third's word, and vouched for the third when the second returned. By argument it could also pass for a survivor, with a floor taken from an old disk. | A member vouches only once it has caught up with a leader. | 11 of 451 |
+| The third counted an answer from before a restart that it knew of, or was cut off from one of the two. | Such an answer does not count, and one restarted member passes on the other's restart. | 49 of 1,416, now with lasting cuts and a rough network |
+| A late answer undid a doubt. | Only answers to later questions count. | 1 of 811 |
+| A node that has lost its member never asks as a silent one. | Its answers show the restart. | 0 of 1,416 |
+
+The first two counts also judged a restart anew at each question. That made the third give up its word beside a short cut, and the later fixes made it needless.
+`TestTwoMembersThatAreSoonBackOnOldDisksAreAColdStart` failed 110 of its 120 runs before, and `TestARestartThatShowsOnlyInAnAnswerCountsToo` failed too. No test was replaced.
+**Cost:** a node that restarts before the last one has caught up now makes a cold start. This is a search and no proof: the third still trusts an answer for 3 s, until it hears otherwise.
+
 ## Wrong guesses
 
 - The first survey judged a relay's folder before its answer had come. In the simulation a member that had kept running then called two sound relays emptied, by claims from before their first seal. Status would have advised a resume.
