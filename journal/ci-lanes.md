@@ -71,3 +71,18 @@ So the suites are now built side by side, and the slow linters run at idle prior
 `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed` filled only 75% and 83% of their links.
 They ran beside a test that was guessed at 1.2 cores and took 5.5. Outside the lane they gave 99% and 98%, as 8be687e0 does.
 Crowding is the likely cause, and not a proven one: relays now also wait for a slow disk. Both tests are unchanged, and have moved to the quiet lane.
+
+## The second
+
+At f8f824c2 it passed in **1,085 s, which misses the target of 900.** Installing took 38 s and building 40, with Go's and Python's caches warm.
+
+| lane | cores | seconds | core-seconds |
+|---|---|---|---|
+| `python` | 5 | 1,004 | 3,998 |
+| `spare` | idle ones | 922 | 3,479 |
+| `clusters` | 21 | 849 | 14,727 |
+| `quiet` | 4 | 795 | 1,404 |
+| `units` | 2 | 432 | 498 |
+
+That is 753 s of all 32 cores, so no balance of the lanes reaches the target without crowding the clusters. The tests must use less CPU.
+Not tried: moving the Python client's tests to `units` once that has ended, which should save about two minutes, and fewer wake-ups in idle nodes, which would cheapen every cluster.
