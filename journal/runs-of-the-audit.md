@@ -3,6 +3,35 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## The run at 803e3d64
+
+18 runs played 18 of the 98 scenarios on one build, after the last fixes to frozen clocks (a6b022fa), `redelete` (29539f51) and restarted members (45295b26).
+**17 held, and one failed. None showed lost data, a wrong answer or a broken budget,** and the fullest window was 98.2%.
+Up to 13 clusters ran at once, on two cores each. The tester wrote none of the fixes, and changed no checker, limit or fault.
+
+| commit | held, with the seed |
+|---|---|
+| 803e3d64 | `clocks` 3802001, `two-disks` 3802002, `cold-starts` 3802003, `power` 3802004, `override-intact` 3802005, `override-merge` 3802006, `restore-salvage` 3802007, `restore-aside` 3802008, `restore-unseen` 3802009, `budgets` 3802010, `thin` 3802011, `moving-relays` 3802012, `late-resends` 3802013, `change-relays` 3802014, `override-cut` 3802015, `restore-hidden` 3802016, `rolling` 3802017 |
+
+`resume` was granted twice: in `cold-starts`, which plans it, and in `power`, for a relay whose folder had just been emptied.
+
+### What did not hold
+
+**`origin-chaos` 3801203 broke `hang` (P43), and that is open.** This seed had no verdict in the run below. `freshet verify` had not returned after 120 s, where the other runs' last one took 8 to 12 s.
+The writers had stopped, every host equalled the origin, and no other checker failed. The cause was not traced, and the seed was not played again.
+
+- The cluster's own 11 nodes and readers kept its cores busy: the one that was examined was at 96 to 100% in the wait's first minute. But status then showed the regions under a second behind, so a lack of cores is not shown to be the cause.
+- Two origin nodes were still marked sick when `verify` began, and two groups changed leaders in its first 12 s, as those nodes came back.
+- One origin node had restarted on a damaged folder, and had set aside rows of two groups.
+
+The earlier run's slowdown also came again, after the last restart of an origin node. The writers needed 24 s of the 30 allowed, and both regions refused for about 13 s. This time they recovered.
+
+### What was not covered
+
+- The other 80 scenarios, among them `planted`, the upgrades and `python`.
+- The open faults of `failing-disks` 3801015 and `rolling` 3801016, below. Those seeds were not played, and that `rolling` held on another closes nothing.
+- No run was aimed at the case that 29539f51 fixes, two salvages of different histories. The tester read that commit and 7808f588, and found no fault.
+
 ## The run from 712b9ddc to 1f993221
 
 34 runs played 31 of the 98 scenarios, chosen for the new rules of restarts, cold starts, rescues and expiries.
