@@ -108,3 +108,9 @@ The first two counts also judged a restart anew at each question. That made the 
 | The three tests of [machines that are rolled back](bugs/rolled-back-while-running.md), and `TestAHostKeepsTheLastCopyThroughACrashBeforeItsSave` | The cases that ask the impossible are deleted, and the controls are plain tests. `TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim` had its control in the test before it. |
 
 The lab and the audit now have an operator. It resumes only if every relay has been heard, and each that status calls emptied had its folder harmed by a fault.
+
+## A resume that did not last
+
+`TestAPublishIsOnTwoDisksWhileAnOriginGoesBackToItsNewerFolders` failed in CI at ecdb61bd. It restarted one member 0.3 s after `freshet resume` had returned.
+The operator's word is kept in memory, and the third member had not yet asked the leader for it. So the group had a new cold start.
+The leader now answers only once every voter in reach has said that it is checked, or after 2.5 s. The test is unchanged.

@@ -63,7 +63,7 @@ func (o *origin) announceIfWitnessed(node *group.Node, number int) {
 }
 
 // Resume is part of the MembershipService.
-func (o *origin) Resume(_ context.Context, request *freshetv1.ResumeRequest) (*freshetv1.ResumeResponse, error) {
+func (o *origin) Resume(ctx context.Context, request *freshetv1.ResumeRequest) (*freshetv1.ResumeResponse, error) {
 	response := &freshetv1.ResumeResponse{}
 	for number, l := range o.ledgers {
 		without, err := l.Refusals().Resume(request.DryRun)
@@ -83,5 +83,29 @@ func (o *origin) Resume(_ context.Context, request *freshetv1.ResumeRequest) (*f
 			o.log.Warn("resumed on an operator's word", "group", number, "without", without, "readmitted", resumed.Readmitted)
 		}
 	}
+	if !request.DryRun {
+		o.awaitMembersInformed(ctx, response.Groups)
+	}
 	return response, nil
+}
+
+// informTimeout is within the time that a client allows for one call of Resume.
+const informTimeout = 2500 * time.Millisecond
+
+// awaitMembersInformed waits until the other members of some groups know of a resume.
+// An operator who restarted one of them before that would have to resume again.
+func (o *origin) awaitMembersInformed(ctx context.Context, resumed []*freshetv1.ResumedGroup) {
+	ctx, cancel := context.WithTimeout(ctx, informTimeout)
+	defer cancel()
+	for range clock.Ticks(ctx, group.TickEvery) {
+		waiting := false
+		o.groups.do(func(node *group.Node, now time.Duration) {
+			waiting = slices.ContainsFunc(resumed, func(g *freshetv1.ResumedGroup) bool {
+				return !node.CheckedByAllInReach(now, int(g.Group))
+			})
+		})
+		if !waiting {
+			return
+		}
+	}
 }

@@ -20,6 +20,19 @@ import (
 // It turns false again if a second member restarts, or for as long as one may have.
 func (n *Node) Checked(group int) bool { return n.groups[group].checked }
 
+// CheckedByAllInReach reports whether this node is checked, and has heard so from every voter that it reaches and whose log agrees.
+// Until then, the restart of a single member can leave the group unchecked again.
+func (n *Node) CheckedByAllInReach(now time.Duration, group int) bool {
+	g := n.groups[group]
+	return g.vouches() && !slices.ContainsFunc(g.known.Seats[:], func(s seat) bool {
+		if !s.Voter || !g.seated(now, s.Node) {
+			return false
+		}
+		h := g.answers[s.Node]
+		return h.Unchecked && !h.differs
+	})
+}
+
 // SetChecked says that the node's machine has been held against copies outside the group. It does nothing unless the node has a member.
 func (n *Node) SetChecked(group int) {
 	if g := n.groups[group]; g.member != nil && g.busy == "" {
