@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,7 +86,9 @@ func TestAHostThatIsMovedToAnotherRegionDoesNotGoBackwardForANewClient(t *testin
 	moved.SetFlag("--relay", c.Relays["asia"][0].Address)
 	c.restartOn(nil, moved)
 	c.await(func() error {
-		if _, err := c.fetch(moved, "/livez"); err != nil || c.metric(moved, "freshet_rows") == 0 {
+		metrics, err := c.fetch(moved, "/metrics")
+		exported := err == nil && strings.Contains(metrics, "\nfreshet_rows ") // a host that has just started lacks it
+		if !exported || c.metric(moved, "freshet_rows") == 0 {
 			return fmt.Errorf("%s does not have asia's row yet (%v)", moved.Name, err)
 		}
 		return nil
