@@ -66,3 +66,14 @@ The last line's refusals are probably needless in fp16, but nothing tells such a
 
 The seven Python programs in the two READMEs of `8be687e0` ran with only their addresses changed, and both rankers scored as their trainers did, bit for bit.
 `migrate_dense` made plain numbers loadable, also given a compiled module. It refused to describe them again as another module's, and to redescribe a mirrored tower.
+
+## What was left, taken up again
+
+| case | options | outcome |
+|---|---|---|
+| Ids for under half of the rows, under an odd name | Suspect every integer tensor; or only one with no number twice. | The second, since labels and lengths repeat. The offsets of a model's fields now need `--ignore` too. |
+| Updates with no step and no backward pass | Let the mirror's thread watch the tensors' counts of edits; swap a parameter's class for one that raises; hear `no_grad` calls. | The last, but only while no optimizer is listed or has stepped, so that an ordinary trainer's long evaluation may still swap weights. The first misses `.data`, breaks the rule that no other thread touches the model, and could raise only from the `flush` that would have put things right. The second changes pickles and compiled guards. Code that calls nothing is in the fault model. |
+| The order of a sharded trainer's columns, in an import | A flag by which the operator vouches for it. | Not built: it would check nothing. The files are the same for either order, so it is in the fault model. |
+| A tower with raw inputs, in a table that rounds | Refuse `int8` and grids for modules; judge each weight of a one-row first layer; score the first request twice, with noise. | None. The first stops stored towers from loading. The second would refuse about half of all harmless `Linear(16, 1)`, by calculation. The third makes a ranker's first request fail on a guess. The rounding is the user's own choice, and its limit stays in the guarantees. |
+
+One test changed. The case `unrelated integers` had 5, 6, 7, 8 beside ten rows, which is just what a short list of ids looks like. That file is now among the refused, and the case has integers that repeat.

@@ -214,7 +214,7 @@ func (b *block) mayBeNumberedBy(t *tensor) (bool, error) {
 		return true, nil
 	}
 	if count < rows {
-		return false, nil
+		return areDistinct(t) // A table that has room to grow has ids only for its first rows.
 	}
 	// A map has a row's number for each id in use, and as a rule 0, -1 or the number of rows for the others.
 	var greatest int64
@@ -223,6 +223,17 @@ func (b *block) mayBeNumberedBy(t *tensor) (bool, error) {
 		return number <= rows
 	})
 	return areRows && greatest > 1, err
+}
+
+// areDistinct reports whether a tensor has several integers, and none of them twice.
+func areDistinct(t *tensor) (bool, error) {
+	seen := map[int64]bool{}
+	distinct, err := allIntegers(t, func(number int64) bool {
+		isNew := !seen[number]
+		seen[number] = true
+		return isNew
+	})
+	return distinct && len(seen) > 1, err
 }
 
 // hasARowForEach reports whether the weights have as many rows as t has elements.

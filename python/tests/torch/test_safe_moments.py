@@ -269,6 +269,22 @@ def test_weights_that_keep_changing_with_no_safe_moment_raise(publisher, how):
 
 
 @pytest.mark.usefixtures("impatient")
+def test_weights_that_change_with_no_optimizer_and_no_gradient_raise(publisher):
+    model = Model().eval()
+    mirror, seen = attach(publisher, [], model)
+
+    @torch.no_grad()
+    def solve():
+        for _ in range(200):
+            model.users.weight.data.copy_(model.users(IDS) + 1)
+            time.sleep(0.01)
+
+    with pytest.raises(ValueError, match=r"table 'users' keeps changing.*mirror\.step"), mirror:
+        solve()
+    assert seen == both(0)
+
+
+@pytest.mark.usefixtures("impatient")
 def test_a_moving_average_of_a_model_whose_optimizer_is_not_listed_raises(publisher):
     model, average = Model(), Model()
     optimizer = optim.SGD(model.parameters(), lr=1)

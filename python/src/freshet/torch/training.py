@@ -83,6 +83,8 @@ class OptimizerMirror(Mirror):
         watchdog = Watchdog(self._trained_weights, signs_in_an_update=4 + 2 * len(optimizers))
         super().__init__(publisher, embeddings, towers, Streams(self._tensors), watchdog, options)
         self._listed = optimizers
+        #: Then a call of a module may be the only sign of training, as in alternating least squares.
+        self._has_no_optimizer = not optimizers
         self._rows = embeddings
         self._layers = towers
         self._modules: list[nn.Module] = [source.module for source in embeddings]
@@ -120,6 +122,7 @@ class OptimizerMirror(Mirror):
         """Only marks rows. The update may go on."""
         if self._device.is_recording() or not self._trains_the_model(optimizer):
             return
+        self._has_no_optimizer = False
         self._mark_rows(optimizer)
         self._note_change()
         if self._steppers or not self._open_blocks:  # A block that holds an update's first step holds them all.
@@ -137,9 +140,15 @@ class OptimizerMirror(Mirror):
             moments.wait_for_forward(self)
         self._in_step = False
 
-    def before_training_forward(self, module: nn.Module) -> None:
+    def before_forward(self, module: nn.Module, is_training: bool) -> None:
         if threading.get_ident() != self._trainer:
             return
+        if self._steppers and is_training:
+            self._before_training_forward(module)
+        elif self._has_no_optimizer and module in self._modules and not self._device.is_recording():
+            self._note_training()
+
+    def _before_training_forward(self, module: nn.Module) -> None:
         called = self._mirrored_in(module)
         if called is None:
             return
@@ -219,6 +228,8 @@ class OptimizerMirror(Mirror):
         self._hooks.callback(moments.stop_listening, self)
         self._hooks.callback(self._unhook_gradients, keep=set())
         self._hook_gradients()
+        if self._has_no_optimizer:
+            moments.wait_for_forward(self)
 
     def _hook_gradients(self) -> None:
         if time.monotonic() < self._gradient_hooks_due:
@@ -252,7 +263,8 @@ class OptimizerMirror(Mirror):
         self._close_update()
 
     def _close_update(self) -> None:
-        moments.stop_waiting(self)
+        if not self._has_no_optimizer:
+            moments.stop_waiting(self)
         self._steppers, self._steppers_since_backward, self._stepped_tensors = [], [], []
 
     def _is_mid_update(self) -> bool:
