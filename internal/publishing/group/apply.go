@@ -24,8 +24,6 @@ func (m *member) propose(now time.Duration, entry []byte, done func(uint64, erro
 	}
 	if !hasChecksum(entry) {
 		entry = WithChecksum(entry)
-	} else if !isIntact(entry) {
-		return fmt.Errorf("%w: %w", ErrNotLeader, errDamagedEntry) // which has the proposer's client send it again
 	}
 	if !m.nameTerm(now) || m.raft.Propose(entry) != nil {
 		return fmt.Errorf("%w: it is changing leader, or its members are slow", ErrBusy)

@@ -6,40 +6,49 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
-// An entry lies in many buffers between its proposer and each machine. So in memory it has a checksum:
+// An entry lies in many buffers between its proposer and each machine. So in memory and in messages it has a checksum:
 //
-//	| 1 byte: checksumMark | 8 bytes: checksum | the machine's entry |
+//	| 1 byte: checksumMark | 4 bytes: checksum | the machine's entry |
 //
-// It is checked wherever the entry is handed on. What is done about a broken one keeps every log sound:
+// This is the very checksum that the log stores, and that the sums are made of. It is checked wherever
+// the entry is handed on. What is done about a broken one keeps every log sound:
 //
-//	proposing   the proposal is refused
-//	sending     the message is dropped, and so is the cache, so that the next is read from the disk
-//	receiving   the message is dropped, and Raft sends it again
+//	proposing   the proposer calls VerifyChecksum, and refuses the request
+//	receiving   Decode marks the message, the member drops it, and Raft sends it again
+//	resending   the message is dropped, and so is the cache, so that the next is read from the disk
 //	logging     the node stops before the write, and comes back without the entry, which it had not acknowledged
-//	applying    the log's checksum is used. The machine is damaged, and is loaded again from the checkpoint and the log on disk
+//	applying    the log's copy is used. The machine is damaged, and is loaded again from the checkpoint and the log on disk
 //
-// On disk the log's own checksum takes over, and in a message these checksums follow the entries.
+// Calls of a Node take turns, for all its groups together. So while members keep up, no such call reads an entry's bytes.
 
 const (
-	checksumMark  = 0xff
-	checksumBytes = 1 + 8
+	checksumMark = 0xff
+	// ChecksumBytes is the room that a checksum takes ahead of its entry.
+	ChecksumBytes = 1 + 4
 )
 
 // WithChecksum returns a copy of an entry, with a checksum. Propose adds one to an entry that has none,
 // but a proposer that does so itself can check afterwards that it covers the right bytes.
 func WithChecksum(entry []byte) []byte {
-	return slices.Concat(binary.LittleEndian.AppendUint64([]byte{checksumMark}, xxh3.Hash(entry)), entry)
+	data := append(make([]byte, ChecksumBytes), entry...)
+	PutChecksum(data)
+	return data
+}
+
+// PutChecksum is WithChecksum without the copy, for an entry that was built after ChecksumBytes of room.
+func PutChecksum(data []byte) {
+	data[0] = checksumMark
+	binary.LittleEndian.PutUint32(data[1:], wal.Checksum(data[ChecksumBytes:]))
 }
 
 // hasChecksum holds even if a bit of the mark has flipped. A machine's own entry begins with a small number.
 func hasChecksum(data []byte) bool {
-	return len(data) >= checksumBytes && bits.OnesCount8(data[0]) >= 7
+	return len(data) >= ChecksumBytes && bits.OnesCount8(data[0]) >= 7
 }
 
 // VerifyChecksum returns the machine's entry, which is part of data, and whether it is intact.
@@ -47,19 +56,26 @@ func VerifyChecksum(data []byte) (entry []byte, intact bool) {
 	if !hasChecksum(data) {
 		return data, true
 	}
-	entry = data[checksumBytes:]
-	return entry, data[0] == checksumMark && binary.LittleEndian.Uint64(data[1:]) == xxh3.Hash(entry)
+	checksum, entry := cutChecksum(data)
+	return entry, data[0] == checksumMark && checksum == wal.Checksum(entry)
 }
 
-// cutChecksum returns an entry's checksum, if it has one, and the rest. It checks nothing.
-func cutChecksum(data []byte) (checksum, entry []byte) {
+// cutChecksum returns an entry's checksum and the rest. It checks nothing.
+// Raft's own entries, which are small, have no checksum until this makes one.
+func cutChecksum(data []byte) (checksum uint32, entry []byte) {
 	if !hasChecksum(data) {
-		return nil, data
+		return wal.Checksum(data), data
 	}
-	return data[:checksumBytes], data[checksumBytes:]
+	return binary.LittleEndian.Uint32(data[1:]), data[ChecksumBytes:]
 }
 
-// forDisk returns a write of the same entries without their checksums, which are checked once the log has made its own.
+// asLogged returns what the log will note of an entry, unless the entry is damaged.
+func asLogged(e *raftpb.Entry) wal.Entry {
+	checksum, data := cutChecksum(e.Data)
+	return wal.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Length: uint32(len(data)), Checksum: checksum}
+}
+
+// forDisk returns a write of the same entries without their checksums, to which those that the log makes are then held.
 func forDisk(w *wal.Write) *wal.Write {
 	if w == nil || len(w.Entries) == 0 {
 		return w
@@ -70,32 +86,28 @@ func forDisk(w *wal.Write) *wal.Write {
 		_, data := cutChecksum(e.Data)
 		bare.Entries[i] = &raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type, Data: data}
 	}
-	bare.Check = func() error {
-		if slices.ContainsFunc(w.Entries, isDamaged) {
-			return errDamagedEntry
+	bare.Check = func(described []wal.Entry) error {
+		for i, e := range w.Entries {
+			if described[i] != asLogged(e) {
+				return errDamagedEntry
+			}
 		}
 		return nil
 	}
 	return &bare
 }
 
-// fromDisk adds a checksum to the data of an entry that has been read from the log, and then holds it to the log's checksum again.
-func fromDisk(e wal.Entry, data []byte) ([]byte, error) {
+// fromDisk puts the log's checksum ahead of the data of an entry that has been read from it.
+func fromDisk(e wal.Entry, data []byte) []byte {
 	if e.Type != raftpb.EntryNormal || len(data) == 0 {
-		return data, nil
+		return data
 	}
-	checksummed := WithChecksum(data)
-	if !e.Matches(checksummed[checksumBytes:]) {
-		return nil, errDamagedEntry
-	}
-	return checksummed, nil
+	return append(binary.LittleEndian.AppendUint32([]byte{checksumMark}, e.Checksum), data...)
 }
 
-func isDamaged(e *raftpb.Entry) bool { return !isIntact(e.Data) }
-
-func isIntact(data []byte) bool {
-	_, intact := VerifyChecksum(data)
-	return intact
+func isDamaged(e *raftpb.Entry) bool {
+	_, intact := VerifyChecksum(e.Data)
+	return !intact
 }
 
 var errDamagedEntry = errors.New("an entry was damaged in memory: check this machine's memory")
@@ -103,4 +115,18 @@ var errDamagedEntry = errors.New("an entry was damaged in memory: check this mac
 // hasDamagedEntry reports whether a message would append an entry that fails its checksum.
 func hasDamagedEntry(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgApp && slices.ContainsFunc(message.Entries, isDamaged)
+}
+
+// resendsDamagedEntry is hasDamagedEntry for a message that is about to be sent. It checks only one that repeats
+// an entry: the receiver checks them all, and if it drops one, Raft sends that entry again.
+func (s *storage) resendsDamagedEntry(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgApp {
+		return false
+	}
+	if s.sent == nil {
+		s.sent = map[uint64]uint64{}
+	}
+	sent := s.sent[message.GetTo()]
+	s.sent[message.GetTo()] = max(sent, message.GetIndex()+uint64(len(message.Entries)))
+	return message.GetIndex() < sent && hasDamagedEntry(message)
 }

@@ -48,7 +48,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 			return false
 		}
 	case raftpb.MsgApp:
-		return len(m.node.queued) < maxQueuedWrites && !hasDamagedEntry(message)
+		return len(m.node.queued) < maxQueuedWrites
 	case raftpb.MsgAppResp:
 		// An id must not help to commit its own removal: its copy is about to be given up.
 		// And only a member of another history can acknowledge what this one has not sent.
@@ -138,7 +138,7 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 			continue
 		case !m.admitted, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
 			continue
-		case hasDamagedEntry(message):
+		case m.storage.resendsDamagedEntry(message):
 			m.log.Error("found a damaged entry in memory, and will read it from the log again: check this machine's memory")
 			m.storage.evict(len(m.storage.cache))
 			continue

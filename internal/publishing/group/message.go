@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,6 +21,8 @@ type Message struct {
 	raft     *raftpb.Message
 	question *question
 	answer   *answer
+	// damaged says that Decode found an entry that fails its checksum.
+	damaged bool
 }
 
 // question asks a node where it stands in a group.
@@ -120,9 +121,7 @@ func (m Message) Size() int {
 // Encode returns the message in pieces, so that entries need no copying:
 //
 //	| 1 byte: kind | 4: group | 8: era | JSON of a question or an answer
-//	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data | checksums
-//
-// In an append, checksums has each entry's checksum, or zeros.
+//	| 1 byte: kind | 4: group | 8: era | 4: length | Raft's message less its entries' data | for each entry: 4: length | data
 func (m Message) Encode() [][]byte {
 	front := make([]byte, envelopeBytes, 128)
 	binary.LittleEndian.PutUint32(front[1:], uint32(m.Group))
@@ -141,16 +140,9 @@ func (m Message) Encode() [][]byte {
 		Snapshot: r.Snapshot, Reject: r.Reject, RejectHint: r.RejectHint, Context: r.Context,
 	}
 	pieces := make([][]byte, 1, 1+2*len(r.Entries))
-	var checksums []byte
 	for _, e := range r.Entries {
-		data := e.Data
-		if r.GetType() == raftpb.MsgApp {
-			var checksum []byte
-			checksum, data = cutChecksum(data)
-			checksums = append(append(checksums, checksum...), make([]byte, checksumBytes-len(checksum))...)
-		}
 		bare.Entries = append(bare.Entries, &raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type})
-		pieces = append(pieces, binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data)
+		pieces = append(pieces, binary.LittleEndian.AppendUint32(nil, uint32(len(e.Data))), e.Data)
 	}
 	front, err := proto.MarshalOptions{}.MarshalAppend(append(front, 0, 0, 0, 0), bare)
 	if err != nil {
@@ -158,9 +150,6 @@ func (m Message) Encode() [][]byte {
 	}
 	binary.LittleEndian.PutUint32(front[envelopeBytes:], uint32(len(front)-envelopeBytes-4))
 	pieces[0] = front
-	if checksums != nil {
-		pieces = append(pieces, checksums)
-	}
 	return pieces
 }
 
@@ -179,6 +168,7 @@ func Decode(frame []byte) (m Message, err error) {
 		err = json.Unmarshal(body, m.answer)
 	case kindRaft:
 		m.raft, err = decodeRaft(body)
+		m.damaged = hasDamagedEntry(m.raft)
 	default:
 		err = fmt.Errorf("unknown kind %d", frame[0])
 	}
@@ -206,15 +196,8 @@ func decodeRaft(body []byte) (*raftpb.Message, error) {
 			return nil, errors.New("entries are not consecutive")
 		}
 	}
-	if r.GetType() == raftpb.MsgApp {
-		if len(body) != checksumBytes*len(r.Entries) {
-			return nil, errors.New("its entries come without their checksums")
-		}
-		for i, e := range r.Entries {
-			if checksum := body[checksumBytes*i:][:checksumBytes]; hasChecksum(checksum) {
-				e.Data = slices.Concat(checksum, e.Data)
-			}
-		}
+	if len(body) > 0 {
+		return nil, errors.New("bytes follow its entries")
 	}
 	switch r.GetType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgSnap, raftpb.MsgTimeoutNow,

@@ -101,7 +101,7 @@ func (n *Node) Tick(now time.Duration) {
 
 // Receive takes a message from another node.
 func (n *Node) Receive(now time.Duration, from string, message Message) {
-	if n.err != nil || message.Group >= len(n.groups) {
+	if n.err != nil || message.Group >= len(n.groups) || message.damaged {
 		return
 	}
 	switch g := n.groups[message.Group]; {

@@ -22,6 +22,8 @@ type storage struct {
 	// cache is the last len(cache) entries.
 	cache       []*raftpb.Entry
 	cachedBytes int64
+	// sent is the highest index that has been sent to each id.
+	sent map[uint64]uint64
 	// What a new RawNode starts from.
 	hard       wal.State
 	membership membership
@@ -80,13 +82,10 @@ func (s *storage) entry(i int) *raftpb.Entry {
 	}
 	e := s.entries[i]
 	data, err := s.node.log.Read(e)
-	if err == nil {
-		data, err = fromDisk(e, data)
-	}
 	// Raft would panic at an error. A failed node sends and applies nothing, so
 	// the empty entry goes nowhere.
 	s.node.fail(err)
-	return &raftpb.Entry{Index: new(e.Index), Term: new(e.Term), Type: e.Type.Enum(), Data: data}
+	return &raftpb.Entry{Index: new(e.Index), Term: new(e.Term), Type: e.Type.Enum(), Data: fromDisk(e, data)}
 }
 
 // Snapshot is only an offer: it says how far a member must be before the log is

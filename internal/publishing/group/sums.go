@@ -37,17 +37,11 @@ func isKnown(sum uint64) bool { return sum != 0 && bits.OnesCount64(sum)%2 == 0 
 // weight is what an entry adds to its term's sum, by exclusive or. Its parity is even.
 func weight(e wal.Entry) uint64 {
 	var words [5 * 8]byte
-	for i, word := range [...]uint64{e.Term, e.Index, uint64(e.Type), uint64(e.Length), uint64(e.Checksum())} {
+	for i, word := range [...]uint64{e.Term, e.Index, uint64(e.Type), uint64(e.Length), uint64(e.Checksum)} {
 		binary.LittleEndian.PutUint64(words[8*i:], word)
 	}
 	hash := xxh3.Hash(words[:])
 	return hash ^ uint64(bits.OnesCount64(hash)%2)
-}
-
-// asLogged returns what the log will note of an entry.
-func asLogged(e *raftpb.Entry) wal.Entry {
-	_, data := cutChecksum(e.Data)
-	return wal.Describe(&raftpb.Entry{Term: e.Term, Index: e.Index, Type: e.Type, Data: data})
 }
 
 // next is for the entry that follows s.

@@ -161,8 +161,7 @@ func (w *world) send(from *machine, node string, message group.Message) {
 	}
 	if w.flips > 0 && w.chance(w.flips) {
 		// Its checksum must survive the wire.
-		message, _ = group.Decode(bytes.Join(message.Encode(), nil))
-		message = message.WithFlippedEntry(w.random)
+		message, _ = group.Decode(bytes.Join(message.WithFlippedEntry(w.random).Encode(), nil))
 	}
 	delay := time.Duration(0)
 	if w.chance(w.rough) {

@@ -26,7 +26,8 @@ var (
 	errDirectory = errors.New("a frame's directory does not describe its data")
 )
 
-func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+// Checksum is the one by which the log knows an entry's data.
+func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // record is a Write as a frame's directory has it.
 type record struct {
@@ -45,7 +46,7 @@ var footerBytes = int64(len(footerFrame(0, 0)))
 func footerFrame(segment uint64, offset int64) []byte {
 	frame := footerRecord.appendTo(make([]byte, headerBytes))
 	directory := frame[headerBytes:]
-	header{directoryBytes: uint32(len(directory)), directoryChecksum: checksum(directory)}.put(frame, segment, offset)
+	header{directoryBytes: uint32(len(directory)), directoryChecksum: Checksum(directory)}.put(frame, segment, offset)
 	return frame
 }
 
@@ -87,7 +88,7 @@ func headerChecksum(src []byte, segment uint64, offset int64) uint32 {
 	var place [16]byte
 	binary.LittleEndian.PutUint64(place[:], segment)
 	binary.LittleEndian.PutUint64(place[8:], uint64(offset))
-	return crc32.Update(checksum(place[:]), castagnoli, src[:20])
+	return crc32.Update(Checksum(place[:]), castagnoli, src[:20])
 }
 
 func (r record) appendTo(dst []byte) []byte {
@@ -95,7 +96,7 @@ func (r record) appendTo(dst []byte) []byte {
 		uint64(len(r.bootstrap)), uint64(len(r.entries)))
 	dst = append(dst, r.bootstrap...)
 	for _, e := range r.entries {
-		dst = appendNumbers(dst, e.Index, e.Term, uint64(e.Type), uint64(e.Length), uint64(e.checksum))
+		dst = appendNumbers(dst, e.Index, e.Term, uint64(e.Type), uint64(e.Length), uint64(e.Checksum))
 	}
 	return dst
 }
@@ -124,7 +125,7 @@ func parseDirectory(src []byte) ([]record, error) {
 		r.bootstrap, src = src[:bootstrapBytes], src[bootstrapBytes:]
 		for ; count > 0 && !bad; count-- {
 			r.entries = append(r.entries, Entry{
-				Index: next(), Term: next(), Type: raftpb.EntryType(next()), Length: uint32(next()), checksum: uint32(next()),
+				Index: next(), Term: next(), Type: raftpb.EntryType(next()), Length: uint32(next()), Checksum: uint32(next()),
 			})
 		}
 		records = append(records, r)

@@ -41,7 +41,7 @@ type Write struct {
 	Entries []*raftpb.Entry
 	// Check, unless nil, is called once the log has made its checksums of the entries.
 	// If it fails, nothing is written, and the log must not be used again.
-	Check func() error
+	Check func(described []Entry) error
 	// Again, in place of all of these, is the end of the group's log. It is copied from
 	// where it lies, which changes nothing but the segments that the log needs.
 	Again []Entry
@@ -54,7 +54,8 @@ type Entry struct {
 	Length      uint32
 	Segment     uint64
 	offset      int64
-	checksum    uint32
+	// Checksum is that of the entry's data, and so is the same in every log that has the entry.
+	Checksum uint32
 }
 
 // Log is an open log. Append, Rotate and Close must take turns. Read and Trim
@@ -95,10 +96,10 @@ func (l *Log) Append(writes []Write) ([][]Entry, error) {
 		}
 		for _, e := range w.Entries {
 			data = append(data, e.Data)
-			stored[i] = append(stored[i], Describe(e))
+			stored[i] = append(stored[i], describe(e))
 		}
 		if w.Check != nil {
-			if err := w.Check(); err != nil {
+			if err := w.Check(stored[i]); err != nil {
 				return nil, l.fail(err)
 			}
 		}
@@ -131,7 +132,7 @@ func (l *Log) writeFrame(records []record, data [][]byte) error {
 	end := locate(records, l.segment, start)
 	header{
 		directoryBytes:    uint32(len(front) - headerBytes),
-		directoryChecksum: checksum(front[headerBytes:]),
+		directoryChecksum: Checksum(front[headerBytes:]),
 		dataBytes:         uint64(end - start),
 	}.put(front, l.segment, l.size)
 	l.size = end
@@ -193,16 +194,13 @@ func (l *Log) writeFooter(segment uint64, end int64) error {
 	return file.Sync()
 }
 
-// Describe returns what the log notes of an entry, less its place.
-func Describe(e *raftpb.Entry) Entry {
-	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Length: uint32(len(e.Data)), checksum: checksum(e.Data)}
+// describe returns what the log notes of an entry, less its place.
+func describe(e *raftpb.Entry) Entry {
+	return Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: e.GetType(), Length: uint32(len(e.Data)), Checksum: Checksum(e.Data)}
 }
 
-// Checksum is that of the entry's data, and so is the same in every log that has the entry.
-func (e Entry) Checksum() uint32 { return e.checksum }
-
 // Matches reports whether data passes the entry's checksum.
-func (e Entry) Matches(data []byte) bool { return checksum(data) == e.checksum }
+func (e Entry) Matches(data []byte) bool { return Checksum(data) == e.Checksum }
 
 // Read returns an entry's data, or disk.ErrDamaged.
 func (l *Log) Read(e Entry) ([]byte, error) {
@@ -213,7 +211,7 @@ func (l *Log) Read(e Entry) ([]byte, error) {
 	if _, err := l.file(e.Segment).ReadAt(data, e.offset); err != nil {
 		return nil, fmt.Errorf("read %s in %s: %w", segmentName(e.Segment), l.folder, err)
 	}
-	if checksum(data) != e.checksum {
+	if Checksum(data) != e.Checksum {
 		return nil, fmt.Errorf("%s in %s is %w at byte %d", segmentName(e.Segment), l.folder, disk.ErrDamaged, e.offset)
 	}
 	return data, nil

@@ -188,7 +188,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add([]byte{}, record{action: newBootstrap, bootstrap: []byte("x"), entries: []Entry{{Index: 3}}}.appendTo(nil))
 	f.Fuzz(func(t *testing.T, raw, directory []byte) {
 		front := make([]byte, headerBytes)
-		header{directoryBytes: uint32(len(directory)), directoryChecksum: checksum(directory)}.put(front, 1, int64(len(raw)))
+		header{directoryBytes: uint32(len(directory)), directoryChecksum: Checksum(directory)}.put(front, 1, int64(len(raw)))
 		folder := disk.NewMemory()
 		file, _ := folder.Create(segmentName(1))
 		_, _ = file.Write(slices.Concat(raw, front, directory))

@@ -260,7 +260,7 @@ func (r *segmentReader) read(offset, length int64) ([]byte, error) {
 
 func (r *segmentReader) readChecked(offset int64, length, want uint32) ([]byte, error) {
 	data, err := r.read(offset, int64(length))
-	if err == nil && checksum(data) != want {
+	if err == nil && Checksum(data) != want {
 		err = errBadFrame
 	}
 	return data, err
@@ -271,7 +271,7 @@ func (r *segmentReader) frame(offset int64) ([]record, int64, error) {
 	records, end, err := r.directory(offset)
 	for _, record := range records {
 		for _, e := range record.entries {
-			if _, err := r.readChecked(e.offset, e.Length, e.checksum); err != nil {
+			if _, err := r.readChecked(e.offset, e.Length, e.Checksum); err != nil {
 				return nil, 0, err
 			}
 		}

@@ -111,7 +111,7 @@ func (r *segmentReader) intactPart(offset int64) ([]record, error) {
 	}
 	for i := range records {
 		records[i].entries = slices.DeleteFunc(records[i].entries, func(e Entry) bool {
-			_, failure := r.readChecked(e.offset, e.Length, e.checksum)
+			_, failure := r.readChecked(e.offset, e.Length, e.Checksum)
 			if !errors.Is(failure, errBadFrame) {
 				err = errors.Join(err, failure)
 			}
