@@ -1,4 +1,5 @@
 // Package cpu measures how long the process has run, and how long it has waited for a core.
+// It also keeps Go's runtime from spending CPU on polling.
 package cpu
 
 import (
