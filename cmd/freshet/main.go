@@ -11,8 +11,6 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
-
-	"github.com/larkfeed/freshet/internal/machine/cpu"
 )
 
 type commandLine struct {
@@ -49,7 +47,6 @@ type commandLine struct {
 }
 
 func main() {
-	cpu.CalmMonitor()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // so that a second signal ends the process at once

@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/larkfeed/freshet/internal/machine/cpu"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/node/host"
@@ -30,6 +31,7 @@ type originCommand struct{ listedNodeFlags }
 func (c *originCommand) Run(ctx context.Context) error {
 	log := c.logger()
 	outliveHangups()
+	cpu.RelaxTimers()
 	return origin.Run(ctx, origin.Options{ConfigPath: c.Config, Name: c.Name, Data: string(c.Data), Listen: c.Listen, Security: c.security(log), Log: log})
 }
 

@@ -60,7 +60,9 @@ func Build(ctx context.Context, mainPackage, folder string, movableClock bool) (
 		defer os.RemoveAll(filepath.Dir(overlay))
 		arguments = append(arguments, "-overlay", overlay)
 	}
-	if output, err := exec.CommandContext(ctx, "go", append(arguments, mainPackage)...).CombinedOutput(); err != nil {
+	build := exec.CommandContext(ctx, "go", append(arguments, mainPackage)...)
+	build.Env = append(os.Environ(), "CGO_ENABLED=0") // as `make build` does
+	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%srun the lab inside the repository, or pass a program with --freshet", mainPackage, err, output)
 	}
 	return program, nil
