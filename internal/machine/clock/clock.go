@@ -36,15 +36,25 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// started is the moment from which all the process's ticks are counted.
+var started = time.Now()
+
 // Ticks yields the time at once, and then each period until ctx ends. A slow loop skips ticks.
+//
+// Ticks fall on multiples of their period, so the second may be half a period early or late. Loops
+// of 50, 100 and 500 ms then wake the process together, and waking it costs more than most of them do.
 func Ticks(ctx context.Context, period time.Duration) iter.Seq[time.Duration] {
 	return func(yield func(time.Duration) bool) {
-		for ticks := time.Tick(period); yield(Now()); {
+		age := time.Since(started)
+		next := time.NewTimer((age + period).Round(period) - age)
+		defer next.Stop()
+		for yield(Now()) {
 			select {
 			case <-ctx.Done():
 				return
-			case <-ticks:
+			case <-next.C:
 			}
+			next.Reset(period - time.Since(started)%period)
 		}
 	}
 }
