@@ -15,12 +15,13 @@ import (
 )
 
 const (
-	// A node that makes little garbage gets only what it makes in adjustEvery, and at least leastBytes.
-	adjustEvery  = 500 * time.Millisecond
+	adjustEvery = 500 * time.Millisecond
+	// A node that makes little garbage gets only what it makes in collectEvery, and at least leastBytes.
+	collectEvery = 4 * time.Second
 	leastBytes   = 1 << 20
 	leastPercent = 10
-	// mostPercent also sets the least heap, which Go makes 4 MiB at 100.
-	mostPercent = 200
+	// mostPercent bounds the heap of a burst that comes between two adjustments. It also sets the least heap, which Go makes 4 MiB at 100.
+	mostPercent = 400
 )
 
 // Limit lets up to so many bytes of garbage gather between collections, or a tenth of
@@ -34,8 +35,7 @@ func Limit(ctx context.Context, bytes uint64) {
 	for range clock.Ticks(ctx, adjustEvery) {
 		metrics.Read(heap)
 		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		garbage := min(max(allocated-before, leastBytes), bytes)
-		percent := int(min(max(100*garbage/(live+1), leastPercent), mostPercent))
+		percent := percentFor(live, allocated-before, bytes)
 		before = allocated
 		// Setting it stops the world, so small changes are not worth making.
 		if 4*percent < 3*current || 3*percent > 4*current {
@@ -43,4 +43,10 @@ func Limit(ctx context.Context, bytes uint64) {
 			current = percent
 		}
 	}
+}
+
+// percentFor returns the collector's setting for a heap that has allocated so much in adjustEvery.
+func percentFor(live, allocated, mostGarbage uint64) int {
+	garbage := min(max(allocated*uint64(collectEvery/adjustEvery), leastBytes), mostGarbage)
+	return int(min(max(100*garbage/max(live, 1), leastPercent), mostPercent))
 }
