@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/cork"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -127,7 +128,7 @@ func connectionOf(served net.Conn) *connection {
 		return connectionOf(served.Conn)
 	case *tls.Conn:
 		return connectionOf(served.NetConn())
-	case *corked:
+	case *cork.Conn:
 		return connectionOf(served.Conn)
 	case deadlineConn:
 		return connectionOf(served.Conn)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/larkfeed/freshet/internal/network/cork"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -97,7 +98,7 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 	config.ClientAuth = tls.VerifyClientCertIfGiven
 	// Whoever can do with HTTP/1.1 gets it, which leaves HTTP/2 to gRPC.
 	config.NextProtos = []string{"http/1.1", "h2"}
-	below := &corked{Conn: conn}
+	below := &cork.Conn{Conn: conn}
 	secured := tls.Server(below, config)
 	conn.ration = new(trust.Ration)
 	holder, err := trust.Handshake(ctx, secured)

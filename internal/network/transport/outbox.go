@@ -24,6 +24,8 @@ const (
 // nothing: Raft sends again whatever still matters.
 type outbox struct {
 	wake chan struct{}
+	// writeBytes is how much is gathered for one write.
+	writeBytes int
 
 	mu        sync.Mutex
 	connected bool
@@ -31,7 +33,9 @@ type outbox struct {
 	bytes     int
 }
 
-func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
+func newOutbox(writeBytes int) *outbox {
+	return &outbox{wake: make(chan struct{}, 1), writeBytes: writeBytes}
+}
 
 func (o *outbox) put(message group.Message) {
 	o.mu.Lock()
@@ -84,7 +88,7 @@ func (o *outbox) pump(connection net.Conn, pulses io.Reader) error {
 	pulse := time.NewTicker(pulseEvery)
 	defer pulse.Stop()
 	// The buffer keeps its first error, so only Flush needs checking.
-	buffer := bufio.NewWriterSize(connection, bufferBytes)
+	buffer := bufio.NewWriterSize(connection, o.writeBytes)
 	for {
 		for _, message := range o.take(true) {
 			_ = writeFrame(buffer, message.Encode())

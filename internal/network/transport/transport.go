@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/network/cork"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -102,7 +103,7 @@ func (t *Transport) SetPeers(addresses map[string]string) {
 			continue
 		}
 		ctx, hangUp := context.WithCancel(t.ctx)
-		p := &peer{address: address, hangUp: hangUp, small: newOutbox(), bulk: newOutbox()}
+		p := &peer{address: address, hangUp: hangUp, small: newOutbox(bufferBytes), bulk: newOutbox(cork.MostBytes)}
 		t.peers[name] = p
 		t.active.Go(func() { t.keepSending(ctx, name, address, p.small) })
 		t.active.Go(func() { t.keepSending(ctx, name, address, p.bulk) })
@@ -185,7 +186,8 @@ func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, timeo
 	defer cancel()
 	config := t.options.Credentials.Config()
 	config.ServerName = trust.Origin.ServerName()
-	secured := tls.Client(raw, config)
+	below := &cork.Conn{Conn: raw}
+	secured := tls.Client(below, config)
 	found, err := trust.Handshake(ctx, secured)
 	if err != nil && !trust.Distrusted(err) {
 		return nil, err
@@ -193,8 +195,16 @@ func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, timeo
 	if err := cmp.Or(err, t.vouch(found, node)); err != nil {
 		return nil, refusal(err.Error())
 	}
-	return secured, nil
+	return gathering{secured, below}, nil
 }
+
+// gathering is a TLS connection that makes one system call for each write.
+type gathering struct {
+	*tls.Conn
+	below *cork.Conn
+}
+
+func (g gathering) Write(p []byte) (int, error) { return g.below.Gather(g.Conn, p) }
 
 // vouch returns an error unless a certificate is that of an origin node of this site.
 func (t *Transport) vouch(holder trust.Identity, node string) error {
@@ -232,7 +242,7 @@ func checkClusterID(own clusterid.ID, header http.Header) (problem string) {
 // watch closes a connection when ctx ends or it stalls.
 func watch(ctx context.Context, connection net.Conn, timeout time.Duration) net.Conn {
 	socket := connection
-	if secured, ok := connection.(*tls.Conn); ok {
+	if secured, ok := connection.(interface{ NetConn() net.Conn }); ok {
 		socket = secured.NetConn() // closing TLS would wait to say goodbye on a connection that is stuck
 	}
 	return deadlineConn{connection, socket, timeout, context.AfterFunc(ctx, func() { socket.Close() })}
