@@ -27,6 +27,7 @@ var protocol = layers[:slices.Index(layers, "machine")]
 var systemCalls = []string{
 	"internal/storage/disk/os.go",          // the real folder, which only a process opens
 	"internal/storage/disk/memory_file.go", // for ENOSPC
+	"internal/storage/disk/sync_linux.go", "internal/storage/disk/sync_other.go",
 	// Whether a real folder is a copy, which only a process asks:
 	"internal/storage/disk/birth_linux.go", "internal/storage/disk/birth_darwin.go",
 	// Memory outside the Go heap:

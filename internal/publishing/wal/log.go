@@ -15,7 +15,6 @@
 package wal
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"maps"
@@ -64,10 +63,12 @@ type Log struct {
 	folder disk.FS
 	// latest is each group's state and bootstrap, with which every segment opens.
 	latest    map[int]record
-	buffer    *bufio.Writer
+	buffer    []byte
 	directory []byte
 	segment   uint64
 	size      int64
+	// spareBytes is the size that the present segment's file had as a spare, and fullAt the size at which the segment is full.
+	spareBytes, fullAt int64
 	// lastWithFooter is the last segment that Open found to have a footer.
 	lastWithFooter uint64
 	// err is final: after a failed write or fsync nobody knows what the disk holds.
@@ -75,11 +76,18 @@ type Log struct {
 
 	mu    sync.Mutex
 	files map[uint64]disk.File
+	// spares names the files that new segments will reuse; see reuse.go.
+	spares []string
 }
 
 // Append stores the writes, all or none, and returns once they are durable.
 // It describes each write's entries.
 func (l *Log) Append(writes []Write) ([][]Entry, error) {
+	if l.size >= l.fullAt {
+		if _, err := l.Rotate(); err != nil {
+			return nil, err
+		}
+	}
 	records := make([]record, len(writes))
 	stored := make([][]Entry, len(writes))
 	var data [][]byte
@@ -135,16 +143,46 @@ func (l *Log) writeFrame(records []record, data [][]byte) error {
 		directoryChecksum: Checksum(front[headerBytes:]),
 		dataBytes:         uint64(end - start),
 	}.put(front, l.segment, l.size)
+	out := pageWriter{file: l.file(l.segment), offset: l.size, buffer: l.buffer[:0]}
 	l.size = end
-
-	_, _ = l.buffer.Write(front) // Flush reports any error
+	out.write(front)
 	for _, piece := range data {
-		_, _ = l.buffer.Write(piece)
+		out.write(piece)
 	}
-	if err := l.buffer.Flush(); err != nil {
-		return l.fail(err)
+	out.write(l.paddingToPage())
+	out.flush()
+	if out.err != nil {
+		return l.fail(out.err)
 	}
 	return l.fail(l.file(l.segment).Sync())
+}
+
+// pageWriter gathers pieces into writes, each of which but the last ends with a page of the file. It keeps its first error.
+type pageWriter struct {
+	file   disk.File
+	offset int64
+	// buffer has a capacity of whole pages.
+	buffer []byte
+	err    error
+}
+
+func (w *pageWriter) write(piece []byte) {
+	for len(piece) > 0 {
+		room := cap(w.buffer) - int(w.offset%pageBytes) - len(w.buffer)
+		taken := min(room, len(piece))
+		w.buffer, piece = append(w.buffer, piece[:taken]...), piece[taken:]
+		if taken == room {
+			w.flush()
+		}
+	}
+}
+
+func (w *pageWriter) flush() {
+	if w.err == nil && len(w.buffer) > 0 {
+		_, w.err = w.file.WriteAt(w.buffer, w.offset)
+	}
+	w.offset += int64(len(w.buffer))
+	w.buffer = w.buffer[:0]
 }
 
 func (l *Log) fail(err error) error {
@@ -154,21 +192,15 @@ func (l *Log) fail(err error) error {
 	return l.err
 }
 
-// Rotate starts a new segment, and returns its number.
+// Rotate starts a new segment, and returns its number. Append does so too, whenever one is full.
 func (l *Log) Rotate() (uint64, error) {
-	if l.err != nil {
-		return 0, l.err
+	if err := l.cutOldBytes(); err != nil {
+		return 0, err
 	}
 	previousSize := l.size
-	l.segment, l.size = l.segment+1, 0
-	file, err := l.folder.Create(segmentName(l.segment))
-	if err != nil {
+	if err := l.beginSegment(); err != nil {
 		return 0, l.fail(err)
 	}
-	l.mu.Lock()
-	l.files[l.segment] = file
-	l.mu.Unlock()
-	l.buffer.Reset(file)
 	var records []record
 	for _, group := range slices.Sorted(maps.Keys(l.latest)) {
 		records = append(records, l.latest[group])
@@ -180,6 +212,24 @@ func (l *Log) Rotate() (uint64, error) {
 		return 0, err
 	}
 	return l.segment, l.fail(l.writeFooter(l.segment-1, previousSize))
+}
+
+func (l *Log) beginSegment() error {
+	logBytes, err := l.bytesFrom(0)
+	if err != nil {
+		return err
+	}
+	l.segment, l.size = l.segment+1, 0
+	l.fullAt = max(leastSegmentBytes, logBytes/segmentsInALog)
+	file, err := l.createSegment()
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.files[l.segment] = file
+	l.mu.Unlock()
+	l.spareBytes, err = file.Size()
+	return err
 }
 
 // writeFooter writes a segment's footer at its end. The first segment has none before it.
@@ -217,30 +267,15 @@ func (l *Log) Read(e Entry) ([]byte, error) {
 	return data, nil
 }
 
-// Trim deletes the segments before the given one, whose entries must not be read again.
-func (l *Log) Trim(keep uint64) error {
-	l.mu.Lock()
-	segments := slices.Sorted(maps.Keys(l.files))
-	l.mu.Unlock()
-	for _, segment := range segments {
-		if segment >= keep {
-			break
-		}
-		l.mu.Lock()
-		file := l.files[segment]
-		delete(l.files, segment)
-		l.mu.Unlock()
-		// One at a time, oldest first, so that a crash leaves no hole.
-		if err := errors.Join(file.Close(), l.folder.Remove(segmentName(segment)), l.folder.SyncFolder()); err != nil {
-			return fmt.Errorf("delete %s in %s: %w", segmentName(segment), l.folder, err)
-		}
-	}
-	return nil
-}
-
 // Close ends the log with an empty frame, so that damage to the last real one
 // cannot be taken for a torn write.
-func (l *Log) Close() error { return errors.Join(l.writeFrame(nil, nil), l.closeFiles()) }
+func (l *Log) Close() error {
+	err := l.writeFrame(nil, nil)
+	if err == nil {
+		err = l.cutOldBytes()
+	}
+	return errors.Join(err, l.removeSpares(), l.closeFiles())
+}
 
 func (l *Log) closeFiles() (err error) {
 	for _, file := range l.files {

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -18,7 +17,7 @@ const (
 	// SegmentPrefix begins the name of each file of the log.
 	SegmentPrefix = "log-"
 	damagedPrefix = "damaged-"
-	bufferBytes   = 64 << 10
+	bufferBytes   = 256 << 10
 )
 
 // errBadFrame is a torn write or damage: only what follows it can tell.
@@ -55,7 +54,7 @@ func Open(folder disk.FS) (*Log, Contents, error) { return OpenMakingRoom(folder
 func OpenMakingRoom(folder disk.FS, needless func(group int, stored *Group) int) (*Log, Contents, error) {
 	l := &Log{
 		folder: folder, latest: map[int]record{}, files: map[uint64]disk.File{},
-		buffer: bufio.NewWriterSize(nil, bufferBytes),
+		buffer: make([]byte, bufferBytes),
 	}
 	contents, err := l.recover()
 	if err == nil {
@@ -79,13 +78,9 @@ func OpenMakingRoom(folder disk.FS, needless func(group int, stored *Group) int)
 }
 
 func (l *Log) nearlyFull() (bool, error) {
-	var logBytes int64
-	for _, file := range l.files {
-		size, err := file.Size()
-		if err != nil {
-			return false, err
-		}
-		logBytes += size
+	logBytes, err := l.bytesFrom(0)
+	if err != nil {
+		return false, err
 	}
 	free, err := l.folder.Free()
 	return free < logBytes/4, err
@@ -103,7 +98,7 @@ func (l *Log) makeRoom(groups map[int]*Group, needless func(group int, stored *G
 	for _, g := range groups {
 		g.Entries = slices.DeleteFunc(g.Entries, func(e Entry) bool { return e.Segment < keep })
 	}
-	return l.Trim(keep)
+	return errors.Join(l.Trim(keep), l.removeSpares())
 }
 
 func (l *Log) recover() (Contents, error) {
@@ -119,7 +114,12 @@ func (l *Log) recover() (Contents, error) {
 			l.segment = number
 		} else if strings.HasPrefix(name, damagedPrefix+SegmentPrefix) {
 			damaged = append(damaged, name)
+		} else if isSpare(name) {
+			l.spares = append(l.spares, name)
 		}
+	}
+	if err := l.removeSpares(); err != nil {
+		return Contents{}, err
 	}
 	contents := Contents{Groups: map[int]*Group{}, Quarantined: len(damaged) > 0}
 	for i, segment := range segments {

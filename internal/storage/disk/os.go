@@ -110,6 +110,8 @@ func (f osFolder) Lock() (io.Closer, error) {
 
 type osFile struct{ *os.File }
 
+func (f osFile) Sync() error { return syncData(f.File) }
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
