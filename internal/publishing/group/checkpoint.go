@@ -29,18 +29,26 @@ const (
 // rounds paces checkpoints. A round starts a segment, copies to it the entries that its checkpoints
 // may not cover (space.go), saves each group in turn, and deletes the log from before the previous round. What is left lets a member catch
 // up without a snapshot, or with one that took a whole round to arrive.
+//
+// On a large node every other round saves nothing. It only deletes the log that the round before has covered.
+// That halves the cost of checkpoints, and the log takes no more room. A start has twice as much to replay.
 type rounds struct {
 	running bool
 	// urgent says that the node started on a nearly full disk, and has not finished a round since.
 	// Its members take no Raft message meanwhile, or new entries would use up the room that the round needs.
 	urgent bool
+	// saved says that the latest round of this run saved the groups.
+	saved bool
 	// copyDue says that the next frame of the log must begin with copyUnapplied's writes.
 	copyDue bool
 	// segment is the one that the latest round started, and grown what was logged since.
 	segment uint64
 	grown   int64
 	// kept is what was logged between the last two rounds, which only the next one deletes.
-	kept         int64
+	kept int64
+	// free is the room that the disk had at the end of the last round.
+	free int64
+	// began and ended are of the last round that saved.
 	began, ended time.Duration
 }
 
@@ -80,12 +88,17 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		}
 		unsaved = unsaved || g.condition.Unsaved > 0
 	}
-	due := r.urgent || r.grown >= n.roundBytes() || unsaved && r.rested(now, n.options.LongestRest)
+	mustSave := r.urgent || unsaved && r.rested(now, n.options.LongestRest)
+	due := mustSave || r.grown >= n.roundBytes()
 	if r.running || !due {
 		return
 	}
 	keep := r.segment
-	r.running, r.kept, r.grown, r.began = true, r.grown, 0, now
+	r.saved = mustSave || !n.maySkipSaving()
+	if r.saved {
+		r.began = now
+	}
+	r.running, r.kept, r.grown = true, r.grown, 0
 	var segment uint64
 	n.run(LogLane, func(time.Duration) (err error) {
 		segment, err = n.log.Rotate()
@@ -96,8 +109,18 @@ func (n *Node) maybeStartRound(now time.Duration) {
 	})
 }
 
+// maySkipSaving reports whether the next round can leave the checkpoints as they are. Afterwards they cover none
+// of the log, so a start on a full disk would have nothing to delete. So there must be ample room.
+func (n *Node) maySkipSaving() bool {
+	usual := n.roundBytes()
+	isLarge := usual > n.options.CheckpointBytes
+	isLate := n.rounds.grown > 2*usual
+	hasRoom := n.rounds.free > 2*usual
+	return n.rounds.saved && isLarge && !isLate && hasRoom
+}
+
 func (n *Node) continueRound(next int, keep uint64) {
-	for ; next < len(n.groups); next++ {
+	for ; n.rounds.saved && next < len(n.groups); next++ {
 		if m := n.groups[next].member; m != nil && !m.saving && m.handed.Index > m.saved {
 			m.saveCheckpoint(func() { n.continueRound(next+1, keep) })
 			return
@@ -113,8 +136,16 @@ func (n *Node) continueRound(next int, keep uint64) {
 	}
 	// A bootstrap record that made some of those segments needless may still be on its way to the disk.
 	n.write(nil, func(time.Duration, []wal.Entry) {
-		n.run(CheckpointLane, func(time.Duration) error { return n.log.Trim(needed) }, func(now time.Duration) {
-			n.rounds.running, n.rounds.urgent, n.rounds.ended = false, false, now
+		var free int64
+		n.run(CheckpointLane, func(time.Duration) error {
+			err := n.log.Trim(needed)
+			free, _ = n.options.Folder.Free() // a disk that cannot say counts as full
+			return err
+		}, func(now time.Duration) {
+			n.rounds.running, n.rounds.urgent, n.rounds.free = false, false, free
+			if n.rounds.saved {
+				n.rounds.ended = now
+			}
 		})
 	})
 }

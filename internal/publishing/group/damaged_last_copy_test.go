@@ -31,6 +31,10 @@ func overrideBesideDamage(t *testing.T, damaged, intact string) {
 		w.run(time.Second)
 
 		folder := keeper.folder.Clone()
+		// A reused segment ends in the bytes of trimmed entries, until the log is opened.
+		if _, _, err := wal.Open(folder); err != nil {
+			w.violate("%v", err)
+		}
 		names, _ := folder.List()
 		for _, name := range names {
 			if strings.HasPrefix(name, damaged) {
