@@ -83,6 +83,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.OperatorService/Status", "monitor operator"},
 			{origin, "v1.OperatorService/Verify", "operator"},
 			{origin, "v1.MembershipService/Resume", "operator"},
+			{origin, "v1.MembershipService/Move", "operator"},
 			{origin, "v1.MembershipService/Replace", "operator"},
 			{origin, "v1.MembershipService/PlanOverride", "operator"},
 			{origin, "v1.MembershipService/Override", "operator"},

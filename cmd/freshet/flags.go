@@ -41,6 +41,9 @@ type originFlags struct {
 	Config string   `required:"" xor:"where" placeholder:"FILE" help:"Ask the origin nodes in this configuration."`
 	Origin []string `required:"" xor:"where" placeholder:"HOST:PORT" help:"Ask this origin node."`
 	tlsFlags
+
+	// listed names the origin nodes in the configuration, if one was given.
+	listed []string
 }
 
 // AfterApply leaves the addresses in Origin, whichever flag was given.
@@ -53,6 +56,7 @@ func (f *originFlags) AfterApply() error {
 		return err
 	}
 	f.Origin = config.Addresses(cluster.Origin.Nodes)
+	f.listed = cluster.OriginNames()
 	return nil
 }
 

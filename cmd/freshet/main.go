@@ -22,25 +22,27 @@ type commandLine struct {
 	Relay  relayCommand  `cmd:"" group:"Nodes:" help:"Run a relay, which brings rows into a region."`
 	Host   hostCommand   `cmd:"" group:"Nodes:" help:"Run a host, which holds a shard and answers lookups."`
 
-	Init     initCommand     `cmd:"" group:"Tools:" help:"Begin a new cluster, on origin nodes that are running on empty folders."`
-	Get      getCommand      `cmd:"" group:"Tools:" help:"Look up rows."`
-	Status   statusCommand   `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`
-	Watch    watchCommand    `cmd:"" group:"Tools:" help:"Serve the same as a page for a browser."`
-	Hosts    hostsCommand    `cmd:"" group:"Tools:" help:"List a region's hosts, and why any is not ready."`
-	Verify   verifyCommand   `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
-	Explain  explainCommand  `cmd:"" group:"Tools:" help:"Show a row's version at the origin and in each region, and when it is due."`
-	Import   importCommand   `cmd:"" group:"Tools:" help:"Load tables from safetensors files, or roll back to a snapshot."`
-	Export   exportCommand   `cmd:"" group:"Tools:" help:"Write a snapshot of the tables as safetensors files."`
-	Salvage  salvageCommand  `cmd:"" group:"Tools:" help:"Write a snapshot from the folders of stopped nodes, if the origin's data is gone."`
-	Redelete redeleteCommand `cmd:"" group:"Tools:" help:"Make again the deletes that a salvage knows of and the origin has lost."`
-	Drop     dropCommand     `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`
-	Resume   resumeCommand   `cmd:"" group:"Tools:" help:"Have a restarted origin go on without the relays that it waits for."`
-	Replace  replaceCommand  `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
-	Override overrideCommand `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`
-	Reopen   reopenCommand   `cmd:"" group:"Tools:" help:"End a rescue: let trainers and regions back to the groups that an override has closed."`
-	Certs    certsCommand    `cmd:"" group:"Tools:" help:"Make or renew the certificates of a cluster's nodes and clients."`
-	Check    checkCommand    `cmd:"" group:"Tools:" help:"Check a configuration file."`
-	Plan     planCommand     `cmd:"" group:"Tools:" help:"Estimate how fresh a budget can keep a model."`
+	Init      initCommand      `cmd:"" group:"Tools:" help:"Begin a new cluster, on origin nodes that are running on empty folders."`
+	Get       getCommand       `cmd:"" group:"Tools:" help:"Look up rows."`
+	Status    statusCommand    `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`
+	Watch     watchCommand     `cmd:"" group:"Tools:" help:"Serve the same as a page for a browser."`
+	Hosts     hostsCommand     `cmd:"" group:"Tools:" help:"List a region's hosts, and why any is not ready."`
+	Verify    verifyCommand    `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
+	Explain   explainCommand   `cmd:"" group:"Tools:" help:"Show a row's version at the origin and in each region, and when it is due."`
+	Import    importCommand    `cmd:"" group:"Tools:" help:"Load tables from safetensors files, or roll back to a snapshot."`
+	Export    exportCommand    `cmd:"" group:"Tools:" help:"Write a snapshot of the tables as safetensors files."`
+	Salvage   salvageCommand   `cmd:"" group:"Tools:" help:"Write a snapshot from the folders of stopped nodes, if the origin's data is gone."`
+	Redelete  redeleteCommand  `cmd:"" group:"Tools:" help:"Make again the deletes that a salvage knows of and the origin has lost."`
+	Drop      dropCommand      `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`
+	Resume    resumeCommand    `cmd:"" group:"Tools:" help:"Have a restarted origin go on without the relays that it waits for."`
+	Rebalance rebalanceCommand `cmd:"" group:"Tools:" help:"Spread the groups evenly over the origin nodes, after adding some."`
+	Drain     drainCommand     `cmd:"" group:"Tools:" help:"Move every group off some origin nodes, so that they can be removed."`
+	Replace   replaceCommand   `cmd:"" group:"Tools:" help:"Move a dead origin node's seats to other nodes, for good."`
+	Override  overrideCommand  `cmd:"" group:"Tools:" help:"Make stuck groups go on without their absent members. Can lose rows."`
+	Reopen    reopenCommand    `cmd:"" group:"Tools:" help:"End a rescue: let trainers and regions back to the groups that an override has closed."`
+	Certs     certsCommand     `cmd:"" group:"Tools:" help:"Make or renew the certificates of a cluster's nodes and clients."`
+	Check     checkCommand     `cmd:"" group:"Tools:" help:"Check a configuration file."`
+	Plan      planCommand      `cmd:"" group:"Tools:" help:"Estimate how fresh a budget can keep a model."`
 
 	DemoTrainer demoTrainerCommand `cmd:"" hidden:""`
 	DemoReader  demoReaderCommand  `cmd:"" hidden:""`

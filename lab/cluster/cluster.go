@@ -172,8 +172,13 @@ func (c *Cluster) Addresses(role scenario.Role, site string) []string {
 
 // Replace does what an operator does about an origin node that is dead for good.
 func (c *Cluster) Replace(ctx context.Context, dead *Node) error {
+	return c.Operate(ctx, "replace", dead.Name)
+}
+
+// Operate runs a freshet command as the operator.
+func (c *Cluster) Operate(ctx context.Context, arguments ...string) error {
 	var output strings.Builder
-	command := exec.CommandContext(ctx, c.options.Program, "replace", dead.Name, "--config", c.configPath())
+	command := exec.CommandContext(ctx, c.options.Program, slices.Concat(arguments, []string{"--config", c.configPath()})...)
 	command.Env = append(command.Environ(), "FRESHET_TLS="+c.Certs.folder("operator"))
 	command.Stdout, command.Stderr = &output, &output
 	err := c.Operator.Start(command)
@@ -181,7 +186,7 @@ func (c *Cluster) Replace(ctx context.Context, dead *Node) error {
 		err = command.Wait()
 	}
 	if err != nil {
-		return fmt.Errorf("freshet replace %s: %w: %s", dead.Name, err, &output)
+		return fmt.Errorf("freshet %s: %w: %s", strings.Join(arguments, " "), err, &output)
 	}
 	return nil
 }

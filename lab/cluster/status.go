@@ -112,3 +112,19 @@ func (c *Cluster) Leader(ctx context.Context) (leader *Node, err error) {
 	})
 	return leader, err
 }
+
+// Unevenness is the most by which two origin nodes differ, in the groups that they hold or in those that they lead.
+func Unevenness(status *freshetv1.StatusResponse) int {
+	held, led := make([]int, len(status.Origins)), make([]int, len(status.Origins))
+	for i, node := range status.Origins {
+		for _, group := range status.Groups {
+			if slices.Contains(group.Members, node.Name) {
+				held[i]++
+			}
+			if group.Leader == node.Name {
+				led[i]++
+			}
+		}
+	}
+	return max(slices.Max(held)-slices.Min(held), slices.Max(led)-slices.Min(led))
+}

@@ -18,9 +18,9 @@ const (
 	Reshard Kind = "reshard"
 )
 
-var changeKinds = []Kind{AddRelay, RemoveRelay, ReplaceRelay, Reshard}
+var changeKinds = []Kind{AddRelay, RemoveRelay, ReplaceRelay, Reshard, AddOrigins, Drain}
 
-// Changes reports whether the fault changes which nodes a region has.
+// Changes reports whether the fault changes which nodes a region or the origin has.
 func (k Kind) Changes() bool { return slices.Contains(changeKinds, k) }
 
 // membership follows which nodes the cluster has as a timeline goes on.
@@ -33,6 +33,9 @@ type membership struct {
 // apply works out which nodes join and leave in a change.
 func (m *membership) apply(f *Fault) error {
 	named := slices.DeleteFunc(slices.Clone(m.present), func(node Node) bool { return !f.Nodes.MatchNode(node) })
+	if f.Do.MovesGroups() {
+		return m.changeOrigin(f, named)
+	}
 	if len(named) == 0 || m.DedicatedRelays {
 		return errors.New("it needs relays that serve, and must name some")
 	}

@@ -42,7 +42,18 @@ func (s *Scenario) drawChaos() []Fault {
 			faults, deck = append(faults, fault), deck[1:]
 		}
 	}
-	return faults
+	return append(faults, c.drawGrowth(end)...)
+}
+
+// drawGrowth adds origin nodes in the first quarter of the faults' time, and drains them in the third.
+// The faults strike only the first nodes, which then send copies, receive them, leave groups and stay in them.
+func (c *chaos) drawGrowth(end time.Duration) []Fault {
+	add := Fault{At: Span{c.upTo(end / 4), true}, Do: AddOrigins, Count: 1 + c.random.IntN(2), Drawn: true}
+	drain := Fault{At: Span{end/2 + c.upTo(end/4), true}, Do: Drain, Drawn: true}
+	for i := range add.Count {
+		drain.Nodes = append(drain.Nodes, originNode(c.Origins+i+1).Name)
+	}
+	return []Fault{add, drain}
 }
 
 func (c *chaos) upTo(limit time.Duration) time.Duration {

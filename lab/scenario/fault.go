@@ -114,6 +114,7 @@ type Fault struct {
 	Scale float64
 
 	Shards int // reshard: how many there will be
+	Count  int // add-origins: how many are added
 
 	// Sick says that status must name the fault's one node while it lasts. The figures named sick_ show whether it did.
 	Sick bool
@@ -156,6 +157,8 @@ func (f Fault) String() string {
 		if len(f.To) > 0 {
 			text += " to " + strings.Join(f.To, ", ")
 		}
+	case AddOrigins:
+		text = fmt.Sprintf("%s (%d)", f.Do, f.Count)
 	case Reshard:
 		text += fmt.Sprintf(" to %d shards", f.Shards)
 	case Stutter:
@@ -194,7 +197,7 @@ func (f Fault) check(s Setting, nodes []Node) error {
 	default:
 		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", allLinkKinds, allNodeKinds)
 	}
-	if len(patterns) == 0 || len(f.Nodes) > 0 && len(f.Links) > 0 {
+	if len(patterns) == 0 && f.Do != AddOrigins || len(f.Nodes) > 0 && len(f.Links) > 0 {
 		return fmt.Errorf("name links for %v, and nodes for the other faults", allLinkKinds)
 	}
 	for _, pattern := range slices.Concat(patterns, f.From, f.To) {

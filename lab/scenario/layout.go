@@ -69,7 +69,7 @@ func (s Setting) RegionNames() []string {
 func (s Setting) Nodes() []Node {
 	var nodes []Node
 	for i := range s.Origins {
-		nodes = append(nodes, Node{Name: fmt.Sprintf("origin-%d", i+1), Site: TrainingSite, Role: Origin})
+		nodes = append(nodes, originNode(i+1))
 	}
 	for _, region := range s.RegionNames() {
 		nodes = append(nodes, s.relays(region)...)

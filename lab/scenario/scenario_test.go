@@ -45,7 +45,7 @@ func TestChaosRepeatsDrawsEveryKindAndSparesOriginDisks(t *testing.T) {
 		if !reflect.DeepEqual(faults, timeline(t, "chaos", seeded)) {
 			t.Fatalf("seed %d drew two timelines", seed)
 		}
-		for _, kind := range slices.Concat(nodeKinds, linkKinds) {
+		for _, kind := range slices.Concat(nodeKinds, linkKinds, []Kind{AddOrigins, Drain}) {
 			if !slices.ContainsFunc(faults, func(f Fault) bool { return f.Do == kind }) {
 				t.Errorf("seed %d drew no %s", seed, kind)
 			}
@@ -65,6 +65,8 @@ func TestChaosRepeatsDrawsEveryKindAndSparesOriginDisks(t *testing.T) {
 func TestScenariosThatWouldTestNothingAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"faults: [{at: 1m, do: kill, nodes: mars-*}]":                    "matches none",
+		"faults: [{at: 1m, do: drain, nodes: origin-1}]":                 "at least three",
+		"faults: [{at: 1m, do: add-origins}]":                            "count",
 		"faults: [{at: 1m, do: cut, links: europe>asia}]":                "matches none",
 		"faults: [{at: 1m, do: cut, nodes: origin-1, for: 1m}]":          "name links",
 		"faults: [{do: kill, nodes: leader, topologies: [ring]}]":        "is unknown",

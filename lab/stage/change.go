@@ -10,7 +10,7 @@ import (
 	"github.com/larkfeed/freshet/lab/tally"
 )
 
-// changeable is broken by a change of a region's nodes that cannot be finished.
+// changeable is broken by a change of the cluster's nodes that cannot be finished.
 const changeable tally.Promise = "change"
 
 // change does what the runbook tells an operator to do. One change is made at a time.
@@ -21,7 +21,9 @@ func (d *director) change(ctx context.Context, fault scenario.Fault) {
 	limited, cancel := context.WithDeadline(ctx, d.start.Add(d.Real(d.Length())))
 	defer cancel()
 	var err error
-	if fault.Do == scenario.ReplaceRelay {
+	if fault.Do.MovesGroups() {
+		err = d.changeOrigin(limited, joining, leaving)
+	} else if fault.Do == scenario.ReplaceRelay {
 		err = d.replaceRelays(limited, joining, leaving, fault.For.Real(d.Setting))
 	} else if err = d.join(limited, joining, nil); err == nil {
 		err = d.leave(limited, leaving)

@@ -186,7 +186,10 @@ func (r *review) reviewPublishes() {
 	if stall, resumed := longestStall(measured); resumed {
 		r.set("publish_stall_real_s", stall.Seconds())
 	}
-	for _, c := range acknowledgedAlone(r.calls.Since(r.start), r.absences, r.Origins) {
+	failed := slices.DeleteFunc(slices.Clone(measured), func(c Call) bool { return c.Acknowledged == c.Rows })
+	r.set("publishes_failed", float64(len(failed)))
+	origins, unlisted := r.originsEver()
+	for _, c := range acknowledgedAlone(r.calls.Since(r.start), slices.Concat(r.absences, unlisted), origins) {
 		r.result.Violate(tally.Durable, r.Model(c.Ended.Sub(r.start)), fmt.Sprintf("%d rows were acknowledged with fewer than two origin nodes up", c.Acknowledged))
 	}
 }

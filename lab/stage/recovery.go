@@ -55,6 +55,7 @@ func (r *review) reviewFaults() {
 	}
 	if r.cluster != nil {
 		r.reviewOrigin(began)
+		r.reviewGrowth(began)
 		r.reviewWarnings(concerned, began)
 	}
 }

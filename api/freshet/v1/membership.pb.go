@@ -439,6 +439,236 @@ func (x *GroupReplacement) GetMembers() []string {
 	return nil
 }
 
+type MoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Targets       []*GroupTarget         `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveRequest) Reset() {
+	*x = MoveRequest{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveRequest) ProtoMessage() {}
+
+func (x *MoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
+func (*MoveRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MoveRequest) GetTargets() []*GroupTarget {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+type GroupTarget struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Three origin nodes, of which the first is to lead.
+	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The group may begin to copy itself to another node. A copy that has begun is finished regardless.
+	MayCopy       bool `protobuf:"varint,3,opt,name=may_copy,json=mayCopy,proto3" json:"may_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupTarget) Reset() {
+	*x = GroupTarget{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupTarget) ProtoMessage() {}
+
+func (x *GroupTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupTarget.ProtoReflect.Descriptor instead.
+func (*GroupTarget) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GroupTarget) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupTarget) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *GroupTarget) GetMayCopy() bool {
+	if x != nil {
+		return x.MayCopy
+	}
+	return false
+}
+
+type MoveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every group that this node leads.
+	Groups        []*GroupPlacement `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveResponse) Reset() {
+	*x = MoveResponse{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveResponse) ProtoMessage() {}
+
+func (x *MoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
+func (*MoveResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MoveResponse) GetGroups() []*GroupPlacement {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GroupPlacement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The nodes that have its three seats.
+	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The node that is being sent a copy, if any, and the one whose seat it will take.
+	Incoming string `protobuf:"bytes,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Outgoing string `protobuf:"bytes,4,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	// What the group is waiting for. Empty if it has three voters, of which the first leads, and no copy is under way.
+	Waiting       string `protobuf:"bytes,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupPlacement) Reset() {
+	*x = GroupPlacement{}
+	mi := &file_freshet_v1_membership_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupPlacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupPlacement) ProtoMessage() {}
+
+func (x *GroupPlacement) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_membership_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupPlacement.ProtoReflect.Descriptor instead.
+func (*GroupPlacement) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GroupPlacement) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupPlacement) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *GroupPlacement) GetIncoming() string {
+	if x != nil {
+		return x.Incoming
+	}
+	return ""
+}
+
+func (x *GroupPlacement) GetOutgoing() string {
+	if x != nil {
+		return x.Outgoing
+	}
+	return ""
+}
+
+func (x *GroupPlacement) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
 type PlanOverrideRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means all.
@@ -453,7 +683,7 @@ type PlanOverrideRequest struct {
 
 func (x *PlanOverrideRequest) Reset() {
 	*x = PlanOverrideRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	mi := &file_freshet_v1_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +695,7 @@ func (x *PlanOverrideRequest) String() string {
 func (*PlanOverrideRequest) ProtoMessage() {}
 
 func (x *PlanOverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[8]
+	mi := &file_freshet_v1_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +708,7 @@ func (x *PlanOverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanOverrideRequest.ProtoReflect.Descriptor instead.
 func (*PlanOverrideRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanOverrideRequest) GetGroups() []uint32 {
@@ -512,7 +742,7 @@ type PlanOverrideResponse struct {
 
 func (x *PlanOverrideResponse) Reset() {
 	*x = PlanOverrideResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[9]
+	mi := &file_freshet_v1_membership_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +754,7 @@ func (x *PlanOverrideResponse) String() string {
 func (*PlanOverrideResponse) ProtoMessage() {}
 
 func (x *PlanOverrideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[9]
+	mi := &file_freshet_v1_membership_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +767,7 @@ func (x *PlanOverrideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanOverrideResponse.ProtoReflect.Descriptor instead.
 func (*PlanOverrideResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanOverrideResponse) GetPlans() map[uint32]*OverridePlan {
@@ -562,7 +792,7 @@ type OverridePlan struct {
 
 func (x *OverridePlan) Reset() {
 	*x = OverridePlan{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[10]
+	mi := &file_freshet_v1_membership_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +804,7 @@ func (x *OverridePlan) String() string {
 func (*OverridePlan) ProtoMessage() {}
 
 func (x *OverridePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[10]
+	mi := &file_freshet_v1_membership_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +817,7 @@ func (x *OverridePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverridePlan.ProtoReflect.Descriptor instead.
 func (*OverridePlan) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OverridePlan) GetAction() string {
@@ -633,7 +863,7 @@ type OverrideRequest struct {
 
 func (x *OverrideRequest) Reset() {
 	*x = OverrideRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[11]
+	mi := &file_freshet_v1_membership_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +875,7 @@ func (x *OverrideRequest) String() string {
 func (*OverrideRequest) ProtoMessage() {}
 
 func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[11]
+	mi := &file_freshet_v1_membership_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +888,7 @@ func (x *OverrideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OverrideRequest) GetAcceptDataLoss() bool {
@@ -699,7 +929,7 @@ type OverrideResponse struct {
 
 func (x *OverrideResponse) Reset() {
 	*x = OverrideResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[12]
+	mi := &file_freshet_v1_membership_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +941,7 @@ func (x *OverrideResponse) String() string {
 func (*OverrideResponse) ProtoMessage() {}
 
 func (x *OverrideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[12]
+	mi := &file_freshet_v1_membership_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +954,7 @@ func (x *OverrideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideResponse.ProtoReflect.Descriptor instead.
 func (*OverrideResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OverrideResponse) GetOutcomes() map[uint32]string {
@@ -746,7 +976,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[13]
+	mi := &file_freshet_v1_membership_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +988,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[13]
+	mi := &file_freshet_v1_membership_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +1001,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcceptLossRequest) GetAcceptDataLoss() bool {
@@ -798,7 +1028,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_freshet_v1_membership_proto_msgTypes[14]
+	mi := &file_freshet_v1_membership_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1040,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_membership_proto_msgTypes[14]
+	mi := &file_freshet_v1_membership_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1053,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_membership_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptLossResponse) GetOutcomes() map[uint32]string {
@@ -864,7 +1094,21 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\x10GroupReplacement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
-	"\amembers\x18\x03 \x03(\tR\amembers\"[\n" +
+	"\amembers\x18\x03 \x03(\tR\amembers\"@\n" +
+	"\vMoveRequest\x121\n" +
+	"\atargets\x18\x01 \x03(\v2\x17.freshet.v1.GroupTargetR\atargets\"X\n" +
+	"\vGroupTarget\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12\x19\n" +
+	"\bmay_copy\x18\x03 \x01(\bR\amayCopy\"B\n" +
+	"\fMoveResponse\x122\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1a.freshet.v1.GroupPlacementR\x06groups\"\x92\x01\n" +
+	"\x0eGroupPlacement\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1a\n" +
+	"\bincoming\x18\x03 \x01(\tR\bincoming\x12\x1a\n" +
+	"\boutgoing\x18\x04 \x01(\tR\boutgoing\x12\x18\n" +
+	"\awaiting\x18\x05 \x01(\tR\awaiting\"[\n" +
 	"\x13PlanOverrideRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x12\x18\n" +
 	"\areached\x18\x02 \x03(\tR\areached\x12\x12\n" +
@@ -898,10 +1142,11 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2,.freshet.v1.AcceptLossResponse.OutcomesEntryR\boutcomes\x1a;\n" +
 	"\rOutcomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xba\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xf5\x03\n" +
 	"\x11MembershipService\x129\n" +
 	"\x04Init\x12\x17.freshet.v1.InitRequest\x1a\x18.freshet.v1.InitResponse\x12B\n" +
-	"\aReplace\x12\x1a.freshet.v1.ReplaceRequest\x1a\x1b.freshet.v1.ReplaceResponse\x12Q\n" +
+	"\aReplace\x12\x1a.freshet.v1.ReplaceRequest\x1a\x1b.freshet.v1.ReplaceResponse\x129\n" +
+	"\x04Move\x12\x17.freshet.v1.MoveRequest\x1a\x18.freshet.v1.MoveResponse\x12Q\n" +
 	"\fPlanOverride\x12\x1f.freshet.v1.PlanOverrideRequest\x1a .freshet.v1.PlanOverrideResponse\x12E\n" +
 	"\bOverride\x12\x1b.freshet.v1.OverrideRequest\x1a\x1c.freshet.v1.OverrideResponse\x12K\n" +
 	"\n" +
@@ -920,7 +1165,7 @@ func file_freshet_v1_membership_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_membership_proto_rawDescData
 }
 
-var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_freshet_v1_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_freshet_v1_membership_proto_goTypes = []any{
 	(*InitRequest)(nil),          // 0: freshet.v1.InitRequest
 	(*InitResponse)(nil),         // 1: freshet.v1.InitResponse
@@ -930,41 +1175,49 @@ var file_freshet_v1_membership_proto_goTypes = []any{
 	(*ReplaceRequest)(nil),       // 5: freshet.v1.ReplaceRequest
 	(*ReplaceResponse)(nil),      // 6: freshet.v1.ReplaceResponse
 	(*GroupReplacement)(nil),     // 7: freshet.v1.GroupReplacement
-	(*PlanOverrideRequest)(nil),  // 8: freshet.v1.PlanOverrideRequest
-	(*PlanOverrideResponse)(nil), // 9: freshet.v1.PlanOverrideResponse
-	(*OverridePlan)(nil),         // 10: freshet.v1.OverridePlan
-	(*OverrideRequest)(nil),      // 11: freshet.v1.OverrideRequest
-	(*OverrideResponse)(nil),     // 12: freshet.v1.OverrideResponse
-	(*AcceptLossRequest)(nil),    // 13: freshet.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 14: freshet.v1.AcceptLossResponse
-	nil,                          // 15: freshet.v1.PlanOverrideResponse.PlansEntry
-	nil,                          // 16: freshet.v1.OverrideResponse.OutcomesEntry
-	nil,                          // 17: freshet.v1.AcceptLossResponse.OutcomesEntry
+	(*MoveRequest)(nil),          // 8: freshet.v1.MoveRequest
+	(*GroupTarget)(nil),          // 9: freshet.v1.GroupTarget
+	(*MoveResponse)(nil),         // 10: freshet.v1.MoveResponse
+	(*GroupPlacement)(nil),       // 11: freshet.v1.GroupPlacement
+	(*PlanOverrideRequest)(nil),  // 12: freshet.v1.PlanOverrideRequest
+	(*PlanOverrideResponse)(nil), // 13: freshet.v1.PlanOverrideResponse
+	(*OverridePlan)(nil),         // 14: freshet.v1.OverridePlan
+	(*OverrideRequest)(nil),      // 15: freshet.v1.OverrideRequest
+	(*OverrideResponse)(nil),     // 16: freshet.v1.OverrideResponse
+	(*AcceptLossRequest)(nil),    // 17: freshet.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 18: freshet.v1.AcceptLossResponse
+	nil,                          // 19: freshet.v1.PlanOverrideResponse.PlansEntry
+	nil,                          // 20: freshet.v1.OverrideResponse.OutcomesEntry
+	nil,                          // 21: freshet.v1.AcceptLossResponse.OutcomesEntry
 }
 var file_freshet_v1_membership_proto_depIdxs = []int32{
 	4,  // 0: freshet.v1.ResumeResponse.groups:type_name -> freshet.v1.ResumedGroup
 	7,  // 1: freshet.v1.ReplaceResponse.groups:type_name -> freshet.v1.GroupReplacement
-	15, // 2: freshet.v1.PlanOverrideResponse.plans:type_name -> freshet.v1.PlanOverrideResponse.PlansEntry
-	16, // 3: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
-	17, // 4: freshet.v1.AcceptLossResponse.outcomes:type_name -> freshet.v1.AcceptLossResponse.OutcomesEntry
-	10, // 5: freshet.v1.PlanOverrideResponse.PlansEntry.value:type_name -> freshet.v1.OverridePlan
-	0,  // 6: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
-	5,  // 7: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
-	8,  // 8: freshet.v1.MembershipService.PlanOverride:input_type -> freshet.v1.PlanOverrideRequest
-	11, // 9: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
-	13, // 10: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.AcceptLossRequest
-	2,  // 11: freshet.v1.MembershipService.Resume:input_type -> freshet.v1.ResumeRequest
-	1,  // 12: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
-	6,  // 13: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
-	9,  // 14: freshet.v1.MembershipService.PlanOverride:output_type -> freshet.v1.PlanOverrideResponse
-	12, // 15: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
-	14, // 16: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.AcceptLossResponse
-	3,  // 17: freshet.v1.MembershipService.Resume:output_type -> freshet.v1.ResumeResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 2: freshet.v1.MoveRequest.targets:type_name -> freshet.v1.GroupTarget
+	11, // 3: freshet.v1.MoveResponse.groups:type_name -> freshet.v1.GroupPlacement
+	19, // 4: freshet.v1.PlanOverrideResponse.plans:type_name -> freshet.v1.PlanOverrideResponse.PlansEntry
+	20, // 5: freshet.v1.OverrideResponse.outcomes:type_name -> freshet.v1.OverrideResponse.OutcomesEntry
+	21, // 6: freshet.v1.AcceptLossResponse.outcomes:type_name -> freshet.v1.AcceptLossResponse.OutcomesEntry
+	14, // 7: freshet.v1.PlanOverrideResponse.PlansEntry.value:type_name -> freshet.v1.OverridePlan
+	0,  // 8: freshet.v1.MembershipService.Init:input_type -> freshet.v1.InitRequest
+	5,  // 9: freshet.v1.MembershipService.Replace:input_type -> freshet.v1.ReplaceRequest
+	8,  // 10: freshet.v1.MembershipService.Move:input_type -> freshet.v1.MoveRequest
+	12, // 11: freshet.v1.MembershipService.PlanOverride:input_type -> freshet.v1.PlanOverrideRequest
+	15, // 12: freshet.v1.MembershipService.Override:input_type -> freshet.v1.OverrideRequest
+	17, // 13: freshet.v1.MembershipService.AcceptLoss:input_type -> freshet.v1.AcceptLossRequest
+	2,  // 14: freshet.v1.MembershipService.Resume:input_type -> freshet.v1.ResumeRequest
+	1,  // 15: freshet.v1.MembershipService.Init:output_type -> freshet.v1.InitResponse
+	6,  // 16: freshet.v1.MembershipService.Replace:output_type -> freshet.v1.ReplaceResponse
+	10, // 17: freshet.v1.MembershipService.Move:output_type -> freshet.v1.MoveResponse
+	13, // 18: freshet.v1.MembershipService.PlanOverride:output_type -> freshet.v1.PlanOverrideResponse
+	16, // 19: freshet.v1.MembershipService.Override:output_type -> freshet.v1.OverrideResponse
+	18, // 20: freshet.v1.MembershipService.AcceptLoss:output_type -> freshet.v1.AcceptLossResponse
+	3,  // 21: freshet.v1.MembershipService.Resume:output_type -> freshet.v1.ResumeResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_membership_proto_init() }
@@ -978,7 +1231,7 @@ func file_freshet_v1_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_membership_proto_rawDesc), len(file_freshet_v1_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	MembershipService_Init_FullMethodName         = "/freshet.v1.MembershipService/Init"
 	MembershipService_Replace_FullMethodName      = "/freshet.v1.MembershipService/Replace"
+	MembershipService_Move_FullMethodName         = "/freshet.v1.MembershipService/Move"
 	MembershipService_PlanOverride_FullMethodName = "/freshet.v1.MembershipService/PlanOverride"
 	MembershipService_Override_FullMethodName     = "/freshet.v1.MembershipService/Override"
 	MembershipService_AcceptLoss_FullMethodName   = "/freshet.v1.MembershipService/AcceptLoss"
@@ -42,6 +43,9 @@ type MembershipServiceClient interface {
 	// Replace moves a dead node's seats to other nodes, in the groups that this
 	// node leads. Repeat it until every group is reported as whole.
 	Replace(ctx context.Context, in *ReplaceRequest, opts ...grpc.CallOption) (*ReplaceResponse, error)
+	// Move takes the next step toward their targets in the groups that this node leads, and says where those
+	// are. With no targets it changes nothing. `freshet rebalance` and `freshet drain` repeat it until all have arrived.
+	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error)
 	// PlanOverride says what Override would do. Call it on every node first, and
 	// then call Override for a group only if exactly one node would act.
 	PlanOverride(ctx context.Context, in *PlanOverrideRequest, opts ...grpc.CallOption) (*PlanOverrideResponse, error)
@@ -80,6 +84,16 @@ func (c *membershipServiceClient) Replace(ctx context.Context, in *ReplaceReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReplaceResponse)
 	err := c.cc.Invoke(ctx, MembershipService_Replace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *membershipServiceClient) Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MoveResponse)
+	err := c.cc.Invoke(ctx, MembershipService_Move_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +155,9 @@ type MembershipServiceServer interface {
 	// Replace moves a dead node's seats to other nodes, in the groups that this
 	// node leads. Repeat it until every group is reported as whole.
 	Replace(context.Context, *ReplaceRequest) (*ReplaceResponse, error)
+	// Move takes the next step toward their targets in the groups that this node leads, and says where those
+	// are. With no targets it changes nothing. `freshet rebalance` and `freshet drain` repeat it until all have arrived.
+	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	// PlanOverride says what Override would do. Call it on every node first, and
 	// then call Override for a group only if exactly one node would act.
 	PlanOverride(context.Context, *PlanOverrideRequest) (*PlanOverrideResponse, error)
@@ -170,6 +187,9 @@ func (UnimplementedMembershipServiceServer) Init(context.Context, *InitRequest) 
 }
 func (UnimplementedMembershipServiceServer) Replace(context.Context, *ReplaceRequest) (*ReplaceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Replace not implemented")
+}
+func (UnimplementedMembershipServiceServer) Move(context.Context, *MoveRequest) (*MoveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Move not implemented")
 }
 func (UnimplementedMembershipServiceServer) PlanOverride(context.Context, *PlanOverrideRequest) (*PlanOverrideResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlanOverride not implemented")
@@ -236,6 +256,24 @@ func _MembershipService_Replace_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MembershipServiceServer).Replace(ctx, req.(*ReplaceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _MembershipService_Move_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MoveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServiceServer).Move(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MembershipService_Move_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServiceServer).Move(ctx, req.(*MoveRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -326,6 +364,10 @@ var MembershipService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Replace",
 			Handler:    _MembershipService_Replace_Handler,
+		},
+		{
+			MethodName: "Move",
+			Handler:    _MembershipService_Move_Handler,
 		},
 		{
 			MethodName: "PlanOverride",

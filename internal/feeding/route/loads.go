@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/seating"
 )
 
 // loads counts the partitions that a plan has put on each link.
@@ -15,9 +16,11 @@ import (
 // origin, and a shard's relays only their own parts of a link between regions.
 type loads struct {
 	Topology
-	egress link
-	direct []link   // by region
-	onward [][]link // by sending region, then receiving; with no price if there is none
+	// bundleOf says which groups have the same leader; see seating.Bundles.
+	bundleOf []int
+	egress   link
+	direct   []link   // by region
+	onward   [][]link // by sending region, then receiving; with no price if there is none
 }
 
 // link is the load on each way of dividing one budget.
@@ -58,7 +61,7 @@ func newLoads(t Topology) *loads {
 		}
 		return l
 	}
-	l := &loads{Topology: t, egress: newLink(t.Egress, t.Groups, t.Nodes)}
+	l := &loads{Topology: t, bundleOf: seating.Bundles(t.Groups, t.Nodes), egress: newLink(t.Egress, t.Groups, t.Nodes)}
 	for _, from := range t.Regions {
 		l.direct = append(l.direct, newLink(from.Inbound[t.Origin], t.Groups, t.Nodes))
 		var onward []link
@@ -80,7 +83,7 @@ func newLoads(t Topology) *loads {
 // region they are its preferred relay, the whole link for when that is down, and its shard if there are several.
 func (l *loads) shares(p partition.ID, source int) [3]int {
 	if source == fromOrigin {
-		return [3]int{p.Group(l.Groups), p.Group(l.Groups) % l.Nodes}
+		return [3]int{p.Group(l.Groups), l.bundleOf[p.Group(l.Groups)]}
 	}
 	region, shard := l.Regions[source], 0
 	if region.ShardOf != nil {

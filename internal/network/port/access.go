@@ -54,6 +54,7 @@ var access = map[string]roles{
 	"/freshet.v1.OperatorService/Verify":       operators,
 	"/freshet.v1.MembershipService/Init":       operators,
 	"/freshet.v1.MembershipService/Resume":     operators,
+	"/freshet.v1.MembershipService/Move":       operators,
 	"/freshet.v1.MembershipService/Replace":    operators,
 	"/freshet.v1.MembershipService/AcceptLoss": operators,
 	"/freshet.v1.MembershipService/Override":   operators,

@@ -129,6 +129,9 @@ func (c *Config) tablesByName() map[string]*Table {
 	return byName
 }
 
+// OriginNames lists the names of the origin nodes.
+func (c *Config) OriginNames() []string { return names(c.Origin.Nodes, nodeName) }
+
 // OriginNode returns the origin node of that name, or an error that lists the others.
 func (c *Config) OriginNode(name string) (Node, error) {
 	return find(c.Origin.Nodes, "origin node", name, nodeName)

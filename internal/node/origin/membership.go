@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/seating"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -35,6 +36,33 @@ func (o *origin) Replace(_ context.Context, request *freshetv1.ReplaceRequest) (
 				})
 			default:
 				refusal = status.Errorf(codes.FailedPrecondition, "group %d: %v", s.Group, err)
+			}
+		}
+	})
+	return response, refusal
+}
+
+// Move is part of the MembershipService.
+func (o *origin) Move(_ context.Context, request *freshetv1.MoveRequest) (_ *freshetv1.MoveResponse, refusal error) {
+	for _, target := range request.Targets {
+		if int(target.Group) >= o.shape.Groups || len(target.Members) != seating.Size {
+			return nil, invalid(fmt.Errorf("targets: each needs a group below %d, and %d members", o.shape.Groups, seating.Size))
+		}
+	}
+	response := &freshetv1.MoveResponse{}
+	o.groups.do(func(node *group.Node, now time.Duration) {
+		for _, target := range request.Targets {
+			err := node.Move(now, int(target.Group), seating.Seats(target.Members), target.MayCopy)
+			if err != nil && !errors.Is(err, group.ErrNotLeader) && !errors.Is(err, group.ErrBusy) {
+				refusal = status.Errorf(codes.FailedPrecondition, "group %d: %v", target.Group, err)
+				return
+			}
+		}
+		for number := range o.shape.Groups {
+			if p, err := node.Placement(now, number); err == nil {
+				response.Groups = append(response.Groups, &freshetv1.GroupPlacement{
+					Group: uint32(number), Members: p.Seats[:], Incoming: p.Incoming, Outgoing: p.Outgoing, Waiting: p.Waiting,
+				})
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larkfeed/freshet/internal/model/seating"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
@@ -66,15 +67,15 @@ func (m *member) resting() bool {
 	return bytes < restingBytes
 }
 
-func (m *member) applyCommitted() {
+func (m *member) applyCommitted(now time.Duration) {
 	for _, message := range m.committed {
-		m.apply(message)
+		m.apply(now, message)
 	}
 	m.committed = nil
 }
 
 // apply passes committed entries to the machine's lane. Memberships take effect here and now.
-func (m *member) apply(message *raftpb.Message) {
+func (m *member) apply(now time.Duration, message *raftpb.Message) {
 	if m.node.err != nil {
 		return
 	}
@@ -91,7 +92,7 @@ func (m *member) apply(message *raftpb.Message) {
 		}
 		m.handed = position{e.GetTerm(), e.GetIndex()}
 		if e.GetType() == raftpb.EntryConfChange {
-			m.applyMembership()
+			m.applyMembership(now)
 		}
 		if r := m.leadership; r != nil && len(r.proposals) > 0 && r.proposals[0].index == e.GetIndex() {
 			waiting[i], r.proposals = r.proposals[0].done, r.proposals[1:]
@@ -123,15 +124,18 @@ func (m *member) applyEntry(now time.Duration, data []byte, logged wal.Entry) (u
 	return 0, ErrNotLeader // the entry will be applied after the reload, and a retry is answered then
 }
 
-func (m *member) applyMembership() {
+func (m *member) applyMembership(now time.Duration) {
 	next := m.pending[0].membership
 	m.pending = m.pending[1:]
 	for _, change := range m.membership.changesTo(next) {
 		m.raft.ApplyConfChange(change)
 	}
+	if seating.Copies(m.membership.position().Seats, next.position().Seats) > 0 {
+		m.departureAt = now
+	}
 	m.membership = next
 	m.learn(next)
-	m.log.Info("membership changed", "generation", next.Generation, "members", next.describe())
+	m.log.Info("membership changed", "generation", next.Generation, "members", next.describe(), "incoming", next.incoming().Node)
 	// Record the commit, or after a crash the member would wait to hear from a node that has left.
 	m.persist(&wal.Write{}, func(time.Duration) {})
 }

@@ -15,6 +15,9 @@ import (
 //
 // A restarted member hears that the log is checked before it has caught up. Until it has, that is *hearsay*: its disk may be old, so it
 // does not count as running, and tells nobody. Otherwise it would vouch for a lagging third member when the second returns on an old disk too.
+//
+// An incoming member (move.go) never has more than hearsay: it and one voter may both have been cut off while the other two went on.
+// For the same reason a member that has left its seat is not believed, and its node forgets that the log was checked.
 
 // Checked reports whether this run of the node has founded a group, has had SetChecked called, or has heard a member that is checked.
 // It turns false again if a second member restarts, or for as long as one may have.
@@ -54,7 +57,7 @@ func (g *group) learnChecked(from string, h heard) {
 	if g.member == nil || g.busy != "" {
 		return
 	}
-	vouches := h.ID != 0 && !h.Unchecked && !h.differs && g.speaksForNow(h.at, from)
+	vouches := g.known.has(h.ID) && !h.Unchecked && !h.differs && g.speaksForNow(h.at, from)
 	switch {
 	case vouches && !g.checked:
 		g.setChecked(true)
@@ -64,9 +67,9 @@ func (g *group) learnChecked(from string, h heard) {
 	}
 }
 
-// hasOnlyHearsay reports whether the node has another's word that the log is checked, and has yet to catch up with a leader.
+// hasOnlyHearsay reports whether the node has another's word that the log is checked, and has yet to catch up with a leader or to get its seat.
 func (g *group) hasOnlyHearsay() bool {
-	return g.checkedByPeer && (g.member == nil || g.member.currentAsOf == 0)
+	return g.checkedByPeer && (g.member == nil || g.member.currentAsOf == 0 || g.isIncoming())
 }
 
 // vouches reports whether the node tells others that the log is checked.
@@ -192,10 +195,4 @@ func (g *group) restartMatters(node string) bool {
 		return false
 	}
 	return m.admitted || m.last.Index > founding.Index
-}
-
-// Seatless reports whether the group is known to have no seat for this node.
-func (n *Node) Seatless(group int) bool {
-	g := n.groups[group]
-	return g.busy == "" && g.member == nil && g.known.voters() > 0 && g.known.seatOf(g.name()) < 0
 }

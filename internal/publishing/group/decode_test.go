@@ -11,7 +11,7 @@ func FuzzDecode(f *testing.F) {
 	one, two := new(uint64(1)), new(uint64(2))
 	for _, m := range []Message{
 		{Group: 3, question: &question{Start: 1, RequestedID: 9}},
-		{answer: &answer{Membership: foundingMembership(0, []string{"a", "b", "c"})}},
+		{answer: &answer{Membership: foundingMembership([seats]string{"a", "b", "c"})}},
 		{era: 5, raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: one, Index: one, Entries: []*raftpb.Entry{{Index: two, Data: []byte("x")}}}},
 	} {
 		f.Add(bytes.Join(m.Encode(), nil))

@@ -20,6 +20,9 @@ func (m *member) receive(now time.Duration, from string, envelope Message) {
 	m.noteVote(message)
 	_ = m.raft.Step(message) // it refuses only messages from ids that have left
 	m.heed(now, message)
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		m.finishMove(now, from)
+	}
 	m.drive(now)
 }
 
@@ -105,7 +108,7 @@ func (m *member) drive(now time.Duration) {
 		}
 		m.takeConfirmations(now, ready.ReadStates)
 		if !m.resting() {
-			m.applyCommitted()
+			m.applyCommitted(now)
 		}
 		m.deliverConfirmations()
 	}
@@ -125,6 +128,7 @@ func (m *member) deliverLater(messages []*raftpb.Message) func(now time.Duration
 	return func(now time.Duration) {
 		if m.raft == owed {
 			m.deliver(messages...)
+			m.promote() // at once, since a move leaves the group with two voters until then
 			m.drive(now)
 		}
 	}

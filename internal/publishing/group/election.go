@@ -35,6 +35,8 @@ type election struct {
 	// mayStepDownAt spaces out the times that an unfit leader leaves the others to elect a new one.
 	mayStepDownAt time.Duration
 	succession    succession
+	// departureAt is when the member last applied a membership that took a node's seat away, or zero.
+	departureAt time.Duration
 }
 
 // leadership is the time for which a member leads in one term.
@@ -220,7 +222,7 @@ func (m *member) wouldLeadBetter(now time.Duration, a *answer, place int) bool {
 	case a.Reach > m.condition.Reach && now-m.leadership.furthestAt > settleTime:
 		return true
 	}
-	return a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.warm())
+	return a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.warm() || m.membership.Outgoing == m.name())
 }
 
 func (m *member) transfer(now time.Duration, to uint64) {

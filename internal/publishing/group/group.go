@@ -54,6 +54,8 @@ type group struct {
 	// override is an entry that has yet to get into the log, or nil; see record.go.
 	override []byte
 
+	// mayHaveCheckpoint is false once the checkpoint file is known not to exist.
+	mayHaveCheckpoint bool
 	// saving says that the checkpoint file is being replaced.
 	saving  bool
 	polling bool
@@ -89,6 +91,9 @@ func (g *group) tick(now time.Duration) {
 	if g.member != nil && g.busy == "" {
 		g.member.tick(now)
 	}
+	if g.seatless() {
+		g.cleanUpAfterLeaving(now)
+	}
 }
 
 // recover loads the checkpoint, and then joins it to the log. damagedLog says that the folder has one that was quarantined.
@@ -101,6 +106,7 @@ func (g *group) recover(log map[int]*wal.Group, damagedLog bool) {
 			return
 		}
 		g.known, g.lost = c.Membership, true
+		g.mayHaveCheckpoint = true
 	}
 	g.busy = "it is loading its checkpoint"
 	var saved imageHeader
@@ -179,6 +185,7 @@ func (g *group) seat(c bootstrap) *member {
 		sums: sums{log: sumsOf(c.Base, nil, nil)},
 	}
 	g.known, g.requestedID, g.lost = c.Membership, 0, true
+	g.mayHaveCheckpoint = true
 	g.member.restart(&wal.Write{Bootstrap: toJSON(c)})
 	return g.member
 }

@@ -6,10 +6,16 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larkfeed/freshet/internal/model/seating"
 )
 
-// seats is the size of a group.
-const seats = 3
+const (
+	// seats is the size of a group.
+	seats = seating.Size
+	// spareSeat is the number of one more, whose member never votes. It is empty except during a move; see move.go.
+	spareSeat = seats
+)
 
 // founding is where every group's log starts. Because it is past index zero,
 // a member with a new id is always sent a snapshot, which carries the membership.
@@ -40,15 +46,15 @@ type membership struct {
 	Parent, Base uint64 `json:",omitempty"`
 	// Generation counts changes, from 1 at the founding. Zero means no membership.
 	Generation uint64
-	Seats      [seats]seat
+	Seats      [seats + 1]seat
+	// Outgoing is the node whose seat the member in the spare seat is to take.
+	Outgoing string `json:",omitempty"`
 }
 
-// foundingMembership puts a group on three neighbouring nodes, so that both seats
-// and first seats are spread evenly.
-func foundingMembership(group int, nodes []string) membership {
+func foundingMembership(nodes seating.Seats) membership {
 	ms := membership{Generation: 1}
-	for i := range ms.Seats {
-		ms.Seats[i] = seat{Node: nodes[(group+i)%len(nodes)], ID: uint64(i + 1), Voter: true}
+	for i, node := range nodes {
+		ms.Seats[i] = seat{Node: node, ID: uint64(i + 1), Voter: true}
 	}
 	return ms
 }
@@ -59,7 +65,44 @@ func (ms membership) newerThan(other membership) bool {
 
 // seatOf returns the number of a node's seat, or -1.
 func (ms membership) seatOf(node string) int {
-	return slices.IndexFunc(ms.Seats[:], func(s seat) bool { return s.Node == node })
+	return slices.IndexFunc(ms.Seats[:], func(s seat) bool { return s.Node == node && node != "" })
+}
+
+func (ms membership) isVoter(node string) bool {
+	number := ms.seatOf(node)
+	return number >= 0 && ms.Seats[number].Voter
+}
+
+func (ms membership) incoming() seat { return ms.Seats[spareSeat] }
+
+func (ms membership) moving() bool { return ms.incoming().Node != "" }
+
+func (ms membership) position() seating.Position {
+	p := seating.Position{Incoming: ms.incoming().Node, Outgoing: ms.Outgoing}
+	for i := range p.Seats {
+		p.Seats[i] = ms.Seats[i].Node
+	}
+	return p
+}
+
+// withoutMove empties the spare seat. Like the next two, it leaves the generation to its caller.
+func (ms membership) withoutMove() membership {
+	ms.Seats[spareSeat] = seat{}
+	ms.Outgoing = ""
+	return ms
+}
+
+// withIncomingIn puts the incoming member in another's seat, still as a learner.
+func (ms membership) withIncomingIn(number int) membership {
+	ms.Seats[number] = ms.incoming()
+	return ms.withoutMove()
+}
+
+// withFirst has a node change places with the one in the first seat.
+func (ms membership) withFirst(node string) membership {
+	number := ms.seatOf(node)
+	ms.Seats[0], ms.Seats[number] = ms.Seats[number], ms.Seats[0]
+	return ms
 }
 
 func (ms membership) find(id uint64) (seat, bool) {

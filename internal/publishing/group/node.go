@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/seating"
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
@@ -20,7 +21,9 @@ type Node struct {
 	// start names this run of the node.
 	start  uint64
 	groups []*group
-	log    *wal.Log
+	// foundingSeats is where each group is placed if the cluster is new.
+	foundingSeats []seating.Seats
+	log           *wal.Log
 	// queued goes to disk, under one fsync, when the frame being written is done.
 	queued  []queuedWrite
 	writing bool
@@ -52,6 +55,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 		options.Log.Error("the log is damaged and was set aside; this node will rejoin its groups from the others", "error", contents.Damage)
 	}
 	n := &Node{options: options, start: options.Random.Uint64(), log: log}
+	n.SetNodes(options.Nodes)
 	n.toldFitness, n.othersFitness = map[string]*fitness.Report{}, map[string]heardFitness{}
 	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull}
 	if contents.NearlyFull {
@@ -85,7 +89,10 @@ func (n *Node) Close() error {
 func (n *Node) Err() error { return n.err }
 
 // SetNodes replaces the names of all origin nodes.
-func (n *Node) SetNodes(nodes []string) { n.options.Nodes = nodes }
+func (n *Node) SetNodes(nodes []string) {
+	n.options.Nodes = nodes
+	n.foundingSeats = seating.Founding(len(n.options.Machines), nodes)
+}
 
 // Tick lets time pass.
 func (n *Node) Tick(now time.Duration) {
@@ -159,6 +166,15 @@ func (n *Node) leader(group int) (*member, error) {
 		return m, nil
 	}
 	return nil, ErrNotLeader
+}
+
+// establishedLeader returns a member that leads, and whose membership is therefore the group's.
+func (n *Node) establishedLeader(group int) (*member, error) {
+	m, err := n.leader(group)
+	if err == nil && !m.established() {
+		return nil, fmt.Errorf("%w: its leader is new", ErrBusy)
+	}
+	return m, err
 }
 
 func (n *Node) fail(err error) {

@@ -11,6 +11,7 @@
 //   - rejoin.go: no disk is trusted, so after any start a member counts in no quorum
 //     until others have told it what it may have forgotten.
 //   - seats.go: a member that has lost entries gives its seat to a new id.
+//   - move.go: a healthy member passes its seat to another node, which first gets a copy.
 //   - proof.go, terms.go: a member follows only a leader that has proved to hold its committed entries.
 //   - sums.go: nor does it take or count an entry of another future of the same term.
 //   - jump.go: a leader that may have been rolled back gives its term a new id.

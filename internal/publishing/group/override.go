@@ -265,6 +265,13 @@ func (m *member) goAlone(now time.Duration) {
 	for _, a := range m.answers {
 		term = max(term, a.Term)
 	}
+	if next.incoming().ID == m.id { // it takes the seat of a member that is gone, if one is
+		number := slices.IndexFunc(next.Seats[:seats], func(s seat) bool { return !slices.Contains(kept, s.Node) })
+		if number < 0 {
+			number = next.seatOf(next.Outgoing)
+		}
+		next = next.withIncomingIn(number)
+	}
 	for i, s := range next.Seats {
 		next.Seats[i].Voter = s.ID == m.id
 		if s.ID != m.id && !slices.Contains(kept, s.Node) {

@@ -53,7 +53,8 @@ func (g *group) ask(now time.Duration) {
 		g.askAt = now + askEagerly
 	}
 	q := &question{Start: g.node.start, At: now, Silent: m != nil && !m.admitted, RequestedID: g.requestedID, Seen: g.known}
-	if g.vouches() {
+	// Two nodes that kept passing on different runs of a third would each look like news, and the group would never be checked.
+	if g.vouches() || g.isIncoming() || g.seatless() {
 		g.alsoRestarted = nodeRun{}
 	}
 	q.AlsoRestarted = g.alsoRestarted

@@ -3,8 +3,11 @@ package group
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/wal"
 )
 
 // seekSeat is for a node without a member. An empty folder alone founds nothing: an operator must have
@@ -22,7 +25,7 @@ func (g *group) seekSeat() (waiting string) {
 	}
 	r := g.known
 	if r.Generation == 0 {
-		r = foundingMembership(g.number, nodes)
+		r = foundingMembership(g.node.foundingSeats[g.number])
 	}
 	number := r.seatOf(g.name())
 	switch {
@@ -30,6 +33,9 @@ func (g *group) seekSeat() (waiting string) {
 		g.requestedID = 0
 		return ""
 	case g.requestedID != 0 && r.Seats[number].ID == g.requestedID:
+		if number == spareSeat {
+			g.setChecked(false) // it may have left and come back without ever hearing that it had no seat
+		}
 		g.log.Info("joining the group as a learner", "id", g.requestedID)
 		g.seat(bootstrap{ID: g.requestedID, Membership: r}).admitted = true // a new id has nothing to forget
 		return ""
@@ -80,7 +86,7 @@ func (m *member) grantSeat(node string, q *question) {
 
 // promote makes a voter of a learner that has caught up.
 func (m *member) promote() {
-	for number, s := range m.membership.Seats {
+	for number, s := range m.membership.Seats[:seats] {
 		if !s.Voter && s.ID != 0 && m.established() && m.keepsUp(s.ID) {
 			s.Voter = true
 			_ = m.reseat(number, s) // the next tick will try again
@@ -105,32 +111,68 @@ func (m *member) changeMembership(next membership) error {
 }
 
 // Replace moves the seat of a node that is down to another node, in a group that
-// this node leads. With no successor named it picks one that has no seat. It returns
-// ErrBusy until the change is committed, and nil once the dead node has no seat.
+// this node leads. With no successor named it picks one that has no seat. An incoming member comes before
+// either, since it has a start. It returns ErrBusy until the change is committed, and nil once the dead node has no seat.
 func (n *Node) Replace(now time.Duration, group int, dead, successor string) error {
-	m, err := n.leader(group)
+	m, err := n.establishedLeader(group)
 	if err != nil {
 		return err
 	}
 	number := m.membership.seatOf(dead)
 	switch {
-	case !m.established():
-		return fmt.Errorf("%w: its leader is new", ErrBusy)
 	case number < 0:
 		return nil
 	case dead == m.name() || m.up(now, dead):
 		return fmt.Errorf("%s answered in the last %v: stop it first", dead, absence)
 	}
-	candidates := slices.Concat([]string{successor}, n.options.Nodes[group%len(n.options.Nodes):], n.options.Nodes)
-	i := slices.IndexFunc(candidates, func(node string) bool {
-		return slices.Contains(n.options.Nodes, node) && m.membership.seatOf(node) < 0
-	})
-	if i < 0 {
-		return fmt.Errorf("every node already has a seat: add one to origin.nodes, or start an empty node named %s", dead)
+	next := m.membership
+	if next.moving() {
+		next = next.withIncomingIn(number) // which only calls the move off, if it is the incoming node that has died
+	} else {
+		candidates := slices.Concat([]string{successor}, n.options.Nodes[group%len(n.options.Nodes):], n.options.Nodes)
+		i := slices.IndexFunc(candidates, func(node string) bool {
+			return slices.Contains(n.options.Nodes, node) && m.membership.seatOf(node) < 0
+		})
+		if i < 0 {
+			return fmt.Errorf("every node already has a seat: add one to origin.nodes, or start an empty node named %s", dead)
+		}
+		next.Seats[number] = seat{Node: candidates[i]}
 	}
-	if err := m.reseat(number, seat{Node: candidates[i]}); err != nil {
+	next.Generation++
+	if err := m.changeMembership(next); err != nil {
 		return err
 	}
 	m.drive(now)
 	return fmt.Errorf("%w: the change is not yet committed", ErrBusy)
+}
+
+// Seatless reports whether the group is known to have no seat for this node.
+func (n *Node) Seatless(group int) bool { return n.groups[group].seatless() }
+
+func (g *group) seatless() bool {
+	return g.busy == "" && g.member == nil && g.known.voters() > 0 && g.known.seatOf(g.name()) < 0
+}
+
+// isIncoming reports whether this node has the spare seat.
+func (g *group) isIncoming() bool { return g.known.seatOf(g.name()) == spareSeat }
+
+// cleanUpAfterLeaving is for a node that has no seat. It hears of no restarts, so it must not go on taking the log for checked.
+// Its checkpoint is of a member that was given up, whose rows the group has or which were quarantined, and nothing reads it again.
+func (g *group) cleanUpAfterLeaving(now time.Duration) {
+	if g.checked {
+		g.doubt(now)
+	}
+	g.disagreeing = nil
+	if !g.mayHaveCheckpoint || g.saving {
+		return
+	}
+	g.mayHaveCheckpoint = false
+	g.node.write(nil, func(time.Duration, []wal.Entry) { // the log must first say that the member is gone
+		g.node.run(Lane(g.number), func(time.Duration) error {
+			if err := g.node.options.Folder.Remove(g.checkpointName()); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		}, nil)
+	})
 }

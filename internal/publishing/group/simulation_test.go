@@ -66,7 +66,7 @@ func (w *world) unwhole(since time.Duration) string {
 			return fmt.Sprintf("group %d has no leader: %s", h.group, w.excuses(h.group))
 		}
 		s := leader.process.status(h.group)
-		if s.Voters < 3 {
+		if s.Voters < 3 || s.Incoming != "" {
 			return fmt.Sprintf("group %d has members %v: %s", h.group, s.Members, w.excuses(h.group))
 		}
 		for _, name := range s.Members {
@@ -83,6 +83,9 @@ func (w *world) excuses(number int) (all string) {
 	for _, m := range w.machines {
 		if m.process != nil {
 			all += fmt.Sprintf("\n%s: %+v", m.name, m.process.status(number))
+			if at, err := m.process.node.Placement(m.process.clock(), number); err == nil {
+				all += fmt.Sprintf(" %+v", at)
+			}
 		}
 	}
 	return all

@@ -20,6 +20,8 @@ type Status struct {
 	// Members lists the seats, such as "origin-1" or "origin-2 (learner)".
 	Members []string
 	Voters  int
+	// Incoming names the node that is being sent a copy, to take over a seat.
+	Incoming string
 	// Waiting says why the node cannot play its part, and what to do. It is empty if it can.
 	Waiting string
 	// Unverified says that the member awaits a comparison of the rows that it loaded. It votes, but could feed no region.
@@ -44,7 +46,7 @@ func (s Status) Unready() string {
 
 // Seats reports whether a node has a seat, as a voter or as a learner.
 func (s Status) Seats(node string) bool {
-	return slices.Contains(s.Members, node) || slices.Contains(s.Members, node+learnerSuffix)
+	return node != "" && node == s.Incoming || slices.Contains(s.Members, node) || slices.Contains(s.Members, node+learnerSuffix)
 }
 
 const learnerSuffix = " (learner)"
@@ -70,6 +72,10 @@ func (n *Node) Status(now time.Duration) []Status {
 			if s.Waiting == "" {
 				s.Waiting = m.hindrance(now)
 			}
+		}
+		s.Incoming = g.known.incoming().Node
+		if g.isIncoming() { // the group does not count on it yet, so it holds nothing up
+			s.Seated, s.Unverified, s.Waiting = false, false, ""
 		}
 		all[i] = s
 	}
@@ -133,7 +139,7 @@ func (m *member) catchingUp() string {
 }
 
 func (r membership) describe() (members []string) {
-	for _, s := range r.Seats {
+	for _, s := range r.Seats[:seats] {
 		switch {
 		case s.Voter:
 			members = append(members, s.Node)

@@ -25,23 +25,31 @@ func (s *succession) note(now time.Duration, term uint64) {
 	}
 }
 
-// before bounds how many other members have lately led, before the leader of some term. A term has one
+// before bounds how many of some candidates have lately led, before the leader of some term. A term has one
 // leader at most. A member that learnt of a term late, or has only just started, counts too many and never too few.
-func (s succession) before(now time.Duration, term uint64) int {
+func (s succession) before(now time.Duration, term uint64, candidates int) int {
 	oldest := founding.Term + 1
 	for _, start := range s {
 		if start.at <= now-successionMemory {
 			oldest = max(oldest, start.term)
 		}
 	}
-	return int(min(term-min(oldest, term), seats-1))
+	return int(min(term-min(oldest, term), uint64(candidates)))
+}
+
+// otherRecentVoters bounds how many other nodes can lately have led: the other voters, and one that has left. See moveHeldUp.
+func (m *member) otherRecentVoters(now time.Duration) int {
+	if m.departureAt > 0 && now-m.departureAt < successionMemory {
+		return seats
+	}
+	return seats - 1
 }
 
 // FormerLeaders returns the most other nodes that may lately have led any one of the groups which this node leads.
 func (n *Node) FormerLeaders(now time.Duration) (most int) {
 	for _, g := range n.groups {
 		if m := g.member; m != nil && m.leadership != nil {
-			most = max(most, m.succession.before(now, m.leadership.term))
+			most = max(most, m.succession.before(now, m.leadership.term, m.otherRecentVoters(now)))
 		}
 	}
 	return most

@@ -22,7 +22,7 @@ func TestALeaderCountsThoseWhoLatelyLedBeforeIt(t *testing.T) {
 		for _, start := range c.learnt {
 			s.note(start.at*time.Second, start.term)
 		}
-		if got := s.before(time.Minute, c.learnt[len(c.learnt)-1].term); got != c.want {
+		if got := s.before(time.Minute, c.learnt[len(c.learnt)-1].term, seats-1); got != c.want {
 			t.Errorf("%s: %d former leaders; want %d", name, got, c.want)
 		}
 	}
