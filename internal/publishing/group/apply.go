@@ -57,7 +57,7 @@ const restingBytes = 4 << 20
 // applies them in bulk, at each confirmation. What the entries of one group touch in common
 // then comes into the processor's cache once, and the lane wakes once.
 func (m *member) resting() bool {
-	if m.leadership != nil || m.leader == raft.None || len(m.confirmed) > 0 || len(m.pending) > 0 {
+	if m.leadership != nil || m.leader == raft.None || len(m.confirmations.confirmed) > 0 || len(m.pending) > 0 {
 		return false
 	}
 	bytes := 0
@@ -98,6 +98,7 @@ func (m *member) apply(now time.Duration, message *raftpb.Message) {
 			waiting[i], r.proposals = r.proposals[0].done, r.proposals[1:]
 		}
 	}
+	tellRaft := m.deliverLater(message.Responses)
 	m.onMachine(func(now time.Duration) {
 		for i, e := range entries {
 			// Raft logs an empty entry at the start of a term, and in place of a change of members that it is not ready for.
@@ -108,7 +109,13 @@ func (m *member) apply(now time.Duration, message *raftpb.Message) {
 				waiting[i](result, err)
 			}
 		}
-	}, m.deliverLater(message.Responses))
+	}, func(now time.Duration) {
+		tellRaft(now)
+		if m.established() && m.membership.voters() < seats {
+			m.leadership.promote() // at once, since a move leaves the group with two voters until then
+			m.drive(now)
+		}
+	})
 }
 
 // applyEntry runs on the machine's lane.
@@ -131,7 +138,7 @@ func (m *member) applyMembership(now time.Duration) {
 		m.raft.ApplyConfChange(change)
 	}
 	if seating.Copies(m.membership.position().Seats, next.position().Seats) > 0 {
-		m.departureAt = now
+		m.election.departureAt = now
 	}
 	m.membership = next
 	m.learn(next)
@@ -148,5 +155,5 @@ func (m *member) failRequests() {
 		}
 		m.leadership.proposals = nil
 	}
-	m.failConfirmations()
+	m.confirmations.failAll()
 }

@@ -19,9 +19,20 @@ import (
 // An incoming member (move.go) never has more than hearsay: it and one voter may both have been cut off while the other two went on.
 // For the same reason a member that has left its seat is not believed, and its node forgets that the log was checked.
 
+// checkState is what a node knows of whether its group has been checked.
+type checkState uint8
+
+const (
+	unchecked checkState = iota
+	// checkedByPeer rests on another member's word, which may be only hearsay.
+	checkedByPeer
+	// checkedHere follows the founding, Node.SetChecked, or a meeting of two survivors.
+	checkedHere
+)
+
 // Checked reports whether this run of the node has founded a group, has had SetChecked called, or has heard a member that is checked.
 // It turns false again if a second member restarts, or for as long as one may have.
-func (n *Node) Checked(group int) bool { return n.groups[group].checked }
+func (n *Node) Checked(group int) bool { return n.groups[group].check != unchecked }
 
 // CheckedByAllInReach reports whether this node is checked, and has heard so from every voter that it reaches and whose log agrees.
 // Until then, the restart of a single member can leave the group unchecked again.
@@ -39,14 +50,14 @@ func (n *Node) CheckedByAllInReach(now time.Duration, group int) bool {
 // SetChecked says that the node's machine has been held against copies outside the group. It does nothing unless the node has a member.
 func (n *Node) SetChecked(group int) {
 	if g := n.groups[group]; g.member != nil && g.busy == "" {
-		g.setChecked(true)
+		g.setCheck(checkedHere)
 	}
 }
 
-func (g *group) setChecked(checked bool) {
-	changed := g.checked != checked
-	g.checked, g.checkedByPeer = checked, false
-	if tell := g.node.options.CheckedChanged; changed && tell != nil {
+func (g *group) setCheck(next checkState) {
+	wasChecked, checked := g.check != unchecked, next != unchecked
+	g.check = next
+	if tell := g.node.options.CheckedChanged; checked != wasChecked && tell != nil {
 		tell(g.number, checked)
 	}
 }
@@ -59,9 +70,8 @@ func (g *group) learnChecked(from string, h heard) {
 	}
 	vouches := g.known.has(h.ID) && !h.Unchecked && !h.differs && g.speaksForNow(h.at, from)
 	switch {
-	case vouches && !g.checked:
-		g.setChecked(true)
-		g.checkedByPeer = true
+	case vouches && g.check == unchecked:
+		g.setCheck(checkedByPeer)
 	case !vouches && g.hasOnlyHearsay() && !g.hearsCheckedVoter(h.at, ""):
 		g.doubt(h.at) // whoever said so has taken it back
 	}
@@ -69,11 +79,11 @@ func (g *group) learnChecked(from string, h heard) {
 
 // hasOnlyHearsay reports whether the node has another's word that the log is checked, and has yet to catch up with a leader or to get its seat.
 func (g *group) hasOnlyHearsay() bool {
-	return g.checkedByPeer && (g.member == nil || g.member.currentAsOf == 0 || g.isIncoming())
+	return g.check == checkedByPeer && (g.member == nil || g.member.confirmations.currentAsOf == 0 || g.isIncoming())
 }
 
 // vouches reports whether the node tells others that the log is checked.
-func (g *group) vouches() bool { return g.checked && !g.hasOnlyHearsay() }
+func (g *group) vouches() bool { return g.check != unchecked && !g.hasOnlyHearsay() }
 
 // hearsCheckedVoter reports whether a voter on any other node but except has said lately that it is checked.
 func (g *group) hearsCheckedVoter(now time.Duration, except string) bool {
@@ -91,7 +101,7 @@ func (g *group) meetSurvivor(from string, h heard) {
 	}
 	sameVoters := h.Membership == g.known && len(h.Pending) == 0 && len(m.pending) == 0
 	if sameVoters && !h.differs && g.speaksForNow(h.at, from) {
-		g.setChecked(true)
+		g.setCheck(checkedHere)
 	}
 }
 
@@ -100,7 +110,7 @@ func (m *member) isSurvivor() bool { return m.survived && m.isCaughtUpVoter() }
 // isCaughtUpVoter reports whether the member votes, and has every entry that its node helped to commit, in this run or an earlier one.
 func (m *member) isCaughtUpVoter() bool {
 	votes := slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool { return s.Voter && s.ID == m.id })
-	return votes && m.membership == m.known && m.admitted && m.last.compare(m.floor) >= 0
+	return votes && m.membership == m.known && m.admission == admitted && m.last.compare(m.floor) >= 0
 }
 
 // recent reports whether an answer was given lately. One that has only been read lately may have waited out a pause of this node.
@@ -154,7 +164,7 @@ func (g *group) noteMissedRestart(now time.Duration, from string, a *answer) {
 
 // noteEmptiedVoter has a restarted member pass on that another voter has lost its member. Such a node is never silent, so it does not tell.
 func (g *group) noteEmptiedVoter(now time.Duration, from string, a *answer) {
-	if m := g.member; m != nil && !m.admitted && a.ID == 0 {
+	if m := g.member; m != nil && m.admission == silent && a.ID == 0 {
 		g.noteRestart(now, nodeRun{from, a.Run})
 	}
 }
@@ -185,7 +195,7 @@ func (g *group) noteRestart(now time.Duration, run nodeRun) {
 // doubt makes the node unchecked. An answer that is already on its way cannot undo that.
 func (g *group) doubt(now time.Duration) {
 	g.doubtedAt = now
-	g.setChecked(false)
+	g.setCheck(unchecked)
 }
 
 // restartMatters reports whether a silent node is a voter that may have forgotten entries. Founders are silent at first, too.
@@ -194,5 +204,5 @@ func (g *group) restartMatters(node string) bool {
 	if m == nil || number < 0 || !g.known.Seats[number].Voter {
 		return false
 	}
-	return m.admitted || m.last.Index > founding.Index
+	return m.admission == admitted || m.last.Index > founding.Index
 }

@@ -197,7 +197,7 @@ func checkpointName(group int) string { return fmt.Sprint(checkpointPrefix, grou
 
 // freeze passes to then the machine's state as of all that has been handed to it.
 func (m *member) freeze(then func(Image, func(io.Writer) error)) {
-	header := imageHeader{Member: m.id, At: m.handed, Membership: m.membership, Term: m.hard.Term, CopiedFrom: m.copiedFrom}
+	header := imageHeader{Member: m.id, At: m.handed, Membership: m.membership, Term: m.hard.Term, CopiedFrom: m.rowCheck.copiedFrom}
 	header.Runs = m.outline.upTo(m.handed.Index).Runs
 	header.Sums, header.Told = m.sums.termEnds(m.handed.Index), maps.Clone(m.sums.told)
 	var image Image
@@ -228,7 +228,7 @@ func (m *member) saveCheckpoint(then func()) {
 			case err == nil:
 				m.saved = index
 			case errors.Is(err, ErrMemory): // the next poll finds that, and the log is kept meanwhile
-			case m.group.member == m: // the save of a member that was given up is expected to fail
+			case m.phase != gone: // the save of a member that was given up is expected to fail
 				m.node.fail(fmt.Errorf("checkpoint of group %d: %w", m.number, err))
 			}
 			then()
@@ -256,8 +256,8 @@ func (g *group) loadCheckpointIf(now time.Duration, wanted func(member uint64) b
 // startFrom brings the member in line with a checkpoint that the machine has loaded.
 // No write may be on its way. It returns what the log must be told, if anything.
 func (m *member) startFrom(saved imageHeader) (w *wal.Write) {
-	m.handed, m.saved, m.membership, m.copiedFrom = saved.At, saved.At.Index, saved.Membership, saved.CopiedFrom
-	m.loaded = saved.At != founding
+	m.handed, m.saved, m.membership, m.rowCheck.copiedFrom = saved.At, saved.At.Index, saved.Membership, saved.CopiedFrom
+	m.rowCheck.loaded = saved.At != founding
 	m.learn(saved.Membership)
 	m.hard.Commit = max(m.hard.Commit, saved.At.Index)
 	if saved.Term > m.hard.Term {

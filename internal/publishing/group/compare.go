@@ -43,6 +43,16 @@ type comparison struct {
 	disagreeing []string
 }
 
+// rowCheck is one member's part in the comparisons.
+type rowCheck struct {
+	member *member
+
+	// copiedFrom is the node whose snapshot it loaded, until some other has agreed with its rows.
+	copiedFrom string
+	// loaded says that its rows came from a checkpoint or a snapshot, and that no other member has agreed with them since.
+	loaded bool
+}
+
 // Audit compares the members of each group that this node leads. Where another
 // member agrees with it, it then tells the machine to audit what it feeds.
 func (n *Node) Audit() {
@@ -52,7 +62,8 @@ func (n *Node) Audit() {
 }
 
 // compare begins a round, if this member leads and one is due.
-func (m *member) compare(now time.Duration) {
+func (c *rowCheck) compare(now time.Duration) {
+	m := c.member
 	r := m.leadership
 	if every := m.node.options.AuditEvery; every > 0 && now >= m.auditAt {
 		m.auditAt, m.auditWanted = now+every, m.auditWanted || r != nil
@@ -61,7 +72,7 @@ func (m *member) compare(now time.Duration) {
 	case r == nil || !r.leased:
 	case m.condition.Digesting:
 		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
-	case now >= r.compareAt && (m.auditWanted || m.anyUncompared(now) || m.unverified() && now >= r.recompareAt):
+	case now >= r.compareAt && (m.auditWanted || c.anyUncompared(now) || c.unverified() && now >= r.recompareAt):
 		round := 1 + m.node.options.Random.Uint64N(1<<52)
 		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
 		if m.auditWanted {
@@ -77,23 +88,25 @@ func (m *member) compare(now time.Duration) {
 }
 
 // unverified reports whether nothing may be fed or read from the member's rows.
-func (m *member) unverified() bool { return m.loaded || m.disagreeing != nil }
+func (c *rowCheck) unverified() bool { return c.loaded || c.member.disagreeing != nil }
 
 // tellUnverified follows the start of a leadership, and each change of mind.
-func (m *member) tellUnverified() {
-	unverified := m.unverified()
-	m.onMachine(func(time.Duration) { m.machine.SetUnverified(unverified) }, nil)
+func (c *rowCheck) tellUnverified() {
+	unverified := c.unverified()
+	c.member.onMachine(func(time.Duration) { c.member.machine.SetUnverified(unverified) }, nil)
 }
 
 // uncompared reports whether the member is up to date with rows that no round has covered.
 // It says so in mid-round too. A leader that is in that round takes no notice, and one that sat it out will never end it.
-func (m *member) uncompared() bool {
-	return m.raft != nil && m.currentAsOf > 0 && m.condition.Digest.Round == 0
+func (c *rowCheck) uncompared() bool {
+	m := c.member
+	return m.phase == running && m.confirmations.currentAsOf > 0 && m.condition.Digest.Round == 0
 }
 
 // aheadOfLeader reports whether the member's rows are unverified after a round that its leader has not ended, and may have sat out.
-func (m *member) aheadOfLeader() bool {
-	if !m.loaded || m.raft == nil || m.leader == 0 || m.leadership != nil {
+func (c *rowCheck) aheadOfLeader() bool {
+	m := c.member
+	if !c.loaded || m.phase != running || m.leader == 0 || m.leadership != nil {
 		return false
 	}
 	node, _ := m.nodeOf(m.leader)
@@ -101,8 +114,9 @@ func (m *member) aheadOfLeader() bool {
 	return own != 0 && !m.condition.Digesting && leader.Digest.Round != own
 }
 
-func (m *member) anyUncompared(now time.Duration) bool {
-	found := m.uncompared()
+func (c *rowCheck) anyUncompared(now time.Duration) bool {
+	m := c.member
+	found := c.uncompared()
 	for _, s := range m.known.Seats {
 		found = found || m.seated(now, s.Node) && m.answers[s.Node].Uncompared
 	}
@@ -110,7 +124,8 @@ func (m *member) anyUncompared(now time.Duration) bool {
 }
 
 // roundAwaited reports whether another member has finished no round since it started, and so may not be ready.
-func (m *member) roundAwaited(now time.Duration) bool {
+func (c *rowCheck) roundAwaited(now time.Duration) bool {
+	m := c.member
 	return slices.ContainsFunc(m.known.Seats[:], func(s seat) bool {
 		return s.Node != m.name() && m.seated(now, s.Node) && m.answers[s.Node].Digest.Round == 0
 	})
@@ -129,7 +144,8 @@ type digestVotes struct {
 	absent []string
 }
 
-func (m *member) gatherDigestVotes(now time.Duration) (v digestVotes) {
+func (c *rowCheck) gatherDigestVotes(now time.Duration) (v digestVotes) {
+	m := c.member
 	own := m.condition.Digest
 	for _, s := range m.known.Seats {
 		switch a := m.answers[s.Node]; {
@@ -140,8 +156,8 @@ func (m *member) gatherDigestVotes(now time.Duration) (v digestVotes) {
 			v.awaited = true
 		case a.Digest != own:
 			v.differing = append(v.differing, s.Node)
-		case s.Node != m.copiedFrom:
-			m.copiedFrom = ""
+		case s.Node != c.copiedFrom:
+			c.copiedFrom = ""
 			v.agreed = true
 			v.vouched = v.vouched || a.CopiedFrom != m.name()
 		default:
@@ -152,27 +168,28 @@ func (m *member) gatherDigestVotes(now time.Duration) (v digestVotes) {
 }
 
 // majority reports whether two other nodes agree, each by itself.
-func (m *member) majority(nodes []string) bool {
+func (c *rowCheck) majority(nodes []string) bool {
 	if len(nodes) < 2 {
 		return false
 	}
-	a, b := m.answers[nodes[0]], m.answers[nodes[1]]
+	a, b := c.member.answers[nodes[0]], c.member.answers[nodes[1]]
 	return a.Digest == b.Digest && a.CopiedFrom != nodes[1] && b.CopiedFrom != nodes[0]
 }
 
 // judge holds the member's last digest against those of the other voters.
-func (m *member) judge(now time.Duration) {
+func (c *rowCheck) judge(now time.Duration) {
+	m := c.member
 	round := m.condition.Digest.Round
 	if round == 0 {
 		return
 	}
-	wasUnverified := m.unverified()
-	switch v := m.gatherDigestVotes(now); {
+	wasUnverified := c.unverified()
+	switch v := c.gatherDigestVotes(now); {
 	case v.vouched:
-		m.disagreeing, m.loaded = nil, false
-		m.endAudit(round, m.machine.Audit)
-	case m.majority(v.differing) && m.saving: // a later answer will call again
-	case m.majority(v.differing):
+		m.disagreeing, c.loaded = nil, false
+		c.endAudit(round, m.machine.Audit)
+	case c.majority(v.differing) && m.saving: // a later answer will call again
+	case c.majority(v.differing):
 		m.outvotedIn, m.outvoted, m.outvotedAt, m.disagreeing = round, m.outvoted+1, now, nil
 		m.auditWanted = true // for when it leads again
 		m.quarantine(fmt.Sprintf("its rows differ from those of %s, which agree", list(v.differing)), true, m.last.Index)
@@ -182,16 +199,17 @@ func (m *member) judge(now time.Duration) {
 		}
 		m.disagreeing = append(v.differing, v.absent...)
 		// After an override the only other rows may be a copy of these, and nothing better is to be had.
-		m.loaded = m.loaded && !(v.agreed && m.disagreeing == nil)
-		m.endAudit(round, func() {})
+		c.loaded = c.loaded && !(v.agreed && m.disagreeing == nil)
+		c.endAudit(round, func() {})
 	}
-	if m.leadership != nil && m.unverified() != wasUnverified {
-		m.tellUnverified()
+	if m.leadership != nil && c.unverified() != wasUnverified {
+		c.tellUnverified()
 	}
 }
 
 // endAudit runs outcome on the machine's lane, if an audit was waiting for this round.
-func (m *member) endAudit(round uint64, outcome func()) {
+func (c *rowCheck) endAudit(round uint64, outcome func()) {
+	m := c.member
 	if r := m.leadership; r != nil && r.auditAfter == round {
 		r.auditAfter, m.auditWanted = 0, false
 		m.onMachine(func(time.Duration) { outcome() }, nil)

@@ -25,6 +25,8 @@ const (
 
 // confirmations are a member's ReadIndex requests.
 type confirmations struct {
+	member *member
+
 	confirmAt time.Duration
 	asked     []confirmation
 	// confirmed wait until their index has been handed to the machine.
@@ -49,85 +51,85 @@ func (c confirmation) fail() {
 	}
 }
 
-func (m *member) confirm(now time.Duration, c confirmation) {
+func (cs *confirmations) confirm(now time.Duration, c confirmation) {
+	m := cs.member
 	// A lone voter would confirm itself, on the word of one disk.
 	able := m.membership.voters() > 1 && (m.established() || m.leadership == nil && m.leader != raft.None)
-	if !able || len(m.asked)+len(m.confirmed) >= maxConfirmations {
+	if !able || len(cs.asked)+len(cs.confirmed) >= maxConfirmations {
 		c.fail()
 		return
 	}
 	// The serial is random, so that an answer meant for an earlier run cannot match it.
 	c.serial, c.asOf, c.leadership = m.node.options.Random.Uint64(), now, m.leadership
-	m.asked = append(m.asked, c)
+	cs.asked = append(cs.asked, c)
 	m.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, c.serial))
 }
 
-func (m *member) barrier(now time.Duration, onApplied func(time.Duration), onFailure func()) {
-	m.confirm(now, confirmation{onApplied: onApplied, onFailure: onFailure})
+func (cs *confirmations) barrier(now time.Duration, onApplied func(time.Duration), onFailure func()) {
+	cs.confirm(now, confirmation{onApplied: onApplied, onFailure: onFailure})
 }
 
-func (m *member) confirmRegularly(now time.Duration) {
-	for len(m.asked) > 0 && now-m.asked[0].asOf > confirmTimeout {
-		m.asked[0].fail()
-		m.asked = m.asked[1:]
+func (cs *confirmations) tick(now time.Duration) {
+	for len(cs.asked) > 0 && now-cs.asked[0].asOf > confirmTimeout {
+		cs.asked[0].fail()
+		cs.asked = cs.asked[1:]
 	}
-	if now >= m.confirmAt {
-		m.confirmAt = now + confirmEvery - TickEvery/2
-		if m.leadership == nil && now-m.currentAsOf < followEvery {
+	if now >= cs.confirmAt {
+		cs.confirmAt = now + confirmEvery - TickEvery/2
+		if cs.member.leadership == nil && now-cs.currentAsOf < followEvery {
 			return
 		}
-		m.barrier(now, func(time.Duration) { m.machine.Confirm(now) }, nil)
+		cs.barrier(now, func(time.Duration) { cs.member.machine.Confirm(now) }, nil)
 	}
 }
 
-func (m *member) takeConfirmations(now time.Duration, states []raft.ReadState) {
+func (cs *confirmations) take(now time.Duration, states []raft.ReadState) {
 	for _, state := range states {
-		i := slices.IndexFunc(m.asked, func(c confirmation) bool {
+		i := slices.IndexFunc(cs.asked, func(c confirmation) bool {
 			return len(state.RequestCtx) == 8 && c.serial == binary.LittleEndian.Uint64(state.RequestCtx)
 		})
 		if i < 0 {
 			continue
 		}
-		c := m.asked[i]
-		m.asked = slices.Delete(m.asked, i, i+1)
-		if c.leadership != nil && c.leadership == m.leadership {
-			m.renewLease(now, c.asOf)
+		c := cs.asked[i]
+		cs.asked = slices.Delete(cs.asked, i, i+1)
+		if c.leadership != nil && c.leadership == cs.member.leadership {
+			c.leadership.renewLease(now, c.asOf)
 			if c.onQuorum != nil {
 				c.onQuorum(now)
 			}
 		}
 		c.index = state.Index
 		if c.onApplied != nil {
-			m.confirmed = append(m.confirmed, c)
+			cs.confirmed = append(cs.confirmed, c)
 		}
 	}
 }
 
-// deliverConfirmations passes on those whose entries the machine has been handed.
-func (m *member) deliverConfirmations() {
-	for len(m.confirmed) > 0 && m.confirmed[0].index <= m.handed.Index {
-		c := m.confirmed[0]
-		m.confirmed = m.confirmed[1:]
-		m.onMachine(c.onApplied, func(time.Duration) { m.currentAsOf = max(m.currentAsOf, c.asOf) })
+// deliver passes on those whose entries the machine has been handed.
+func (cs *confirmations) deliver() {
+	for len(cs.confirmed) > 0 && cs.confirmed[0].index <= cs.member.handed.Index {
+		c := cs.confirmed[0]
+		cs.confirmed = cs.confirmed[1:]
+		cs.member.onMachine(c.onApplied, func(time.Duration) { cs.currentAsOf = max(cs.currentAsOf, c.asOf) })
 	}
 }
 
-func (m *member) failConfirmations() {
-	for _, c := range slices.Concat(m.asked, m.confirmed) {
+func (cs *confirmations) failAll() {
+	for _, c := range slices.Concat(cs.asked, cs.confirmed) {
 		c.fail()
 	}
-	m.asked, m.confirmed = nil, nil
+	cs.asked, cs.confirmed = nil, nil
 }
 
-func (m *member) renewLease(now, asOf time.Duration) {
-	r := m.leadership
-	if now < r.began+leaseWait {
+func (l *leadership) renewLease(now, asOf time.Duration) {
+	if now < l.began+leaseWait {
 		return
 	}
-	r.leaseEnd = max(r.leaseEnd, asOf+leaseTime)
-	if !r.leased {
-		r.leased = true
-		m.onMachine(func(time.Duration) { m.machine.SetLeading(true) }, nil)
+	l.leaseEnd = max(l.leaseEnd, asOf+leaseTime)
+	if !l.leased {
+		l.leased = true
+		l.member.onMachine(func(time.Duration) { l.member.machine.SetLeading(true) }, nil)
 	}
 }
 

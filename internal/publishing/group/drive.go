@@ -11,17 +11,17 @@ import (
 
 func (m *member) receive(now time.Duration, from string, envelope Message) {
 	message := envelope.raft
-	if m.raft == nil || !m.admitted || m.node.rounds.urgent || message.GetTo() != m.id {
+	if m.phase != running || m.admission == silent || m.node.rounds.urgent || message.GetTo() != m.id {
 		return
 	}
-	if !m.mayHear(now, from, envelope) || !m.screen(now, from, message) {
+	if !m.proof.mayHear(now, from, envelope) || !m.screen(now, from, message) {
 		return
 	}
-	m.noteVote(message)
+	m.restartTerms.noteVote(message)
 	_ = m.raft.Step(message) // it refuses only messages from ids that have left
-	m.heed(now, message)
-	if message.GetType() == raftpb.MsgHeartbeatResp {
-		m.finishMove(now, from)
+	m.election.heed(now, message)
+	if message.GetType() == raftpb.MsgHeartbeatResp && m.established() {
+		m.leadership.finishMove(now, from)
 	}
 	m.drive(now)
 }
@@ -32,7 +32,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 	// Raft answers a message of an earlier term without taking it, and an acknowledgement of a later one deposes a leader.
 	deposes := message.GetType() == raftpb.MsgAppResp && message.GetTerm() > m.hard.Term
 	if current && !deposes && m.sums.contradictMessage(message) {
-		m.askSoon(now)
+		m.proof.askSoon(now)
 		return false
 	}
 	switch message.GetType() {
@@ -43,7 +43,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 		committed := position{message.GetLogTerm(), message.GetCommit()}
 		if current && committed.Index > m.hard.Commit && !m.storage.holds(committed) {
 			why := fmt.Sprintf("it acknowledged entry %d and no longer has it, so its disk went back in time", committed.Index)
-			if !m.hasOwnTail {
+			if !m.proof.hasOwnTail {
 				m.vacate(why)
 			} else if !m.saving { // or else at a later heartbeat
 				m.quarantine(why, false, m.last.Index)
@@ -72,8 +72,8 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 
 // drive carries out all that Raft wants done.
 func (m *member) drive(now time.Duration) {
-	for m.raft != nil && m.node.err == nil && m.raft.HasReady() {
-		m.nameTermAfterRestart()
+	for m.phase == running && m.node.err == nil && m.raft.HasReady() {
+		m.restartTerms.nameTermAfterRestart()
 		ready := m.raft.Ready()
 		var write *wal.Write
 		if state := ready.HardState; state != nil {
@@ -83,7 +83,7 @@ func (m *member) drive(now time.Duration) {
 			write = &wal.Write{Entries: ready.Entries}
 			m.sums.add(ready.Entries) // before the messages that rest on them
 		}
-		m.observe(now)
+		m.election.observe(now)
 		var afterSync []*raftpb.Message
 		var toApply *raftpb.Message
 		for _, message := range ready.Messages {
@@ -106,11 +106,11 @@ func (m *member) drive(now time.Duration) {
 		if toApply != nil {
 			m.committed = append(m.committed, toApply)
 		}
-		m.takeConfirmations(now, ready.ReadStates)
+		m.confirmations.take(now, ready.ReadStates)
 		if !m.resting() {
 			m.applyCommitted(now)
 		}
-		m.deliverConfirmations()
+		m.confirmations.deliver()
 	}
 }
 
@@ -128,7 +128,6 @@ func (m *member) deliverLater(messages []*raftpb.Message) func(now time.Duration
 	return func(now time.Duration) {
 		if m.raft == owed {
 			m.deliver(messages...)
-			m.promote() // at once, since a move leaves the group with two voters until then
 			m.drive(now)
 		}
 	}
@@ -140,7 +139,7 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 		case message.GetTo() == m.id:
 			_ = m.raft.Step(message) // it refuses only if this id has left
 			continue
-		case !m.admitted, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
+		case m.admission == silent, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
 			continue
 		case m.storage.resendsDamagedEntry(message):
 			m.log.Error("found a damaged entry in memory, and will read it from the log again: check this machine's memory")
@@ -149,7 +148,7 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 		case kind == raftpb.MsgHeartbeat:
 			m.nameCommitted(message)
 		}
-		m.markRestart(message)
+		m.restartTerms.markRestart(message)
 		m.sums.sign(message)
 		if to, ok := m.nodeOf(message.GetTo()); ok {
 			m.node.send(to, Message{Group: m.number, era: m.membership.Era, raft: message})

@@ -10,7 +10,7 @@ import (
 // These plant bugs, to show that the simulation can fail.
 
 // TrustDisk lets every member count in quorums as soon as it has loaded.
-func (n *Node) TrustDisk() { n.eachMember(func(m *member) { m.admitted = true }) }
+func (n *Node) TrustDisk() { n.eachMember(func(m *member) { m.admission = admitted }) }
 
 // ForgetFloor lets an admitted member vote for any log as good as its own.
 func (n *Node) ForgetFloor() { n.eachMember(func(m *member) { m.floor = position{} }) }
@@ -74,7 +74,7 @@ func (m Message) WithFlippedEntry(random *rand.Rand) Message {
 }
 
 // Unverified reports whether the node's member of a group would feed no region if it led.
-func (n *Node) Unverified(group int) bool { return n.groups[group].member.unverified() }
+func (n *Node) Unverified(group int) bool { return n.groups[group].member.rowCheck.unverified() }
 
 // MisplaceCachedEntry does to the newest entry that each member has in memory what a flipped pointer may. Every checksum still matches.
 func (n *Node) MisplaceCachedEntry(random *rand.Rand) {

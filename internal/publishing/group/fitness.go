@@ -79,8 +79,8 @@ func (n *Node) trialGroup() *group {
 }
 
 // isFitVoter reports whether a seat has another node's voter, which is up and fit to lead.
-func (m *member) isFitVoter(now time.Duration, s seat) bool {
-	return s.Voter && m.seated(now, s.Node) && !m.answers[s.Node].Unfit
+func (l *leadership) isFitVoter(now time.Duration, s seat) bool {
+	return s.Voter && l.member.seated(now, s.Node) && !l.member.answers[s.Node].Unfit
 }
 
 // mustStepDown reports whether an unfit leader has failed to hand over, and can safely leave.
@@ -88,23 +88,25 @@ func (m *member) isFitVoter(now time.Duration, s seat) bool {
 // A handover first sends the successor the rest of the log, and that may be just what does not
 // get through, while heartbeats do. But then the leader's log is the longest, and it will
 // vote for nobody. So both other voters must be up, to elect one of themselves.
-func (m *member) mustStepDown(now time.Duration) bool {
-	if !m.unfit() || now-m.leadership.fitAt < handoverTimeout || now < m.mayStepDownAt {
+func (l *leadership) mustStepDown(now time.Duration) bool {
+	m := l.member
+	if !m.unfit() || now-l.fitAt < handoverTimeout || now < m.election.mayStepDownAt {
 		return false
 	}
 	others, hasSuccessor := 0, false
 	for _, s := range m.membership.Seats {
 		if s.Voter && m.seated(now, s.Node) {
 			others++
-			hasSuccessor = hasSuccessor || m.isFitVoter(now, s) && m.answers[s.Node].Last.Index >= m.leadership.handed
+			hasSuccessor = hasSuccessor || l.isFitVoter(now, s) && m.answers[s.Node].Last.Index >= l.handed
 		}
 	}
 	return others == seats-1 && hasSuccessor
 }
 
-func (m *member) stepDown(now time.Duration) {
+func (l *leadership) stepDown(now time.Duration) {
+	m := l.member
 	m.log.Warn("stepping down, since this node is sick and cannot hand the group over")
-	m.mayStepDownAt = now + stepDownEvery
+	m.election.mayStepDownAt = now + stepDownEvery
 	m.restart(nil)
 }
 
@@ -130,18 +132,18 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 			sample.InTouch = sample.InTouch || g.up(now, node)
 		}
 		switch m := g.member; {
-		case m == nil || m.raft == nil || !m.admitted:
+		case m == nil || m.phase != running || m.admission == silent:
 		case m.leadership != nil:
-			sample.Commit = max(sample.Commit, m.commitWait(now))
+			sample.Commit = max(sample.Commit, m.leadership.commitWait(now))
 			if now-m.leadership.began > rampUp {
 				sample.Groups = append(sample.Groups, g.number)
 				sample.Share += 1 / float64(len(n.groups))
 			}
-		case len(m.confirmed) == 0:
+		case len(m.confirmations.confirmed) == 0:
 			lags = append(lags, 0)
 		default:
-			lags = append(lags, now-m.confirmed[0].asOf)
-			sample.MissingEntries += m.confirmed[len(m.confirmed)-1].index - min(m.handed.Index, m.confirmed[len(m.confirmed)-1].index)
+			lags = append(lags, now-m.confirmations.confirmed[0].asOf)
+			sample.MissingEntries += m.confirmations.confirmed[len(m.confirmations.confirmed)-1].index - min(m.handed.Index, m.confirmations.confirmed[len(m.confirmations.confirmed)-1].index)
 		}
 	}
 	if g := n.trialGroup(); g != nil {
@@ -154,10 +156,10 @@ func (n *Node) Sample(now time.Duration) fitness.Sample {
 }
 
 // commitWait is how long a leader's oldest publish, or its next proof of freshness, has been waiting.
-func (m *member) commitWait(now time.Duration) time.Duration {
-	since := max(m.currentAsOf, m.leadership.began)
-	if len(m.leadership.proposals) > 0 {
-		since = min(since, m.leadership.proposals[0].at)
+func (l *leadership) commitWait(now time.Duration) time.Duration {
+	since := max(l.member.confirmations.currentAsOf, l.began)
+	if len(l.proposals) > 0 {
+		since = min(since, l.proposals[0].at)
 	}
 	return now - since
 }

@@ -24,10 +24,8 @@ type group struct {
 	member *member
 	// lost says that the node once had a member, so the group must not be founded again.
 	lost bool
-	// checked is what Node.Checked reports.
-	checked bool
-	// checkedByPeer says that it is so on another member's word.
-	checkedByPeer bool
+	// check is whether the log is known to lack nothing; see checked.go.
+	check checkState
 	// doubtedAt is when it last had a reason to be unchecked.
 	doubtedAt time.Duration
 	// restarted has the last run of each node that is known to have asked while it was silent.
@@ -168,8 +166,7 @@ func (g *group) resume(c bootstrap, log map[int]*wal.Group, saved imageHeader) {
 		return
 	}
 	g.node.rounds.grow(s.entries)
-	m := &member{group: g, id: c.ID, firstMembership: c.Membership, storage: s, hard: stored.State, last: s.last()}
-	g.member = m
+	m := g.newMember(c, s, stored.State)
 	w := m.startFrom(saved)
 	m.findPending()
 	m.restart(w)
@@ -178,23 +175,21 @@ func (g *group) resume(c bootstrap, log map[int]*wal.Group, saved imageHeader) {
 
 // seat makes a member with an empty log.
 func (g *group) seat(c bootstrap) *member {
-	g.member = &member{
-		group: g, id: c.ID, membership: c.Membership, firstMembership: c.Membership, storage: &storage{node: g.node, base: c.Base},
-		hard: wal.State{Term: c.Base.Term, Commit: c.Base.Index},
-		last: c.Base, outline: outlineAt(c.Base), handed: c.Base, saved: c.Base.Index,
-		sums: sums{log: sumsOf(c.Base, nil, nil)},
-	}
+	m := g.newMember(c, &storage{node: g.node, base: c.Base}, wal.State{Term: c.Base.Term, Commit: c.Base.Index})
+	m.membership = c.Membership
+	m.handed, m.saved = c.Base, c.Base.Index
+	m.outline = outlineAt(c.Base)
+	m.sums = sums{log: sumsOf(c.Base, nil, nil)}
 	g.known, g.requestedID, g.lost = c.Membership, 0, true
-	g.mayHaveCheckpoint = true
-	g.member.restart(&wal.Write{Bootstrap: toJSON(c)})
-	return g.member
+	m.restart(&wal.Write{Bootstrap: toJSON(c)})
+	return m
 }
 
 // vacate gives up the member for good. If the node still has a seat, it will claim it under a new id.
 func (g *group) vacate(why string) {
 	g.log.Warn("giving up this node's member of the group", "reason", why)
 	if g.member != nil {
-		g.member.stop()
+		g.member.stop(gone)
 	}
 	g.member, g.condition, g.askAt = nil, Condition{}, 0
 	for node, h := range g.answers {

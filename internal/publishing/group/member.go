@@ -19,14 +19,28 @@ import (
 // quietLogger drops Raft's own account of events, but still panics where Raft does.
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// member is one Raft id, from the time that it takes a seat until it is given up.
+// member is one Raft id, from the time that it takes a seat until it is given up. It keeps the log, and drives Raft.
+// Each of the protocols around Raft has a type of its own, with the state that only it needs.
 //
 // Invariant: storage.base.Index <= saved <= handed.Index <= hard.Commit <= last.Index.
 type member struct {
 	*group
 	id uint64
-	// raft is nil while the member restarts or fetches a snapshot.
+
+	phase     phase
+	admission admission
+	// floor covers every entry that the member may have acknowledged before it started. See rejoin.go.
+	floor position
+	// survived says that it was a voter, caught up, when it last heard of a restart while the group was checked. See checked.go.
+	survived bool
+	// generation counts restarts, of which only the last takes effect.
+	generation int
+	// fetchAt is the earliest time for its next snapshot.
+	fetchAt time.Duration
+
+	// raft is nil unless the member is running. leader is whom it follows, or its own id, or raft.None.
 	raft    *raft.RawNode
+	leader  uint64
 	storage *storage
 	// hard and last include what is still on its way to the disk.
 	hard     wal.State
@@ -35,11 +49,6 @@ type member struct {
 	// outline is of the log up to last.
 	outline outline
 	sums    sums
-	// generation counts restarts, of which only the last takes effect.
-	generation int
-	// reloading says that the machine is being taken back to the checkpoint. Raft must not
-	// run meanwhile: it would hand on new entries, without those between the checkpoint and them.
-	reloading bool
 	// committed is what Raft has given out to be applied, and is not yet handed on.
 	committed []*raftpb.Message
 	// handed is the last entry passed to the machine's lane, and membership is as of that entry.
@@ -50,74 +59,20 @@ type member struct {
 	firstMembership membership
 	// saved is the index that the checkpoint covers.
 	saved uint64
-	// copiedFrom is the node whose snapshot it loaded, until some other has agreed with its rows.
-	copiedFrom string
-	// loaded says that its rows came from a checkpoint or a snapshot, and that no other member has agreed with them since.
-	loaded bool
-
-	// Until it is admitted the member takes no Raft message and sends none. After
-	// that it helps to elect only logs that reach floor. See rejoin.go.
-	admitted bool
-	floor    position
-	// survived says that it was a voter, caught up, when it last heard of a restart while the group was checked. See checked.go.
-	survived bool
-
 	// ledAt is the last tick at which it knew of a leader, or zero.
 	ledAt time.Duration
 
-	proof
-	restarting
-	election
-	confirmations
-	leadership *leadership // nil unless it leads
-	fetchAt    time.Duration
+	election      election
+	leadership    *leadership // nil unless it leads
+	confirmations confirmations
+	proof         proof
+	restartTerms  restartTerms
+	rowCheck      rowCheck
 }
 
 type pendingMembership struct {
 	index uint64
 	membership
-}
-
-// stop discards the RawNode. Whatever it is owed by the disk or the machine is ignored.
-func (m *member) stop() {
-	m.abdicate()
-	m.failRequests()
-	m.raft, m.leader, m.committed = nil, raft.None, nil
-}
-
-// restart makes a new RawNode once hard, w and all earlier writes are durable.
-// It is how a term, a vote or a log is changed from outside Raft. During a reload, the end of that makes the RawNode.
-func (m *member) restart(w *wal.Write) {
-	m.stop()
-	if w == nil {
-		w = &wal.Write{}
-	}
-	m.sums.add(w.Entries)
-	m.generation++
-	generation := m.generation
-	m.persist(w, func(now time.Duration) {
-		if m.generation == generation && m.group.member == m && !m.reloading {
-			m.start(now)
-		}
-	})
-}
-
-func (m *member) start(now time.Duration) {
-	m.storage.hard, m.storage.membership = m.hard, m.membership
-	var err error
-	m.raft, err = raft.NewRawNode(&raft.Config{
-		ID: m.id, Storage: m.storage, Applied: m.handed.Index, Logger: quietLogger,
-		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
-		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		// One append travels while a member syncs another, and all that is proposed meanwhile
-		// shares the next. So the busier a group is, the less an entry costs.
-		MaxSizePerMsg: 2 << 20, MaxInflightMsgs: 2,
-		MaxCommittedSizePerReady: 16 << 20, MaxUncommittedEntriesSize: 256 << 20,
-	})
-	m.node.fail(err)
-	m.resetElection(now)
-	m.changedAt = now
-	m.drive(now)
 }
 
 // persist writes w with the member's hard state.
@@ -173,34 +128,34 @@ func (m *member) latestMembership() membership {
 
 // working reports whether the member's group has lately had a leader that could acknowledge publishes.
 func (m *member) working(now time.Duration) bool {
-	return m.admitted && m.membership.voters() > 1 && (m.leader != raft.None || m.ledAt > 0 && now-m.ledAt < absence)
+	return m.admission == admitted && m.membership.voters() > 1 && (m.leader != raft.None || m.ledAt > 0 && now-m.ledAt < absence)
 }
 
 func (m *member) tick(now time.Duration) {
-	if m.raft == nil {
+	if m.phase != running {
 		return
 	}
 	m.poll(now)
 	m.evictEntries()
-	if !m.admitted {
+	if m.admission == silent {
 		return
 	}
 	if m.leader != raft.None {
 		m.ledAt, m.changedAt = now, now
 	}
-	if m.leadership != nil && m.mustStepDown(now) {
-		m.stepDown(now)
+	if m.leadership != nil && m.leadership.mustStepDown(now) {
+		m.leadership.stepDown(now)
 		return
 	}
-	if m.leadership != nil {
-		m.lead(now)
-		m.recordOverrides(now)
+	if l := m.leadership; l != nil {
+		l.lead(now)
+		l.recordOverrides(now)
 	} else {
-		m.follow(now)
+		m.election.follow(now)
 	}
-	m.compare(now)
+	m.rowCheck.compare(now)
 	m.drive(now)
-	m.confirmRegularly(now)
+	m.confirmations.tick(now)
 	m.drive(now)
 }
 
@@ -208,7 +163,7 @@ func (m *member) tick(now time.Duration) {
 func (m *member) evictEntries() {
 	done := m.handed.Index
 	if m.leadership != nil {
-		for _, progress := range m.progress() {
+		for _, progress := range m.leadership.progress() {
 			if progress.State == tracker.StateReplicate {
 				done = min(done, progress.Next-1)
 			}
@@ -224,7 +179,7 @@ func (m *member) poll(now time.Duration) {
 	m.polling = true
 	// A note speaks for one leadership, and must not reach the log in a later one.
 	leadership := m.leadership
-	hurry := leadership != nil && m.condition.Digesting && m.roundAwaited(now)
+	hurry := leadership != nil && m.condition.Digesting && m.rowCheck.roundAwaited(now)
 	var condition Condition
 	m.onMachine(func(now time.Duration) {
 		if hurry {
@@ -233,7 +188,7 @@ func (m *member) poll(now time.Duration) {
 		condition = m.machine.Poll(now)
 	}, func(now time.Duration) {
 		m.polling = false
-		if m.group.member != m {
+		if m.phase == gone {
 			return
 		}
 		if condition.Damaged {

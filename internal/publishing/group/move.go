@@ -38,7 +38,7 @@ func (n *Node) Placement(now time.Duration, group int) (Placement, error) {
 	if m.leadership.leaseEnd <= now { // it may have been deposed, and the group may have moved since
 		return Placement{}, ErrNotLeader
 	}
-	return Placement{Position: m.membership.position(), Waiting: m.unsettled(now)}, nil
+	return Placement{Position: m.membership.position(), Waiting: m.leadership.unsettled(now)}, nil
 }
 
 // Move takes the next step toward a target, in a group that this node leads. Repeat it until Placement shows the target.
@@ -56,19 +56,19 @@ func (n *Node) Move(now time.Duration, group int, target seating.Seats, mayCopy 
 	if err != nil {
 		return err
 	}
-	next := m.stepToward(now, target, mayCopy)
+	next := m.leadership.stepToward(now, target, mayCopy)
 	if next == m.membership {
 		return nil
 	}
 	next.Generation++
-	err = m.changeMembership(next)
+	err = m.leadership.changeMembership(next)
 	m.drive(now)
 	return err
 }
 
 // stepToward returns the membership with one step taken, or as it is if there is none to take yet.
-func (m *member) stepToward(now time.Duration, target seating.Seats, mayCopy bool) membership {
-	next := m.membership
+func (l *leadership) stepToward(now time.Duration, target seating.Seats, mayCopy bool) membership {
+	next := l.member.membership
 	if !target.Has(next.incoming().Node) {
 		next = next.withoutMove()
 	}
@@ -76,7 +76,7 @@ func (m *member) stepToward(now time.Duration, target seating.Seats, mayCopy boo
 		next.Seats[spareSeat].Node = seating.NextIncoming(next.position().Seats, target)
 	}
 	if next.moving() {
-		next.Outgoing = m.chooseOutgoing(now, target)
+		next.Outgoing = l.chooseOutgoing(now, target)
 	}
 	if next.isVoter(target[0]) {
 		return next.withFirst(target[0])
@@ -89,7 +89,8 @@ func (m *member) stepToward(now time.Duration, target seating.Seats, mayCopy boo
 }
 
 // chooseOutgoing picks a node that is not in the target. One that is down goes first, since the other two must be up. The leader goes last.
-func (m *member) chooseOutgoing(now time.Duration, target seating.Seats) (outgoing string) {
+func (l *leadership) chooseOutgoing(now time.Duration, target seating.Seats) (outgoing string) {
+	m := l.member
 	for _, s := range m.membership.Seats[:seats] {
 		if target.Has(s.Node) {
 			continue
@@ -106,23 +107,24 @@ func (m *member) chooseOutgoing(now time.Duration, target seating.Seats) (outgoi
 //
 // It acts only as a heartbeat comes back from the other voter that stays. If that one were dead, the group would stop until
 // it returned. At a tick, all that the leader knew of it could be a second old.
-func (m *member) finishMove(now time.Duration, heardFrom string) {
-	current := m.membership
+func (l *leadership) finishMove(now time.Duration, heardFrom string) {
+	current := l.member.membership
 	if !current.moving() || !current.isVoter(heardFrom) || heardFrom == current.Outgoing {
 		return
 	}
-	if !m.established() || m.moveHeldUp(now) != "" {
+	if l.moveHeldUp(now) != "" {
 		return
 	}
-	if m.keepsUp(current.incoming().ID) && m.keepsUp(current.Seats[current.seatOf(heardFrom)].ID) {
+	if l.keepsUp(current.incoming().ID) && l.keepsUp(current.Seats[current.seatOf(heardFrom)].ID) {
 		next := current.withIncomingIn(current.seatOf(current.Outgoing))
 		next.Generation++
-		_ = m.changeMembership(next) // the next heartbeat will try again
+		_ = l.changeMembership(next) // the next heartbeat will try again
 	}
 }
 
 // moveHeldUp says why the group cannot do without its outgoing member yet, or is empty.
-func (m *member) moveHeldUp(now time.Duration) string {
+func (l *leadership) moveHeldUp(now time.Duration) string {
+	m := l.member
 	incoming := m.membership.incoming()
 	switch a := m.answers[incoming.Node]; {
 	case !m.up(now, incoming.Node):
@@ -131,7 +133,7 @@ func (m *member) moveHeldUp(now time.Duration) string {
 		return fmt.Sprintf("%s is copying the rows", incoming.Node)
 	case a.Unfit:
 		return fmt.Sprintf("%s is sick", incoming.Node)
-	case !m.isWarm(now, incoming):
+	case !l.isWarm(now, incoming):
 		return fmt.Sprintf("%s is checking its rows, and catching up", incoming.Node)
 	case a.Reach < m.condition.Reach:
 		return fmt.Sprintf("the relays of some region have not called %s: add it to their files", incoming.Node)
@@ -143,7 +145,7 @@ func (m *member) moveHeldUp(now time.Duration) string {
 		if s.Node == m.membership.Outgoing || s.ID == m.id {
 			continue
 		}
-		if !s.Voter || !m.isWarm(now, s) || m.answers[s.Node].Unchecked {
+		if !s.Voter || !l.isWarm(now, s) || m.answers[s.Node].Unchecked {
 			return fmt.Sprintf("%s is down, sick or catching up, and the group cannot spare two members", s.Node)
 		}
 	}
@@ -151,7 +153,7 @@ func (m *member) moveHeldUp(now time.Duration) string {
 		return fmt.Sprintf("%s is passing on the lead", m.name())
 	}
 	// So at most one node that has lately led is without a seat, which FormerLeaders relies on.
-	if m.succession.before(now, m.leadership.term, seats) > 1 {
+	if m.election.succession.before(now, l.term, seats) > 1 {
 		return "the group has only just changed leaders"
 	}
 	return ""
@@ -159,16 +161,17 @@ func (m *member) moveHeldUp(now time.Duration) string {
 
 // isWarm reports whether a seat's member has just said that it could take over. Raft's own record of its progress
 // is not enough: that still stands for a moment after the member has come back on an old disk.
-func (m *member) isWarm(now time.Duration, s seat) bool {
-	a, answered := m.answers[s.Node]
+func (l *leadership) isWarm(now time.Duration, s seat) bool {
+	a, answered := l.member.answers[s.Node]
 	return answered && now-a.AskedAt < 2*askIdly && a.ID == s.ID && a.Warm
 }
 
 // unsettled is Placement.Waiting.
-func (m *member) unsettled(now time.Duration) string {
+func (l *leadership) unsettled(now time.Duration) string {
+	m := l.member
 	const changing = "its membership is changing"
 	if m.membership.moving() {
-		return cmp.Or(m.moveHeldUp(now), changing)
+		return cmp.Or(l.moveHeldUp(now), changing)
 	}
 	if len(m.pending) > 0 {
 		return changing

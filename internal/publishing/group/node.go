@@ -157,7 +157,7 @@ func (n *Node) Barrier(now time.Duration, group int, done func(error)) {
 		done(err)
 		return
 	}
-	m.barrier(now, func(time.Duration) { done(nil) }, func() { done(ErrNotLeader) })
+	m.confirmations.barrier(now, func(time.Duration) { done(nil) }, func() { done(ErrNotLeader) })
 	m.drive(now)
 }
 

@@ -5,8 +5,8 @@
 // simulation differ only in that World.
 //
 // A group has three seats, which its membership gives to nodes. A node fills its seat with a
-// member: one Raft id, and its log. drive.go carries out what Raft asks of a member, and
-// apply.go hands what is committed to a [Machine]. Consensus is go.etcd.io/raft's. Around it:
+// member: one Raft id, and its log. lifecycle.go has its states. drive.go carries out what Raft asks of it, apply.go hands
+// what is committed to a [Machine], and election.go and leadership.go settle who leads. Consensus is go.etcd.io/raft's. Around it:
 //
 //   - rejoin.go: no disk is trusted, so after any start a member counts in no quorum
 //     until others have told it what it may have forgotten.

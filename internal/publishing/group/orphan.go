@@ -186,7 +186,7 @@ func (m *member) orphanInMemory() orphanLog {
 func (n *Node) Covers(group int, terms []byte) bool {
 	var orphan orphanTerms
 	m := n.groups[group].member
-	if m == nil || !m.admitted || json.Unmarshal(terms, &orphan) != nil || orphan.Log == nil || len(orphan.Log.Runs) == 0 {
+	if m == nil || m.admission == silent || json.Unmarshal(terms, &orphan) != nil || orphan.Log == nil || len(orphan.Log.Runs) == 0 {
 		return false
 	}
 	// Numbers prove nothing: a restore or an override uses them again. So it takes a term's id, or a log that is known from its very start.

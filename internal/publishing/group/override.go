@@ -42,20 +42,28 @@ type OverrideRequest struct {
 	From []string
 }
 
+// overrideCall is one call of the operator's command on one member.
+type overrideCall struct {
+	member *member
+
+	request OverrideRequest
+}
+
 // PlanOverride changes nothing.
 func (n *Node) PlanOverride(now time.Duration, group int, request OverrideRequest) Plan {
 	g := n.groups[group]
 	m := g.member
+	call := &overrideCall{member: m, request: request}
 	switch {
 	case g.busy != "":
 		return Plan{Waiting: g.busy}
 	case n.err != nil || m == nil || !m.eligible():
 		return Plan{}
 	case m.leadership != nil:
-		return m.planAsLeader(now, request)
+		return call.planAsLeader(now)
 	case m.leader != 0:
 		return Plan{}
-	case m.raft == nil:
+	case m.phase != running:
 		return Plan{Waiting: "it is writing to its disk, or loading from it"}
 	}
 	if waiting := cmp.Or(g.awaitedForOverride(now), g.unheard(now, request.Reached)); waiting != "" {
@@ -69,20 +77,20 @@ func (n *Node) PlanOverride(now time.Duration, group int, request OverrideReques
 	if now-g.changedAt < absence {
 		return Plan{Waiting: "the members that are up may yet elect a leader"}
 	}
-	if contenders := m.contenders(now); len(contenders) > 0 {
-		chosen := m.chosen(now, request)
+	if contenders := call.contenders(now); len(contenders) > 0 {
+		chosen := call.chosen(now)
 		if !slices.Contains(contenders, chosen) {
-			return m.askForChoice(now)
+			return call.askForChoice(now)
 		}
 		if len(m.rivals(now)) == 0 || slices.Contains(m.rivals(now), chosen) {
 			return Plan{Waiting: fmt.Sprintf("the history of %s is the one to go on", chosen)}
 		}
 	}
-	if better := m.betterSurvivor(now); better != "" {
+	if better := call.betterSurvivor(now); better != "" {
 		return Plan{Waiting: fmt.Sprintf("%s has the better log, and is the one to go on", better)}
 	}
 	action := fmt.Sprintf("goes on from its own log, which ends at entry %d", m.last.Index)
-	if kept := m.companions(now); len(kept) > 0 {
+	if kept := call.companions(now); len(kept) > 0 {
 		return Plan{Action: fmt.Sprintf("%s, with %s", action, list(kept))}
 	}
 	return Plan{Action: action + "; the other seats start empty"}
@@ -108,11 +116,12 @@ func (g *group) unheard(now time.Duration, running []string) (waiting string) {
 	return ""
 }
 
-func (m *member) planAsLeader(now time.Duration, request OverrideRequest) Plan {
+func (o *overrideCall) planAsLeader(now time.Duration) Plan {
+	m := o.member
 	plan := Plan{Leading: true}
-	outsiders, chosen := m.outsiders(now), m.chosen(now, request)
+	outsiders, chosen := m.outsiders(now), o.chosen(now)
 	// A leader that went on before it had heard the chosen member would have that one quarantine its rows.
-	named := slices.DeleteFunc(slices.Clone(request.From), func(node string) bool { return m.known.seatOf(node) < 0 })
+	named := slices.DeleteFunc(slices.Clone(o.request.From), func(node string) bool { return m.known.seatOf(node) < 0 })
 	awaited := cmp.Or(m.awaitedForOverride(now), m.unheard(now, named))
 	switch {
 	case m.override != nil || m.latestMembership().Era != m.membership.Era:
@@ -120,11 +129,11 @@ func (m *member) planAsLeader(now time.Duration, request OverrideRequest) Plan {
 	case awaited != "":
 		plan.Waiting = awaited
 	case len(outsiders) > 0 && chosen == "":
-		return m.askForChoice(now)
+		return o.askForChoice(now)
 	case slices.Contains(outsiders, chosen):
 		plan.Action = fmt.Sprintf("stops leading, so that the group can go on from the history of %s", chosen)
-	case len(outsiders) == 0 && !m.hearsOfLostMembership(now):
-	case len(outsiders) == 0 && m.aloneInAnEarlierEra(now):
+	case len(outsiders) == 0 && !o.hearsOfLostMembership(now):
+	case len(outsiders) == 0 && o.aloneInAnEarlierEra(now):
 		plan.Action = "goes on alone from its own log, whose membership replaces a later one of another history"
 	case m.membership.voters() < 2: // the era of a lone voter is an override's already
 	case m.leadership.leaseEnd <= now || len(m.pending) > 0 || m.without(outsiders).voters() < 2:
@@ -144,13 +153,14 @@ func (n *Node) Override(now time.Duration, group int, request OverrideRequest) (
 		return ""
 	}
 	m := n.groups[group].member
-	switch chosen := m.chosen(now, request); {
+	call := &overrideCall{member: m, request: request}
+	switch chosen := call.chosen(now); {
 	case !plan.Leading:
-		m.goAlone(now)
+		call.goAlone(now)
 	case slices.Contains(m.outsiders(now), chosen):
-		m.giveWay(now, m.answers[chosen].Membership)
+		call.giveWay(now, m.answers[chosen].Membership)
 	case m.membership.voters() < 2:
-		m.goAlone(now)
+		call.goAlone(now)
 	case m.propose(now, n.options.OverrideEntry(group), nil) != nil || !m.beginEra(now, m.outsiders(now)):
 		return ""
 	}
@@ -169,7 +179,8 @@ func (m *member) rivals(now time.Duration) []string {
 }
 
 // contenders names the members that have a rival, this one included. One whose log ends before the histories part has none.
-func (m *member) contenders(now time.Duration) []string {
+func (o *overrideCall) contenders(now time.Duration) []string {
+	m := o.member
 	nodes := m.rivals(now)
 	if len(nodes) > 0 {
 		nodes = append(nodes, m.name())
@@ -184,8 +195,9 @@ func (m *member) contenders(now time.Duration) []string {
 }
 
 // chosen returns the first node that the operator has named from which the group could go on, or "".
-func (m *member) chosen(now time.Duration, request OverrideRequest) string {
-	for _, node := range request.From {
+func (o *overrideCall) chosen(now time.Duration) string {
+	m := o.member
+	for _, node := range o.request.From {
 		if node == m.name() || m.up(now, node) && m.answers[node].Eligible {
 			return node
 		}
@@ -193,17 +205,18 @@ func (m *member) chosen(now time.Duration, request OverrideRequest) string {
 	return ""
 }
 
-func (m *member) askForChoice(now time.Duration) Plan {
-	finding := fmt.Sprintf("the logs of %s differ", list(m.contenders(now)))
-	if rivals := m.rivals(now); len(rivals) > 0 {
+func (o *overrideCall) askForChoice(now time.Duration) Plan {
+	finding := fmt.Sprintf("the logs of %s differ", list(o.contenders(now)))
+	if rivals := o.member.rivals(now); len(rivals) > 0 {
 		finding = "its log differs from that of " + list(rivals)
 	}
-	return Plan{Waiting: finding, NeedsChoice: true, Leading: m.leadership != nil}
+	return Plan{Waiting: finding, NeedsChoice: true, Leading: o.member.leadership != nil}
 }
 
 // betterSurvivor names a node that is up with a newer log of this member's history, if there is one.
 // That log has all that either of the two has committed.
-func (m *member) betterSurvivor(now time.Duration) string {
+func (o *overrideCall) betterSurvivor(now time.Duration) string {
+	m := o.member
 	hasRivals := len(m.rivals(now)) > 0
 	for _, node := range slices.Sorted(maps.Keys(m.answers)) {
 		a := m.answers[node]
@@ -231,16 +244,18 @@ func (m *member) laterOverridden(now time.Duration) string {
 
 // giveWay leaves a leader as if it had heard of the chosen member's membership before it was admitted.
 // Its follower cannot elect another alone, so the override goes on as in any group without a leader.
-func (m *member) giveWay(now time.Duration, later membership) {
+func (o *overrideCall) giveWay(now time.Duration, later membership) {
+	m := o.member
 	m.learn(later)
-	m.admitted = false
+	m.admission = silent
 	m.restart(nil)
 	m.reconsider(now)
 }
 
 // companions names the members that can keep their data, because this member holds all that they have committed.
-func (m *member) companions(now time.Duration) (nodes []string) {
-	for _, s := range m.newestMembership().Seats {
+func (o *overrideCall) companions(now time.Duration) (nodes []string) {
+	m := o.member
+	for _, s := range o.newestMembership().Seats {
 		if a := m.answers[s.Node]; m.up(now, s.Node) && s.ID != 0 && a.ID == s.ID && m.known.has(a.ID) && a.contained && !a.differs {
 			nodes = append(nodes, s.Node)
 		}
@@ -248,7 +263,8 @@ func (m *member) companions(now time.Duration) (nodes []string) {
 	return nodes
 }
 
-func (m *member) newestMembership() membership {
+func (o *overrideCall) newestMembership() membership {
+	m := o.member
 	if m.known.newerThan(m.latestMembership()) {
 		return m.known
 	}
@@ -256,8 +272,9 @@ func (m *member) newestMembership() membership {
 }
 
 // goAlone declares the member's whole log committed, and starts an era in which it is the only voter.
-func (m *member) goAlone(now time.Duration) {
-	next, kept := m.newestMembership(), m.companions(now)
+func (o *overrideCall) goAlone(now time.Duration) {
+	m := o.member
+	next, kept := o.newestMembership(), o.companions(now)
 	next.Parent, next.Base = next.Era, m.hard.Commit
 	next.Era = m.nextEra(next.Era)
 	next.Generation++
@@ -280,7 +297,7 @@ func (m *member) goAlone(now time.Duration) {
 	}
 	data, err := proto.Marshal(next.asChange())
 	m.node.fail(err)
-	m.admitted, m.floor, m.changedAt = true, position{}, now
+	m.admission, m.floor, m.changedAt = admitted, position{}, now
 	m.raiseTerm(term + 1)
 	m.hard.Commit = m.last.Index + 2
 	m.restart(&wal.Write{Entries: []*raftpb.Entry{
@@ -310,7 +327,8 @@ func (m *member) outsiders(now time.Duration) []string {
 }
 
 // hearsOfLostMembership reports whether some node goes by a membership that a leader's log lacks, and so cannot claim a seat from it.
-func (m *member) hearsOfLostMembership(now time.Duration) bool {
+func (o *overrideCall) hearsOfLostMembership(now time.Duration) bool {
+	m := o.member
 	for node, a := range m.answers {
 		if latest := m.latestMembership(); m.up(now, node) && a.Membership != latest && !latest.newerThan(a.Membership) {
 			return true
@@ -321,14 +339,16 @@ func (m *member) hearsOfLostMembership(now time.Duration) bool {
 
 // aloneInAnEarlierEra reports whether a lone voter has heard of a later era that no working member is in.
 // The other nodes go by that era's membership, so none can join until this member has begun a later one still.
-func (m *member) aloneInAnEarlierEra(now time.Duration) bool {
+func (o *overrideCall) aloneInAnEarlierEra(now time.Duration) bool {
+	m := o.member
 	return m.membership.voters() < 2 && m.known.Era > m.membership.Era &&
 		!slices.ContainsFunc(m.node.options.Nodes, func(node string) bool { return m.up(now, node) && m.answers[node].Working })
 }
 
 // overrule answers a lone voter's era with a later one, if this member's group is working.
-func (m *member) overrule(now time.Duration, a *answer) {
-	if a.Membership.Era <= m.membership.Era || a.Membership.voters() != 1 || m.leadership.leaseEnd <= now {
+func (l *leadership) overrule(now time.Duration, a *answer) {
+	m := l.member
+	if a.Membership.Era <= m.membership.Era || a.Membership.voters() != 1 || l.leaseEnd <= now {
 		return
 	}
 	lone := a.Membership.Seats[slices.IndexFunc(a.Membership.Seats[:], func(s seat) bool { return s.Voter })].Node
@@ -357,7 +377,7 @@ func (m *member) without(nodes []string) membership {
 func (m *member) beginEra(now time.Duration, nodes []string) bool {
 	next := m.without(nodes)
 	next.Parent, next.Base, next.Era = next.Era, 0, m.nextEra(next.Era)
-	if m.leadership == nil || m.changeMembership(next) != nil {
+	if m.leadership == nil || m.leadership.changeMembership(next) != nil {
 		return false
 	}
 	m.drive(now)

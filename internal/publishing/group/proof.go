@@ -45,6 +45,8 @@ type logCheck struct {
 
 // proof is which leader a member may follow.
 type proof struct {
+	member *member
+
 	provedBy leaderInTerm
 	// hasOwnTail says that the member then had entries which that leader lacked, and which were not known to be void.
 	hasOwnTail bool
@@ -63,22 +65,25 @@ type heldMessage struct {
 	message Message
 }
 
-func (m *member) subject() subject {
-	return subject{ID: m.id, Term: m.hard.Term, Committed: m.requiredCommit(), Last: m.last}
+func (p *proof) subject() subject {
+	m := p.member
+	return subject{ID: m.id, Term: m.hard.Term, Committed: p.requiredCommit(), Last: m.last}
 }
 
 // requiredCommit is how much of its log the member asks others to hold. One that went on alone and was
 // overruled has acknowledged nothing since, so what it then declared to be committed does not count.
-func (m *member) requiredCommit() uint64 {
+func (p *proof) requiredCommit() uint64 {
+	m := p.member
 	if m.overruled() {
 		return m.membership.Base
 	}
 	return m.hard.Commit
 }
 
-func (m *member) excerpt() *excerpt { return m.outline.excerpt(m.requiredCommit()) }
+func (p *proof) excerpt() *excerpt { return p.member.outline.excerpt(p.requiredCommit()) }
 
-func (m *member) checkLogOf(from string, q *question) *logCheck {
+func (p *proof) checkLogOf(from string, q *question) *logCheck {
+	m := p.member
 	v := &logCheck{Of: q.Subject, Sums: m.sumsFor(from, q.Log)}
 	v.Holds, v.Clash = m.outline.judge(q.Log)
 	v.HoldsAll, _ = m.outline.judge(&excerpt{q.Log.outline, q.Log.Last})
@@ -87,7 +92,8 @@ func (m *member) checkLogOf(from string, q *question) *logCheck {
 }
 
 // weigh notes what an answer shows about the two logs, given the one before it.
-func (m *member) weigh(h *heard, earlier heard) {
+func (p *proof) weigh(h *heard, earlier heard) {
+	m := p.member
 	if h.Log == nil {
 		return
 	}
@@ -107,29 +113,30 @@ func (m *member) weigh(h *heard, earlier heard) {
 }
 
 // heldBy reports whether an answer shows that its node has the member's committed entries, as they are now.
-func (m *member) heldBy(a *answer) bool {
-	v, own := a.LogCheck, m.subject()
+func (p *proof) heldBy(a *answer) bool {
+	v, own := a.LogCheck, p.subject()
 	return v != nil && v.Holds && v.Of.ID == own.ID && v.Of.Committed == own.Committed && v.Of.Last == own.Last
 }
 
-// takeProof lets the member follow a leader that has vouched for its log.
-func (m *member) takeProof(now time.Duration, from string, h heard) {
+// take lets the member follow a leader that has vouched for its log.
+func (p *proof) take(now time.Duration, from string, h heard) {
+	m := p.member
 	if !h.Leading || h.Term < m.hard.Term {
 		return // not a current leader
 	}
-	if h.differs || !m.heldBy(h.answer) {
+	if h.differs || !p.heldBy(h.answer) {
 		return // following it could lose committed entries
 	}
-	m.hasOwnTail = !h.LogCheck.HoldsAll && h.LogCheck.Void == 0
-	if m.hasOwnTail && h.LogCheck.MayHaveLost {
+	p.hasOwnTail = !h.LogCheck.HoldsAll && h.LogCheck.Void == 0
+	if p.hasOwnTail && h.LogCheck.MayHaveLost {
 		if !m.saving { // or else at a later answer
 			m.quarantine("it has entries that the group went on without, perhaps from a backup", false, m.last.Index)
 		}
 		return
 	}
-	m.provedBy = leaderInTerm{from, h.Term}
-	held := m.held
-	m.held = nil
+	p.provedBy = leaderInTerm{from, h.Term}
+	held := p.held
+	p.held = nil
 	for _, waiting := range held {
 		if waiting.from == from && waiting.message.raft.GetTerm() == h.Term {
 			m.receive(now, from, waiting.message)
@@ -138,7 +145,8 @@ func (m *member) takeProof(now time.Duration, from string, h heard) {
 }
 
 // mayHear reports whether a Raft message is of the member's history.
-func (m *member) mayHear(now time.Duration, from string, message Message) bool {
+func (p *proof) mayHear(now time.Duration, from string, message Message) bool {
+	m := p.member
 	r := message.raft
 	switch {
 	case m.answers[from].differs:
@@ -146,7 +154,7 @@ func (m *member) mayHear(now time.Duration, from string, message Message) bool {
 	case message.era < m.known.Era && !m.known.has(r.GetFrom()):
 		return false // an override has left the sender out
 	case message.era > max(m.known.Era, m.latestMembership().Era):
-		m.askSoon(now)
+		p.askSoon(now)
 		return false
 	}
 	switch r.GetType() {
@@ -156,21 +164,21 @@ func (m *member) mayHear(now time.Duration, from string, message Message) bool {
 	}
 	sender := leaderInTerm{from, r.GetTerm()}
 	if sender.term >= m.hard.Term && m.last.Index <= founding.Index {
-		m.provedBy = sender // every history begins alike
+		p.provedBy = sender // every history begins alike
 	}
-	if sender == m.provedBy || sender.term < m.hard.Term { // Raft refuses an earlier term by itself
+	if sender == p.provedBy || sender.term < m.hard.Term { // Raft refuses an earlier term by itself
 		return true
 	}
-	m.held = append(m.held[max(0, len(m.held)-maxHeld+1):], heldMessage{from, message})
-	m.askSoon(now)
+	p.held = append(p.held[max(0, len(p.held)-maxHeld+1):], heldMessage{from, message})
+	p.askSoon(now)
 	return false
 }
 
 // askSoon sends the questions now, unless it has done so within a tick.
-func (m *member) askSoon(now time.Duration) {
-	if now >= m.proveAt {
-		m.proveAt, m.askAt = now+TickEvery, 0
-		m.ask(now)
+func (p *proof) askSoon(now time.Duration) {
+	if now >= p.proveAt {
+		p.proveAt, p.member.askAt = now+TickEvery, 0
+		p.member.ask(now)
 	}
 }
 
@@ -194,7 +202,7 @@ func differsFrom(nodes []string) string {
 // learnCommit takes up another member's word that a change of membership is committed. Its leader may have
 // died before it told this member, which would then go on waiting for the votes of the old membership.
 func (m *member) learnCommit(h heard) {
-	if !h.contained || h.differs || m.raft == nil || m.leader != 0 || m.unsynced > 0 {
+	if !h.contained || h.differs || m.phase != running || m.leader != 0 || m.unsynced > 0 {
 		return
 	}
 	committed := h.Log.Committed

@@ -28,9 +28,9 @@ type QuarantinedState struct {
 
 // leave is for a member that cannot go on under its id. It gives that up once it can tell what becomes of its rows.
 func (m *member) leave(now time.Duration) (waiting string) {
-	if m.admitted {
-		m.admitted = false
-		if m.raft != nil {
+	if m.admission == admitted {
+		m.admission = silent
+		if m.phase == running {
 			m.restart(nil)
 		}
 	}
@@ -45,10 +45,10 @@ func (m *member) leave(now time.Duration) (waiting string) {
 		if !s.Voter || !m.seated(now, s.Node) {
 			continue
 		}
-		if h.LogCheck == nil || h.LogCheck.Of != m.subject() && !m.heldBy(h.answer) {
+		if h.LogCheck == nil || h.LogCheck.Of != m.proof.subject() && !m.proof.heldBy(h.answer) {
 			continue
 		}
-		v, held := h.LogCheck, m.heldBy(h.answer)
+		v, held := h.LogCheck, m.proof.heldBy(h.answer)
 		// After an override the voter's disk may be the only other one, so its word is not enough.
 		if held && (m.overruled() || sameEra && !h.differs && (v.HoldsAll || v.Void != 0)) {
 			m.vacate(why)
@@ -78,9 +78,7 @@ func (m *member) overruled() bool {
 // they are, so after a crash it starts again. Its checkpoint must not be being replaced. Entries after last are left out.
 func (m *member) quarantine(why string, outvoted bool, last uint64) {
 	m.log.Warn("setting this node's rows of the group aside", "reason", why)
-	m.stop()
-	m.generation++
-	m.saving, m.busy, m.admitted = true, "it is setting its rows aside", false
+	m.beginQuarantine()
 	m.node.write(nil, func(time.Duration, []wal.Entry) {
 		state := QuarantinedState{Group: m.number, Outvoted: outvoted}
 		for i := slices.IndexFunc(m.storage.entries, func(e wal.Entry) bool { return e.Index > m.handed.Index }); i >= 0 && i < len(m.storage.entries); i++ {

@@ -21,7 +21,8 @@ func (n *Node) RecordOverride(group int) {
 }
 
 // recordOverrides proposes the entries that the leader's own node and the others carry.
-func (m *member) recordOverrides(now time.Duration) {
+func (l *leadership) recordOverrides(now time.Duration) {
+	m := l.member
 	if !m.established() {
 		return
 	}
@@ -31,20 +32,19 @@ func (m *member) recordOverrides(now time.Duration) {
 			carried = append(carried, m.answers[node].Override)
 		}
 	}
-	r := m.leadership
 	for _, entry := range carried {
-		if entry == nil || m.leadership != r || containsEntry(r.overrides, entry) {
+		if entry == nil || m.leadership != l || containsEntry(l.overrides, entry) {
 			continue
 		}
 		// The era goes first, so that it is committed if the entry is. That of a lone voter is an override's already.
-		if m.membership.voters() > 1 && (r.leaseEnd <= now || !m.beginEra(now, nil) || m.leadership != r) {
+		if m.membership.voters() > 1 && (l.leaseEnd <= now || !m.beginEra(now, nil) || m.leadership != l) {
 			return // the next tick will try again
 		}
 		index := m.last.Index + 1
 		if m.propose(now, entry, nil) != nil {
 			return // the next tick will try again
 		}
-		r.overrides, r.lastOverride = append(r.overrides, entry), index
+		l.overrides, l.lastOverride = append(l.overrides, entry), index
 	}
 	m.forgetOverride(m.recordedOverrides())
 }

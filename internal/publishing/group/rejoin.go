@@ -49,17 +49,17 @@ func (g *group) ask(now time.Duration) {
 	}
 	m := g.member
 	g.askAt = now + askIdly
-	if g.waiting != "" || m != nil && (m.last.compare(m.floor) < 0 || m.loaded && m.leadership != nil) {
+	if g.waiting != "" || m != nil && (m.last.compare(m.floor) < 0 || m.rowCheck.loaded && m.leadership != nil) {
 		g.askAt = now + askEagerly
 	}
-	q := &question{Start: g.node.start, At: now, Silent: m != nil && !m.admitted, RequestedID: g.requestedID, Seen: g.known}
+	q := &question{Start: g.node.start, At: now, Silent: m != nil && m.admission == silent, RequestedID: g.requestedID, Seen: g.known}
 	// Two nodes that kept passing on different runs of a third would each look like news, and the group would never be checked.
 	if g.vouches() || g.isIncoming() || g.seatless() {
 		g.alsoRestarted = nodeRun{}
 	}
 	q.AlsoRestarted = g.alsoRestarted
 	if m != nil {
-		q.Log, q.Subject = m.excerpt(), m.subject()
+		q.Log, q.Subject = m.proof.excerpt(), m.proof.subject()
 	}
 	// If there is no leader, or no seated node answers, the group may have moved on to nodes not known here.
 	widely := m != nil && m.leader == 0 || !slices.ContainsFunc(g.known.Seats[:], func(s seat) bool { return g.seated(now, s.Node) })
@@ -86,24 +86,24 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 		g.node.othersFitness[from] = heardFitness{q.Fitness, now}
 	}
 	// A leader that has restarted may have appends on their way. They must not add to a log that its survey has counted.
-	if m := g.member; m != nil && q.Silent && m.provedBy.node == from {
-		m.provedBy = leaderInTerm{}
+	if m := g.member; m != nil && q.Silent && m.proof.provedBy.node == from {
+		m.proof.provedBy = leaderInTerm{}
 	}
 	g.noteRestarts(now, from, q)
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
 		a.Start, a.AskedAt, a.Confirmed = q.Start, q.At, confirmed
 		if m := g.member; m != nil && q.Log != nil {
-			a.LogCheck = m.checkLogOf(from, q)
+			a.LogCheck = m.proof.checkLogOf(from, q)
 		}
 		g.node.send(from, Message{Group: g.number, answer: a})
 	}
 	reply(now, false)
 	if m := g.member; m != nil && m.established() {
 		if q.Silent {
-			m.confirm(now, confirmation{onQuorum: func(now time.Duration) { reply(now, true) }})
+			m.confirmations.confirm(now, confirmation{onQuorum: func(now time.Duration) { reply(now, true) }})
 		}
-		m.grantSeat(from, q)
+		m.leadership.grantSeat(from, q)
 		m.drive(now)
 	}
 }
@@ -114,11 +114,11 @@ func (g *group) standing(now time.Duration) *answer {
 	a.Unfit = g.unfit()
 	if m := g.member; m != nil {
 		a.ID, a.Lost, a.Term, a.Last = m.id, false, m.hard.Term, m.last
-		if !g.leaving && !a.Unfit && m.raft != nil && m.currentAsOf > 0 && now-m.currentAsOf < leaseTime {
+		if !g.leaving && !a.Unfit && m.phase == running && m.confirmations.currentAsOf > 0 && now-m.confirmations.currentAsOf < leaseTime {
 			a.Warm, a.Reach = m.warm(), g.condition.Reach
 		}
-		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.uncompared() || m.aheadOfLeader(), m.copiedFrom
-		a.Log, a.Leading, a.Working = m.excerpt(), m.leadership != nil, m.working(now)
+		a.Digest, a.Uncompared, a.CopiedFrom = g.condition.Digest, m.rowCheck.uncompared() || m.rowCheck.aheadOfLeader(), m.rowCheck.copiedFrom
+		a.Log, a.Leading, a.Working = m.proof.excerpt(), m.leadership != nil, m.working(now)
 		a.Eligible, a.HasRivals = m.eligible(), len(m.rivals(now)) > 0
 		a.Survivor = m.isSurvivor()
 		a.Recorded = m.recordedOverrides()
@@ -142,7 +142,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	h := heard{answer: a, at: now}
 	if g.member != nil {
 		h.answer = g.member.checkSums(a)
-		g.member.weigh(&h, g.answers[from])
+		g.member.proof.weigh(&h, g.answers[from])
 	}
 	g.noteMissedRestart(now, from, a)
 	g.noteEmptiedVoter(now, from, a)
@@ -154,23 +154,23 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	}
 	g.forgetOverride(a.Recorded)
 	if g.member != nil {
-		g.member.judge(now)
+		g.member.rowCheck.judge(now)
 	}
 	if m := g.member; g.busy == "" && m != nil && a.Confirmed && m.vouchedBy(h) {
 		m.admit(a.Term, a.Last)
 	}
 	g.reconsider(now)
 	if m := g.member; g.busy == "" && m != nil {
-		m.takeProof(now, from, h)
+		m.proof.take(now, from, h)
 	}
 	if m := g.member; g.busy == "" && m != nil {
 		m.learnCommit(h)
 	}
 	if m := g.member; m != nil && m.established() {
-		m.overrule(now, a)
+		m.leadership.overrule(now, a)
 	}
 	if m := g.member; m != nil && m.established() && !h.differs {
-		m.handOver(now, a)
+		m.leadership.handOver(now, a)
 	}
 }
 
@@ -204,7 +204,7 @@ func (g *group) reconsider(now time.Duration) {
 	case m == nil:
 	case !g.known.has(m.id) || m.membership.Era < g.known.Era && g.differsFromLeader(now):
 		waiting = m.leave(now)
-	case !m.admitted && m.laterOverridden(now) != "": // it may be a learner, of which a survey takes no notice
+	case m.admission == silent && m.laterOverridden(now) != "": // it may be a learner, of which a survey takes no notice
 		waiting = differsFrom([]string{m.laterOverridden(now)})
 	default:
 		waiting = m.seekAdmission()
@@ -281,7 +281,7 @@ func (g *group) survey(own *answer) (s survey) {
 }
 
 func (m *member) seekAdmission() (waiting string) {
-	if m.admitted && m.last.compare(m.floor) >= 0 {
+	if m.admission == admitted && m.last.compare(m.floor) >= 0 {
 		return ""
 	}
 	s := m.survey(m.standing(0))
@@ -290,16 +290,16 @@ func (m *member) seekAdmission() (waiting string) {
 		return differsFrom(s.differing)
 	case m.disputed() != "":
 		return fmt.Sprintf("%s placed the group on other nodes: list origin.nodes in the same order everywhere, and start from empty folders", m.disputed())
-	case len(s.missing) > 0 && m.admitted:
+	case len(s.missing) > 0 && m.admission == admitted:
 		return fmt.Sprintf("its log is behind, and it needs a leader or %s to catch up from", list(s.missing))
 	case len(s.missing) > 0:
 		return fmt.Sprintf("it has restarted and cannot trust its disk until a leader vouches for it or %s answers: "+
 			"start that node, or if it is gone for good see `freshet override`", list(s.missing))
-	case len(s.blank) > 0 && !m.admitted && max(s.floor.Index, m.last.Index) <= founding.Index:
+	case len(s.blank) > 0 && m.admission == silent && max(s.floor.Index, m.last.Index) <= founding.Index:
 		return fmt.Sprintf("%s has yet to found the group", list(s.blank))
 	}
-	if !m.admitted && !s.mayBeLed() {
-		m.surveyed = slices.MaxFunc([]position{s.floor, m.last}, position.compare)
+	if m.admission == silent && !s.mayBeLed() {
+		m.restartTerms.surveyed = slices.MaxFunc([]position{s.floor, m.last}, position.compare)
 	}
 	m.admit(s.term, s.floor)
 	return ""
@@ -318,13 +318,13 @@ func (g *group) disputed() (node string) {
 // admit ends the member's silence. Later calls can only lower the floor: each one
 // is sound, and an earlier one may count entries that died with their leader.
 func (m *member) admit(term uint64, floor position) {
-	if m.admitted {
+	if m.admission == admitted {
 		if floor.compare(m.floor) < 0 {
 			m.floor = floor
 		}
 		return
 	}
-	m.admitted, m.floor = true, floor
+	m.admission, m.floor = admitted, floor
 	m.raiseTerm(term)
 	m.restart(nil)
 	m.log.Info("member admitted", "term", m.hard.Term, "last", m.last.Index, "floor", floor.Index)

@@ -13,15 +13,14 @@ import (
 // log. Neither has the damage, since an image that meets it is not saved. The member forgets no vote
 // and no entry, so it is safe even while the other two are down, or are reloading too.
 func (m *member) reload(now time.Duration) {
-	if m.saving || m.raft == nil {
+	if m.saving || m.phase != running {
 		return // a later poll will call again
 	}
 	m.log.Error("found damage in memory, and is loading the group from disk again: check this machine's memory")
 	m.reloads++
 	m.reloadedAt = now
-	m.stop()
-	m.reloading = true
-	m.saving, m.condition, m.currentAsOf = true, Condition{}, 0
+	m.stop(reloading)
+	m.saving, m.condition, m.confirmations.currentAsOf = true, Condition{}, 0
 	var saved imageHeader
 	var failure error
 	m.node.run(Lane(m.number), func(now time.Duration) error {
@@ -32,9 +31,9 @@ func (m *member) reload(now time.Duration) {
 		return failure
 	}, func(time.Duration) {
 		m.node.write(nil, func(time.Duration, []wal.Entry) { // startFrom needs no write to be on its way
-			m.saving, m.reloading = false, false
+			m.saving = false
 			m.storage.evict(len(m.storage.cache)) // the damage may be in an entry
-			if m.group.member == m {
+			if m.phase != gone {
 				m.replayFrom(saved, failure)
 			}
 		})
@@ -44,8 +43,7 @@ func (m *member) reload(now time.Duration) {
 func (m *member) replayFrom(saved imageHeader, failure error) {
 	if failure != nil || saved.Member != m.id {
 		if m.storage.base != founding {
-			m.generation++
-			m.saving, m.admitted = true, false // as in quarantine
+			m.beginQuarantine()
 			log := m.orphanInMemory()
 			m.giveUp("its rows are damaged in memory, and its checkpoint is missing or damaged too", func(now time.Duration) (bool, error) {
 				_, err := m.quarantineOrphan(now, log)
@@ -58,5 +56,5 @@ func (m *member) replayFrom(saved imageHeader, failure error) {
 	}
 	w := m.startFrom(saved)
 	m.findPending()
-	m.restart(w)
+	m.restartAfterLoad(w)
 }

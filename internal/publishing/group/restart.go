@@ -26,8 +26,10 @@ import (
 // afterRestartMark is the context of a vote that rests on a survey.
 var afterRestartMark = []byte("after a restart")
 
-// restarting is what a member knows of terms that are after a restart.
-type restarting struct {
+// restartTerms is what a member knows of terms that are after a restart.
+type restartTerms struct {
+	member *member
+
 	// surveyed is the best log in the survey that admitted the member, unless the group may then have had a leader.
 	surveyed position
 	// restartTerm is the last term that is after a restart if it is won, and namedTerm the last such term that the member has won.
@@ -48,40 +50,41 @@ func (s survey) mayBeLed() bool {
 }
 
 // noteVote follows each Raft message that the member takes or sends.
-func (m *member) noteVote(message *raftpb.Message) {
+func (t *restartTerms) noteVote(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgVote:
 		// A later log than any in the survey has been through an election since.
-		if (position{message.GetLogTerm(), message.GetIndex()}).compare(m.surveyed) <= 0 {
-			m.restartTerm = max(m.restartTerm, message.GetTerm())
+		if (position{message.GetLogTerm(), message.GetIndex()}).compare(t.surveyed) <= 0 {
+			t.restartTerm = max(t.restartTerm, message.GetTerm())
 		}
 	case raftpb.MsgVoteResp:
 		if bytes.Equal(message.Context, afterRestartMark) {
-			m.restartTerm = max(m.restartTerm, message.GetTerm())
+			t.restartTerm = max(t.restartTerm, message.GetTerm())
 		}
 	}
 }
 
 // markRestart prepares a message that is about to be sent.
-func (m *member) markRestart(message *raftpb.Message) {
-	m.noteVote(message)
+func (t *restartTerms) markRestart(message *raftpb.Message) {
+	t.noteVote(message)
 	switch last := len(message.Entries) - 1; {
-	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject() && message.GetTerm() == m.restartTerm:
+	case message.GetType() == raftpb.MsgVoteResp && !message.GetReject() && message.GetTerm() == t.restartTerm:
 		message.Context = afterRestartMark
-	case message.GetType() == raftpb.MsgApp && last >= 0 && m.outline.beginsAfterRestart(message.Entries[last].GetIndex()):
+	case message.GetType() == raftpb.MsgApp && last >= 0 && t.member.outline.beginsAfterRestart(message.Entries[last].GetIndex()):
 		message.Entries = message.Entries[:last] // Raft sends it again, with the next
 	}
 }
 
 // nameTermAfterRestart must come before each Ready, so that the term's first two entries are logged in one write.
-func (m *member) nameTermAfterRestart() {
-	if m.restartTerm <= m.namedTerm || m.restartTerm < m.hard.Term {
+func (t *restartTerms) nameTermAfterRestart() {
+	m := t.member
+	if t.restartTerm <= t.namedTerm || t.restartTerm < m.hard.Term {
 		return
 	}
 	status := m.raft.BasicStatus()
-	if status.RaftState == raft.StateLeader && status.GetTerm() == m.restartTerm && m.leadership == nil &&
+	if status.RaftState == raft.StateLeader && status.GetTerm() == t.restartTerm && m.leadership == nil &&
 		m.raft.Propose(WithChecksum(m.node.options.TermEntry(true))) == nil {
-		m.namedTerm = m.restartTerm
+		t.namedTerm = t.restartTerm
 	}
 }
 

@@ -34,16 +34,16 @@ func (g *group) seekSeat() (waiting string) {
 		return ""
 	case g.requestedID != 0 && r.Seats[number].ID == g.requestedID:
 		if number == spareSeat {
-			g.setChecked(false) // it may have left and come back without ever hearing that it had no seat
+			g.setCheck(unchecked) // it may have left and come back without ever hearing that it had no seat
 		}
 		g.log.Info("joining the group as a learner", "id", g.requestedID)
-		g.seat(bootstrap{ID: g.requestedID, Membership: r}).admitted = true // a new id has nothing to forget
+		g.seat(bootstrap{ID: g.requestedID, Membership: r}).admission = admitted // a new id has nothing to forget
 		return ""
 	case fresh && len(missing) == 0 && !g.node.options.MayFound:
 		return "no origin node holds any of the group's data: mount the volumes of its members, and restart them"
 	case fresh && len(missing) == 0:
 		g.log.Info("founding the group", "members", r.describe())
-		g.setChecked(true)
+		g.setCheck(checkedHere)
 		g.onMachine(g.machine.Reset, nil)
 		g.seat(bootstrap{ID: r.Seats[number].ID, Base: founding, Membership: r})
 		return g.member.seekAdmission()
@@ -78,28 +78,29 @@ func (n *Node) Founded() bool {
 }
 
 // grantSeat puts a new id in a node's seat, as a learner.
-func (m *member) grantSeat(node string, q *question) {
-	if number := m.membership.seatOf(node); q.RequestedID != 0 && q.Seen == m.membership && number >= 0 {
-		_ = m.reseat(number, seat{Node: node, ID: q.RequestedID}) // the node will ask again
+func (l *leadership) grantSeat(node string, q *question) {
+	if number := l.member.membership.seatOf(node); q.RequestedID != 0 && q.Seen == l.member.membership && number >= 0 {
+		_ = l.reseat(number, seat{Node: node, ID: q.RequestedID}) // the node will ask again
 	}
 }
 
 // promote makes a voter of a learner that has caught up.
-func (m *member) promote() {
-	for number, s := range m.membership.Seats[:seats] {
-		if !s.Voter && s.ID != 0 && m.established() && m.keepsUp(s.ID) {
+func (l *leadership) promote() {
+	for number, s := range l.member.membership.Seats[:seats] {
+		if !s.Voter && s.ID != 0 && l.member.established() && l.keepsUp(s.ID) {
 			s.Voter = true
-			_ = m.reseat(number, s) // the next tick will try again
+			_ = l.reseat(number, s) // the next tick will try again
 			return
 		}
 	}
 }
 
-func (m *member) reseat(number int, s seat) error {
-	return m.changeMembership(m.membership.with(number, s))
+func (l *leadership) reseat(number int, s seat) error {
+	return l.changeMembership(l.member.membership.with(number, s))
 }
 
-func (m *member) changeMembership(next membership) error {
+func (l *leadership) changeMembership(next membership) error {
+	m := l.member
 	if next.voters() < min(2, m.membership.voters()) {
 		return errors.New("it would be left with one voter: wait until its learner has caught up")
 	}
@@ -139,7 +140,7 @@ func (n *Node) Replace(now time.Duration, group int, dead, successor string) err
 		next.Seats[number] = seat{Node: candidates[i]}
 	}
 	next.Generation++
-	if err := m.changeMembership(next); err != nil {
+	if err := m.leadership.changeMembership(next); err != nil {
 		return err
 	}
 	m.drive(now)
@@ -159,7 +160,7 @@ func (g *group) isIncoming() bool { return g.known.seatOf(g.name()) == spareSeat
 // cleanUpAfterLeaving is for a node that has no seat. It hears of no restarts, so it must not go on taking the log for checked.
 // Its checkpoint is of a member that was given up, whose rows the group has or which were quarantined, and nothing reads it again.
 func (g *group) cleanUpAfterLeaving(now time.Duration) {
-	if g.checked {
+	if g.check != unchecked {
 		g.doubt(now)
 	}
 	g.disagreeing = nil

@@ -24,7 +24,7 @@ func (n *Node) Snapshot(group int, ready func(stream func(io.Writer) error)) err
 	if group >= 0 && group < len(n.groups) {
 		m = n.groups[group].member
 	}
-	if n.err != nil || m == nil || m.raft == nil || m.handed.Index == 0 {
+	if n.err != nil || m == nil || m.phase != running || m.handed.Index == 0 {
 		return fmt.Errorf("this node holds nothing of group %d", group)
 	}
 	m.freeze(func(_ Image, save func(io.Writer) error) {
@@ -40,9 +40,9 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 		return
 	}
 	m.log.Info("fetching a snapshot", "from", from, "have", m.hard.Commit, "need", offered)
-	m.stop()
+	m.stop(fetching)
 	m.saving = true
-	own := m.excerpt()
+	own := m.proof.excerpt()
 	var header imageHeader
 	var failure error
 	m.node.run(Lane(m.number), func(now time.Duration) (err error) {
@@ -55,16 +55,17 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 		return err
 	}, func(time.Duration) {
 		m.node.write(nil, func(now time.Duration, _ []wal.Entry) {
-			switch m.saving = false; {
-			case m.group.member != m:
+			m.saving = false
+			switch {
+			case m.phase == gone:
 			case failure != nil:
 				m.log.Warn("the snapshot did not arrive", "error", failure)
 				m.fetchAt = now + fetchPause
-				m.restart(nil)
+				m.restartAfterLoad(nil)
 			default:
 				m.log.Info("snapshot loaded", "index", header.At.Index)
 				m.condition = Condition{} // its digest was of the rows that have gone
-				m.restart(m.startFrom(header))
+				m.restartAfterLoad(m.startFrom(header))
 			}
 		})
 	})

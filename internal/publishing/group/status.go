@@ -62,12 +62,12 @@ func (n *Node) Status(now time.Duration) []Status {
 		}
 		if m := g.member; m != nil {
 			self, _ := m.membership.find(m.id)
-			s.Voting, s.Leading = m.admitted && self.Voter && !g.differsFromLeader(now), m.leadership != nil
+			s.Voting, s.Leading = m.admission == admitted && self.Voter && !g.differsFromLeader(now), m.leadership != nil
 			s.Term, s.Applied, s.Last = m.hard.Term, m.handed.Index, m.last.Index
 			if m.leader != 0 && !s.Leading {
 				s.Follows, _ = m.nodeOf(m.leader)
 			}
-			s.Unverified = m.loaded && m.disagreeing == nil
+			s.Unverified = m.rowCheck.loaded && m.disagreeing == nil
 			s.Comparing = s.Leading && (g.auditWanted || g.condition.Digesting)
 			if s.Waiting == "" {
 				s.Waiting = m.hindrance(now)
@@ -110,8 +110,10 @@ func (m *member) hindrance(now time.Duration) string {
 		}
 	}
 	switch {
-	case m.raft == nil && m.saving:
-		return "it is fetching a snapshot, or loading its checkpoint again"
+	case m.phase == fetching:
+		return "it is fetching a snapshot"
+	case m.phase == reloading:
+		return "it is loading its checkpoint again"
 	case m.membership.voters() < 2:
 		return "the group has one voter, and takes no publishes until a second has caught up"
 	case m.leader != 0:
@@ -132,7 +134,7 @@ func (m *member) catchingUp() string {
 	if self, _ := m.membership.find(m.id); !self.Voter {
 		return "it is catching up as a learner"
 	}
-	if !m.admitted || m.last.compare(m.floor) < 0 || m.currentAsOf == 0 {
+	if m.admission == silent || m.last.compare(m.floor) < 0 || m.confirmations.currentAsOf == 0 {
 		return "it is catching up with its leader"
 	}
 	return ""

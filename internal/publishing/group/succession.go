@@ -38,8 +38,8 @@ func (s succession) before(now time.Duration, term uint64, candidates int) int {
 }
 
 // otherRecentVoters bounds how many other nodes can lately have led: the other voters, and one that has left. See moveHeldUp.
-func (m *member) otherRecentVoters(now time.Duration) int {
-	if m.departureAt > 0 && now-m.departureAt < successionMemory {
+func (e *election) otherRecentVoters(now time.Duration) int {
+	if e.departureAt > 0 && now-e.departureAt < successionMemory {
 		return seats
 	}
 	return seats - 1
@@ -49,7 +49,7 @@ func (m *member) otherRecentVoters(now time.Duration) int {
 func (n *Node) FormerLeaders(now time.Duration) (most int) {
 	for _, g := range n.groups {
 		if m := g.member; m != nil && m.leadership != nil {
-			most = max(most, m.succession.before(now, m.leadership.term, m.otherRecentVoters(now)))
+			most = max(most, m.election.succession.before(now, m.leadership.term, m.election.otherRecentVoters(now)))
 		}
 	}
 	return most

@@ -18,7 +18,7 @@ func TestAnOrphanWithUnnamedTermsIsNotCoveredByAnotherHistory(t *testing.T) {
 		t.Fatal(err)
 	}
 	g.member = &member{group: g, hard: wal.State{Commit: 200}, outline: outlineAt(founding)}
-	g.member.admitted = true
+	g.member.admission = admitted
 	for index := founding.Index + 1; index <= 200; index++ {
 		g.member.outline.add(position{5, index}, raftpb.EntryNormal, 5, func() []byte { return []byte("other") })
 	}

@@ -1,0 +1,189 @@
+package group
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// settleTime is how long a member leads before it hands over to the first seat.
+	settleTime = 2 * time.Second
+	// stallTime is how long a leader may apply nothing of its backlog before it resigns.
+	stallTime = 5 * time.Second
+)
+
+// leadership is the time for which a member leads in one term. Its methods are what only a leader may do.
+type leadership struct {
+	member *member
+
+	term      uint64
+	began     time.Duration
+	proposals []proposal
+	// named says that Options.TermEntry has been proposed, and renaming that another is due; see jump.go.
+	named, renaming bool
+	clock           jumpWatch
+	// leaseEnd is zero until the first confirmation. leased says that the machine was told to lead.
+	leaseEnd time.Duration
+	leased   bool
+	// handed is how far the log was handed to the machine at the last tick, and
+	// movedAt the last tick at which that had moved or there was nothing to hand.
+	handed  uint64
+	movedAt time.Duration
+	// furthestAt is the last tick at which no other member reached more regions.
+	furthestAt time.Duration
+	// fitAt is the last tick at which the node was fit to lead, and transferUntil when its last handover times out.
+	fitAt, transferUntil time.Duration
+	// compareAt is the earliest time for the next round of digests, and auditAfter the round that an audit waits for.
+	compareAt time.Duration
+	// recompareAt is when a dispute calls for another.
+	recompareAt time.Duration
+	auditAfter  uint64
+	// overrides are the entries that recordOverrides has proposed, the last of them at index lastOverride.
+	overrides    [][]byte
+	lastOverride uint64
+}
+
+func (m *member) takeLead(now time.Duration) {
+	m.leadership = &leadership{
+		member: m, term: m.hard.Term, named: m.restartTerms.namedTerm == m.hard.Term,
+		began: now, movedAt: now, fitAt: now,
+	}
+	m.leadership.clock.look(m.node.options.Wall())
+	m.log.Info("leading", "term", m.hard.Term)
+	m.rowCheck.tellUnverified()
+}
+
+func (m *member) abdicate() {
+	if m.leadership == nil {
+		return
+	}
+	m.log.Info("no longer leading", "term", m.leadership.term)
+	m.failRequests()
+	if m.leadership.leased {
+		m.onMachine(func(time.Duration) { m.machine.SetLeading(false) }, nil)
+	}
+	m.leadership = nil
+}
+
+// established reports whether the member leads, and has applied all of earlier terms.
+func (m *member) established() bool { return m.leadership != nil && m.handed.Term == m.leadership.term }
+
+func (l *leadership) lead(now time.Duration) {
+	m := l.member
+	l.clock.look(m.node.options.Wall())
+	m.nameTerm(now) // even if it has nothing to propose, so that the machine knows that the last term has ended
+	if m.leadership != l {
+		return
+	}
+	for id, progress := range l.progress() {
+		if progress.State == tracker.StateSnapshot {
+			m.raft.ReportSnapshot(id, raft.SnapshotFailure) // so that the offer is repeated until it is needless
+		}
+	}
+	l.promote()
+	if !m.unfit() {
+		l.fitAt = now
+	}
+	if !l.outreached(now) {
+		l.furthestAt = now
+	}
+	if m.handed.Index != l.handed || m.handed == m.last {
+		l.handed, l.movedAt = m.handed.Index, now
+	} else if now-l.movedAt > stallTime && m.hard.Commit > m.handed.Index {
+		// The others commit, and this node's disk or machine is stuck.
+		l.movedAt = now
+		l.resign(now)
+	}
+	m.raft.Tick()
+}
+
+// progress returns Raft's view of the other members. Its order must not matter.
+func (l *leadership) progress() map[uint64]tracker.Progress {
+	all := make(map[uint64]tracker.Progress, seats)
+	l.member.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != l.member.id {
+			all[id] = progress
+		}
+	})
+	return all
+}
+
+// keepsUp reports whether another member has all that was applied by the last tick.
+func (l *leadership) keepsUp(id uint64) bool {
+	progress := l.progress()[id]
+	return progress.State == tracker.StateReplicate && progress.Match >= l.handed
+}
+
+// handOver passes leadership to a voter that has just answered, if it would lead better.
+func (l *leadership) handOver(now time.Duration, a *answer) {
+	place := slices.IndexFunc(l.member.membership.Seats[:], func(s seat) bool { return s.ID == a.ID && s.Voter })
+	if place >= 0 && now-l.began > settleTime && l.wouldLeadBetter(now, a, place) && l.keepsUp(a.ID) {
+		l.transfer(now, a.ID)
+		l.member.drive(now)
+	}
+}
+
+// wouldLeadBetter compares this leader with the member in a seat. Fitness counts
+// first, then the number of regions reached, then warmth, and last the order of the seats.
+func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bool {
+	m := l.member
+	switch {
+	case a.Unfit:
+		return false
+	case m.unfit():
+		// The first to answer would do, but one that is warm and reaches as far is given time to answer too.
+		return a.Warm && a.Reach >= m.condition.Reach || a.Reach > 0 && now-l.fitAt > 2*askIdly
+	case a.Reach > m.condition.Reach && now-l.furthestAt > settleTime:
+		return true
+	}
+	return a.Warm && a.Reach >= m.condition.Reach && (place == 0 || !m.warm() || m.membership.Outgoing == m.name())
+}
+
+func (l *leadership) transfer(now time.Duration, to uint64) {
+	l.transferUntil = now + 2*quorumTicks*TickEvery
+	l.member.raft.TransferLeader(to)
+}
+
+// outreached reports whether another member has lately said that it reaches more regions.
+func (l *leadership) outreached(now time.Duration) bool {
+	m := l.member
+	return slices.ContainsFunc(m.membership.Seats[:], func(s seat) bool {
+		return m.up(now, s.Node) && m.answers[s.Node].Reach > m.condition.Reach
+	})
+}
+
+// resign passes leadership to the voter with the longest log, and reports whether there is one.
+// It passes over an unfit voter if a fit one keeps up.
+func (l *leadership) resign(now time.Duration) bool {
+	hasFitSuccessor := slices.ContainsFunc(l.member.membership.Seats[:], func(s seat) bool { return l.isFitVoter(now, s) && l.keepsUp(s.ID) })
+	var successor, longest uint64
+	progress := l.progress()
+	for _, s := range l.member.membership.Seats {
+		if hasFitSuccessor && !l.isFitVoter(now, s) {
+			continue
+		}
+		if p := progress[s.ID]; s.Voter && p.Match > longest {
+			successor, longest = s.ID, p.Match
+		}
+	}
+	if successor != raft.None {
+		l.transfer(now, successor)
+	}
+	return successor != raft.None
+}
+
+// Resign starts to pass on the groups that this node leads, so that it can stop
+// without an election's wait. It reports whether any is still to be passed on.
+func (n *Node) Resign(now time.Duration) (leading bool) {
+	for _, g := range n.groups {
+		g.leaving = true
+		if m := g.member; m != nil && m.leadership != nil {
+			leading = m.leadership.resign(now) || leading
+			m.drive(now)
+		}
+	}
+	return leading
+}
