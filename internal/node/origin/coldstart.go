@@ -23,6 +23,9 @@ func (o *origin) followRelays(ctx context.Context) {
 	for now := range clock.Ticks(ctx, group.TickEvery) {
 		regions := o.listedRelays()
 		for number, l := range o.ledgers {
+			if o.seatless[number].Load() {
+				continue
+			}
 			relays := lineage.Relays{Regions: regions, Connected: o.replica.Testifiers(number)}
 			if since := l.Refusals().Advance(now, relays); since != 0 {
 				o.replica.AskForClaims(since)

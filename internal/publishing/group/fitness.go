@@ -122,15 +122,12 @@ func (n *Node) dateWrites(now time.Duration) {
 
 // Sample says how the node's part in the groups is going at this moment.
 func (n *Node) Sample(now time.Duration) fitness.Sample {
-	sample := fitness.Sample{Depositions: n.depositions}
+	sample := fitness.Sample{Depositions: n.depositions, InTouch: n.answeredAt > 0 && now-n.answeredAt < absence}
 	if n.writingSince != 0 {
 		sample.Disk = now - n.writingSince
 	}
 	var lags []time.Duration
 	for _, g := range n.groups {
-		for node := range g.answers {
-			sample.InTouch = sample.InTouch || g.up(now, node)
-		}
 		switch m := g.member; {
 		case m == nil || m.phase != running || m.admission == silent:
 		case m.leadership != nil:

@@ -39,7 +39,8 @@ type group struct {
 
 	// answers holds each node's latest answer to a question of this run.
 	answers map[string]heard
-	askAt   time.Duration
+	// askAt is when the members are next asked, and askWidelyAt the earliest time to ask all nodes.
+	askAt, askWidelyAt time.Duration
 	// busyAt is when each node last said that it is busy.
 	busyAt map[string]time.Duration
 	// changedAt is the last time that the member had a leader, or that something happened which may lead to one.

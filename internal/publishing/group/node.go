@@ -34,6 +34,8 @@ type Node struct {
 	fitness       *fitness.Report
 	toldFitness   map[string]*fitness.Report
 	othersFitness map[string]heardFitness
+	// answeredAt is when any node last answered a question, or zero.
+	answeredAt time.Duration
 	// depositions counts the times that it has lost a group which it was not handing over.
 	depositions int
 	// err is final. Once it is set, nothing is sent, written or applied.

@@ -27,47 +27,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const (
-	askEagerly = 100 * time.Millisecond
-	askIdly    = 500 * time.Millisecond
-	// absence is how long a node must go without answering to be taken for down.
-	absence = 3 * time.Second
-)
+// absence is how long a node must go without answering to be taken for down.
+const absence = 3 * time.Second
 
 type heard struct {
 	*answer
 	at time.Duration
 	// contained says that this node's member holds all that the other has committed, and differs that they are of different histories.
 	contained, differs bool
-}
-
-// ask questions the other nodes. It goes on after admission, more slowly, because
-// answers also spread memberships and say who is up and warm.
-func (g *group) ask(now time.Duration) {
-	if now < g.askAt {
-		return
-	}
-	m := g.member
-	g.askAt = now + askIdly
-	if g.waiting != "" || m != nil && (m.last.compare(m.floor) < 0 || m.rowCheck.loaded && m.leadership != nil) {
-		g.askAt = now + askEagerly
-	}
-	q := &question{Start: g.node.start, At: now, Silent: m != nil && m.admission == silent, RequestedID: g.requestedID, Seen: g.known}
-	// Two nodes that kept passing on different runs of a third would each look like news, and the group would never be checked.
-	if g.vouches() || g.isIncoming() || g.seatless() {
-		g.alsoRestarted = nodeRun{}
-	}
-	q.AlsoRestarted = g.alsoRestarted
-	if m != nil {
-		q.Log, q.Subject = m.proof.excerpt(), m.proof.subject()
-	}
-	// If there is no leader, or no seated node answers, the group may have moved on to nodes not known here.
-	widely := m != nil && m.leader == 0 || !slices.ContainsFunc(g.known.Seats[:], func(s seat) bool { return g.seated(now, s.Node) })
-	for _, node := range g.node.options.Nodes {
-		if node != g.name() && (widely || g.waiting != "" || g.known.seatOf(node) >= 0) {
-			g.node.send(node, Message{Group: g.number, question: g.node.withFitness(node, q)})
-		}
-	}
 }
 
 // up reports whether another node has answered lately.
@@ -99,6 +66,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 		g.node.send(from, Message{Group: g.number, answer: a})
 	}
 	reply(now, false)
+	g.askBack(now, from, q)
 	if m := g.member; m != nil && m.established() {
 		if q.Silent {
 			m.confirmations.confirm(now, confirmation{onQuorum: func(now time.Duration) { reply(now, true) }})
@@ -147,6 +115,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	g.noteMissedRestart(now, from, a)
 	g.noteEmptiedVoter(now, from, a)
 	g.answers[from] = h
+	g.node.answeredAt = now
 	g.learnChecked(from, h)
 	g.meetSurvivor(from, h)
 	if g.believes(now, h) {

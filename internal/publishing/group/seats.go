@@ -13,25 +13,22 @@ import (
 // seekSeat is for a node without a member. An empty folder alone founds nothing: an operator must have
 // asked for a new cluster, and every other node must have said that it holds nothing of the group, and lost nothing.
 func (g *group) seekSeat() (waiting string) {
-	nodes := g.node.options.Nodes
+	r := g.presumedMembership()
+	number := r.seatOf(g.name())
+	if number < 0 {
+		g.requestedID = 0
+		return ""
+	}
 	fresh := !g.lost && g.known.Generation <= 1
 	var missing []string
-	for _, node := range nodes {
+	for _, node := range g.node.options.Nodes {
 		if a, ok := g.answers[node]; ok {
 			fresh = fresh && !a.Lost && a.Last.Index <= founding.Index
 		} else if node != g.name() {
 			missing = append(missing, node)
 		}
 	}
-	r := g.known
-	if r.Generation == 0 {
-		r = foundingMembership(g.node.foundingSeats[g.number])
-	}
-	number := r.seatOf(g.name())
 	switch {
-	case number < 0:
-		g.requestedID = 0
-		return ""
 	case g.requestedID != 0 && r.Seats[number].ID == g.requestedID:
 		if number == spareSeat {
 			g.setCheck(unchecked) // it may have left and come back without ever hearing that it had no seat
