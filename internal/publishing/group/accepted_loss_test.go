@@ -370,7 +370,7 @@ func TestAnOverrideGoesOnFromWhicheverHistoryTheOperatorNames(t *testing.T) {
 			playChecked(t, func(w *world, r *rescues) {
 				newer := w.machines[2]
 				r.restore()
-				ofNewerFolder := r.writes[0]
+				ofNewerFolder := r.writes[slices.IndexFunc(r.writes, func(w *write) bool { return w.acknowledged && w.later == nil })]
 				r.publishAWhile()
 				if othersRestart {
 					w.machines[0].stop(0)
