@@ -16,6 +16,8 @@ import (
 
 const (
 	movePollEvery = 100 * time.Millisecond
+	// Progress is told of a wait once it has lasted for notableWait. A move has a dozen that are shorter.
+	notableWait = 2 * time.Second
 	// moveRefusalTimeout is how long nodes are given to start, and to read a file that has just changed.
 	moveRefusalTimeout = 15 * time.Second
 )
@@ -25,7 +27,7 @@ type RebalanceOptions struct {
 	// Drain names nodes that are to hold none. Their groups go to the nodes that hold some already, and
 	// to those named by With. So a node that was drained earlier, and is still listed, stays empty.
 	Drain, With []string
-	// Progress, if set, is called whenever a group that has to move gets further.
+	// Progress, if set, is called when a group has arrived, and when one has spent a few seconds on some step.
 	Progress func(MoveProgress)
 }
 
@@ -86,10 +88,17 @@ type rebalancer struct {
 	// targets is nil until there is a plan, and total is the number of copies in that.
 	targets []seating.Seats
 	total   int
-	// told is the Waiting that Progress was last given for each group.
-	told []string
+	// steps has what each group was last seen to be doing.
+	steps []moveStep
 	// lastWaiting is from the last step that the context did not cut short.
 	lastWaiting string
+}
+
+// moveStep is a MoveProgress.Waiting, and whether Progress has yet to be told of it.
+type moveStep struct {
+	waiting string
+	since   time.Time
+	untold  bool
 }
 
 // plan chooses the targets, once every group has a leader and every node that is to hold some answers.
@@ -119,7 +128,7 @@ func (r *rebalancer) plan(ctx context.Context) (waiting string, err error) {
 	}
 	r.targets = seating.Spread(current, nodes)
 	r.total = r.copiesLeft()
-	r.told = make([]string, len(r.targets))
+	r.steps = make([]moveStep, len(r.targets))
 	return "no group has moved yet", nil
 }
 
@@ -168,12 +177,22 @@ func (r *rebalancer) advance(ctx context.Context) (waiting string, err error) {
 			queued = fmt.Sprintf("group %d has yet to move", group)
 			continue
 		}
-		if why != r.told[group] && r.Progress != nil {
-			r.told[group] = why
-			r.Progress(MoveProgress{Group: group, Members: p.Seats[:], Waiting: why, Moved: max(r.total-r.copiesLeft(), 0), Total: r.total})
-		}
+		r.report(group, why)
 	}
 	return cmp.Or(waiting, queued), nil
+}
+
+func (r *rebalancer) report(group int, waiting string) {
+	step := &r.steps[group]
+	if waiting != step.waiting {
+		*step = moveStep{waiting: waiting, since: time.Now(), untold: true}
+	}
+	notable := waiting == "" || time.Since(step.since) >= notableWait
+	if step.untold && notable && r.Progress != nil {
+		step.untold = false
+		members := r.positions[group].Seats
+		r.Progress(MoveProgress{Group: group, Members: members[:], Waiting: waiting, Moved: max(r.total-r.copiesLeft(), 0), Total: r.total})
+	}
 }
 
 const noLeader = "it is between leaders"

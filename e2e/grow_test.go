@@ -15,6 +15,7 @@ func TestTheOriginGrowsAndShrinksWhileItIsUsed(t *testing.T) {
 	stopTraining := c.inBackground(func() error { return trainer.step(c.ctx) })
 	added, err := c.AddOrigin()
 	c.must(err)
+	c.awaitWarning("origin_empty", added.Name)
 
 	// Both the command and the new node die as soon as a move has begun.
 	interrupted := c.launch("rebalance")

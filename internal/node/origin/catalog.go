@@ -25,7 +25,7 @@ import (
 
 // How a table gets from the files into the logs:
 //
-//  1. Each origin node polls the others for their files, and for what they know to be recorded.
+//  1. The leader of group 0 polls all origin nodes for their files, and for what they know to be recorded. The others poll a few.
 //  2. The leader of group 0 proposes what most files agree on. Its log decides.
 //  3. The leader of each other group, once it knows of the decision, logs a copy.
 //  4. Only then does that group take publishes to the table.
@@ -109,7 +109,7 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 	poll.LeastRevision = uint64(max(0, time.Now().Unix()))
 	var asking sync.WaitGroup
 	var adding sync.Mutex
-	for _, node := range nodes {
+	for _, node := range o.nodesToPoll(nodes) {
 		asking.Go(func() {
 			answer, file, err := o.askForCatalog(ctx, others, node)
 			if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/seating"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -72,6 +74,17 @@ func (o *origin) Move(_ context.Context, request *freshetv1.MoveRequest) (_ *fre
 // seats reports whether a node is a member of any group, which it can be after leaving the configuration.
 func (o *origin) seats(node string) bool {
 	return slices.ContainsFunc(o.groups.status(), func(s group.Status) bool { return s.Seats(node) })
+}
+
+// nodesToPoll returns whom this node asks about the catalog. Only the leader of group 0 counts the files. The others need just
+// its decisions, so they ask its members, and one more node in case those are down or have changed.
+func (o *origin) nodesToPoll(all []config.Node) []config.Node {
+	first := o.groups.status()[0]
+	if first.Leading {
+		return all
+	}
+	anyOther := all[rand.IntN(len(all))]
+	return slices.DeleteFunc(slices.Clone(all), func(node config.Node) bool { return node != anyOther && !first.Seats(node.Name) })
 }
 
 // PlanOverride is part of the MembershipService.

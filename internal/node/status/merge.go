@@ -72,6 +72,7 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 	for group := range cluster.Groups {
 		m.addGroup(uint32(group))
 	}
+	m.warnOfEmptyOrigins()
 	m.addTables()
 	for _, link := range cluster.Links {
 		m.addLink(link)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/seating"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
@@ -24,6 +25,7 @@ const (
 var (
 	originDown      = problem{"origin_down", warning}
 	originCutOff    = problem{"origin_cut_off", warning}
+	originEmpty     = problem{"origin_empty", warning}
 	memberWaiting   = problem{"member_waiting", warning}
 	memberOutvoted  = problem{"member_outvoted", warning}
 	membersDiffer   = problem{"members_differ", critical}
@@ -59,6 +61,22 @@ func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
 		m.warn(noLeader, subject, "%s", strings.Join(append([]string{"has no leader, so its rows cannot be published"}, waiting...), "; "))
 	case len(waiting) > 0:
 		m.warn(memberWaiting, subject, "has a member that does not count yet; %s", strings.Join(waiting, "; "))
+	}
+}
+
+// warnOfEmptyOrigins follows the groups. While one of those lacks a member, an empty node may be on its way back.
+func (m *merger) warnOfEmptyOrigins() {
+	var seated []string
+	for _, group := range m.status.Groups {
+		if len(group.Members) < seating.Size {
+			return
+		}
+		seated = append(seated, group.Members...)
+	}
+	for _, node := range m.status.Origins {
+		if node.Up && !slices.Contains(seated, node.Name) && len(seated) >= len(m.status.Origins) {
+			m.warn(originEmpty, node.Name, "holds no group: if it is new, run `freshet rebalance`. If it was drained or replaced, stop it and remove it from origin.nodes")
+		}
 	}
 }
 

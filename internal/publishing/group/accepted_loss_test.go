@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
