@@ -214,6 +214,14 @@ func (r *rebalancer) call(ctx context.Context, request *freshetv1.MoveRequest) (
 			}
 		}
 	}
+	for i, answer := range answers {
+		for _, group := range answer.GetHeld() {
+			node := r.cluster.Origins[i].Name
+			if group < r.cluster.Groups && r.waiting[group] == "" && !r.positions[group].Seats.Has(node) {
+				r.waiting[group] = node + " has yet to give up its copy"
+			}
+		}
+	}
 	return up, err
 }
 

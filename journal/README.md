@@ -44,6 +44,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 - [One log, checkpoints in rounds, and snapshots that are pulled](the-origins-log.md)
 - [A member trusts no disk after a start](rejoining-a-group.md)
+- [Moving a seat between healthy nodes](growing-the-origin.md)
+- [A member has named states, and a type for each job](a-members-states.md)
 - [A sick origin node judges itself](a-sick-origin-node.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
 - [Comparing the origin's members](comparing-the-members.md)

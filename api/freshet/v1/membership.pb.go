@@ -548,7 +548,9 @@ func (x *GroupTarget) GetMayCopy() bool {
 type MoveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every group that this node leads.
-	Groups        []*GroupPlacement `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*GroupPlacement `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Every group of which it has a copy. It keeps one for a moment after it has lost its seat.
+	Held          []uint32 `protobuf:"varint,2,rep,packed,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +588,13 @@ func (*MoveResponse) Descriptor() ([]byte, []int) {
 func (x *MoveResponse) GetGroups() []*GroupPlacement {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *MoveResponse) GetHeld() []uint32 {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
@@ -1100,9 +1109,10 @@ const file_freshet_v1_membership_proto_rawDesc = "" +
 	"\vGroupTarget\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x19\n" +
-	"\bmay_copy\x18\x03 \x01(\bR\amayCopy\"B\n" +
+	"\bmay_copy\x18\x03 \x01(\bR\amayCopy\"V\n" +
 	"\fMoveResponse\x122\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1a.freshet.v1.GroupPlacementR\x06groups\"\x92\x01\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1a.freshet.v1.GroupPlacementR\x06groups\x12\x12\n" +
+	"\x04held\x18\x02 \x03(\rR\x04held\"\x92\x01\n" +
 	"\x0eGroupPlacement\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x1a\n" +

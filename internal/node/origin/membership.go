@@ -60,7 +60,10 @@ func (o *origin) Move(_ context.Context, request *freshetv1.MoveRequest) (_ *fre
 				return
 			}
 		}
-		for number := range o.shape.Groups {
+		for number, s := range node.Status(now) {
+			if s.Applied > 0 {
+				response.Held = append(response.Held, uint32(number))
+			}
 			if p, err := node.Placement(now, number); err == nil {
 				response.Groups = append(response.Groups, &freshetv1.GroupPlacement{
 					Group: uint32(number), Members: p.Seats[:], Incoming: p.Incoming, Outgoing: p.Outgoing, Waiting: p.Waiting,
