@@ -7,12 +7,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding/bitstack"
 )
 
-// Contexts is the number of tables that one run of integers can choose from.
-const Contexts = 16
-
-// Tables holds a table for each context. None may be nil.
-type Tables [Contexts]*Table
-
 // State carries fractions of a bit from one run of integers to the next. Its
 // two halves take turns, so that the processor can work on both at once.
 // An encoder starts from the zero value.
@@ -30,28 +24,23 @@ func PopState(r *bitstack.Reader) State {
 }
 
 // Encode pushes values, each by the table of its context, which must be below
-// Contexts. It overwrites scratch, which must be as long as values.
-func (s *State) Encode(w *bitstack.Writer, tables *Tables, contexts []uint32, values []int32, scratch []bitstack.Field) {
-	contexts, scratch = contexts[:len(values)], scratch[:len(values)]
+// Contexts. The scratch must have room for them.
+func (s *State) Encode(w *bitstack.Writer, tables *Tables, contexts []uint32, values []int32, scratch *Scratch) {
+	contexts, fields := contexts[:len(values)], scratch.fields[:len(values)]
 	head, escaped := fastCount(len(values)), false
 	for i := len(values) - 1; i >= head; i-- {
-		t := tables[contexts[i]]
-		e, state := t.encoding(values[i]), s.second+states
-		width := (state + e.bias) >> 16 & 31
-		rest := state >> width
-		scratch[i] = bitstack.NewField(uint64(state-rest<<width), uint(width))
-		s.first, s.second = uint32(t.next[int32(rest)+e.start])-states, s.first
+		t := tables.each[contexts[i]]
+		e := t.encoding(values[i])
+		next, width := t.step(e, s.second)
+		fields[i] = bitstack.NewField(uint64(s.second&(1<<width-1)), uint(width))
+		s.first, s.second = next, s.first
 		escaped = escaped || e.escaped()
 	}
 	unused := head - head/group
-	if s.encodeFast(tables, contexts[:head], values, scratch[unused:]) || escaped {
-		for i := len(values) - 1; i >= 0; i-- {
-			if t := tables[contexts[i]]; t.encoding(values[i]).escaped() {
-				t.pushEscaped(w, values[i])
-			}
-		}
+	if s.encodeFast(tables, contexts[:head], values, fields[unused:]) || escaped {
+		tables.pushEscapes(w, contexts, values)
 	}
-	w.PushFields(scratch[unused:])
+	w.PushFields(fields[unused:])
 }
 
 // group is how many values assembly takes at a time. Their bits fit in one field.
@@ -62,17 +51,12 @@ func (s *State) Decode(r *bitstack.Reader, tables *Tables, contexts []uint32, va
 	contexts = contexts[:len(values)]
 	done, most := s.decodeFast(r, tables, contexts, values)
 	for i := done; i < len(values); i++ {
-		d := tables[contexts[i]].decode[s.first]
+		d := tables.each[contexts[i]].decode[s.first]
 		values[i], most = int32(d.value), max(most, int32(d.value))
 		s.first, s.second = s.second, uint32(d.base)+uint32(r.Pop(uint(d.bits)))
 	}
-	if most <= Reach {
-		return
-	}
-	for i, value := range values {
-		if value > Reach {
-			values[i] = tables[contexts[i]].popEscaped(r)
-		}
+	if most > Reach {
+		tables.popEscapes(r, contexts, values)
 	}
 }
 
@@ -86,6 +70,12 @@ func (t *Table) Bits(value int32) float64 {
 }
 
 func (t *Table) encoding(value int32) *encoding { return &t.encode[min(uint32(value+Reach), escape)] }
+
+// step returns the state that follows a symbol, and how many low bits of the present one must be pushed.
+func (t *Table) step(e *encoding, state uint32) (next, width uint32) {
+	width = (state + states + e.bias) >> 16 & 31
+	return uint32(t.next[int32((state+states)>>width)+e.start]) - states, width
+}
 
 // pushEscaped pushes value in an exponential Golomb code, whose odds fall off
 // like the heaviest tails in use.

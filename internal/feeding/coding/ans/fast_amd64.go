@@ -3,17 +3,13 @@
 package ans
 
 import (
-	"github.com/klauspost/cpuid/v2"
-
 	"github.com/larkfeed/freshet/internal/feeding/coding/bitstack"
+	"github.com/larkfeed/freshet/internal/feeding/coding/simd"
 )
-
-// fast says whether to use assembly.
-var fast = cpuid.CPU.Supports(cpuid.BMI2)
 
 // fastCount returns how many of a run's first values assembly can take.
 func fastCount(values int) int {
-	if !fast {
+	if simd.Active == simd.Plain {
 		return 0
 	}
 	return values - values%group

@@ -10,7 +10,7 @@
 // low byte of R11 counts them, and escape flags gather above it.
 #define ENCODE(offset, state) \
 	MOVL    offset(SI)(CX*4), AX \
-	MOVQ    (BX)(AX*8), R13 \
+	MOVQ    Tables_each(BX)(AX*8), R13 \
 	MOVL    offset(DI)(CX*4), AX \
 	ADDL    $const_Reach, AX \
 	CMPL    AX, R14 \
@@ -69,7 +69,7 @@ group:
 // R12 keeps the greatest value.
 #define DECODE(offset, state) \
 	MOVL    offset(SI)(CX*4), AX                          \
-	MOVQ    (BX)(AX*8), R13                               \
+	MOVQ    Tables_each(BX)(AX*8), R13                               \
 	MOVBLZX Table_decode+decoding_bits(R13)(state*4), DX  \
 	MOVBLSX Table_decode+decoding_value(R13)(state*4), AX \
 	MOVWLZX Table_decode+decoding_base(R13)(state*4), state \

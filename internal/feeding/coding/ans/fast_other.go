@@ -11,3 +11,9 @@ func fastCount(int) int { return 0 }
 func (s *State) encodeFast(*Tables, []uint32, []int32, []bitstack.Field) bool { return false }
 
 func (s *State) decodeFast(*bitstack.Reader, *Tables, []uint32, []int32) (int, int32) { return 0, 0 }
+
+func vectorCount(int) int { return 0 }
+
+func (l *Lanes) encodeFast(*Tables, []uint32, []int32, *Scratch) (int, bool) { return 0, false }
+
+func (l *Lanes) decodeFast(*bitstack.Reader, *Tables, []uint32, []int32) bool { return false }

@@ -29,7 +29,8 @@ type Odds [symbols]uint64
 // Table is the code for one distribution. It is immutable.
 type Table struct {
 	encode [symbols]encoding
-	next   [states]uint16 // the states of each symbol in turn, ascending
+	packed [symbols]uint32 // the same, for vectors
+	next   [states]uint16  // the states of each symbol in turn, ascending
 	decode [states]decoding
 	// escapeBits is the size of most escaped integers.
 	escapeBits uint
@@ -47,6 +48,21 @@ type encoding struct {
 const escapeFlag = 1 << 24
 
 func (e *encoding) escaped() bool { return e.bias+states >= escapeFlag }
+
+// packedPoint is to a packed bias what 16 is to an encoding's.
+const packedPoint = stateBits + 1
+
+// pack fits an encoding in one lane of a vector:
+//
+//	| 16 bits: start, in bytes | 1 bit: escaped | 15 bits: bias |
+func (e *encoding) pack() uint32 {
+	most := (e.bias + 2*states) >> 16 & 31
+	bias := (e.bias - most<<16 + most<<packedPoint) & (1<<15 - 1)
+	if e.escaped() {
+		bias |= 1 << 15
+	}
+	return uint32(2*e.start)<<16 | bias
+}
 
 // decoding is the inverse. The previous state is base plus that many bits.
 type decoding struct {
@@ -77,6 +93,7 @@ func NewTable(odds Odds) *Table {
 		if share == 0 {
 			t.encode[symbol] = t.encode[escape]
 		}
+		t.packed[symbol] = t.encode[symbol].pack()
 	}
 	for state, place := range spread(shares) {
 		t.next[starts[place.symbol]+place.rank] = uint16(states + state)

@@ -2,15 +2,12 @@
 
 package bitstack
 
-import "github.com/klauspost/cpuid/v2"
-
-// fast says whether to use assembly.
-var fast = cpuid.CPU.Supports(cpuid.BMI2, cpuid.POPCNT, cpuid.AVX)
+import "github.com/larkfeed/freshet/internal/feeding/coding/simd"
 
 // pushMaskedFast pushes the first words, for which there must be room, and says how many.
 func (w *Writer) pushMaskedFast(words, masks []uint32, widest uint32) (done int) {
 	switch done = len(words) &^ (round - 1); {
-	case done == 0 || !fast:
+	case done == 0 || simd.Active == simd.Plain:
 		return 0
 	case widest <= MaxWidth/4:
 		w.height = extractFours(&w.bytes[0], w.height, &words[0], &masks[0], done)
@@ -24,7 +21,7 @@ func (w *Writer) pushMaskedFast(words, masks []uint32, widest uint32) (done int)
 // are left. It stops short of the bottom of the stack.
 func (r *Reader) popMaskedFast(words, masks []uint32, widest uint32) (left int) {
 	switch {
-	case len(words) == 0 || r.Height < 64 || !fast:
+	case len(words) == 0 || r.Height < 64 || simd.Active == simd.Plain:
 		return len(words)
 	case widest <= MaxWidth/4:
 		r.Height, left = depositFours(&r.Bytes[0], r.Height, &words[0], &masks[0], len(words))

@@ -52,9 +52,21 @@ func (w *Writer) Push(value uint64, width uint) {
 		value, width = value>>32, width-32
 	}
 	w.reserve(8)
-	top, used := w.bytes[w.height/8:], w.height%8
-	binary.LittleEndian.PutUint64(top, uint64(top[0])&(1<<used-1)|value<<used)
+	store(w.bytes, w.height, value)
 	w.height += width
+}
+
+// store writes at least MaxWidth bits of value at a height, and keeps the bits below it.
+func store(stack []byte, height uint, value uint64) {
+	top, used := stack[height/8:], height%8
+	binary.LittleEndian.PutUint64(top, uint64(top[0])&(1<<used-1)|value<<used)
+}
+
+// Take removes the top bits and returns them. There must be that many, and at most MaxWidth.
+func (w *Writer) Take(width uint) uint64 {
+	w.reserve(0)
+	w.height -= width
+	return binary.LittleEndian.Uint64(w.bytes[w.height/8:]) >> (w.height % 8) & (1<<width - 1)
 }
 
 // reserve makes room for that many more bytes, and for a store of eight beyond them.

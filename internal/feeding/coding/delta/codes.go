@@ -32,15 +32,12 @@ func (c *codes) mask() uint32 { return maxCode }
 func (c *codes) tables(m model) *ans.Tables {
 	_, level := m.scale.cells()
 	return c.ladders[m.shape][level].get(func() *ans.Tables {
-		ladder := new(ans.Tables)
-		for context := range ladder {
-			lean := min(context, maxLean)
+		return newLadder(m.shape, func(context int) (scale, int) {
 			if level >= unitScale+2*octave {
-				lean = 0 // lost in so wide a distribution, whose cells may hold several codes
+				return level, 0 // a lean is lost in so wide a distribution, whose cells may hold several codes
 			}
-			ladder[context] = tableFor(m.shape, level, lean)
-		}
-		return ladder
+			return level, min(context, maxLean)
+		})
 	})
 }
 

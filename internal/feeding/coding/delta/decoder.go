@@ -17,7 +17,11 @@ type Decoder struct {
 	table   row.Table
 	lattice lattice
 	state   ans.State
-	columns [columns][]uint64
+	lanes   ans.Lanes
+	// wide says that lanes are in use. state takes over after wideRows rows.
+	wide     bool
+	wideRows int
+	columns  [columns][]uint64
 	// rows, lists and trailers count the entries of the columns that have been used.
 	rows, lists, trailers int
 	// gridded is the lattice if the run has a list of grids, and otherwise nil.
@@ -47,11 +51,17 @@ func (d *Decoder) Start(stack *bitstack.Reader, t row.Table, rows, withBase int)
 		}
 	}
 	d.gridded = nil
-	if f, isFloat := d.lattice.(*floats); isFloat && d.columns[formColumn][0] >= withGrids {
+	if f, isFloat := d.lattice.(*floats); isFloat && d.columns[formColumn][0]&withGrids != 0 {
 		d.gridded = f
 		d.grids.pop(stack, rows)
 	}
-	d.state = ans.PopState(stack)
+	d.wide = d.columns[formColumn][0]&withLanes != 0
+	if d.wide {
+		d.wideRows = rows - 1 - int(stack.PopNumber())
+		d.lanes.Pop(stack)
+	} else {
+		d.state = ans.PopState(stack)
+	}
 }
 
 func listsPlaces(form uint64) bool { return form%withGrids >= uint64(shapes) }
@@ -67,6 +77,9 @@ func countLists(forms []uint64) (lists int) {
 
 // Pop fills value with the next row, given the base that it was pushed with.
 func (d *Decoder) Pop(value, base []byte) {
+	if d.wide && d.rows == d.wideRows {
+		d.state, d.wide = d.lanes.Narrow(d.stack), false
+	}
 	if d.table.Format() == row.Int8 {
 		d.popTrailer(value, base)
 	}
@@ -131,7 +144,11 @@ func (d *Decoder) popWords(c choice) []uint32 {
 func (d *Decoder) popSteps(w *words, s scale, tables *ans.Tables) {
 	d.parts.resize(len(w.bases))
 	d.lattice.contexts(s, w, &d.parts)
-	d.state.Decode(d.stack, tables, d.parts.contexts, d.parts.steps)
+	if d.wide {
+		d.lanes.Decode(d.stack, tables, d.parts.contexts, d.parts.steps)
+	} else {
+		d.state.Decode(d.stack, tables, d.parts.contexts, d.parts.steps)
+	}
 	d.lattice.join(s, w, &d.parts, d.stack)
 }
 

@@ -25,13 +25,20 @@ const (
 // then follows the columns. A run of exact rows has none, and pays nothing for it.
 const withGrids = 2 * uint64(shapes)
 
+// withLanes is added to the form of every row in a run that went over to ans.Lanes after its first rows.
+// A run of a few dozen bytes never does. Neither do the blocks in the logs of older releases.
+const withLanes = 2 * withGrids
+
 // Encoder pushes a run of rows of one table. The zero value is ready for Start.
 type Encoder struct {
 	stack   *bitstack.Writer
 	table   row.Table
 	lattice lattice
 	state   ans.State
-	columns [columns][]uint64
+	lanes   ans.Lanes
+	// narrowRows is how many rows were pushed with state before lanes took over, or zero if they have not.
+	narrowRows int
+	columns    [columns][]uint64
 
 	// pushed is the rows of the run so far.
 	pushed []pushedRow
@@ -46,7 +53,7 @@ type Encoder struct {
 	parts     parts
 	// parted says which words and cells parts was last made from.
 	parted  parting
-	scratch []bitstack.Field
+	scratch ans.Scratch
 }
 
 type pushedRow struct {
@@ -59,29 +66,33 @@ type parting struct {
 	shift uint32
 }
 
-// Start begins a run.
+// Start begins a run, on an empty stack.
 func (e *Encoder) Start(stack *bitstack.Writer, t row.Table) {
 	e.stack, e.table, e.lattice, e.state = stack, t, lattices[t.Format()], ans.State{}
 	for i := range e.columns {
 		e.columns[i] = e.columns[i][:0]
 	}
-	e.scratch = resize(e.scratch, t.Dimension())
+	e.narrowRows = 0
+	e.scratch.Reserve(t.Dimension())
 }
 
 // Push pushes value, given base, which may be nil for a row of zeros. If that
 // would save nothing, it pushes nothing and returns false. The base must not change before Finish.
 func (e *Encoder) Push(base, value []byte) bool {
+	if e.narrowRows == 0 && e.stack.Height() >= ans.SeedBits {
+		e.lanes, e.narrowRows = e.state.Widen(e.stack), len(e.pushed)
+	}
 	e.load(base, value)
 	nearestBase := base
 	if f, isFloat := e.lattice.(*floats); isFloat {
 		nearestBase = e.moveToGrid(f, f.gridOf(e.all.values), base)
 	}
 	best := e.choose(e.lattice.moved(&e.all, nearestBase, value))
-	height, state := e.stack.Height(), e.state
+	height, state, lanes := e.stack.Height(), e.state, e.lanes
 	e.pushWeights(best)
 	if e.stack.Height()-height+describeBits >= 8*uint(len(value)-e.table.Format().Bytes(0)) {
 		e.stack.Truncate(height)
-		e.state = state
+		e.state, e.lanes = state, lanes
 		return false
 	}
 	e.describe(best, base, value)
@@ -149,7 +160,11 @@ func (e *Encoder) pushWeights(c choice) {
 func (e *Encoder) pushSteps(w *words, s scale, tables *ans.Tables) {
 	e.split(w, s)
 	e.lattice.pushOffsets(s, w, &e.parts, e.stack)
-	e.state.Encode(e.stack, tables, e.parts.contexts, e.parts.steps, e.scratch)
+	if e.narrowRows > 0 {
+		e.lanes.Encode(e.stack, tables, e.parts.contexts, e.parts.steps, &e.scratch)
+	} else {
+		e.state.Encode(e.stack, tables, e.parts.contexts, e.parts.steps, &e.scratch)
+	}
 }
 
 // describeBits is about what a row's entries in the columns cost.
@@ -188,7 +203,13 @@ func (e *Encoder) Finish() {
 	if len(e.columns[formColumn]) == 0 {
 		return
 	}
-	e.state.Push(e.stack)
+	if e.narrowRows > 0 {
+		e.lanes.Push(e.stack)
+		e.stack.PushNumber(uint64(e.narrowRows - 1))
+		e.flagRun(withLanes)
+	} else {
+		e.state.Push(e.stack)
+	}
 	if slices.ContainsFunc(e.pushed, func(r pushedRow) bool { return r.grid != exact }) {
 		e.pushGrids(e.lattice.(*floats))
 	}
@@ -207,7 +228,11 @@ func (e *Encoder) pushGrids(f *floats) {
 		e.grids.add(r.grid, f.gridOf(e.all.bases))
 	}
 	e.grids.push(e.stack)
+	e.flagRun(withGrids)
+}
+
+func (e *Encoder) flagRun(flag uint64) {
 	for i := range e.columns[formColumn] {
-		e.columns[formColumn][i] += withGrids
+		e.columns[formColumn][i] += flag
 	}
 }

@@ -158,11 +158,7 @@ func (f *floats) mask() uint32 { return math.MaxUint32 }
 func (f *floats) tables(m model) *ans.Tables {
 	_, level := m.scale.cells()
 	return f.ladders[m.shape][level].get(func() *ans.Tables {
-		ladder := new(ans.Tables)
-		for context := range ladder {
-			ladder[context] = tableFor(m.shape, max(level-scale(context)*octave, 0), 0)
-		}
-		return ladder
+		return newLadder(m.shape, func(context int) (scale, int) { return max(level-scale(context)*octave, 0), 0 })
 	})
 }
 

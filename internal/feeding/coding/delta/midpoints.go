@@ -80,10 +80,6 @@ func (f *floats) midpointCode(others choice) (scale, *ans.Tables) {
 		return m.scale, f.tables(m) // half a unit is lost in cells that hold several
 	}
 	return m.scale, midpointLadders[m.shape][level].get(func() *ans.Tables {
-		ladder := new(ans.Tables)
-		for context := range ladder {
-			ladder[context] = tableFor(m.shape, level, maxLean)
-		}
-		return ladder
+		return newLadder(m.shape, func(int) (scale, int) { return level, maxLean })
 	})
 }

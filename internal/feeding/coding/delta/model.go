@@ -20,6 +20,7 @@
 package delta
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding/ans"
@@ -81,10 +82,24 @@ func (l *lazy[T]) get(build func() *T) *T {
 	return value
 }
 
-var tables [shapes][levels][maxLean + 1]lazy[ans.Table]
+const tableCount = int(shapes) * int(levels) * (maxLean + 1)
 
-func tableFor(s shape, level scale, lean int) *ans.Table {
-	return tables[s][level][lean].get(func() *ans.Table { return ans.NewTable(odds(s, level, lean)) })
+// All tables lie in one array, as package ans needs. Each is built on first use, and until then takes no memory.
+var (
+	tablePool  [tableCount]ans.Table
+	tableBuilt [tableCount]sync.Once
+)
+
+// newLadder returns a table of one shape for each context, at the level and lean that pick gives it.
+func newLadder(s shape, pick func(context int) (level scale, lean int)) *ans.Tables {
+	var indexes [ans.Contexts]int
+	for context := range indexes {
+		level, lean := pick(context)
+		index := (lean*int(shapes)+int(s))*int(levels) + int(level)
+		tableBuilt[index].Do(func() { tablePool[index] = *ans.NewTable(odds(s, level, lean)) })
+		indexes[context] = index
+	}
+	return ans.NewTables(tablePool[:], indexes)
 }
 
 // odds returns how often a weight moves by each number of cells. It samples

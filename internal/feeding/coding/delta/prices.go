@@ -54,7 +54,9 @@ func newPriceList(lattice lattice, level scale) *priceList {
 		if level >= levels-octave {
 			finer = int((levels - 1 - narrower) / octave)
 		}
-		for context, table := range lattice.tables(model{candidate.shape, narrower}) {
+		tables := lattice.tables(model{candidate.shape, narrower})
+		for context := range ans.Contexts {
+			table := tables.Of(context)
 			for step := int32(-ans.Reach); step <= ans.Reach+1; step++ {
 				cost := table.Bits(step)
 				if step > ans.Reach {
