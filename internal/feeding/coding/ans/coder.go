@@ -38,7 +38,7 @@ func (s *State) Encode(w *bitstack.Writer, tables *Tables, contexts []uint32, va
 	}
 	unused := head - head/group
 	if s.encodeFast(tables, contexts[:head], values, fields[unused:]) || escaped {
-		tables.pushEscapes(w, contexts, values)
+		tables.pushEscapes(w, contexts, values, allSuspect)
 	}
 	w.PushFields(fields[unused:])
 }
@@ -56,7 +56,7 @@ func (s *State) Decode(r *bitstack.Reader, tables *Tables, contexts []uint32, va
 		s.first, s.second = s.second, uint32(d.base)+uint32(r.Pop(uint(d.bits)))
 	}
 	if most > Reach {
-		tables.popEscapes(r, contexts, values)
+		tables.popEscapes(r, contexts, values, allSuspect)
 	}
 }
 

@@ -78,10 +78,10 @@ func (l *Lanes) Encode(w *bitstack.Writer, tables *Tables, contexts []uint32, va
 		e := t.encoding(values[i])
 		next, width := t.step(e, *lane)
 		shed[i], masks[i], *lane = *lane, 1<<width-1, next
-		escaped = escaped || e.escaped()
+		escaped |= suspectIf(e.escaped(), i)
 	}
-	if escaped {
-		tables.pushEscapes(w, contexts, values)
+	if escaped != 0 {
+		tables.pushEscapes(w, contexts, values, escaped)
 	}
 	w.PushMasked(shed, masks, stateBits)
 }
@@ -89,14 +89,15 @@ func (l *Lanes) Encode(w *bitstack.Writer, tables *Tables, contexts []uint32, va
 // Decode is the inverse of Encode. It fills values.
 func (l *Lanes) Decode(r *bitstack.Reader, tables *Tables, contexts []uint32, values []int32) {
 	contexts = contexts[:len(values)]
-	head, escaped := vectorCount(len(values)), false
+	head, escaped := vectorCount(len(values)), suspects(0)
 	for i := len(values) - 1; i >= head; i-- {
 		lane := &l.states[i%laneCount]
 		d := tables.each[contexts[i]].decode[*lane]
 		values[i], *lane = int32(d.value), uint32(d.base)+uint32(r.Pop(uint(d.bits)))
-		escaped = escaped || d.value > Reach
+		escaped |= suspectIf(d.value > Reach, i)
 	}
-	if l.decodeFast(r, tables, contexts[:head], values) || escaped {
-		tables.popEscapes(r, contexts, values)
+	escaped |= l.decodeFast(r, tables, contexts[:head], values)
+	if escaped != 0 {
+		tables.popEscapes(r, contexts, values, escaped)
 	}
 }

@@ -19,11 +19,11 @@ func vectorCount(values int) int {
 	}
 }
 
-// encodeFast fills the scratch for the first values. It says how many, and whether any escaped.
-func (l *Lanes) encodeFast(tables *Tables, contexts []uint32, values []int32, scratch *Scratch) (done int, escaped bool) {
+// encodeFast fills the scratch for the first values. It says how many, and where any escaped.
+func (l *Lanes) encodeFast(tables *Tables, contexts []uint32, values []int32, scratch *Scratch) (done int, escaped suspects) {
 	done = vectorCount(len(values))
 	if done == 0 {
-		return 0, false
+		return 0, 0
 	}
 	shed, masks := &scratch.shed[:done+laneCount][0], &scratch.masks[:done+laneCount][0]
 	if simd.Active == simd.AVX512 {
@@ -32,10 +32,10 @@ func (l *Lanes) encodeFast(tables *Tables, contexts []uint32, values []int32, sc
 	return done, encodeEights(l, tables, &contexts[0], &values[0], done, shed, masks)
 }
 
-// decodeFast decodes a value for each context, and reports whether any is an escape.
-func (l *Lanes) decodeFast(r *bitstack.Reader, tables *Tables, contexts []uint32, values []int32) (escaped bool) {
+// decodeFast decodes a value for each context, and reports where any is an escape.
+func (l *Lanes) decodeFast(r *bitstack.Reader, tables *Tables, contexts []uint32, values []int32) (escaped suspects) {
 	if len(contexts) == 0 {
-		return false
+		return 0
 	}
 	if simd.Active == simd.AVX512 {
 		r.Height, escaped = decodeSixteens(l, tables, &contexts[0], &values[0], len(contexts), r.Padded(), r.Height)
@@ -46,13 +46,13 @@ func (l *Lanes) decodeFast(r *bitstack.Reader, tables *Tables, contexts []uint32
 }
 
 //go:noescape
-func encodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped bool)
+func encodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
 
 //go:noescape
-func encodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped bool)
+func encodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
 
 //go:noescape
-func decodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped bool)
+func decodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)
 
 //go:noescape
-func decodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped bool)
+func decodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)

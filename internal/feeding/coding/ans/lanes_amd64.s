@@ -71,8 +71,8 @@
 	VPADDD  state, state, state        \
 	VPADDD  state, offsets, offsets
 
-// func encodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped bool)
-TEXT ·encodeSixteens(SB), NOSPLIT, $0-57
+// func encodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
+TEXT ·encodeSixteens(SB), NOSPLIT, $0-58
 	LOAD_ARGUMENTS
 	MOVQ      shed+40(FP), R10
 	MOVQ      masks+48(FP), R11
@@ -119,13 +119,13 @@ found:
 
 	VPSLLD   $16, Z7, Z7
 	VPMOVD2M Z7, K1
-	KORTESTW K1, K1
-	SETNE    escaped+56(FP)
+	KMOVW    K1, AX
+	MOVW     AX, escaped+56(FP)
 	VZEROUPPER
 	RET
 
-// func encodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped bool)
-TEXT ·encodeEights(SB), NOSPLIT, $0-57
+// func encodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
+TEXT ·encodeEights(SB), NOSPLIT, $0-58
 	LOAD_ARGUMENTS
 	MOVQ    shed+40(FP), R10
 	MOVQ    masks+48(FP), R11
@@ -158,9 +158,10 @@ next:
 	CMPQ       CX, COUNT
 	JLT        next
 
-	VPSLLD  $16, Y7, Y7
-	VTESTPS Y7, Y7
-	SETNE   escaped+56(FP)
+	VPSLLD    $16, Y7, Y7
+	VMOVMSKPS Y7, AX
+	MOVB      AL, AH
+	MOVW      AX, escaped+56(FP)
 	VZEROUPPER
 	RET
 
@@ -197,8 +198,8 @@ next:
 	VPADDD  spare, window, window   \
 	VMOVUPS window, STATES
 
-// func decodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped bool)
-TEXT ·decodeSixteens(SB), NOSPLIT, $0-65
+// func decodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)
+TEXT ·decodeSixteens(SB), NOSPLIT, $0-66
 	LOAD_ARGUMENTS
 	MOVQ      stack+40(FP), STACK
 	MOVQ      height+48(FP), HEIGHT
@@ -250,13 +251,13 @@ next:
 	MOVQ     HEIGHT, newHeight+56(FP)
 	VPSRLD   $5, Z7, Z7
 	VPTESTMD Z7, Z7, K1
-	KORTESTW K1, K1
-	SETNE    escaped+64(FP)
+	KMOVW    K1, AX
+	MOVW     AX, escaped+64(FP)
 	VZEROUPPER
 	RET
 
-// func decodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped bool)
-TEXT ·decodeEights(SB), NOSPLIT, $0-65
+// func decodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)
+TEXT ·decodeEights(SB), NOSPLIT, $0-66
 	LOAD_ARGUMENTS
 	MOVQ    stack+40(FP), STACK
 	MOVQ    height+48(FP), HEIGHT
@@ -300,8 +301,9 @@ next:
 	JGE     next
 
 	MOVQ   HEIGHT, newHeight+56(FP)
-	VPSRLD $5, Y7, Y7
-	VPTEST Y7, Y7
-	SETNE  escaped+64(FP)
+	VPSLLD    $26, Y7, Y7
+	VMOVMSKPS Y7, AX
+	MOVB      AL, AH
+	MOVW      AX, escaped+64(FP)
 	VZEROUPPER
 	RET

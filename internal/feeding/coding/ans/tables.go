@@ -1,6 +1,7 @@
 package ans
 
 import (
+	"math/bits"
 	"unsafe"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding/bitstack"
@@ -29,20 +30,43 @@ func NewTables(pool []Table, indexes [Contexts]int) *Tables {
 // Of returns the table of a context.
 func (ts *Tables) Of(context int) *Table { return ts.each[context] }
 
-// pushEscapes pushes the values that have no symbol of their own.
-func (ts *Tables) pushEscapes(w *bitstack.Writer, contexts []uint32, values []int32) {
-	for i := len(values) - 1; i >= 0; i-- {
-		if t := ts.each[contexts[i]]; t.encoding(values[i]).escaped() {
-			t.pushEscaped(w, values[i])
+// suspects says where in a run to look for escapes: bit k stands for all values at k, k+16, k+32 and so on.
+// Vectors learn that for nothing, and a row seldom has more than one or two.
+type suspects uint16
+
+const (
+	suspectStride          = 16
+	allSuspect    suspects = 1<<suspectStride - 1
+)
+
+// suspectIf returns the suspects that include the i-th value, if it escaped, and otherwise none.
+func suspectIf(escaped bool, i int) suspects {
+	if !escaped {
+		return 0
+	}
+	return 1 << (uint(i) % suspectStride)
+}
+
+// pushEscapes pushes the values that have no symbol of their own, from the last to the first.
+func (ts *Tables) pushEscapes(w *bitstack.Writer, contexts []uint32, values []int32, where suspects) {
+	for start := (len(values) - 1) &^ (suspectStride - 1); start >= 0; start -= suspectStride {
+		for left := bits.Reverse16(uint16(where)); left != 0; left &= left - 1 {
+			i := start + suspectStride - 1 - bits.TrailingZeros16(left)
+			if i < len(values) && ts.each[contexts[i]].encoding(values[i]).escaped() {
+				ts.each[contexts[i]].pushEscaped(w, values[i])
+			}
 		}
 	}
 }
 
 // popEscapes replaces each escape symbol with its value.
-func (ts *Tables) popEscapes(r *bitstack.Reader, contexts []uint32, values []int32) {
-	for i, value := range values {
-		if value > Reach {
-			values[i] = ts.each[contexts[i]].popEscaped(r)
+func (ts *Tables) popEscapes(r *bitstack.Reader, contexts []uint32, values []int32, where suspects) {
+	for start := 0; start < len(values); start += suspectStride {
+		for left := uint16(where); left != 0; left &= left - 1 {
+			i := start + bits.TrailingZeros16(left)
+			if i < len(values) && values[i] > Reach {
+				values[i] = ts.each[contexts[i]].popEscaped(r)
+			}
 		}
 	}
 }

@@ -36,6 +36,12 @@ func (w *Writer) PushRice(value uint64, lowBits uint) {
 
 // PopRice is the inverse of PushRice.
 func (r *Reader) PopRice(lowBits uint) uint64 {
+	top := r.peek()
+	if zeros := uint(bits.LeadingZeros64(top)); lowBits < MaxWidth && zeros+lowBits < MaxWidth {
+		width := zeros + 1 + lowBits
+		r.Height -= int(width)
+		return uint64(zeros-1)<<lowBits + top>>((64-width)&63) // the second term includes the bit that ends the zeros
+	}
 	high := r.PopUnary()
 	return high<<lowBits | r.Pop(lowBits)
 }
@@ -66,6 +72,12 @@ func (r *Reader) PopUniform(most uint64) uint64 {
 		return 0
 	}
 	width, spare := uniform(most)
+	if width <= MaxWidth {
+		long := r.peek() >> ((64 - width) & 63)
+		_, short := bits.Sub64(long>>1, spare, 0) // a branch here would be a coin toss
+		r.Height -= int(width) - int(short)
+		return long>>(short&1) - spare&(short-1)
+	}
 	value := r.Pop(width - 1)
 	if value < spare {
 		return value

@@ -59,7 +59,8 @@ func Pop(r *bitstack.Reader, values []uint64, count int) []uint64 {
 	switch code(r.Pop(codeBits)) {
 	case uniform:
 		most := r.PopNumber()
-		for i := range values {
+		clear(values)
+		for i := 0; i < count && most > 0; i++ {
 			values[i] = r.PopUniform(most)
 		}
 	case geometric:

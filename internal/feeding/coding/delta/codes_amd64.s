@@ -2,177 +2,162 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "vector_amd64.h"
 
-// CX is a position that counts down.
-#define AT(slice) -32(slice)(CX*4)
+#define MAX_CODE V8
+#define SHIFT V9
+#define MASK V10
 
-// LOW_BITS sets so many low bits of every lane.
-#define LOW_BITS(count, lanes) \
-	VPCMPEQD lanes, lanes, lanes \
-	VPSRLD   $(32-count), lanes, lanes
-
-#define REPEAT \
-	SUBQ $8, CX \
-	JNZ  eight  \
-	VZEROUPPER
-
-#define SHIFT Y9
-#define MASK Y10
-
-#define LOAD_ARGUMENTS \
-	MOVQ         w+0(FP), AX          \
-	MOVQ         words_bases(AX), SI  \
-	MOVQ         words_values(AX), DI \
-	MOVQ         p+8(FP), AX          \
-	MOVQ         parts_steps(AX), R8  \
-	MOVQ         parts_masks(AX), R9  \
-	MOVQ         count+16(FP), CX     \
+#define SETUP_CELLS \
 	VBROADCASTSS shift+24(FP), SHIFT  \
-	LOW_BITS(8, Y8)                   \
-	LOW_BITS(1, Y0)                   \
-	VPSLLVD      SHIFT, Y0, MASK      \
-	VPSUBD       Y0, MASK, MASK
+	CONSTANT(const_maxCode, MAX_CODE) \
+	CONSTANT(1, V0)                   \
+	VPSLLVD      SHIFT, V0, MASK      \
+	VPSUBD       V0, MASK, MASK
 
-// LOAD_BASES leaves their cells in Y0, and in Y1 ones where they lean down.
+// LOAD_BASES leaves their cells in V0, and in V1 ones where they lean down.
 #define LOAD_BASES \
-	VMOVDQU AT(SI), Y1    \
-	VPAND   Y8, Y1, Y0    \
-	VPSRLVD SHIFT, Y0, Y0 \
-	VPSRAD  $31, Y1, Y1
+	VMOVUPS AT(BASES), V1    \
+	VANDPS  MAX_CODE, V1, V0 \
+	VPSRLVD SHIFT, V0, V0    \
+	VPSRAD  $31, V1, V1
 
 // func regrid(words *uint32, count int, slope, intercept int32)
 TEXT ·regrid(SB), NOSPLIT, $0-24
-	MOVQ         words+0(FP), DI
-	MOVQ         count+8(FP), CX
-	VBROADCASTSS slope+16(FP), Y8
-	VBROADCASTSS intercept+20(FP), Y9
-	VPXOR        Y10, Y10, Y10
-	LOW_BITS(8, Y11)
-	VPSLLD       $16, Y11, Y11 // the last code
-	LOW_BITS(1, Y12)
-	VPSLLD       $15, Y12, Y12 // half a code
+	MOVQ words+0(FP), DI
+	MOVQ count+8(FP), COUNT
 
-eight:
-	VPMULLD AT(DI), Y8, Y0
-	VPADDD  Y9, Y0, Y0
-	VPMAXSD Y10, Y0, Y0
-	VPMINSD Y11, Y0, Y0  // at
-	VPADDD  Y12, Y0, Y1
-	VPSRLD  $16, Y1, Y1  // nearest
-	VPSLLD  $16, Y1, Y2
-	VPSUBD  Y2, Y0, Y0
-	VPSRAD  $31, Y0, Y2  // down
-	VPXOR   Y2, Y0, Y0
-	VPSLLD  $3, Y0, Y0   // leanParts
-	VPADDD  Y12, Y0, Y0
-	VPSRLD  $16, Y0, Y0  // lean
-	VPSLLD  $8, Y0, Y0
-	VPSLLD  $31, Y2, Y2
-	VPOR    Y1, Y0, Y0
-	VPOR    Y2, Y0, Y0
-	VMOVDQU Y0, AT(DI)
-	REPEAT
-	RET
+#define SETUP \
+	VBROADCASTSS slope+16(FP), V8     \
+	VBROADCASTSS intercept+20(FP), V9 \
+	VXORPS       X10, X10, X10        \
+	CONSTANT(const_maxCode<<16, V11)  \
+	CONSTANT(1<<15, V12)              // half a code
+#define BODY \
+	VPMULLD AT(DI), V8, V0 \
+	VPADDD  V9, V0, V0     \
+	VPMAXSD V10, V0, V0    \
+	VPMINSD V11, V0, V0    \ // at
+	VPADDD  V12, V0, V1    \
+	VPSRLD  $16, V1, V1    \ // nearest
+	VPSLLD  $16, V1, V2    \
+	VPSUBD  V2, V0, V0     \
+	VPSRAD  $31, V0, V2    \ // down
+	VXORPS  V2, V0, V0     \
+	VPSLLD  $3, V0, V0     \ // leanParts
+	VPADDD  V12, V0, V0    \
+	VPSRLD  $16, V0, V0    \ // lean
+	VPSLLD  $8, V0, V0     \
+	VPSLLD  $31, V2, V2    \
+	VORPS   V1, V0, V0     \
+	VORPS   V2, V0, V0     \
+	VMOVUPS V0, AT(DI)
+#include "loop_amd64.h"
+	RETURN
 
 // func sumSteps(bases, values *uint32, count int) (sizes, squares uint32)
 TEXT ·sumSteps(SB), NOSPLIT, $0-32
-	MOVQ  bases+0(FP), SI
-	MOVQ  values+8(FP), DI
-	MOVQ  count+16(FP), CX
-	LOW_BITS(8, Y8)
-	VPXOR Y1, Y1, Y1
-	VPXOR Y2, Y2, Y2
+	MOVQ bases+0(FP), BASES
+	MOVQ values+8(FP), VALUES
+	MOVQ count+16(FP), COUNT
 
-eight:
-	VPAND    AT(SI), Y8, Y0
-	VPSUBD   AT(DI), Y0, Y0
-	VPABSD   Y0, Y0
-	VPADDD   Y0, Y1, Y1
-	VPMADDWD Y0, Y0, Y0
-	VPADDD   Y0, Y2, Y2
-	SUBQ     $8, CX
-	JNZ      eight
+#define SETUP \
+	CONSTANT(const_maxCode, MAX_CODE) \
+	VXORPS X6, X6, X6                 \
+	VXORPS X7, X7, X7
+#define BODY \
+	VANDPS   AT(BASES), MAX_CODE, V0 \
+	VPSUBD   AT(VALUES), V0, V0      \
+	VPABSD   V0, V0                  \
+	VPADDD   V0, V6, V6              \
+	VPMADDWD V0, V0, V0              \
+	VPADDD   V0, V7, V7
+#define FOLD \
+	ADD_UPPER_HALF(Z6, Y6) \
+	ADD_UPPER_HALF(Z7, Y7)
+#include "loop_amd64.h"
 
-	VPHADDD      Y2, Y1, Y0
-	VEXTRACTI128 $1, Y0, X1
-	VPADDD       X1, X0, X0
-	VPHADDD      X0, X0, X0
-	VMOVSS       X0, sizes+24(FP)
-	VPEXTRD      $1, X0, AX
-	MOVL         AX, squares+28(FP)
-	VZEROUPPER
-	RET
+	SUM_LANES
+	MOVL AX, sizes+24(FP)
+	MOVL DX, squares+28(FP)
+	RETURN
 
 // func splitCodes(w *words, p *parts, count int, shift uint32)
 TEXT ·splitCodes(SB), NOSPLIT, $0-28
-	LOAD_ARGUMENTS
+	MOVQ w+0(FP), AX
+	MOVQ p+8(FP), DX
+	MOVQ count+16(FP), COUNT
+	LOAD_SLICES
 
-eight:
-	LOAD_BASES
-	VMOVDQU AT(DI), Y2
-	VPSRLVD SHIFT, Y2, Y2
-	VPSUBD  Y0, Y2, Y2
-	VPXOR   Y1, Y2, Y2
-	VPSUBD  Y1, Y2, Y2
-	VMOVDQU Y2, AT(R8)
-	VMOVDQU MASK, AT(R9)
-	REPEAT
-	RET
+#define SETUP SETUP_CELLS
+#define BODY \
+	LOAD_BASES             \
+	VMOVUPS AT(VALUES), V2 \
+	VPSRLVD SHIFT, V2, V2  \
+	VPSUBD  V0, V2, V2     \
+	VXORPS  V1, V2, V2     \
+	VPSUBD  V1, V2, V2     \
+	VMOVUPS V2, AT(STEPS)  \
+	VMOVUPS MASK, AT(MASKS)
+#include "loop_amd64.h"
+	RETURN
 
 // func joinCodes(w *words, p *parts, count int, shift uint32)
 TEXT ·joinCodes(SB), NOSPLIT, $0-28
-	LOAD_ARGUMENTS
+	MOVQ w+0(FP), AX
+	MOVQ p+8(FP), DX
+	MOVQ count+16(FP), COUNT
+	LOAD_SLICES
 
-eight:
-	LOAD_BASES
-	VPXOR   AT(R8), Y1, Y2
-	VPSUBD  Y1, Y2, Y2
-	VPADDD  Y0, Y2, Y2
-	VPSLLVD SHIFT, Y2, Y2
-	VMOVDQU Y2, AT(DI)
-	VMOVDQU MASK, AT(R9)
-	REPEAT
-	RET
+#define SETUP SETUP_CELLS
+#define BODY \
+	LOAD_BASES                \
+	VXORPS  AT(STEPS), V1, V2 \
+	VPSUBD  V1, V2, V2        \
+	VPADDD  V0, V2, V2        \
+	VPSLLVD SHIFT, V2, V2     \
+	VMOVUPS V2, AT(VALUES)    \
+	VMOVUPS MASK, AT(MASKS)
+#include "loop_amd64.h"
+	RETURN
 
 // func pickLeans(contexts, bases *uint32, count int)
 TEXT ·pickLeans(SB), NOSPLIT, $0-24
-	MOVQ contexts+0(FP), DI
-	MOVQ bases+8(FP), SI
-	MOVQ count+16(FP), CX
-	LOW_BITS(4, Y8)
+	MOVQ contexts+0(FP), CONTEXTS
+	MOVQ bases+8(FP), BASES
+	MOVQ count+16(FP), COUNT
 
-eight:
-	VMOVDQU AT(SI), Y0
-	VPSRLD  $8, Y0, Y0
-	VPAND   Y8, Y0, Y0
-	VMOVDQU Y0, AT(DI)
-	REPEAT
-	RET
+#define SETUP CONSTANT(15, V8)
+#define BODY \
+	VMOVUPS AT(BASES), V0 \
+	VPSRLD  $8, V0, V0    \
+	VANDPS  V8, V0, V0    \
+	VMOVUPS V0, AT(CONTEXTS)
+#include "loop_amd64.h"
+	RETURN
 
 // func widenBytes(words *uint32, packed *byte, count int)
 TEXT ·widenBytes(SB), NOSPLIT, $0-24
 	MOVQ words+0(FP), DI
 	MOVQ packed+8(FP), SI
-	MOVQ count+16(FP), CX
+	MOVQ count+16(FP), COUNT
 
-eight:
-	VPMOVZXBD -8(SI)(CX*1), Y0
-	VMOVDQU   Y0, AT(DI)
-	REPEAT
-	RET
+#define SETUP
+#define BODY \
+	VPMOVZXBD (SI)(CX*1), V0 \
+	VMOVUPS   V0, AT(DI)
+#include "loop_amd64.h"
+	RETURN
 
 // func narrowBytes(packed *byte, words *uint32, count int)
 TEXT ·narrowBytes(SB), NOSPLIT, $0-24
 	MOVQ packed+0(FP), DI
 	MOVQ words+8(FP), SI
-	MOVQ count+16(FP), CX
-	LOW_BITS(8, Y8)
+	MOVQ count+16(FP), COUNT
 
-eight:
-	VPAND        AT(SI), Y8, Y0
-	VEXTRACTI128 $1, Y0, X1
-	VPACKUSDW    X1, X0, X0
-	VPACKUSWB    X0, X0, X0
-	VMOVQ        X0, -8(DI)(CX*1)
-	REPEAT
-	RET
+#define SETUP CONSTANT(const_maxCode, MAX_CODE)
+#define BODY \
+	VANDPS AT(SI), MAX_CODE, V0 \
+	STORE_BYTES((DI)(CX*1))
+#include "loop_amd64.h"
+	RETURN

@@ -109,7 +109,7 @@ func (d *Decoder) popOnGrid(f *floats) []uint32 {
 		return d.popWords(c)
 	}
 	d.midpoints.places = d.midpoints.places[:0]
-	if changed {
+	if changed && f.coarsestGrid(d.all.bases) < g {
 		d.midpoints.find(f.gridRuler(g), d.all.bases)
 	}
 	f.contract(d.all.bases, g)

@@ -62,7 +62,7 @@ func roundTrip(t *testing.T, table row.Table, c choice, g grid, base, value []by
 	if g != exact {
 		encoder.moveToGrid(encoder.lattice.(*floats), g, base)
 	}
-	encoder.findMoved()
+	encoder.findStill()
 	encoder.gatherMoved()
 	encoder.pushWeights(c)
 	encoder.describe(c, base, value)

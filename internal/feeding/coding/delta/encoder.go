@@ -45,12 +45,13 @@ type Encoder struct {
 	grids  gridList
 
 	// grid is that of the row being pushed. All words and scales are measured on it.
-	grid      grid
-	all, some words // the row, and its weights that moved
-	midpoints midpoints
-	rounded   []byte // its base, on its grid
-	places    places
-	parts     parts
+	grid, baseGrid grid
+	all, some      words // the row, and its weights that moved
+	midpoints      midpoints
+	rounded        []byte // its base, on its grid
+	still          bitmap
+	places         places
+	parts          parts
 	// parted says which words and cells parts was last made from.
 	parted  parting
 	scratch ans.Scratch
@@ -58,7 +59,9 @@ type Encoder struct {
 
 type pushedRow struct {
 	grid grid
-	base []byte
+	// baseGrid is known only if grid is not exact. Otherwise it is found from base, should the run need it.
+	baseGrid grid
+	base     []byte
 }
 
 type parting struct {
@@ -114,7 +117,9 @@ func (e *Encoder) moveToGrid(f *floats, g grid, base []byte) (rounded []byte) {
 	if g == exact {
 		return base
 	}
-	baseIsFiner := f.coarsestGrid(e.all.bases) < g
+	coarsest := f.coarsestGrid(e.all.bases)
+	e.baseGrid = f.ifWorthNaming(e.all.bases, coarsest)
+	baseIsFiner := coarsest < g
 	if baseIsFiner {
 		e.midpoints.find(f.gridRuler(g), e.all.bases)
 	}
@@ -123,7 +128,8 @@ func (e *Encoder) moveToGrid(f *floats, g grid, base []byte) (rounded []byte) {
 	if !baseIsFiner {
 		return base
 	}
-	e.some.bases = append(e.some.bases[:0], e.all.bases...)
+	e.some.resize(len(e.all.bases))
+	copy(e.some.bases, e.all.bases)
 	for _, place := range e.midpoints.places {
 		e.some.bases[place] = e.all.values[place]
 	}
@@ -180,7 +186,7 @@ func (e *Encoder) describe(c choice, base, value []byte) {
 	e.columns[formColumn] = append(e.columns[formColumn], form)
 	// Rows on different grids move by like amounts, so a scale is named in the format's units.
 	e.columns[scaleColumn] = append(e.columns[scaleColumn], uint64(c.scale+e.grid.octaves()))
-	e.pushed = append(e.pushed, pushedRow{e.grid, base})
+	e.pushed = append(e.pushed, pushedRow{e.grid, e.baseGrid, base})
 	if e.table.Format() == row.Int8 {
 		e.pushTrailer(base, value)
 	}
@@ -224,8 +230,11 @@ func (e *Encoder) Finish() {
 func (e *Encoder) pushGrids(f *floats) {
 	e.all.resize(e.table.Dimension())
 	for _, r := range slices.Backward(e.pushed) {
-		f.load(&e.all, r.base, nil)
-		e.grids.add(r.grid, f.gridOf(e.all.bases))
+		if r.grid == exact {
+			f.load(&e.all, r.base, nil)
+			r.baseGrid = f.gridOf(e.all.bases)
+		}
+		e.grids.add(r.grid, r.baseGrid)
 	}
 	e.grids.push(e.stack)
 	e.flagRun(withGrids)

@@ -71,7 +71,7 @@ func (r ruler) first(cell int32) (word, open uint32) {
 func (r ruler) setOpen(p *parts, i int, open uint32) {
 	p.masks[i] = 1<<(min(open, r.mantissaBits)&31) - 1
 	if open > r.mantissaBits {
-		p.nearZero[i/64] |= 1 << (i % 64)
+		p.nearZero.set(i)
 	}
 }
 
@@ -88,6 +88,9 @@ func (f *floats) split(s scale, w *words, p *parts) {
 
 func (f *floats) pushOffsets(s scale, w *words, p *parts, stack *bitstack.Writer) {
 	r := f.ruler(s)
+	if r.shift == 0 {
+		return
+	}
 	for at := len(p.nearZero) - 1; at >= 0; at-- {
 		for set := p.nearZero[at]; set != 0; {
 			i := bits.Len64(set) - 1

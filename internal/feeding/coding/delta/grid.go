@@ -25,15 +25,23 @@ const exact grid = 0
 const leastGain = 16
 
 // gridOf returns the coarsest grid on which all words lie, or exact if that gains too little.
-func (f *floats) gridOf(words []uint32) grid {
-	g := f.coarsestGrid(words)
+func (f *floats) gridOf(words []uint32) grid { return f.ifWorthNaming(words, f.coarsestGrid(words)) }
+
+// ifWorthNaming returns g if it clears leastGain bits in the words, and otherwise exact.
+func (f *floats) ifWorthNaming(words []uint32, g grid) grid {
 	if g == exact {
 		return exact
 	}
-	if cleared, _ := f.spacings(words, g); cleared < leastGain {
-		return exact
+	const usuallyEnough = 16
+	first := min(len(words), usuallyEnough)
+	cleared, _ := f.spacings(words[:first], g)
+	if cleared >= leastGain {
+		return g
 	}
-	return g
+	if more, _ := f.spacings(words[first:], g); cleared+more >= leastGain {
+		return g
+	}
+	return exact
 }
 
 // coarsestGrid returns the coarsest grid on which all words lie. Zero lies on every grid,

@@ -45,7 +45,9 @@ var lattices = [...]lattice{
 type words struct{ bases, values []uint32 }
 
 func (w *words) resize(count int) {
-	w.bases, w.values = resize(w.bases, count), resize(w.values, count)
+	if count != len(w.bases) || count != len(w.values) {
+		w.bases, w.values = resize(w.bases, count), resize(w.values, count)
+	}
 }
 
 // parts is the same weights as they are sent.
@@ -53,12 +55,18 @@ type parts struct {
 	contexts []uint32
 	steps    []int32
 	masks    []uint32 // of the bits that make up the offset
-	nearZero []uint64 // a bit for each weight, set if its new cell holds several exponents
+	nearZero bitmap   // set if a weight's new cell holds several exponents
 }
 
 func (p *parts) resize(count int) {
+	if count == len(p.steps) {
+		return
+	}
 	p.contexts, p.steps, p.masks = resize(p.contexts, count), resize(p.steps, count), resize(p.masks, count)
-	p.nearZero = resize(p.nearZero, (count+63)/64)
+	p.nearZero.resize(count)
 }
 
-func resize[T any](slice []T, count int) []T { return slices.Grow(slice[:0], count)[:count] }
+// padding is the spare capacity that resize leaves, so that assembly can finish its last vector.
+const padding = 8
+
+func resize[T any](slice []T, count int) []T { return slices.Grow(slice[:0], count+padding)[:count] }

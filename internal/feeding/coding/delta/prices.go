@@ -18,7 +18,7 @@ var candidates = [priceWords * pricesInWord]model{
 
 // price is what one step costs under each candidate, in lanes of 16 bits. So
 // three additions for each weight price a row under twelve models.
-type price [priceWords]uint64
+type price [priceWords + 1]uint64 // padded to one vector
 
 const (
 	priceWords, pricesInWord = 3, 4
@@ -31,11 +31,13 @@ const (
 )
 
 func (p *price) of(candidate int) int {
-	return int(uint16(p[candidate/pricesInWord] >> (16 * (candidate % pricesInWord))))
+	return int(uint16(p[uint(candidate)/pricesInWord] >> (16 * (uint(candidate) % pricesInWord))))
 }
 
 // priceList is by context, and then by step from -ans.Reach. The last is farStep.
-type priceList [ans.Contexts][2*ans.Reach + 2]price
+type priceList [ans.Contexts][stepsPriced]price
+
+const stepsPriced = 2*ans.Reach + 2
 
 func (l *priceList) at(context uint32, step int32) *price {
 	steps := &l[context%ans.Contexts]
@@ -74,18 +76,16 @@ func newPriceList(lattice lattice, level scale) *priceList {
 
 // total returns the price of all steps under each candidate.
 func (l *priceList) total(p *parts) (totals [len(candidates)]int) {
-	contexts := p.contexts
-	for steps := range slices.Chunk(p.steps, pricedRun) {
-		var first, second, third uint64
-		for i, context := range contexts[:len(steps)] {
-			each := l.at(context, steps[i])
-			first, second, third = first+each[0], second+each[1], third+each[2]
+	for start := 0; start < len(p.steps); start += pricedRun {
+		end := min(start+pricedRun, len(p.steps))
+		done, sum := l.sumFast(p.contexts[start:end], p.steps[start:end])
+		for i := start + done; i < end; i++ {
+			each := l.at(p.contexts[i], p.steps[i])
+			sum[0], sum[1], sum[2] = sum[0]+each[0], sum[1]+each[1], sum[2]+each[2]
 		}
-		sum := price{first, second, third}
 		for c := range totals {
 			totals[c] += sum.of(c)
 		}
-		contexts = contexts[len(steps):]
 	}
 	return totals
 }
@@ -114,10 +114,13 @@ func (e *Encoder) cheapest(w *words, around scale) quote {
 }
 
 // bitsOfStill returns what the quote spends on weights that did not move.
-func (q quote) bitsOfStill(p *parts, still places) float64 {
+func (q quote) bitsOfStill(p *parts, still bitmap) float64 {
 	sum := 0
-	for _, i := range still {
-		sum += q.list.at(p.contexts[i], 0).of(q.candidate) + partsInBit*bits.Len32(p.masks[i])
+	for at, set := range still {
+		for ; set != 0; set &= set - 1 {
+			i := 64*at + bits.TrailingZeros64(set)
+			sum += q.list.at(p.contexts[i], 0).of(q.candidate) + partsInBit*bits.Len32(p.masks[i])
+		}
 	}
 	return float64(sum) / partsInBit
 }

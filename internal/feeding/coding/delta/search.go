@@ -3,6 +3,7 @@ package delta
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // choice is one way to push a row.
@@ -22,14 +23,14 @@ func (e *Encoder) choose(sizes, squares float64) choice {
 		return choice{model: e.fit(sizes, count)}
 	}
 	dense := e.cheapest(&e.all, e.fit(sizes, count).scale)
-	still := e.findMoved()
-	for tries := 0; dense.candidate == len(candidates)-1 && len(still) < count/2 && tries < 3; tries++ {
+	still := e.findStill()
+	for tries := 0; dense.candidate == len(candidates)-1 && still < count/2 && tries < 3; tries++ {
 		dense = e.cheapest(&e.all, dense.scale+octave) // the narrowest won, so a narrower one might
 	}
 	// Steps too small for the format are rounded away, which the dense form expects.
 	// A list can only pay if more weights stood still than that.
-	seen := float64(len(still)) * log2(float64(count)/float64(max(len(still), 1)))
-	if len(still) < count*3/4 && dense.bitsOfStill(&e.parts, still) <= seen {
+	seen := float64(still) * log2(float64(count)/float64(max(still, 1)))
+	if still < count*3/4 && dense.bitsOfStill(&e.parts, e.still) <= seen {
 		return choice{model: dense.model}
 	}
 	denseBits := dense.bits + e.parts.offsetBits()
@@ -62,29 +63,40 @@ func (e *Encoder) fit(sizes float64, count int) model {
 	return model{gaussian, scale(min(max(fitted, 0), float64(e.lattice.maxScale())))}
 }
 
-// findMoved lists in places the weights that differ from their bases, and returns the others.
-func (e *Encoder) findMoved() (still places) {
-	bases, values := e.all.bases, e.all.values[:len(e.all.bases)]
-	e.places = resize(e.places, 2*len(bases))
-	moved, still := e.places[:len(bases)], e.places[len(bases):]
-	count, mask := 0, e.lattice.mask()
-	for i, base := range bases {
-		moved[count], still[i-count] = uint16(i), uint16(i)
-		count += int((uint64((base^values[i])&mask) + math.MaxUint32) >> 32)
+// findStill marks the weights that equal their bases, and returns their number.
+func (e *Encoder) findStill() int {
+	mask := e.lattice.mask()
+	e.still.resize(len(e.all.bases))
+	clear(e.still)
+	for i := markStillFast(e.still, &e.all, mask); i < len(e.all.bases); i++ {
+		if e.all.bases[i]&mask == e.all.values[i] {
+			e.still.set(i)
+		}
 	}
-	e.places = moved[:count]
-	return still[:len(bases)-count]
+	return e.still.count()
 }
 
+// gatherMoved follows findStill. It lists the other weights in places, and copies them to some.
 func (e *Encoder) gatherMoved() {
+	moved := slices.Grow(e.places[:0], 2*len(e.all.bases)) // places.push uses the spare half
+	for at, still := range e.still {
+		for set := ^still; set != 0; set &= set - 1 {
+			i := 64*at + bits.TrailingZeros64(set)
+			if i >= len(e.all.bases) {
+				break
+			}
+			moved = append(moved, uint16(i))
+		}
+	}
+	e.places = moved
 	e.some.resize(len(e.places))
 	e.places.gather(e.some.bases, e.all.bases)
 	e.places.gather(e.some.values, e.all.values)
 }
 
 func (p *parts) offsetBits() float64 {
-	sum := 0
-	for _, mask := range p.masks {
+	done, sum := offsetBitsFast(p.masks)
+	for _, mask := range p.masks[done:] {
 		sum += bits.Len32(mask)
 	}
 	return float64(sum)
