@@ -8,12 +8,12 @@ import (
 )
 
 // Steps sums the differences between the weights of two rows.
-// The last bits of each sum depend on the processor.
+// For a floating-point format the sums are the same on every processor, so that every encoder makes the same choices.
 type Steps struct{ Sizes, Squares float32 }
 
 func (s *Steps) add(step float32) {
 	s.Sizes += float32(math.Abs(float64(step)))
-	s.Squares += step * step
+	s.Squares += float32(step * step)
 }
 
 // Compare sums the steps between two packed rows of the same length.
@@ -32,10 +32,29 @@ func Compare(format row.Format, a, b []byte) Steps {
 		return compareInt8(a, b)
 	}
 	steps, done := compareVector(format, a, b[:len(a)])
+	if done == 0 {
+		steps, done = compareInLanes(format, a, b)
+	}
 	for size := format.Bytes(1); done+size <= len(a); done += size {
 		steps.add(floatAt(format, a, done) - floatAt(format, b, done))
 	}
 	return steps
+}
+
+// compareInLanes is compareVector in plain Go. It adds in the same order, and so rounds alike.
+func compareInLanes(format row.Format, a, b []byte) (steps Steps, bytes int) {
+	var lanes [8]Steps
+	size := format.WeightBytes()
+	count := len(a) / size &^ (len(lanes) - 1)
+	for i := range count {
+		lanes[i%len(lanes)].add(floatAt(format, a, i*size) - floatAt(format, b, i*size))
+	}
+	pair := func(i int) Steps { return lanes[i].plus(lanes[i+1]) }
+	return pair(0).plus(pair(4)).plus(pair(2).plus(pair(6))), count * size
+}
+
+func (s Steps) plus(other Steps) Steps {
+	return Steps{s.Sizes + other.Sizes, s.Squares + other.Squares}
 }
 
 // blank reads as zero weights in every format. It is never written.

@@ -16,14 +16,13 @@ type Decoder struct {
 	stack   *bitstack.Reader
 	table   row.Table
 	lattice lattice
-	state   ans.State
-	lanes   ans.Lanes
+	position
 	// wide says that lanes are in use. state takes over after wideRows rows.
 	wide     bool
 	wideRows int
 	columns  [columns][]uint64
-	// rows, lists and trailers count the entries of the columns that have been used.
-	rows, lists, trailers int
+	// rows and trailers count the entries of the columns that have been used.
+	rows, trailers int
 	// gridded is the lattice if the run has a list of grids, and otherwise nil.
 	gridded *floats
 	grids   gridList
@@ -32,6 +31,13 @@ type Decoder struct {
 	midpoints midpoints
 	places    places
 	parts     parts
+}
+
+// position is all that popping a row's weights changes, besides the stack's height.
+type position struct {
+	state ans.State
+	lanes ans.Lanes
+	lists int // the entries of countColumn that have been used
 }
 
 // Start begins a run of that many rows, of which some have a base.
@@ -84,49 +90,56 @@ func (d *Decoder) Pop(value, base []byte) {
 		d.popTrailer(value, base)
 	}
 	d.all.resize(d.table.Dimension())
-	d.lattice.load(&d.all, base, value)
-	if d.gridded != nil {
-		d.lattice.narrow(value, d.popOnGrid(d.gridded))
+	if d.gridded == nil {
+		d.lattice.load(&d.all, base, value)
+		d.lattice.narrow(value, d.popWords(d.lattice, d.choice(exact)))
 	} else {
-		d.lattice.narrow(value, d.popWords(d.nextChoice(exact)))
+		if f := d.gridded; !d.popMultiples(f, value, base) {
+			f.load(&d.all, base, value)
+			f.narrow(value, d.popOnGrid(f))
+		}
+		d.grids.advance()
 	}
+	d.rows++
 }
 
-// nextChoice returns how the next row was pushed, given its grid.
-func (d *Decoder) nextChoice(g grid) choice {
+// choice returns how the next row was pushed, given its grid.
+func (d *Decoder) choice(g grid) choice {
 	form := d.columns[formColumn][d.rows]
 	onGrid := d.columns[scaleColumn][d.rows] - uint64(g.octaves())
-	d.rows++
 	m := model{shape: shape(form % uint64(shapes)), scale: scale(min(onGrid, uint64(d.lattice.maxScale())))}
 	return choice{model: m, sparse: listsPlaces(form)}
 }
 
 // popOnGrid returns the words of the next row of a run that has a list of grids.
 func (d *Decoder) popOnGrid(f *floats) []uint32 {
-	g, changed := d.grids.next(f, d.all.bases)
-	c := d.nextChoice(g)
+	g, named := d.grids.peek(f)
+	if !named {
+		g = f.gridOf(d.all.bases)
+	}
+	c := d.choice(g)
 	if g == exact {
-		return d.popWords(c)
+		return d.popWords(f, c)
 	}
 	d.midpoints.places = d.midpoints.places[:0]
-	if changed && f.coarsestGrid(d.all.bases) < g {
+	if named && f.coarsestGrid(d.all.bases) < g {
 		d.midpoints.find(f.gridRuler(g), d.all.bases)
 	}
 	f.contract(d.all.bases, g)
 	if len(d.midpoints.places) > 0 {
 		d.midpoints.takeFrom(f.gridRuler(g), &d.all)
 		s, tables := f.midpointCode(c)
-		d.popSteps(&d.midpoints.words, s, tables)
+		d.popSteps(f, &d.midpoints.words, s, tables)
 	}
-	values := d.midpoints.putBack(d.popWords(c))
+	values := d.midpoints.putBack(d.popWords(f, c))
 	f.expand(values, g)
 	return values
 }
 
 // popWords returns the values that follow the bases in d.all.
-func (d *Decoder) popWords(c choice) []uint32 {
+func (d *Decoder) popWords(l lattice, c choice) []uint32 {
 	if !c.sparse {
-		d.popSteps(&d.all, c.scale, d.lattice.tables(c.model))
+		d.popSteps(l, &d.all, c.scale, l.tables(c.model))
 		return d.all.values
 	}
 	count := min(d.columns[countColumn][d.lists], uint64(len(d.all.bases)))
@@ -134,22 +147,22 @@ func (d *Decoder) popWords(c choice) []uint32 {
 	d.places = d.places.pop(d.stack, int(count), len(d.all.bases))
 	d.some.resize(len(d.places))
 	d.places.gather(d.some.bases, d.all.bases)
-	d.popSteps(&d.some, c.scale, d.lattice.tables(c.model))
+	d.popSteps(l, &d.some, c.scale, l.tables(c.model))
 	for i, place := range d.places {
 		d.all.bases[place] = d.some.values[i]
 	}
 	return d.all.bases
 }
 
-func (d *Decoder) popSteps(w *words, s scale, tables *ans.Tables) {
+func (d *Decoder) popSteps(l lattice, w *words, s scale, tables *ans.Tables) {
 	d.parts.resize(len(w.bases))
-	d.lattice.contexts(s, w, &d.parts)
+	l.contexts(s, w, &d.parts)
 	if d.wide {
 		d.lanes.Decode(d.stack, tables, d.parts.contexts, d.parts.steps)
 	} else {
 		d.state.Decode(d.stack, tables, d.parts.contexts, d.parts.steps)
 	}
-	d.lattice.join(s, w, &d.parts, d.stack)
+	l.join(s, w, &d.parts, d.stack)
 }
 
 func (d *Decoder) popTrailer(value, base []byte) {

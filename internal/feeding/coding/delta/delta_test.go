@@ -58,6 +58,7 @@ func roundTrip(t *testing.T, table row.Table, c choice, g grid, base, value []by
 	var stack bitstack.Writer
 	var encoder Encoder
 	encoder.Start(&stack, table)
+	encoder.startRow()
 	encoder.load(base, value)
 	if g != exact {
 		encoder.moveToGrid(encoder.lattice.(*floats), g, base)

@@ -41,8 +41,9 @@ type Encoder struct {
 	columns    [columns][]uint64
 
 	// pushed is the rows of the run so far.
-	pushed []pushedRow
-	grids  gridList
+	pushed    []pushedRow
+	anyOnGrid bool
+	grids     gridList
 
 	// grid is that of the row being pushed. All words and scales are measured on it.
 	grid, baseGrid grid
@@ -71,11 +72,11 @@ type parting struct {
 
 // Start begins a run, on an empty stack.
 func (e *Encoder) Start(stack *bitstack.Writer, t row.Table) {
-	e.stack, e.table, e.lattice, e.state = stack, t, lattices[t.Format()], ans.State{}
+	e.stack, e.table, e.state = stack, t, ans.State{}
 	for i := range e.columns {
 		e.columns[i] = e.columns[i][:0]
 	}
-	e.narrowRows = 0
+	e.narrowRows, e.anyOnGrid = 0, false
 	e.scratch.Reserve(t.Dimension())
 }
 
@@ -85,12 +86,7 @@ func (e *Encoder) Push(base, value []byte) bool {
 	if e.narrowRows == 0 && e.stack.Height() >= ans.SeedBits {
 		e.lanes, e.narrowRows = e.state.Widen(e.stack), len(e.pushed)
 	}
-	e.load(base, value)
-	nearestBase := base
-	if f, isFloat := e.lattice.(*floats); isFloat {
-		nearestBase = e.moveToGrid(f, f.gridOf(e.all.values), base)
-	}
-	best := e.choose(e.lattice.moved(&e.all, nearestBase, value))
+	best := e.choose(e.loadOnGrid(base, value))
 	height, state, lanes := e.stack.Height(), e.state, e.lanes
 	e.pushWeights(best)
 	if e.stack.Height()-height+describeBits >= 8*uint(len(value)-e.table.Format().Bytes(0)) {
@@ -102,12 +98,38 @@ func (e *Encoder) Push(base, value []byte) bool {
 	return true
 }
 
-func (e *Encoder) load(base, value []byte) {
+// loadOnGrid loads a row, on its grid if it has one, and returns what lattice.moved does.
+func (e *Encoder) loadOnGrid(base, value []byte) (sizes, squares float64) {
+	e.startRow()
+	f, isFloat := e.lattice.(*floats)
+	if !isFloat {
+		e.load(base, value)
+		return e.lattice.moved(&e.all, base, value)
+	}
+	// A run that begins with exact rows most likely has no others, so the rest get only a glance.
+	const enoughRows = 2
+	expectExact := !e.anyOnGrid && len(e.pushed) >= enoughRows
+	if !expectExact {
+		if sizes, squares, ok := e.loadMultiples(f, base, value); ok {
+			return sizes, squares
+		}
+	}
+	e.load(base, value)
+	if expectExact && f.seemsExact(e.all.values) {
+		return f.moved(&e.all, base, value)
+	}
+	return f.moved(&e.all, e.moveToGrid(f, f.gridOf(e.all.values), base), value)
+}
+
+func (e *Encoder) startRow() {
 	e.all.resize(e.table.Dimension())
 	e.midpoints.places = e.midpoints.places[:0]
+	e.lattice, e.parted, e.grid = lattices[e.table.Format()], parting{}, exact
+}
+
+func (e *Encoder) load(base, value []byte) {
 	e.lattice.load(&e.all, base, value)
 	e.lattice.widen(e.all.values, value)
-	e.parted, e.grid = parting{}, exact
 }
 
 // moveToGrid rewrites the loaded row on a grid that its value lies on. It returns
@@ -186,6 +208,7 @@ func (e *Encoder) describe(c choice, base, value []byte) {
 	e.columns[formColumn] = append(e.columns[formColumn], form)
 	// Rows on different grids move by like amounts, so a scale is named in the format's units.
 	e.columns[scaleColumn] = append(e.columns[scaleColumn], uint64(c.scale+e.grid.octaves()))
+	e.anyOnGrid = e.anyOnGrid || e.grid != exact
 	e.pushed = append(e.pushed, pushedRow{e.grid, e.baseGrid, base})
 	if e.table.Format() == row.Int8 {
 		e.pushTrailer(base, value)
@@ -216,8 +239,8 @@ func (e *Encoder) Finish() {
 	} else {
 		e.state.Push(e.stack)
 	}
-	if slices.ContainsFunc(e.pushed, func(r pushedRow) bool { return r.grid != exact }) {
-		e.pushGrids(e.lattice.(*floats))
+	if e.anyOnGrid {
+		e.pushGrids(lattices[e.table.Format()].(*floats))
 	}
 	clear(e.pushed)
 	e.pushed = e.pushed[:0]

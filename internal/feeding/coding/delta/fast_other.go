@@ -30,3 +30,8 @@ func narrowCodesFast([]byte, []uint32) int              { return 0 }
 func markStillFast(bitmap, *words, uint32) int              { return 0 }
 func offsetBitsFast([]uint32) (done, sum int)               { return 0, 0 }
 func (l *priceList) sumFast([]uint32, []int32) (int, price) { return 0, price{} }
+
+func (e *Encoder) loadMultiples(_ *floats, _, _ []byte) (sizes, squares float64, ok bool) {
+	return 0, 0, false
+}
+func (d *Decoder) popMultiples(_ *floats, _, _ []byte) bool { return false }

@@ -27,6 +27,15 @@ const leastGain = 16
 // gridOf returns the coarsest grid on which all words lie, or exact if that gains too little.
 func (f *floats) gridOf(words []uint32) grid { return f.ifWorthNaming(words, f.coarsestGrid(words)) }
 
+// seemsExact reports whether a row's first weights show no sign of a grid. If it errs, the row only takes more bits.
+func (f *floats) seemsExact(words []uint32) bool {
+	const byChance = 5 // the most bits that an unrounded sample often has clear
+	sample := words[:min(len(words), gridSurvey)]
+	g := f.coarsestGrid(sample)
+	cleared, _ := f.spacings(sample, g)
+	return g != f.maxGrid() && cleared <= byChance
+}
+
 // ifWorthNaming returns g if it clears leastGain bits in the words, and otherwise exact.
 func (f *floats) ifWorthNaming(words []uint32, g grid) grid {
 	if g == exact {

@@ -16,7 +16,7 @@ type gridList struct {
 	// changed has an entry for each row: 1 if its grid is named.
 	changed []uint64
 	named   []uint64
-	// rows and names count the entries that next has used.
+	// rows and names count the entries that advance has passed.
 	rows, names int
 }
 
@@ -67,15 +67,19 @@ func (l *gridList) pop(stack *bitstack.Reader, rows int) {
 	}
 }
 
-// next returns the grid of the next row, given its base, and whether that is on another.
+// peek returns the grid of the next row if it is named. Otherwise it is that of the row's base.
 // Whatever was popped, the grid is one of the format's.
-func (l *gridList) next(f *floats, base []uint32) (g grid, changed bool) {
-	changed = l.changed[l.rows] != 0
-	l.rows++
-	if !changed {
-		return f.gridOf(base), false
+func (l *gridList) peek(f *floats) (g grid, named bool) {
+	if l.changed[l.rows] == 0 {
+		return exact, false
 	}
-	named := l.named[l.names]
-	l.names++
-	return grid(min(named, uint64(f.maxGrid()))), true
+	return grid(min(l.named[l.names], uint64(f.maxGrid()))), true
+}
+
+// advance moves on to the next row.
+func (l *gridList) advance() {
+	if l.changed[l.rows] != 0 {
+		l.names++
+	}
+	l.rows++
 }

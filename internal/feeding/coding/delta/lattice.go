@@ -55,6 +55,7 @@ type parts struct {
 	contexts []uint32
 	steps    []int32
 	masks    []uint32 // of the bits that make up the offset
+	offsets  []uint32 // where those bits are, if not in the values
 	nearZero bitmap   // set if a weight's new cell holds several exponents
 }
 
@@ -63,6 +64,7 @@ func (p *parts) resize(count int) {
 		return
 	}
 	p.contexts, p.steps, p.masks = resize(p.contexts, count), resize(p.steps, count), resize(p.masks, count)
+	p.offsets = resize(p.offsets, count)
 	p.nearZero.resize(count)
 }
 

@@ -26,6 +26,11 @@
 #define V13 Z13
 #define V14 Z14
 
+// The labels that a BODY may use.
+#define LABEL_1 sixteen1
+#define LABEL_2 sixteen2
+#define LABEL_3 sixteen3
+
 // STORE_SIGNS stores the top bit of each lane in a bitmap.
 #define STORE_SIGNS(lanes, bitmap) \
 	VPMOVD2M lanes, K1 \
@@ -73,6 +78,9 @@ sixteensDone:
 #undef V12
 #undef V13
 #undef V14
+#undef LABEL_1
+#undef LABEL_2
+#undef LABEL_3
 #undef STORE_SIGNS
 #undef STORE_HALVES
 #undef STORE_BYTES
@@ -92,6 +100,10 @@ sixteensDone:
 #define V12 Y12
 #define V13 Y13
 #define V14 Y14
+
+#define LABEL_1 eight1
+#define LABEL_2 eight2
+#define LABEL_3 eight3
 
 #define STORE_SIGNS(lanes, bitmap) \
 	VMOVMSKPS lanes, AX \
@@ -138,6 +150,9 @@ eightsLeft:
 #undef V12
 #undef V13
 #undef V14
+#undef LABEL_1
+#undef LABEL_2
+#undef LABEL_3
 #undef STORE_SIGNS
 #undef STORE_HALVES
 #undef STORE_BYTES

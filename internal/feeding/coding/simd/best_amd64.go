@@ -8,7 +8,7 @@ import "github.com/klauspost/cpuid/v2"
 var Best = detect()
 
 func detect() Level {
-	if !cpuid.CPU.Supports(cpuid.AVX2, cpuid.BMI1, cpuid.BMI2, cpuid.POPCNT) {
+	if !cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C, cpuid.BMI2, cpuid.POPCNT) {
 		return Plain
 	}
 	// Intel has these since Ice Lake, and AMD since Zen 4.
