@@ -2,6 +2,7 @@ package ans
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,7 +41,7 @@ func TestLanesGiveTheSameBitsAtEveryLevelAndReturnTheirSeed(t *testing.T) {
 		count := rapid.IntRange(0, 150).Draw(t, "count")
 		values := rapid.SliceOfN(rapid.OneOf(rapid.Int32Range(-Reach-2, Reach+2), rapid.Int32()), count, count).Draw(t, "values")
 		contexts := rapid.SliceOfN(rapid.Uint32Max(Contexts-1), count, count).Draw(t, "contexts")
-		seed := rapid.SliceOfN(rapid.Uint64Max(1<<30-1), SeedBits/30, SeedBits/30+2).Draw(t, "seed")
+		seed := rapid.SliceOfN(rapid.Uint64Max(1<<30-1), int(SeedBits(count)+29)/30, 32).Draw(t, "seed")
 		var plain []byte
 		simd.Each(func(level simd.Level) {
 			var w bitstack.Writer
@@ -49,7 +50,8 @@ func TestLanesGiveTheSameBitsAtEveryLevelAndReturnTheirSeed(t *testing.T) {
 			for _, bits := range slices.Backward(seed) {
 				w.Push(bits, 30)
 			}
-			lanes := State{}.Widen(&w)
+			var lanes Lanes
+			lanes.Seed(&w, count)
 			lanes.Encode(&w, tables, contexts, values, &scratch)
 			lanes.Push(&w)
 			pushed := w.Finish(nil)
@@ -59,15 +61,15 @@ func TestLanesGiveTheSameBitsAtEveryLevelAndReturnTheirSeed(t *testing.T) {
 
 			r, got := bitstack.NewReader(pushed), make([]int32, count)
 			lanes = Lanes{}
-			lanes.Pop(&r)
+			lanes.Pop(&r, count)
 			lanes.Decode(&r, tables, contexts, got)
-			state := lanes.Narrow(&r)
+			lanes.ReturnSeed(&r)
 			for _, bits := range seed {
 				if r.Pop(30) != bits {
 					t.Fatalf("%v: the seed did not come back", level)
 				}
 			}
-			if !slices.Equal(got, values) || r.Height != 0 || state != (State{}) {
+			if !slices.Equal(got, values) || r.Height != 0 {
 				t.Fatalf("%v: got %v, with %d bits left", level, got, r.Height)
 			}
 			if !slices.Equal(pushed, plain) {
@@ -106,6 +108,18 @@ func TestValuesTakeLittleMoreThanTheirEntropy(t *testing.T) {
 		size := 8 * len(encode(NewTables([]Table{*NewTable(odds)}, [Contexts]int{}), make([]uint32, len(values)), values))
 		if excess := (float64(size) - entropy) / float64(len(values)); excess > 0.01 {
 			t.Errorf("deviation %v: %.4f bits a value over the entropy", deviation, excess)
+		}
+	}
+}
+
+func TestAReciprocalDividesEveryKeptState(t *testing.T) {
+	for share := 1; share <= states; share++ {
+		most := shareBits - bits.Len(uint(share))
+		for kept := share * leastState / states; kept < 2*share*leastState/states; kept++ {
+			scaled := uint16((kept + 1) << most)
+			if got := uint32(scaled) * uint32(reciprocal(share<<most)) >> 26; int(got) != kept/share {
+				t.Fatalf("%d/%d gave %d", kept, share, got)
+			}
 		}
 	}
 }

@@ -69,7 +69,9 @@ func (t *Table) Bits(value int32) float64 {
 	return stateBits - math.Log2(float64(t.shares[escape])) + float64(golomb)
 }
 
-func (t *Table) encoding(value int32) *encoding { return &t.encode[min(uint32(value+Reach), escape)] }
+func (t *Table) encoding(value int32) *encoding { return &t.encode[symbolOf(value)] }
+
+func symbolOf(value int32) uint32 { return min(uint32(value+Reach), escape) }
 
 // step returns the state that follows a symbol, and how many low bits of the present one must be pushed.
 func (t *Table) step(e *encoding, state uint32) (next, width uint32) {

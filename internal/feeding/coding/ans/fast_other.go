@@ -14,6 +14,8 @@ func (s *State) decodeFast(*bitstack.Reader, *Tables, []uint32, []int32) (int, i
 
 func vectorCount(int) int { return 0 }
 
-func (l *Lanes) encodeFast(*Tables, []uint32, []int32, *Scratch) (int, suspects) { return 0, 0 }
+func (l *Lanes) encodeFast(*Tables, []uint32, []int32, *Scratch) (int, uint32, suspects) {
+	return 0, stateBits, 0
+}
 
 func (l *Lanes) decodeFast(*bitstack.Reader, *Tables, []uint32, []int32) suspects { return 0 }

@@ -2,61 +2,73 @@ package ans
 
 import "github.com/larkfeed/freshet/internal/feeding/coding/bitstack"
 
-// laneCount is two vectors of AVX-512, so that one is worked on while the other waits for its table.
-const laneCount = 32
+const (
+	// laneCount is two vectors of AVX-512, so that one is worked on while the other waits for its bits.
+	laneCount = 64
+	// A lane's state is from leastState to just under twice that, so laneBits name it.
+	laneBits   = 14
+	leastState = 1 << laneBits
+	// lanesInField is how many states are pushed or popped at once.
+	lanesInField = bitstack.MaxWidth / laneBits
+)
 
-// Lanes is a State with enough parts for vector instructions: the i-th integer of a run uses lane i%32.
+// Lanes is like a State, but has enough parts for vector instructions: the i-th integer of a run uses lane i%64.
+// It codes with the same shares, by the range variant of asymmetric numeral systems, whose tables fit in registers.
 //
-// An encoder must push the state that each lane ended in, which would add 38 bytes to every block.
-// So it starts with a State, and once that has pushed SeedBits, it takes those bits back off
-// the stack as the first states of the other lanes. The decoder's lanes end in these
-// states, and it puts them back. The lanes thus cost about two bits in all.
-type Lanes struct{ states [laneCount]uint32 }
-
-// SeedBits is how many bits Widen takes off the stack.
-const SeedBits = (laneCount - 2) * stateBits
-
-// Widen returns lanes that go on from s. The stack must hold at least SeedBits.
-func (s State) Widen(w *bitstack.Writer) (l Lanes) {
-	l.states[0], l.states[1] = s.first, s.second
-	for i := 2; i < laneCount; i += 2 {
-		l.setPair(i, w.Take(2*stateBits))
-	}
-	return l
+// An encoder must push the state that each lane ended in, which would add up to 112 bytes to every block.
+// So it starts with a State, and once that has pushed SeedBits, it takes those bits back off the
+// stack as the lanes' first states. The decoder's lanes end in these states,
+// and it puts them back. The lanes thus cost about four bits in all.
+type Lanes struct {
+	states [laneCount]uint16
+	used   int
 }
 
-// Narrow is the inverse of Widen.
-func (l *Lanes) Narrow(r *bitstack.Reader) State {
-	for i := laneCount - 2; i >= 2; i -= 2 {
-		r.PutBack(l.pair(i), 2*stateBits)
-	}
-	return State{l.states[0], l.states[1]}
+// lanesFor returns how many lanes runs of up to that many integers use.
+func lanesFor(longest int) int {
+	return min((longest+lanesInField-1)/lanesInField*lanesInField, laneCount)
 }
+
+// SeedBits is how many bits Seed takes off the stack.
+func SeedBits(longest int) uint { return uint(lanesFor(longest) * laneBits) }
+
+// Seed starts an encoder's lanes for runs of up to that many integers. The stack must hold at least SeedBits.
+func (l *Lanes) Seed(w *bitstack.Writer, longest int) { l.read(w.Take, longest) }
 
 // Push pushes the states that encoding ended in.
-func (l *Lanes) Push(w *bitstack.Writer) {
-	for i := laneCount - 2; i >= 0; i -= 2 {
-		w.Push(l.pair(i), 2*stateBits)
-	}
-}
+func (l *Lanes) Push(w *bitstack.Writer) { l.write(w.Push) }
 
 // Pop pops the states that decoding starts from.
-func (l *Lanes) Pop(r *bitstack.Reader) {
-	for i := 0; i < laneCount; i += 2 {
-		l.setPair(i, r.Pop(2*stateBits))
+func (l *Lanes) Pop(r *bitstack.Reader, longest int) { l.read(r.Pop, longest) }
+
+// ReturnSeed is the inverse of Seed. It may be called once after Pop.
+func (l *Lanes) ReturnSeed(r *bitstack.Reader) { l.write(r.PutBack) }
+
+func (l *Lanes) read(pop func(width uint) uint64, longest int) {
+	l.used = lanesFor(longest)
+	for i := 0; i < l.used; i += lanesInField {
+		field := pop(lanesInField * laneBits)
+		for k := range lanesInField {
+			l.states[i+k] = leastState | uint16(field%leastState)
+			field /= leastState
+		}
 	}
 }
 
-func (l *Lanes) pair(i int) uint64 { return uint64(l.states[i]<<stateBits | l.states[i+1]) }
-
-func (l *Lanes) setPair(i int, both uint64) {
-	l.states[i], l.states[i+1] = uint32(both>>stateBits), uint32(both%states)
+func (l *Lanes) write(push func(field uint64, width uint)) {
+	for end := l.used; end > 0; end -= lanesInField {
+		var field uint64
+		for k := range lanesInField {
+			field = field*leastState + uint64(l.states[end-1-k]%leastState)
+		}
+		push(field, lanesInField*laneBits)
+	}
 }
 
 // Scratch is an encoder's working memory for a run.
 type Scratch struct {
 	fields []bitstack.Field
-	// Each integer sheds the bits of its lane's state that its mask picks.
+	// The masks pick from shed the bits that lanes must push.
 	shed, masks []uint32
 }
 
@@ -71,19 +83,20 @@ func (s *Scratch) Reserve(count int) {
 // Encode is like State.Encode.
 func (l *Lanes) Encode(w *bitstack.Writer, tables *Tables, contexts []uint32, values []int32, scratch *Scratch) {
 	contexts = contexts[:len(values)]
-	shed, masks := scratch.shed[:len(values)], scratch.masks[:len(values)]
-	done, escaped := l.encodeFast(tables, contexts, values, scratch)
-	for i := done; i < len(values); i++ {
-		t, lane := tables.each[contexts[i]], &l.states[i%laneCount]
-		e := t.encoding(values[i])
-		next, width := t.step(e, *lane)
-		shed[i], masks[i], *lane = *lane, 1<<width-1, next
-		escaped |= suspectIf(e.escaped(), i)
+	head := vectorCount(len(values))
+	words, widest, escaped := l.encodeFast(tables, contexts[:head], values, scratch)
+	for i := head; i < len(values); i++ {
+		r, lane, symbol := &tables.each[contexts[i]].ranges, &l.states[i%laneCount], symbolOf(values[i])
+		next, width := r.encode(uint32(*lane), symbol)
+		scratch.shed[words], scratch.masks[words] = uint32(*lane), 1<<width-1
+		words++
+		*lane = uint16(next)
+		escaped |= suspectIf(r.firsts[symbol] >= escapedFlag, i)
 	}
 	if escaped != 0 {
 		tables.pushEscapes(w, contexts, values, escaped)
 	}
-	w.PushMasked(shed, masks, stateBits)
+	w.PushMasked(scratch.shed[:words], scratch.masks, widest)
 }
 
 // Decode is the inverse of Encode. It fills values.
@@ -92,9 +105,9 @@ func (l *Lanes) Decode(r *bitstack.Reader, tables *Tables, contexts []uint32, va
 	head, escaped := vectorCount(len(values)), suspects(0)
 	for i := len(values) - 1; i >= head; i-- {
 		lane := &l.states[i%laneCount]
-		d := tables.each[contexts[i]].decode[*lane]
-		values[i], *lane = int32(d.value), uint32(d.base)+uint32(r.Pop(uint(d.bits)))
-		escaped |= suspectIf(d.value > Reach, i)
+		symbol, kept, width := tables.each[contexts[i]].ranges.decode(uint32(*lane))
+		values[i], *lane = int32(symbol)-Reach, uint16(kept<<width)|uint16(r.Pop(uint(width)))
+		escaped |= suspectIf(symbol == escape, i)
 	}
 	escaped |= l.decodeFast(r, tables, contexts[:head], values)
 	if escaped != 0 {

@@ -19,17 +19,18 @@ func vectorCount(values int) int {
 	}
 }
 
-// encodeFast fills the scratch for the first values. It says how many, and where any escaped.
-func (l *Lanes) encodeFast(tables *Tables, contexts []uint32, values []int32, scratch *Scratch) (done int, escaped suspects) {
-	done = vectorCount(len(values))
-	if done == 0 {
-		return 0, 0
+// encodeFast encodes a value for each context. It says how many words of the scratch
+// it filled, the most bits that any of them has, and where any value escaped.
+func (l *Lanes) encodeFast(tables *Tables, contexts []uint32, values []int32, scratch *Scratch) (words int, widest uint32, escaped suspects) {
+	count := len(contexts)
+	if count == 0 {
+		return 0, stateBits, 0
 	}
-	shed, masks := &scratch.shed[:done+laneCount][0], &scratch.masks[:done+laneCount][0]
+	shed, masks := &scratch.shed[:count+laneCount][0], &scratch.masks[:count+laneCount][0]
 	if simd.Active == simd.AVX512 {
-		return done, encodeSixteens(l, tables, &contexts[0], &values[0], done, shed, masks)
+		return (count + 1) / 2, 2 * stateBits, encodeAVX512(l, tables, &contexts[0], &values[0], count, shed, masks)
 	}
-	return done, encodeEights(l, tables, &contexts[0], &values[0], done, shed, masks)
+	return count, stateBits, encodeAVX2(l, tables, &contexts[0], &values[0], count, shed, masks)
 }
 
 // decodeFast decodes a value for each context, and reports where any is an escape.
@@ -38,21 +39,21 @@ func (l *Lanes) decodeFast(r *bitstack.Reader, tables *Tables, contexts []uint32
 		return 0
 	}
 	if simd.Active == simd.AVX512 {
-		r.Height, escaped = decodeSixteens(l, tables, &contexts[0], &values[0], len(contexts), r.Padded(), r.Height)
+		r.Height, escaped = decodeAVX512(l, tables, &contexts[0], &values[0], len(contexts), r.Padded(), r.Height)
 	} else {
-		r.Height, escaped = decodeEights(l, tables, &contexts[0], &values[0], len(contexts), r.Padded(), r.Height)
+		r.Height, escaped = decodeAVX2(l, tables, &contexts[0], &values[0], len(contexts), r.Padded(), r.Height)
 	}
 	return escaped
 }
 
 //go:noescape
-func encodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
+func encodeAVX512(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
 
 //go:noescape
-func encodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
+func encodeAVX2(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
 
 //go:noescape
-func decodeSixteens(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)
+func decodeAVX512(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)
 
 //go:noescape
-func decodeEights(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)
+func decodeAVX2(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)

@@ -28,13 +28,16 @@ type Odds [symbols]uint64
 
 // Table is the code for one distribution. It is immutable.
 type Table struct {
+	ranges ranges // for Lanes
+
+	// For State:
 	encode [symbols]encoding
-	packed [symbols]uint32 // the same, for vectors
-	next   [states]uint16  // the states of each symbol in turn, ascending
+	next   [states]uint16 // the states of each symbol in turn, ascending
 	decode [states]decoding
 	// escapeBits is the size of most escaped integers.
 	escapeBits uint
 	shares     [symbols]int
+	_          [56]byte // keeps the tables of an array on whole cache lines
 }
 
 // encoding moves a state x, from states to 2*states-1, by one symbol. It sheds
@@ -49,21 +52,6 @@ const escapeFlag = 1 << 24
 
 func (e *encoding) escaped() bool { return e.bias+states >= escapeFlag }
 
-// packedPoint is to a packed bias what 16 is to an encoding's.
-const packedPoint = stateBits + 1
-
-// pack fits an encoding in one lane of a vector:
-//
-//	| 16 bits: start, in bytes | 1 bit: escaped | 15 bits: bias |
-func (e *encoding) pack() uint32 {
-	most := (e.bias + 2*states) >> 16 & 31
-	bias := (e.bias - most<<16 + most<<packedPoint) & (1<<15 - 1)
-	if e.escaped() {
-		bias |= 1 << 15
-	}
-	return uint32(2*e.start)<<16 | bias
-}
-
 // decoding is the inverse. The previous state is base plus that many bits.
 type decoding struct {
 	value int8
@@ -75,6 +63,7 @@ type decoding struct {
 func NewTable(odds Odds) *Table {
 	shares := apportion(odds)
 	t := &Table{shares: shares}
+	t.ranges.fill(shares)
 	var starts [symbols]int
 	start, own := 0, uint(0)
 	for symbol, share := range shares {
@@ -93,7 +82,6 @@ func NewTable(odds Odds) *Table {
 		if share == 0 {
 			t.encode[symbol] = t.encode[escape]
 		}
-		t.packed[symbol] = t.encode[symbol].pack()
 	}
 	for state, place := range spread(shares) {
 		t.next[starts[place.symbol]+place.rank] = uint16(states + state)

@@ -64,7 +64,7 @@ func (d *Decoder) Start(stack *bitstack.Reader, t row.Table, rows, withBase int)
 	d.wide = d.columns[formColumn][0]&withLanes != 0
 	if d.wide {
 		d.wideRows = rows - 1 - int(stack.PopNumber())
-		d.lanes.Pop(stack)
+		d.lanes.Pop(stack, t.Dimension())
 	} else {
 		d.state = ans.PopState(stack)
 	}
@@ -84,7 +84,8 @@ func countLists(forms []uint64) (lists int) {
 // Pop fills value with the next row, given the base that it was pushed with.
 func (d *Decoder) Pop(value, base []byte) {
 	if d.wide && d.rows == d.wideRows {
-		d.state, d.wide = d.lanes.Narrow(d.stack), false
+		d.lanes.ReturnSeed(d.stack)
+		d.state, d.wide = ans.PopState(d.stack), false
 	}
 	if d.table.Format() == row.Int8 {
 		d.popTrailer(value, base)

@@ -83,8 +83,10 @@ func (e *Encoder) Start(stack *bitstack.Writer, t row.Table) {
 // Push pushes value, given base, which may be nil for a row of zeros. If that
 // would save nothing, it pushes nothing and returns false. The base must not change before Finish.
 func (e *Encoder) Push(base, value []byte) bool {
-	if e.narrowRows == 0 && e.stack.Height() >= ans.SeedBits {
-		e.lanes, e.narrowRows = e.state.Widen(e.stack), len(e.pushed)
+	if e.narrowRows == 0 && e.stack.Height() >= ans.SeedBits(e.table.Dimension()) {
+		e.state.Push(e.stack)
+		e.lanes.Seed(e.stack, e.table.Dimension())
+		e.narrowRows = len(e.pushed)
 	}
 	best := e.choose(e.loadOnGrid(base, value))
 	height, state, lanes := e.stack.Height(), e.state, e.lanes
