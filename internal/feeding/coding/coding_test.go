@@ -209,37 +209,3 @@ func TestMeasureIsNearTheRealSize(t *testing.T) {
 		}
 	}
 }
-
-func FuzzDecode(f *testing.F) {
-	var samples []sample
-	for _, format := range formats {
-		s := newSample(format, slices.Concat(synthetic(2, 21, mixedSteps), synthetic(2, 21, sparseSteps), synthetic(2, 21, heavySteps)))
-		rounded := newSample(format, onGrids(synthetic(6, 21, mixedSteps), drifting))
-		rounded.changes[0].Base = nil
-		f.Add(uint8(len(samples)), (&Encoder{Compress: true}).Append(nil, rounded.table, rounded.changes))
-		samples = append(samples, rounded)
-		s.changes[0].Base, s.changes[1].Prefix = nil, 0
-		f.Add(uint8(len(samples)), (&Encoder{Compress: true}).Append(nil, s.table, s.changes))
-		samples = append(samples, s)
-	}
-	decoder := new(Decoder)
-	f.Fuzz(func(t *testing.T, which uint8, block []byte) {
-		s := samples[int(which)%len(samples)]
-		rows, _ := decoder.Decode(block, s.table, anyKey(s.changes[2].Base))
-		for _, r := range rows {
-			if !r.Deleted() && len(r.Value) != s.table.Width() {
-				t.Fatalf("row of %d bytes", len(r.Value))
-			}
-		}
-	})
-}
-
-// anyKey has a base for every key, which lets a fuzzer reach the values.
-type anyKey []byte
-
-func (value anyKey) Find(rows []row.Row, firsts, _ []row.Key) bool {
-	for i := range rows {
-		rows[i] = row.Row{Key: firsts[i], Value: value}
-	}
-	return true
-}

@@ -15,10 +15,21 @@ import (
 // checkLevels checks that plain Go, AVX2 and AVX-512 make the same block of a sample, and that each decodes it.
 func checkLevels(t rapid.TB, encoder *Encoder, decoder *Decoder, s sample) {
 	var plain []byte
+	var plainEstimates []int
 	simd.Each(func(level simd.Level) {
 		block := encoder.Append(nil, s.table, s.changes)
+		var estimates []int
+		for _, c := range s.changes {
+			if s.table.Format() != row.Int8 { // whose sums may differ in their last bits
+				_, estimate := Measure(s.table, c.Base, c.Value)
+				estimates = append(estimates, estimate)
+			}
+		}
 		if level == simd.Plain {
-			plain = slices.Clone(block)
+			plain, plainEstimates = slices.Clone(block), estimates
+		}
+		if !slices.Equal(estimates, plainEstimates) {
+			t.Fatalf("%v: %v estimates %v, and plain Go %v", s.table, level, estimates, plainEstimates)
 		}
 		if rows, err := decoder.Decode(block, s.table, s.held); err != nil || !same(rows, s.changes) {
 			t.Fatalf("%v: %v does not decode its own block: %v", s.table, level, err)

@@ -37,9 +37,17 @@ func olderSample(format row.Format) sample {
 	return s
 }
 
-// The file has a block of each olderSample, written before there were grids. Relays keep blocks on disk.
-func TestBlocksFromBeforeGridsStillDecode(t *testing.T) {
-	file, err := os.ReadFile("testdata/older-blocks.txt")
+// Relays keep blocks on disk. Each file has a block of each olderSample, as one release wrote it.
+func TestBlocksFromBeforeGridsStillDecode(t *testing.T) { checkStored(t, "testdata/older-blocks.txt") }
+
+func TestBlocksFromBeforeLanesStillDecode(t *testing.T) {
+	checkStored(t, "testdata/blocks-with-grids.txt")
+}
+
+func TestBlocksWithLanesStillDecode(t *testing.T) { checkStored(t, "testdata/blocks-with-lanes.txt") }
+
+func checkStored(t *testing.T, path string) {
+	file, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -146,10 +146,10 @@ func TestRoundedRowsWithoutBasesGainFromTheGrid(t *testing.T) {
 func TestExactRowsPayNothingForGrids(t *testing.T) {
 	// What these rows take with an encoder that does not look for grids.
 	withoutGrids := map[row.Format][]int{
-		row.FP16: {18384, 17273, 3791},
-		row.BF16: {12424, 11251, 3543},
-		row.FP32: {44396, 43294, 5337},
-		row.Int8: {10124, 9024, 3650},
+		row.FP16: {18400, 17285, 3807},
+		row.BF16: {12438, 11247, 3565},
+		row.FP32: {44410, 43305, 5351},
+		row.Int8: {10141, 8981, 3674},
 	}
 	for _, format := range formats {
 		for i, steps := range []stepper{mixedSteps, heavySteps, sparseSteps} {

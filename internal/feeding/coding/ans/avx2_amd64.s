@@ -4,7 +4,7 @@
 #include "textflag.h"
 #include "lanes_amd64.h"
 
-// These loops take eight lanes at a time, and gather from their tables.
+// These loops take lanes of 32 bits, and gather from their tables.
 
 #define CONSTANT(value, lanes) \
 	MOVL         $(value), DX \
@@ -26,22 +26,18 @@
 	CONSTANT((1<<const_shareBits)-1, SHARE_MASK) \
 	VPXOR   ESCAPES, ESCAPES, ESCAPES
 
-// GATHER sets Y1 to the entries at Y0 of an array of words, in the table of each lane's context.
-#define GATHER(array) \
-	VMOVDQU    (CONTEXTS)(CX*4), Y3 \
-	VPERMD     Y13, Y3, Y1          \
-	VPERMD     Y14, Y3, Y2          \
-	VPSLLD     $28, Y3, Y3          \
-	VBLENDVPS  Y3, Y2, Y1, Y1       \
-	VPADDD     Y1, Y0, Y0           \
-	VMOVDQA    ONES, Y3             \
-	VPXOR      Y1, Y1, Y1           \
-	VPGATHERDD Y3, (Table_ranges+array)(FIRST_TABLE)(Y0*4), Y1
+// ADD_OFFSETS adds to each index the offset of its context's table. It overwrites the contexts.
+#define ADD_OFFSETS(contexts, indexes, spare, otherSpare) \
+	VPERMD    Y13, contexts, spare               \
+	VPERMD    Y14, contexts, otherSpare          \
+	VPSLLD    $28, contexts, contexts            \
+	VBLENDVPS contexts, otherSpare, spare, spare \
+	VPADDD    spare, indexes, indexes
 
-#define STORE_STATES_FROM_Y0 \
-	VEXTRACTI128 $1, Y0, X2 \
-	VPACKUSDW    X2, X0, X0 \
-	VMOVDQU      X0, STATES
+#define GATHER(array, indexes, entries) \
+	VMOVDQA    ONES, Y6                  \
+	VPXOR      entries, entries, entries \
+	VPGATHERDD Y6, (Table_ranges+array)(FIRST_TABLE)(indexes*4), entries
 
 // func encodeAVX2(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, shed, masks *uint32) (escaped suspects)
 TEXT ·encodeAVX2(SB), NOSPLIT, $0-60
@@ -57,7 +53,9 @@ next:
 	FIND_STATES
 	VPADDD    (VALUES)(CX*4), Y12, Y0
 	VPMINUD   Y11, Y0, Y0
-	GATHER(ranges_bySymbol)
+	VMOVDQU   (CONTEXTS)(CX*4), Y3
+	ADD_OFFSETS(Y3, Y0, Y1, Y2)
+	GATHER(ranges_bySymbol, Y0, Y1)
 	VPOR      Y1, ESCAPES, ESCAPES
 	VPMOVZXWD STATES, Y0
 	VMOVDQU   Y0, (SHED)(CX*4)
@@ -84,7 +82,10 @@ next:
 	VPADDD     Y1, Y0, Y0
 	VPADDD     Y3, Y0, Y0
 	VPSUBD     Y2, Y0, Y0
-	STORE_STATES_FROM_Y0
+
+	VEXTRACTI128 $1, Y0, X2
+	VPACKUSDW    X2, X0, X0
+	VMOVDQU      X0, STATES
 	ADDQ       $8, CX
 	CMPQ       CX, COUNT
 	JLT        next
@@ -95,73 +96,115 @@ next:
 	VZEROUPPER
 	RET
 
+// DECODE is ranges.decode. It turns states into what is kept of them, and slots into their high halves.
+#define DECODE(states, slots, widths) \
+	VPSRLD    $const_stateBits, states, widths \
+	VPAND     SHARE_MASK, slots, Y6            \
+	VPMULLW   Y6, widths, widths               \
+	VPSRLD    $16, slots, slots                \
+	VPSUBD    slots, states, states            \
+	VPAND     SLOT_MASK, states, states        \
+	VPADDD    widths, states, states           \
+	VCVTDQ2PS states, widths                   \
+	VPSRLD    $23, widths, widths              \
+	VPSUBD    widths, Y11, widths
+
 // func decodeAVX2(l *Lanes, tables *Tables, contexts *uint32, values *int32, count int, stack *byte, height int) (newHeight int, escaped suspects)
+//
+// A round takes sixteen lanes: the even ones in one vector, and the odd ones in another.
 TEXT ·decodeAVX2(SB), NOSPLIT, $0-68
 	LOAD_ARGUMENTS
 	MOVQ stack+40(FP), STACK
 	MOVQ height+48(FP), HEIGHT
 	SETUP
-	CONSTANT(const_Reach, Y12)
+	CONSTANT(const_Reach*0x10001, Y12)
 	CONSTANT(127+const_laneBits, Y11)
-	CONSTANT(15, Y6)
-	LEAQ -8(COUNT), CX
+	CONSTANT(31, Y15)
+	LEAQ -16(COUNT), CX
 
 next:
 	FIND_STATES
-	VPMOVZXWD STATES, Y4
-	VPAND     SLOT_MASK, Y4, Y0
-	GATHER(ranges_slots)
-	VPSRLD    $const_stateBits, Y4, Y0
-	VPAND     SHARE_MASK, Y1, Y2
-	VPMULLW   Y2, Y0, Y0
-	VPSRLD    $16, Y1, Y2
-	VPSUBD    Y2, Y4, Y4
-	VPAND     SLOT_MASK, Y4, Y4
-	VPADDD    Y4, Y0, Y0                    // kept
-	VCVTDQ2PS Y0, Y2
-	VPSRLD    $23, Y2, Y2
-	VPSUBD    Y2, Y11, Y2                   // width
-	VPSRLD    $(16+const_stateBits), Y1, Y1
-	VPSUBD    Y12, Y1, Y1
-	VMOVDQU   Y1, (VALUES)(CX*4)
-	VPMAXSD   Y1, ESCAPES, ESCAPES
+	VMOVDQU STATES, Y0
+	VPSRLD  $16, Y0, Y1
+	VPSLLD  $16, Y0, Y0
+	VPSRLD  $16, Y0, Y0
+	VPAND   STATES, SLOT_MASK, Y2
+	VPAND   Y1, SLOT_MASK, Y3
+	VMOVDQU (CONTEXTS)(CX*4), Y4
+	VPOR    32(CONTEXTS)(CX*4), Y4, Y5
+	VPTEST  Y5, Y5
+	JZ      gather
+	VSHUFPS $0x88, 32(CONTEXTS)(CX*4), Y4, Y4
+	VPERMQ  $0xd8, Y4, Y4
+	ADD_OFFSETS(Y4, Y2, Y5, Y6)
+	VMOVDQU (CONTEXTS)(CX*4), Y4
+	VSHUFPS $0xdd, 32(CONTEXTS)(CX*4), Y4, Y4
+	VPERMQ  $0xd8, Y4, Y4
+	ADD_OFFSETS(Y4, Y3, Y5, Y6)
 
-	// Each lane's bits lie below those of all later lanes.
-	VPSRLDQ    $4, Y2, Y3
-	VPADDD     Y2, Y3, Y3
-	VPSRLDQ    $8, Y3, Y4
-	VPADDD     Y4, Y3, Y3
-	VPERM2I128 $0x81, Y3, Y3, Y4
-	VPSHUFD    $0, Y4, Y4
-	VPADDD     Y4, Y3, Y3
-
-	// Lane k of Y4 gets 32 bits from bit 16k of the top ten bytes, so each field lies whole in one lane.
-	FIND_TOP(10)
-	VPMOVZXWD    -10(STACK)(AX*1), Y4
-	VPMOVZXWD    -8(STACK)(AX*1), Y5
+gather:
+	GATHER(ranges_slots, Y2, Y4)
+	GATHER(ranges_slots, Y3, Y5)
+	DECODE(Y0, Y4, Y2)
+	DECODE(Y1, Y5, Y3)
 	VPSLLD       $16, Y5, Y5
 	VPOR         Y5, Y4, Y4
+	VPSRLW       $const_stateBits, Y4, Y4
+	VPSUBW       Y12, Y4, Y4
+	VPMAXSW      Y4, ESCAPES, ESCAPES
+	VEXTRACTI128 $1, Y4, X5
+	VPMOVSXWD    X4, Y4
+	VPMOVSXWD    X5, Y5
+	VMOVDQU      Y4, (VALUES)(CX*4)
+	VMOVDQU      Y5, 32(VALUES)(CX*4)
+
+	// Each pair of lanes has its bits below those of all later pairs.
+	VPADDD     Y2, Y3, Y4
+	VPSRLDQ    $4, Y4, Y5
+	VPADDD     Y5, Y4, Y4
+	VPSRLDQ    $8, Y4, Y5
+	VPADDD     Y5, Y4, Y4
+	VPERM2I128 $0x81, Y4, Y4, Y5
+	VPSHUFD    $0, Y5, Y5
+	VPADDD     Y5, Y4, Y4
+
+	FIND_TOP(20)
 	VMOVD        DX, X5
 	VPBROADCASTD X5, Y5
-	VMOVD        X3, AX
-	SUBQ         AX, HEIGHT
-	VPSUBD       Y3, Y5, Y3
-	VPSRLD       $4, Y3, Y5
-	VPERMD       Y4, Y5, Y4
-	VPAND        Y6, Y3, Y3
-	VPSRLVD      Y3, Y4, Y4
-	VPSLLVD      Y2, ONES, Y3
-	VPANDN       Y4, Y3, Y4
-	VPSLLVD      Y2, Y0, Y0
-	VPOR         Y4, Y0, Y0
-	STORE_STATES_FROM_Y0
-	SUBQ         $8, CX
+	VMOVD        X4, DX
+	SUBQ         DX, HEIGHT
+	VPSUBD       Y4, Y5, Y4
+	VPSRLD       $5, Y4, Y5
+	VPERMD       -20(STACK)(AX*1), Y5, Y6
+	VPERMD       -16(STACK)(AX*1), Y5, Y5
+	VPAND        Y15, Y4, Y4
+	VPSRLVD      Y4, Y6, Y6
+	VPXOR        Y15, Y4, Y4
+	VPADDD       Y5, Y5, Y5
+	VPSLLVD      Y4, Y5, Y5
+	VPOR         Y5, Y6, Y6               // the pair's bits
+
+#define REFILL(kept, widths) \
+	VPSLLVD widths, ONES, Y4   \
+	VPANDN  Y6, Y4, Y4         \
+	VPSLLVD widths, kept, kept \
+	VPOR    Y4, kept, kept
+
+	REFILL(Y0, Y2)
+	VPSRLVD      Y2, Y6, Y6
+	REFILL(Y1, Y3)
+	VPSLLD       $16, Y1, Y1
+	VPOR         Y1, Y0, Y0
+	VMOVDQU      Y0, STATES
+	SUBQ         $16, CX
 	JGE          next
 
 	MOVQ      HEIGHT, newHeight+56(FP)
-	VPCMPGTD  Y12, ESCAPES, Y0
-	VMOVMSKPS Y0, AX
-	IMUL3L    $0x01010101, AX, AX
+	VPCMPGTW  Y12, ESCAPES, Y0
+	VPERMQ    $0x4e, Y0, Y1
+	VPACKSSWB X1, X0, X0
+	VPMOVMSKB X0, AX
+	IMUL3L    $0x10001, AX, AX
 	MOVL      AX, escaped+64(FP)
 	VZEROUPPER
 	RET

@@ -21,10 +21,10 @@ func (s *State) encodeFast(tables *Tables, contexts []uint32, values []int32, fi
 }
 
 // decodeFast decodes the first values, and returns their number and the
-// greatest. It stops short of the bottom of the stack.
+// greatest. It stops once it is below the bottom of the stack.
 func (s *State) decodeFast(r *bitstack.Reader, tables *Tables, contexts []uint32, values []int32) (done int, most int32) {
-	if count := fastCount(len(values)); count > 0 && r.Height >= 64 {
-		r.Height, done, most = decodeGroups(s, tables, &contexts[0], &values[0], count, &r.Bytes[0], r.Height)
+	if count := fastCount(len(values)); count > 0 && r.Height >= 0 {
+		r.Height, done, most = decodeGroups(s, tables, &contexts[0], &values[0], count, r.Padded(), r.Height)
 	}
 	return done, most
 }

@@ -97,7 +97,7 @@ TEXT ·decodeGroups(SB), NOSPLIT, $0-76
 group:
 	MOVQ R14, R11
 	SUBQ $57, R14
-	SHRQ $3, R14             // the first of the eight bytes that end at the top
+	SARQ $3, R14             // the first of the eight bytes that end at the top
 	MOVQ (R15)(R14*1), R10
 	SHLQ $3, R14
 	SUBQ R14, R11
@@ -109,7 +109,7 @@ group:
 	ADDQ $const_group, CX
 	CMPQ CX, count+32(FP)
 	JEQ  done
-	CMPQ R14, $64
+	CMPQ R14, $0
 	JGE  group
 
 done:

@@ -12,7 +12,7 @@ func (s *State) encodeFast(*Tables, []uint32, []int32, []bitstack.Field) bool { 
 
 func (s *State) decodeFast(*bitstack.Reader, *Tables, []uint32, []int32) (int, int32) { return 0, 0 }
 
-func vectorCount(int) int { return 0 }
+func vectorCount(_, _ int) int { return 0 }
 
 func (l *Lanes) encodeFast(*Tables, []uint32, []int32, *Scratch) (int, uint32, suspects) {
 	return 0, stateBits, 0

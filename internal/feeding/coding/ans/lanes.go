@@ -10,6 +10,8 @@ const (
 	leastState = 1 << laneBits
 	// lanesInField is how many states are pushed or popped at once.
 	lanesInField = bitstack.MaxWidth / laneBits
+	// How many lanes AVX2 takes at a time.
+	encodeRound, decodeRound = 8, 16
 )
 
 // Lanes is like a State, but has enough parts for vector instructions: the i-th integer of a run uses lane i%64.
@@ -83,7 +85,7 @@ func (s *Scratch) Reserve(count int) {
 // Encode is like State.Encode.
 func (l *Lanes) Encode(w *bitstack.Writer, tables *Tables, contexts []uint32, values []int32, scratch *Scratch) {
 	contexts = contexts[:len(values)]
-	head := vectorCount(len(values))
+	head := vectorCount(len(values), encodeRound)
 	words, widest, escaped := l.encodeFast(tables, contexts[:head], values, scratch)
 	for i := head; i < len(values); i++ {
 		r, lane, symbol := &tables.each[contexts[i]].ranges, &l.states[i%laneCount], symbolOf(values[i])
@@ -102,7 +104,7 @@ func (l *Lanes) Encode(w *bitstack.Writer, tables *Tables, contexts []uint32, va
 // Decode is the inverse of Encode. It fills values.
 func (l *Lanes) Decode(r *bitstack.Reader, tables *Tables, contexts []uint32, values []int32) {
 	contexts = contexts[:len(values)]
-	head, escaped := vectorCount(len(values)), suspects(0)
+	head, escaped := vectorCount(len(values), decodeRound), suspects(0)
 	for i := len(values) - 1; i >= head; i-- {
 		lane := &l.states[i%laneCount]
 		symbol, kept, width := tables.each[contexts[i]].ranges.decode(uint32(*lane))

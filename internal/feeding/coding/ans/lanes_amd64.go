@@ -7,13 +7,13 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding/simd"
 )
 
-// vectorCount returns how many of a run's first values vectors can take.
-func vectorCount(values int) int {
+// vectorCount returns how many of a run's first values vectors can take, if a round of AVX2 takes so many.
+func vectorCount(values, round int) int {
 	switch simd.Active {
 	case simd.AVX512:
 		return values
 	case simd.AVX2:
-		return values &^ 7
+		return values &^ (round - 1)
 	default:
 		return 0
 	}

@@ -1,5 +1,5 @@
 // Package ans codes small signed integers in fractions of a bit, with Duda's
-// tabled asymmetric numeral systems.
+// asymmetric numeral systems. [State] suits a few dozen bytes, and [Lanes] any more.
 //
 // Every table has the same states, so each integer may use a different one.
 // Tables are not sent: both ends build them, with integer arithmetic only.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding/simd"
 )
 
 // push pushes something at random, and returns a check that pops it.
@@ -27,7 +29,8 @@ func push(t *rapid.T, w *Writer) func(*Reader) bool {
 		w.PushNumber(value)
 		return func(r *Reader) bool { return r.PopNumber() == value }
 	}
-	words := rapid.SliceOf(rapid.Uint32()).Draw(t, "words")
+	count := rapid.IntRange(0, 100).Draw(t, "count")
+	words := rapid.SliceOfN(rapid.Uint32(), count, count).Draw(t, "words")
 	widest := rapid.SampledFrom([]uint32{MaxWidth / 4, MaxMaskWidth}).Draw(t, "widest")
 	var masks, rest []uint32
 	for _, word := range words {
@@ -41,11 +44,15 @@ func push(t *rapid.T, w *Writer) func(*Reader) bool {
 	}
 }
 
+// Each push and each pop draws its own level, so the levels must agree on the bits.
 func TestWhatIsPushedLastPopsFirst(t *testing.T) {
+	defer func() { simd.Active = simd.Best }()
+	drawLevel := func(t *rapid.T) { simd.Active = simd.Level(rapid.Uint8Max(uint8(simd.Best)).Draw(t, "level")) }
 	rapid.Check(t, func(t *rapid.T) {
 		var w Writer
 		var checks []func(*Reader) bool
 		for range rapid.IntRange(0, 30).Draw(t, "pushes") {
+			drawLevel(t)
 			height := w.Height()
 			if check := push(t, &w); rapid.IntRange(0, 3).Draw(t, "keep") > 0 {
 				checks = append(checks, check)
@@ -55,6 +62,7 @@ func TestWhatIsPushedLastPopsFirst(t *testing.T) {
 		}
 		r := NewReader(w.Finish(nil))
 		for i, check := range slices.Backward(checks) {
+			drawLevel(t)
 			if !check(&r) {
 				t.Fatalf("push %d did not pop", i)
 			}

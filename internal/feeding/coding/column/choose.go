@@ -19,6 +19,9 @@ type summary struct {
 func summarize(values []uint64) summary {
 	least, most, count := slices.Min(values), slices.Max(values), uint64(len(values))
 	s := summary{floor: least}
+	if least == most {
+		return s
+	}
 	if least < (most-least)/count {
 		s.floor = 0 // naming it would cost more than it saves
 	}

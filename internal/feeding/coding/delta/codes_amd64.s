@@ -73,11 +73,11 @@ TEXT ·sumSteps(SB), NOSPLIT, $0-32
 	VPMADDWD V0, V0, V0              \
 	VPADDD   V0, V7, V7
 #define FOLD \
-	ADD_UPPER_HALF(Z6, Y6) \
-	ADD_UPPER_HALF(Z7, Y7)
+	FOLD_HALVES(VPADDD, Z6, Y6) \
+	FOLD_HALVES(VPADDD, Z7, Y7)
 #include "loop_amd64.h"
 
-	SUM_LANES
+	REDUCE(VPADDD)
 	MOVL AX, sizes+24(FP)
 	MOVL DX, squares+28(FP)
 	RETURN

@@ -64,12 +64,12 @@ func (f *floats) survey(base, value []byte) (share, spacing float64) {
 	ones := uint64(1) | 1<<32 | 1<<laneBits | 1<<(32+laneBits)
 	signs := ones << (laneBits - 1)
 	fields := ones * (1<<f.exponentBits - 1)
-	var differing, exponents uint64
 	size := len(value) &^ 7
 	if size == 0 {
 		return 1, math.Inf(-1) // too short to gain much
 	}
-	for i := 0; i < size; i += 8 {
+	done, differing, exponents := f.surveyFast(base[:size], value[:size], uint32(ones))
+	for i := done; i < size; i += 8 {
 		word := binary.LittleEndian.Uint64(value[i : i+8 : i+8])
 		changes := word ^ binary.LittleEndian.Uint64(base[i:i+8:i+8])
 		differing += (changes&^signs + ^signs | changes) & signs >> ((laneBits - 1) & 63)

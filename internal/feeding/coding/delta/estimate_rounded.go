@@ -32,7 +32,10 @@ func (f *floats) estimateOnGrid(base, value []byte, steps weight.Steps) (bits fl
 		}
 	}
 	// Large weights may have fewer values near them than the grid has.
-	unit := math.Exp2(float64(finer)/float64(len(words))) / (f.perUnit * g.perUnit())
+	unit := 1 / (f.perUnit * g.perUnit())
+	if finer > 0 {
+		unit *= math.Exp2(float64(finer) / float64(len(words)))
+	}
 	each := all.bits(unit)
 	return float64(dimension)*(each+midpoints*max(1-each, 0)) + 1, true
 }

@@ -190,6 +190,24 @@ func offsetBitsFast(masks []uint32) (done, sum int) {
 	return done, sum
 }
 
+func priceStillFast(w *words, p *parts, mask uint32, prices *stillPrices) (done, sum int) {
+	done = wholeVectors(len(w.bases))
+	if done > 0 {
+		sum = int(priceStill(w, p, done, mask, prices))
+	}
+	return done, sum
+}
+
+// surveyFast works on four bytes at a time, so ones has a bit for each weight in four bytes.
+func (f *floats) surveyFast(base, value []byte, ones uint32) (bytes int, differing, exponents uint64) {
+	count := wholeVectors(len(value) / 4)
+	if count == 0 {
+		return 0, 0, 0
+	}
+	changed, sum := surveyWords(f.gridRuler(exact), &base[0], &value[0], count, ones, ones*(1<<f.exponentBits-1))
+	return 4 * count, uint64(changed), uint64(sum)
+}
+
 func (l *priceList) sumFast(contexts []uint32, steps []int32) (done int, sum price) {
 	done = overlappingVectors(min(len(steps), pricedRun))
 	if done > 0 {
@@ -254,3 +272,9 @@ func countMaskBits(masks *uint32, count int) (sum uint32)
 
 //go:noescape
 func sumPrices(sum *price, list *priceList, contexts *uint32, steps *int32, count int)
+
+//go:noescape
+func priceStill(w *words, p *parts, count int, mask uint32, prices *stillPrices) (sum uint32)
+
+//go:noescape
+func surveyWords(r ruler, base, value *byte, count int, ones, fields uint32) (differing, exponents uint32)

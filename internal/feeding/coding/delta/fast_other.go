@@ -35,3 +35,9 @@ func (e *Encoder) loadMultiples(_ *floats, _, _ []byte) (sizes, squares float64,
 	return 0, 0, false
 }
 func (d *Decoder) popMultiples(_ *floats, _, _ []byte) bool { return false }
+
+func priceStillFast(*words, *parts, uint32, *stillPrices) (done, sum int) { return 0, 0 }
+
+func (f *floats) surveyFast(_, _ []byte, _ uint32) (bytes int, differing, exponents uint64) {
+	return 0, 0, 0
+}

@@ -163,18 +163,10 @@ TEXT ·lowestSetBit(SB), NOSPLIT, $0-36
 	VPSUBD    ONE, V0, V0 \
 	VORPS     V0, V1, V1  \
 	VPMINUD   V1, V6, V6
-#define FOLD \
-	VEXTRACTI64X4 $1, Z6, Y0 \
-	VPMINUD       Y0, Y6, Y6
+#define FOLD FOLD_HALVES(VPMINUD, Z6, Y6)
 #include "loop_amd64.h"
 
-	VEXTRACTI128 $1, Y6, X0
-	VPMINUD      X0, X6, X6
-	VPSHUFD      $0x4e, X6, X0
-	VPMINUD      X0, X6, X6
-	VPSHUFD      $0xb1, X6, X0
-	VPMINUD      X0, X6, X6
-	VMOVD        X6, AX
+	REDUCE(VPMINUD)
 	XORL         DX, DX
 	SUBL         $127, AX
 	CMOVLCS      DX, AX
@@ -201,11 +193,11 @@ TEXT ·sumSpacings(SB), NOSPLIT, $0-40
 	VPSUBUSW SHIFT, V2, V3 \
 	VPADDD   V3, V7, V7
 #define FOLD \
-	ADD_UPPER_HALF(Z6, Y6) \
-	ADD_UPPER_HALF(Z7, Y7)
+	FOLD_HALVES(VPADDD, Z6, Y6) \
+	FOLD_HALVES(VPADDD, Z7, Y7)
 #include "loop_amd64.h"
 
-	SUM_LANES
+	REDUCE(VPADDD)
 	MOVL AX, coarser+32(FP)
 	MOVL DX, finer+36(FP)
 	RETURN
@@ -280,4 +272,40 @@ TEXT ·narrowHalves(SB), NOSPLIT, $0-24
 	VANDPS AT(SI), V8, V0 \
 	STORE_HALVES((DI)(CX*2))
 #include "loop_amd64.h"
+	RETURN
+
+// func surveyWords(r ruler, base, value *byte, count int, ones, fields uint32) (differing, exponents uint32)
+TEXT ·surveyWords(SB), NOSPLIT, $0-56
+	MOVQ base+16(FP), BASES
+	MOVQ value+24(FP), VALUES
+	MOVQ count+32(FP), COUNT
+
+#define SETUP \
+	LOAD_RULER                               \
+	VBROADCASTSS ones+40(FP), ONE            \
+	VBROADCASTSS fields+44(FP), V13          \
+	VPSLLVD      SIGN_BIT, ONE, BELOW_SIGN   \
+	VPSUBD       ONE, BELOW_SIGN, BELOW_SIGN \
+	VXORPS       X6, X6, X6                  \
+	VXORPS       X7, X7, X7
+#define BODY \
+	VMOVUPS AT(VALUES), V0        \
+	VXORPS  AT(BASES), V0, V1     \
+	VANDPS  BELOW_SIGN, V1, V2    \
+	VPADDD  BELOW_SIGN, V2, V2    \ // any change carries into the sign
+	VORPS   V1, V2, V2            \
+	VPSRLVD SIGN_BIT, V2, V2      \
+	VANDPS  ONE, V2, V2           \
+	VPADDD  V2, V6, V6            \
+	VPSRLVD MANTISSA_BITS, V0, V0 \
+	VANDPS  V13, V0, V0           \
+	VPADDD  V0, V7, V7
+#define FOLD \
+	FOLD_HALVES(VPADDD, Z6, Y6) \
+	FOLD_HALVES(VPADDD, Z7, Y7)
+#include "loop_amd64.h"
+
+	REDUCE(VPADDD)
+	MOVL AX, differing+48(FP)
+	MOVL DX, exponents+52(FP)
 	RETURN

@@ -24,8 +24,9 @@ const point = 24
 
 // fixedRow is a row's weights as whole multiples of 2^-point.
 type fixedRow struct {
-	words []uint32
-	union uint32 // the bitwise OR of their magnitudes
+	words   []uint32
+	union   uint32 // the bitwise OR of their magnitudes
+	nonzero int    // at least so many are not zero
 }
 
 // read fills words from a packed row, or reports that some weight is no such multiple. A nil row is all zeros.
@@ -34,8 +35,9 @@ func (m multiples) read(words []uint32, packed []byte) (_ fixedRow, ok bool) {
 		clear(words)
 		return fixedRow{words: words}, true
 	}
-	union, inexact := readFixed(&words[0], &packed[:m.format.WeightBytes()*len(words)][0], len(words), m.format)
-	return fixedRow{words, union}, inexact == 0 && union <= math.MaxInt32
+	union, inexact, nonzero := readFixed(&words[0], &packed[:m.format.WeightBytes()*len(words)][0], len(words), m.format)
+	readTwice := -len(words) & (leastVector - 1)
+	return fixedRow{words, union, int(nonzero) - readTwice}, inexact == 0 && union <= math.MaxInt32
 }
 
 // finest is the grid whose step is 2^-point.
@@ -48,19 +50,22 @@ func (m multiples) gridOf(r fixedRow) grid {
 	}
 	zeros := bits.TrailingZeros32(r.union)
 	g := m.finest() + grid(zeros)
+	clearedIn := func(magnitude uint32) int {
+		return min(max(zeros+int(m.mantissaBits)+1-bits.Len32(magnitude), 0), int(g))
+	}
+	if r.nonzero*clearedIn(r.union) >= leastGain {
+		return g // even if all were as large as the largest
+	}
 	cleared := 0
-	for i, word := range r.words {
-		magnitude := uint32(max(int32(word), -int32(word)))
-		below := zeros + int(m.mantissaBits) + 1 - bits.Len32(magnitude)
-		cleared += min(max(below, 0), int(g)) * int(min(magnitude, 1))
-		if i%8 == 7 && cleared >= leastGain { // asking after each weight would be a coin toss
+	for _, word := range r.words {
+		if word != 0 {
+			cleared += clearedIn(uint32(max(int32(word), -int32(word))))
+		}
+		if cleared >= leastGain {
 			return g
 		}
 	}
-	if cleared < leastGain {
-		return exact
-	}
-	return g
+	return exact
 }
 
 // fit reports whether weights whose magnitudes have that union all lie on the evenly spaced part of a grid.
@@ -170,7 +175,7 @@ const (
 )
 
 //go:noescape
-func readFixed(words *uint32, packed *byte, count int, format row.Format) (union, inexact uint32)
+func readFixed(words *uint32, packed *byte, count int, format row.Format) (union, inexact, nonzero uint32)
 
 //go:noescape
 func writeMultiples(packed *byte, words *uint32, count int, format row.Format, step float32) (union uint32)

@@ -6,22 +6,6 @@
 
 #define FORMAT R8
 
-// OR_UPPER_HALF and OR_LANES are like ADD_UPPER_HALF and SUM_LANES.
-#define OR_UPPER_HALF(whole, lower) \
-	VEXTRACTI64X4 $1, whole, Y0 \
-	VPOR          Y0, lower, lower
-
-#define OR_LANES \
-	VPUNPCKLDQ   Y7, Y6, Y0    \
-	VPUNPCKHDQ   Y7, Y6, Y6    \
-	VPOR         Y0, Y6, Y6    \
-	VEXTRACTI128 $1, Y6, X0    \
-	VPOR         X0, X6, X6    \
-	VPSHUFD      $0x4e, X6, X0 \
-	VPOR         X0, X6, X6    \
-	VMOVD        X6, AX        \
-	VPEXTRD      $1, X6, DX
-
 // LOAD_FLOATS loads V0 from a packed row of any FORMAT.
 #define LOAD_FLOATS(packed) \
 	CMPB      FORMAT, $const_formatFP16 \
@@ -70,10 +54,10 @@ LABEL_3:
 	VPSUBD       V0, MASK, MASK      \
 	VXORPS       X10, X10, X10
 
-// func readFixed(words *uint32, packed *byte, count int, format row.Format) (union, inexact uint32)
+// func readFixed(words *uint32, packed *byte, count int, format row.Format) (union, inexact, nonzero uint32)
 //
 // A fraction, a huge number, a NaN and a negative zero all differ from the integer made of them.
-TEXT ·readFixed(SB), NOSPLIT, $0-40
+TEXT ·readFixed(SB), NOSPLIT, $0-44
 	MOVQ    words+0(FP), DI
 	MOVQ    packed+8(FP), SI
 	MOVQ    count+16(FP), COUNT
@@ -81,6 +65,8 @@ TEXT ·readFixed(SB), NOSPLIT, $0-40
 
 #define SETUP \
 	CONSTANT((127+const_point)<<23, V8) \
+	CONSTANT(1, V9)                     \
+	VXORPS X5, X5, X5                   \
 	VXORPS X6, X6, X6                   \
 	VXORPS X7, X7, X7
 #define BODY \
@@ -92,15 +78,21 @@ TEXT ·readFixed(SB), NOSPLIT, $0-40
 	VXORPS     V0, V2, V2 \
 	VORPS      V2, V7, V7 \
 	VPABSD     V1, V1     \
-	VORPS      V1, V6, V6
+	VORPS      V1, V6, V6 \
+	VPMINUD    V9, V1, V1 \
+	VPADDD     V1, V5, V5
 #define FOLD \
-	OR_UPPER_HALF(Z6, Y6) \
-	OR_UPPER_HALF(Z7, Y7)
+	FOLD_HALVES(VPADDD, Z5, Y5) \
+	FOLD_HALVES(VPOR, Z6, Y6) \
+	FOLD_HALVES(VPOR, Z7, Y7)
 #include "loop_amd64.h"
 
-	OR_LANES
+	REDUCE(VPOR)
 	MOVL AX, union+32(FP)
 	MOVL DX, inexact+36(FP)
+	VMOVDQA Y5, Y6
+	REDUCE(VPADDD)
+	MOVL AX, nonzero+40(FP)
 	RETURN
 
 // func writeMultiples(packed *byte, words *uint32, count int, format row.Format, step float32) (union uint32)
@@ -119,10 +111,10 @@ TEXT ·writeMultiples(SB), NOSPLIT, $0-36
 	VCVTDQ2PS AT(SI), V0 \
 	VMULPS    V8, V0, V0 \
 	STORE_FLOATS(DI)
-#define FOLD OR_UPPER_HALF(Z6, Y6)
+#define FOLD FOLD_HALVES(VPOR, Z6, Y6)
 #include "loop_amd64.h"
 
-	OR_LANES
+	REDUCE(VPOR)
 	MOVL AX, union+32(FP)
 	RETURN
 
@@ -162,19 +154,13 @@ TEXT ·scaleDownBoth(SB), NOSPLIT, $0-32
 	VMULPS    V0, V0, V0   \
 	VADDPS    V0, V7, V7
 #define FOLD \
-	VEXTRACTF64X4 $1, Z6, Y0 \
-	VADDPS        Y0, Y6, Y6 \
-	VEXTRACTF64X4 $1, Z7, Y0 \
-	VADDPS        Y0, Y7, Y7
+	FOLD_HALVES(VADDPS, Z6, Y6) \
+	FOLD_HALVES(VADDPS, Z7, Y7)
 #include "loop_amd64.h"
 
-	VHADDPS      Y7, Y6, Y6
-	VEXTRACTF128 $1, Y6, X0
-	VADDPS       X0, X6, X6
-	VHADDPS      X6, X6, X6
-	VMOVSS       X6, sizes+24(FP)
-	VMOVSHDUP    X6, X6
-	VMOVSS       X6, squares+28(FP)
+	REDUCE(VADDPS)
+	MOVL AX, sizes+24(FP)
+	MOVL DX, squares+28(FP)
 	RETURN
 
 // func splitMultiples(w *words, p *parts, count int, shift uint32)

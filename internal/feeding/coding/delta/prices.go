@@ -34,13 +34,23 @@ func (p *price) of(candidate int) int {
 	return int(uint16(p[uint(candidate)/pricesInWord] >> (16 * (uint(candidate) % pricesInWord))))
 }
 
-// priceList is by context, and then by step from -ans.Reach. The last is farStep.
-type priceList [ans.Contexts][stepsPriced]price
+type priceList struct {
+	// steps is by context, and then by step from -ans.Reach. The last is farStep.
+	steps [ans.Contexts][stepsPriced]price
+	// still has the prices of a step of zero again, by candidate.
+	still [len(candidates)]stillPrices
+}
+
+// stillPrices is by context. Those from lastStillContext on are all nearly nothing, so
+// that one stands for them all, and the rest fit in a vector of AVX2.
+type stillPrices [ans.Contexts]uint32
+
+const lastStillContext = 7
 
 const stepsPriced = 2*ans.Reach + 2
 
 func (l *priceList) at(context uint32, step int32) *price {
-	steps := &l[context%ans.Contexts]
+	steps := &l.steps[context%ans.Contexts]
 	return &steps[min(uint32(step+ans.Reach), uint32(len(steps)-1))]
 }
 
@@ -69,6 +79,7 @@ func newPriceList(lattice lattice, level scale) *priceList {
 				parts := uint64(min(cost, mostBits)*partsInBit + 0.5)
 				list.at(uint32(context), step)[c/pricesInWord] |= parts << (16 * (c % pricesInWord))
 			}
+			list.still[c][context] = uint32(list.at(uint32(context), 0).of(c))
 		}
 	}
 	return list
@@ -83,8 +94,12 @@ func (l *priceList) total(p *parts) (totals [len(candidates)]int) {
 			each := l.at(p.contexts[i], p.steps[i])
 			sum[0], sum[1], sum[2] = sum[0]+each[0], sum[1]+each[1], sum[2]+each[2]
 		}
-		for c := range totals {
-			totals[c] += sum.of(c)
+		for word, four := range sum[:priceWords] {
+			total := totals[word*pricesInWord:][:pricesInWord]
+			total[0] += int(uint16(four))
+			total[1] += int(uint16(four >> 16))
+			total[2] += int(uint16(four >> 32))
+			total[3] += int(four >> 48)
 		}
 	}
 	return totals
@@ -114,12 +129,12 @@ func (e *Encoder) cheapest(w *words, around scale) quote {
 }
 
 // bitsOfStill returns what the quote spends on weights that did not move.
-func (q quote) bitsOfStill(p *parts, still bitmap) float64 {
-	sum := 0
-	for at, set := range still {
-		for ; set != 0; set &= set - 1 {
-			i := 64*at + bits.TrailingZeros64(set)
-			sum += q.list.at(p.contexts[i], 0).of(q.candidate) + partsInBit*bits.Len32(p.masks[i])
+func (q quote) bitsOfStill(w *words, p *parts, mask uint32) float64 {
+	prices := &q.list.still[q.candidate]
+	done, sum := priceStillFast(w, p, mask, prices)
+	for i := done; i < len(w.bases); i++ {
+		if w.bases[i]&mask == w.values[i] {
+			sum += int(prices[min(p.contexts[i], lastStillContext)]) + partsInBit*bits.Len32(p.masks[i])
 		}
 	}
 	return float64(sum) / partsInBit

@@ -28,9 +28,8 @@ func (e *Encoder) choose(sizes, squares float64) choice {
 		dense = e.cheapest(&e.all, dense.scale+octave) // the narrowest won, so a narrower one might
 	}
 	// Steps too small for the format are rounded away, which the dense form expects.
-	// A list can only pay if more weights stood still than that.
-	seen := float64(still) * log2(float64(count)/float64(max(still, 1)))
-	if still < count*3/4 && dense.bitsOfStill(&e.parts, e.still) <= seen {
+	// A list can only pay if more weights stood still than that, and by more than chance.
+	if still < count*3/4 && !manyMoreStill(dense.bitsOfStill(&e.all, &e.parts, e.lattice.mask()), still, count) {
 		return choice{model: dense.model}
 	}
 	denseBits := dense.bits + e.parts.offsetBits()
@@ -44,6 +43,15 @@ func (e *Encoder) choose(sizes, squares float64) choice {
 		return choice{plain, true} // a few steps fit many models, and naming one costs more than it saves
 	}
 	return choice{sparse.model, true}
+}
+
+// manyMoreStill takes what a model spends on the weights that stood still. It reports whether knowing their real share
+// would save more than the nine bits that announce a list. The saving is about excess² / (2.9 × variance).
+func manyMoreStill(bits float64, still, count int) bool {
+	const worthwhile = 9 * 2.9
+	excess := bits - float64(still)*log2(float64(count)/float64(max(still, 1)))
+	variance := float64(still*(count-still)) / float64(count)
+	return excess > 0 && excess*excess > worthwhile*variance
 }
 
 // seemsGaussian compares the steps' mean size with their root mean square. For a

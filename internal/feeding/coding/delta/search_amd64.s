@@ -23,9 +23,15 @@ TEXT ·markStill(SB), NOSPLIT, $0-36
 #include "loop_amd64.h"
 	RETURN
 
+// MASK_BITS sets V0 to the number of bits in each mask, given 1 in V8 and 127 in V7.
+// A mask plus one is a power of two, so that is the exponent of its float32, less 127.
+#define MASK_BITS \
+	VPADDD    AT(MASKS), V8, V0 \
+	VCVTDQ2PS V0, V0            \
+	VPSRLD    $23, V0, V0       \
+	VPSUBD    V7, V0, V0
+
 // func countMaskBits(masks *uint32, count int) (sum uint32)
-//
-// A mask plus one is a power of two, so the exponent of its float32, less 127, counts the mask's bits.
 TEXT ·countMaskBits(SB), NOSPLIT, $0-20
 	MOVQ masks+0(FP), MASKS
 	MOVQ count+8(FP), COUNT
@@ -35,16 +41,46 @@ TEXT ·countMaskBits(SB), NOSPLIT, $0-20
 	CONSTANT(127, V7) \
 	VXORPS X6, X6, X6
 #define BODY \
-	VPADDD    AT(MASKS), V8, V0 \
-	VCVTDQ2PS V0, V0            \
-	VPSRLD    $23, V0, V0       \
-	VPSUBD    V7, V0, V0        \
-	VPADDD    V0, V6, V6
-#define FOLD ADD_UPPER_HALF(Z6, Y6)
+	MASK_BITS \
+	VPADDD V0, V6, V6
+#define FOLD FOLD_HALVES(VPADDD, Z6, Y6)
 #include "loop_amd64.h"
 
-	SUM_LANES
+	REDUCE(VPADDD)
 	MOVL AX, sum+16(FP)
+	RETURN
+
+// func priceStill(w *words, p *parts, count int, mask uint32, prices *stillPrices) (sum uint32)
+TEXT ·priceStill(SB), NOSPLIT, $0-44
+	MOVQ w+0(FP), AX
+	MOVQ p+8(FP), DX
+	MOVQ count+16(FP), COUNT
+	MOVQ prices+32(FP), R12
+	LOAD_SLICES
+
+#define SETUP \
+	CONSTANT(1, V8)                       \
+	CONSTANT(127, V7)                     \
+	CONSTANT(const_lastStillContext, V10) \
+	VBROADCASTSS mask+24(FP), V9          \
+	VXORPS       X6, X6, X6
+#define BODY \
+	MASK_BITS                     \
+	VPSLLD  $5, V0, V0            \ // partsInBit
+	VPMINUD AT(CONTEXTS), V10, V1 \
+	VPERMD  (R12), V1, V1         \
+	VPADDD  V1, V0, V0            \
+	VANDPS  AT(BASES), V9, V1     \
+	VXORPS  AT(VALUES), V1, V1    \
+	VPMINUD V8, V1, V1            \
+	VPSUBD  V8, V1, V1            \ // ones where the weight stood still
+	VANDPS  V1, V0, V0            \
+	VPADDD  V0, V6, V6
+#define FOLD FOLD_HALVES(VPADDD, Z6, Y6)
+#include "loop_amd64.h"
+
+	REDUCE(VPADDD)
+	MOVL AX, sum+40(FP)
 	RETURN
 
 // func sumPrices(sum *price, list *priceList, contexts *uint32, steps *int32, count int)

@@ -13,18 +13,21 @@
 	VMOVD        AX, X0       \
 	VPBROADCASTD X0, lanes
 
-// ADD_UPPER_HALF adds the upper eight lanes of a vector to its lower eight.
-#define ADD_UPPER_HALF(whole, lower) \
+// FOLD_HALVES combines the upper eight lanes of a vector with its lower eight.
+#define FOLD_HALVES(operation, whole, lower) \
 	VEXTRACTI64X4 $1, whole, Y0 \
-	VPADDD        Y0, lower, lower
+	operation     Y0, lower, lower
 
-// SUM_LANES leaves the sums of the eight lanes of Y6 and of Y7 in AX and DX.
-#define SUM_LANES \
-	VPHADDD      Y7, Y6, Y6 \
-	VEXTRACTI128 $1, Y6, X0 \
-	VPADDD       X0, X6, X6 \
-	VPHADDD      X6, X6, X6 \
-	VMOVD        X6, AX     \
+// REDUCE combines the eight lanes of Y6 in AX, and those of Y7 in DX.
+#define REDUCE(operation) \
+	VPUNPCKLDQ   Y7, Y6, Y0    \
+	VPUNPCKHDQ   Y7, Y6, Y6    \
+	operation    Y0, Y6, Y6    \
+	VEXTRACTI128 $1, Y6, X0    \
+	operation    X0, X6, X6    \
+	VPSHUFD      $0x4e, X6, X0 \
+	operation    X0, X6, X6    \
+	VMOVD        X6, AX        \
 	VPEXTRD      $1, X6, DX
 
 #define RETURN \
