@@ -102,7 +102,8 @@ func roundToMultiples(rounded, weights []float32, step, ceiling float64) {
 	shift := 0x1.8p52 * step
 	limit := min(0x1p51*step, math.Floor(ceiling/step)*step)
 	rounded = rounded[:len(weights)]
-	for i, w := range weights {
+	for i := roundVector(rounded, weights, shift, limit); i < len(weights); i++ {
+		w := weights[i]
 		if wide := float64(w); wide <= limit && wide >= -limit {
 			w = float32(wide + shift - shift)
 		}
@@ -118,9 +119,10 @@ func StepOf(format row.Format, value []byte) float64 {
 		return 0
 	}
 	const fractionBits, exponentMask, bias = 23, 0xff, 127
-	lowest := math.MaxInt
 	var buffer [chunk]float32
-	for _, w := range weight.Unpack(buffer[:0], format, value) {
+	weights := weight.Unpack(buffer[:0], format, value)
+	done, lowest := lowestBitVector(weights)
+	for _, w := range weights[done:] {
 		if w == 0 {
 			continue
 		}
@@ -128,7 +130,7 @@ func StepOf(format row.Format, value []byte) float64 {
 		exponent := max(int(pattern>>fractionBits&exponentMask), 1) // subnormals are spaced like the least normals
 		lowest = min(lowest, exponent+bits.TrailingZeros32(pattern|1<<fractionBits))
 	}
-	if lowest == math.MaxInt {
+	if lowest == math.MaxInt32 {
 		return 0
 	}
 	return math.Ldexp(1, lowest-bias-fractionBits)

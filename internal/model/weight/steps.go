@@ -46,7 +46,7 @@ func compareInLanes(format row.Format, a, b []byte) (steps Steps, bytes int) {
 	var lanes [8]Steps
 	size := format.WeightBytes()
 	count := len(a) / size &^ (len(lanes) - 1)
-	for i := range count {
+	for i := count - 1; i >= 0; i-- {
 		lanes[i%len(lanes)].add(floatAt(format, a, i*size) - floatAt(format, b, i*size))
 	}
 	pair := func(i int) Steps { return lanes[i].plus(lanes[i+1]) }

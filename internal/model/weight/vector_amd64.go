@@ -3,6 +3,8 @@
 package weight
 
 import (
+	"unsafe"
+
 	"github.com/klauspost/cpuid/v2"
 
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -13,22 +15,56 @@ import (
 
 var vectors = cpuid.CPU.Supports(cpuid.AVX2, cpuid.F16C)
 
-func packFP16Vector(packed []byte, weights []float32) (done int) {
-	done = len(weights) &^ 7
-	if done == 0 || !vectors {
+func wholeGroups(weights []float32) int {
+	if !vectors {
 		return 0
 	}
-	narrow(&packed[:2*done][0], &weights[0], done)
+	return len(weights) &^ 7
+}
+
+func packFP16Vector(packed []byte, weights []float32) (done int) {
+	done = wholeGroups(weights)
+	if done > 0 {
+		narrow(&packed[:2*done][0], &weights[0], done)
+	}
 	return done
 }
 
 func unpackFP16Vector(weights []float32, packed []byte) (done int) {
-	done = len(weights) &^ 7
-	if done == 0 || !vectors {
-		return 0
+	done = wholeGroups(weights)
+	if done > 0 {
+		widen(&weights[0], &packed[:2*done][0], done)
 	}
-	widen(&weights[0], &packed[:2*done][0], done)
 	return done
+}
+
+func packBF16Vector(packed []byte, weights []float32) (done int) {
+	done = wholeGroups(weights)
+	if done > 0 {
+		narrowBF16(&packed[:2*done][0], &weights[0], done)
+	}
+	return done
+}
+
+func unpackBF16Vector(weights []float32, packed []byte) (done int) {
+	done = wholeGroups(weights)
+	if done > 0 {
+		widenBF16(&weights[0], &packed[:2*done][0], done)
+	}
+	return done
+}
+
+func packFP32Vector(packed []byte, weights []float32) (done int) {
+	return copy(packed, bytesOf(weights[:wholeGroups(weights)])) / 4
+}
+
+func unpackFP32Vector(weights []float32, packed []byte) (done int) {
+	return copy(bytesOf(weights[:wholeGroups(weights)]), packed) / 4
+}
+
+// bytesOf returns weights as a packed fp32 row, which they are on this little-endian processor.
+func bytesOf(weights []float32) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(weights))), 4*len(weights))
 }
 
 func compareVector(format row.Format, a, b []byte) (steps Steps, bytes int) {
@@ -61,6 +97,12 @@ func narrow(packed *byte, weights *float32, count int)
 
 //go:noescape
 func widen(weights *float32, packed *byte, count int)
+
+//go:noescape
+func narrowBF16(packed *byte, weights *float32, count int)
+
+//go:noescape
+func widenBF16(weights *float32, packed *byte, count int)
 
 //go:noescape
 func stepsFP32(a, b *byte, bytes int) (sizes, squares float32)

@@ -30,6 +30,49 @@ loop:
 	VZEROUPPER
 	RET
 
+// func narrowBF16(packed *byte, weights *float32, count int)
+TEXT ·narrowBF16(SB), NOSPLIT, $0-24
+	MOVQ     packed+0(FP), DI
+	MOVQ     weights+8(FP), SI
+	MOVQ     count+16(FP), CX
+	VPCMPEQD Y4, Y4, Y4
+	VPSRLD   $31, Y4, Y5
+	VPSRLD   $17, Y4, Y4      // just under a half
+	VPSLLD   $6, Y5, Y6       // the quiet bit
+
+loop:
+	VMOVUPS      -32(SI)(CX*4), Y0
+	VCMPPS       $3, Y0, Y0, Y3    // NaNs
+	VPSRLD       $16, Y0, Y1
+	VPAND        Y5, Y1, Y2
+	VPADDD       Y4, Y0, Y0
+	VPADDD       Y2, Y0, Y0
+	VPSRLD       $16, Y0, Y0
+	VPOR         Y6, Y1, Y1
+	VBLENDVPS    Y3, Y1, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPACKUSDW    X1, X0, X0
+	VMOVDQU      X0, -16(DI)(CX*2)
+	SUBQ         $8, CX
+	JNZ          loop
+	VZEROUPPER
+	RET
+
+// func widenBF16(weights *float32, packed *byte, count int)
+TEXT ·widenBF16(SB), NOSPLIT, $0-24
+	MOVQ weights+0(FP), DI
+	MOVQ packed+8(FP), SI
+	MOVQ count+16(FP), CX
+
+loop:
+	VPMOVZXWD -16(SI)(CX*2), Y0
+	VPSLLD    $16, Y0, Y0
+	VMOVUPS   Y0, -32(DI)(CX*4)
+	SUBQ      $8, CX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
 // START clears the sums of sizes (Y0) and of squares (Y3), and makes Y4 a mask
 // of all but the sign bits.
 #define START \

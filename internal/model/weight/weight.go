@@ -21,14 +21,14 @@ func Pack(dst []byte, format row.Format, weights []float32) []byte {
 	packed := dst[start:]
 	switch format {
 	case row.FP32:
-		for i, w := range weights {
-			binary.LittleEndian.PutUint32(packed[4*i:], math.Float32bits(w))
+		for i := packFP32Vector(packed, weights); i < len(weights); i++ {
+			binary.LittleEndian.PutUint32(packed[4*i:], math.Float32bits(weights[i]))
 		}
 	case row.FP16:
 		packFP16(packed, weights)
 	case row.BF16:
-		for i, w := range weights {
-			binary.LittleEndian.PutUint16(packed[2*i:], ToBF16(w))
+		for i := packBF16Vector(packed, weights); i < len(weights); i++ {
+			binary.LittleEndian.PutUint16(packed[2*i:], ToBF16(weights[i]))
 		}
 	case row.Int8:
 		packInt8(packed, weights)
@@ -43,13 +43,13 @@ func Unpack(dst []float32, format row.Format, packed []byte) []float32 {
 	weights := dst[start:]
 	switch format {
 	case row.FP32:
-		for i := range weights {
+		for i := unpackFP32Vector(weights, packed); i < len(weights); i++ {
 			weights[i] = fp32At(packed, 4*i)
 		}
 	case row.FP16:
 		unpackFP16(weights, packed)
 	case row.BF16:
-		for i := range weights {
+		for i := unpackBF16Vector(weights, packed); i < len(weights); i++ {
 			weights[i] = FromBF16(binary.LittleEndian.Uint16(packed[2*i:]))
 		}
 	case row.Int8:
