@@ -12,6 +12,7 @@ import (
 // Each function here does the start of the loop that calls it, or all of it, and says how far it got.
 // The assembly is written once for both AVX2 and AVX-512; see loop_amd64.h.
 
+//lint:ignore U1000 The assembly uses it.
 const levelAVX512 = simd.AVX512
 
 // leastVector is the fewest weights that the assembly takes.

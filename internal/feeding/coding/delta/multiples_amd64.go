@@ -95,7 +95,7 @@ func (e *Encoder) loadMultiples(f *floats, base, value []byte) (sizes, squares f
 		return 0, 0, false
 	}
 	e.lattice, e.grid, e.baseGrid = m, g, m.gridOf(bases)
-	*(*[padding]uint32)(e.all.values[count : count+padding]) = [padding]uint32(e.all.bases[count : count+padding]) // the padding takes no steps
+	copy(e.all.values[count:count+padding], e.all.bases[count:count+padding]) // so that the padding adds no steps
 	sum, sumOfSquares := scaleDownBoth(&e.all, paddedVectors(count), uint32(g-m.finest()))
 	if sumOfSquares >= 1<<24 {
 		// A float32 may have rounded such sums, and plain Go must get the same ones.
@@ -168,11 +168,8 @@ func (m multiples) join(s scale, w *words, p *parts, stack *bitstack.Reader) {
 	joinMultiples(w, p, count, shift)
 }
 
-// The assembly compares formats with these.
-const (
-	formatFP16 = row.FP16
-	formatBF16 = row.BF16
-)
+//lint:ignore U1000 The assembly uses them.
+const formatFP16, formatBF16 = row.FP16, row.BF16
 
 //go:noescape
 func readFixed(words *uint32, packed *byte, count int, format row.Format) (union, inexact, nonzero uint32)
