@@ -61,6 +61,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A row that rounds to what is published keeps its version](unchanged-rows.md)
 - [Which row goes next](priority-index.md)
 - [Coding rounded rows](coding-rounded-rows.md)
+- [Coding rows with vectors](vector-coder.md)
 - [Steering the grid](steering-the-grid.md)
 - [Precision against its targets](precision-against-its-targets.md)
 - [The last bytes](the-last-bytes.md)

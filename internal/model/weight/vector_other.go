@@ -5,8 +5,8 @@ package weight
 import "github.com/larkfeed/freshet/internal/model/row"
 
 // The build tag purego, here and in internal/feeding/coding, leaves out the assembly, so that an amd64 machine tests the code which
-// other processors run. It gains no speed, and is off by default because the plain coder runs at under a tenth of the assembly's speed.
-// Turn it on for that test, or to rule the assembly out as a cause. See journal/delta-coding.md.
+// other processors run. It gains no speed, and is off by default because the plain coder runs at about a sixth of the assembly's speed.
+// Turn it on for that test, or to rule the assembly out as a cause. See journal/vector-coder.md.
 // Without vector instructions, plain Go does all of the work.
 
 func packFP16Vector([]byte, []float32) int                   { return 0 }
