@@ -90,6 +90,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.MembershipService/AcceptLoss", "operator"},
 			{origin, "v1.MembershipService/Init", "operator"},
 			{origin, "v1.TableService/List", "trainer operator"},
+			{origin, "v1.BulkService/Reserve", "trainer operator"},
 			{origin, "v1.TableService/ListTables", "trainer operator"},
 			{origin, "v1.TableService/Drop", "operator"},
 			{origin, "v1.TableService/Rescue", "operator"},

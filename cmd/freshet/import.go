@@ -23,10 +23,12 @@ type importCommand struct {
 	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
 	doubtfulFlag
 	Writer string `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
-	// Rate keeps a large import from pushing the regions past the bound. The gain was not measured. There is no limit by default,
-	// because the right one depends on what training leaves of the links. Set it when importing into a cluster that serves. No journal
-	// entry is about it: see docs/snapshots.md.
-	Rate string `placeholder:"RATE" help:"Publish at most this much, such as 2Gbps, so that the regions keep up."`
+	// Rate leaves more of the links to live rows than the cluster's pacing does, so they stay fresher. There is no limit by default,
+	// because pacing already keeps the bound. Set it when freshness matters more than the import's time. See journal/pacing-bulk-work.md.
+	Rate string `placeholder:"RATE" help:"Publish at most this much, such as 2Gbps, even if the regions have room for more."`
+	// Unpaced lets an import finish while a region is too far behind to leave it any room. It is off by default because a large
+	// import then stops every region. Turn it on when refusals are better than the rows being served. See journal/pacing-bulk-work.md.
+	Unpaced bool `help:"Do not wait for the regions to have room. Hosts may then refuse lookups until they have caught up."`
 	// Exact publishes the files' own bits. It is off by default because rows that are off their table's grid cost the links more; how
 	// much was not measured for imports. Turn it on when hosts must serve the files bit for bit. See journal/coding-rounded-rows.md.
 	Exact bool `help:"Do not round to the tables' grids. An export of a table that was rounded is never rounded again."`
@@ -58,7 +60,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	job := snapshot.Import{
 		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
 		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), Progress: progress,
-		Open: c.openWriter, DryRun: c.DryRun,
+		Open: c.openWriter, DryRun: c.DryRun, Name: c.Writer, Unpaced: c.Unpaced,
 		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout,
 	}
 	for _, path := range c.Paths {

@@ -37,5 +37,8 @@ func describeStage(stage snapshot.Stage) string {
 	if gained := stage.Done - stage.Inherited; gained > 0.001 {
 		text += fmt.Sprintf(", about %s to go", time.Duration(float64(spent)*max(0, 1-stage.Done)/gained).Round(time.Second))
 	}
+	if stage.PacedBy != "" {
+		text += ", paced by " + stage.PacedBy
+	}
 	return text
 }

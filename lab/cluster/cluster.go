@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os/exec"
 	"path/filepath"
@@ -178,17 +179,21 @@ func (c *Cluster) Replace(ctx context.Context, dead *Node) error {
 // Operate runs a freshet command as the operator.
 func (c *Cluster) Operate(ctx context.Context, arguments ...string) error {
 	var output strings.Builder
-	command := exec.CommandContext(ctx, c.options.Program, slices.Concat(arguments, []string{"--config", c.configPath()})...)
-	command.Env = append(command.Environ(), "FRESHET_TLS="+c.Certs.folder("operator"))
-	command.Stdout, command.Stderr = &output, &output
-	err := c.Operator.Start(command)
-	if err == nil {
-		err = command.Wait()
-	}
-	if err != nil {
+	if err := c.Command(ctx, &output, arguments...); err != nil {
 		return fmt.Errorf("freshet %s: %w: %s", strings.Join(arguments, " "), err, &output)
 	}
 	return nil
+}
+
+// Command runs freshet as the operator.
+func (c *Cluster) Command(ctx context.Context, output io.Writer, arguments ...string) error {
+	command := exec.CommandContext(ctx, c.options.Program, slices.Concat(arguments, []string{"--config", c.configPath()})...)
+	command.Env = append(command.Environ(), "FRESHET_TLS="+c.Certs.folder("operator"))
+	command.Stdout, command.Stderr = output, output
+	if err := c.Operator.Start(command); err != nil {
+		return err
+	}
+	return command.Wait()
 }
 
 // From makes a client connect from a machine.

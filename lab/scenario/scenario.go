@@ -28,6 +28,8 @@ type Scenario struct {
 	About   string
 	Setting `yaml:",inline"`
 	Faults  []Fault
+	// Import, if set, has a table imported beside the training.
+	Import *Import
 	// Chaos, if set, is the mean time between further faults, drawn from the seed.
 	Chaos Span
 	// Concerned matches the hosts that the faults may take out of service. A relay that serves
@@ -43,6 +45,13 @@ type Scenario struct {
 	Targets []Expectation
 	// LastLine names the figures that the last line of the output repeats, for scripts.
 	LastLine []string `yaml:"last_line"`
+}
+
+// Import is a run of `freshet import`, into a table that nobody trains.
+type Import struct {
+	At Span // from the end of the warm-up
+	// Scale is the table's size, in models.
+	Scale float64
 }
 
 // Names lists the scenarios that ship with the lab.
@@ -106,6 +115,9 @@ func (s *Scenario) Timeline() ([]Fault, error) {
 	}
 	if err := s.checkCopies(len(s.Faults) > 0 || s.Chaos.Length > 0); err != nil && s.System == Freshet {
 		return nil, err
+	}
+	if s.Import != nil && (s.Import.Scale <= 0 || s.System != Freshet) {
+		return nil, errors.New("import: only Freshet can, and it needs a scale, such as 1 for a table as large as the model")
 	}
 	var faults []Fault
 	var err error

@@ -31,6 +31,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 	r.reviewPublishes()
 	r.reviewPopulations()
 	r.reviewSteps()
+	r.reviewImport()
 	if s.shaped {
 		r.reviewLinks()
 	}

@@ -23,7 +23,7 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 		return err
 	}
 	s.cluster, err = cluster.Start(cluster.Options{
-		Setting: s.Setting, Tables: cluster.Tables(options.Workload, s.Precision), Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
+		Setting: s.Setting, Tables: s.tables(), Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
 		Joining: scenario.Joining(s.timeline), NewFolder: s.newFolder, Died: s.nodeDied, NoTLS: s.options.NoTLS,
 	})
 	if err != nil {

@@ -87,9 +87,10 @@ type stage struct {
 	snapshots     []snapshot                      // written only by monitor, and read once it has returned
 	imports       map[*cluster.Node][]importCount // likewise, by watchImports
 	tombstones    report.Figures
-	coresBusy     float64  // the share of their time, or zero if that is unknown
-	harmedFolders sync.Map // has the name of each node whose folder a fault has destroyed or filled
-	resumes       int      // how often the operator has resumed the origin; written only by monitor
+	loadedAt      time.Duration // when every region had the import, or zero; written only by playImport
+	coresBusy     float64       // the share of their time, or zero if that is unknown
+	harmedFolders sync.Map      // has the name of each node whose folder a fault has destroyed or filled
+	resumes       int           // how often the operator has resumed the origin; written only by monitor
 
 	mutex      sync.Mutex
 	notes      []string
@@ -109,7 +110,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 			err = errors.Join(err, cleanup())
 		}
 	}()
-	for _, step := range []func(context.Context) error{st.prepare, st.load, st.throttle, st.perform} {
+	for _, step := range []func(context.Context) error{st.prepare, st.writeImport, st.load, st.throttle, st.perform} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		} else if err != nil {
@@ -223,6 +224,7 @@ func (s *stage) perform(ctx context.Context) error {
 	players, playing := errgroup.WithContext(ctx)
 	players.Go(func() error { return s.traffic.Run(playing, s.start, s.Length()) })
 	players.Go(func() error { return s.playFaults(playing) })
+	players.Go(func() error { return s.playImport(playing) })
 	if err := players.Wait(); err != nil {
 		return err
 	}

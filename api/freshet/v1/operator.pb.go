@@ -186,9 +186,13 @@ type StatusResponse struct {
 	// What is wrong, the gravest first. Empty when all is well.
 	Warnings []*Warning `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// In the order of the configuration.
-	Tables        []*TableStatus `protobuf:"bytes,60,rep,name=tables,proto3" json:"tables,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tables []*TableStatus `protobuf:"bytes,60,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The imports and first publishes that are running.
+	Loads []*LoadStatus `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
+	// Present while a load is paced: how long a cut the regions can still outlast, at least.
+	CutMarginWhileLoading *durationpb.Duration `protobuf:"bytes,81,opt,name=cut_margin_while_loading,json=cutMarginWhileLoading,proto3" json:"cut_margin_while_loading,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -294,6 +298,20 @@ func (x *StatusResponse) GetWarnings() []*Warning {
 func (x *StatusResponse) GetTables() []*TableStatus {
 	if x != nil {
 		return x.Tables
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetLoads() []*LoadStatus {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetCutMarginWhileLoading() *durationpb.Duration {
+	if x != nil {
+		return x.CutMarginWhileLoading
 	}
 	return nil
 }
@@ -1241,8 +1259,8 @@ var File_freshet_v1_operator_proto protoreflect.FileDescriptor
 const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\x86\x04\n" +
+	"freshet.v1\x1a\x15freshet/v1/bulk.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
+	"\rStatusRequest\"\x88\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1255,7 +1273,9 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x05links\x18\a \x03(\v2\x16.freshet.v1.LinkStatusR\x05links\x12.\n" +
 	"\x06egress\x18\t \x01(\v2\x16.freshet.v1.LinkStatusR\x06egress\x12/\n" +
 	"\bwarnings\x18\b \x03(\v2\x13.freshet.v1.WarningR\bwarnings\x12/\n" +
-	"\x06tables\x18< \x03(\v2\x17.freshet.v1.TableStatusR\x06tables\"\xb8\x02\n" +
+	"\x06tables\x18< \x03(\v2\x17.freshet.v1.TableStatusR\x06tables\x12,\n" +
+	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x12R\n" +
+	"\x18cut_margin_while_loading\x18Q \x01(\v2\x19.google.protobuf.DurationR\x15cutMarginWhileLoading\"\xb8\x02\n" +
 	"\vTableStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x17\n" +
@@ -1378,6 +1398,7 @@ var file_freshet_v1_operator_proto_goTypes = []any{
 	(*Divergence)(nil),          // 15: freshet.v1.Divergence
 	(*Audit)(nil),               // 16: freshet.v1.Audit
 	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
+	(*LoadStatus)(nil),          // 18: freshet.v1.LoadStatus
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
 	17, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
@@ -1389,26 +1410,28 @@ var file_freshet_v1_operator_proto_depIdxs = []int32{
 	11, // 6: freshet.v1.StatusResponse.egress:type_name -> freshet.v1.LinkStatus
 	12, // 7: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
 	4,  // 8: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
-	17, // 9: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	10, // 10: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	8,  // 11: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	9,  // 12: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 13: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	17, // 14: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	17, // 15: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	17, // 16: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 17: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	16, // 18: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	15, // 19: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 20: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	13, // 21: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 22: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	14, // 23: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
+	17, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
+	17, // 11: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	10, // 12: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	8,  // 13: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	9,  // 14: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 15: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	17, // 16: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	17, // 17: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	17, // 18: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 19: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	16, // 20: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	15, // 21: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 22: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	13, // 23: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 24: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	14, // 25: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	24, // [24:26] is the sub-list for method output_type
+	22, // [22:24] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1416,6 +1439,7 @@ func file_freshet_v1_operator_proto_init() {
 	if File_freshet_v1_operator_proto != nil {
 		return
 	}
+	file_freshet_v1_bulk_proto_init()
 	file_freshet_v1_operator_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

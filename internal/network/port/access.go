@@ -43,6 +43,8 @@ var access = map[string]roles{
 	"/freshet.v1.PublishService/PublishToGroup": forwarders,
 	"/freshet.v1.PublishService/WatchLeaders":   slices.Concat(forwarders, roles{trust.Monitor}),
 
+	"/freshet.v1.BulkService/Reserve": publishers,
+
 	"/freshet.v1.TableService/List":       publishers,
 	"/freshet.v1.TableService/ListTables": publishers,
 	"/freshet.v1.TableService/Drop":       operators,

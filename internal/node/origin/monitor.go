@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/trust"
@@ -21,8 +22,11 @@ func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origi
 	trouble := func() error { return errors.Join(o.trouble(), listener.Trouble()) }
 	node := status.Node{Self: o.self, Replica: o.replica.Node, Exchange: o.exchange, Trouble: trouble, Sicknesses: o.checkup.sicknesses}
 	tables := newTableReporter(o)
+	bulk := &bulkService{origin: o}
 	monitor := status.NewOrigin(node,
-		status.OriginOptions{Config: o.withAllRelays, Catalog: o.replica.Catalog, Groups: o.reportGroups, Tables: tables.report, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
+		status.OriginOptions{Config: o.withAllRelays, Catalog: o.replica.Catalog, Groups: o.reportGroups, Tables: tables.report, Loads: bulk.report, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
+	bulk.monitor = monitor
+	freshetv1.RegisterBulkServiceServer(listener.GRPC, bulk)
 	limits := o.watcher.Current().Staleness
 	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
 	listener.Metrics.MustRegister(status.TableCollector{Tables: tables.report})

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -38,7 +39,7 @@ type merger struct {
 	status  *freshetv1.StatusResponse
 }
 
-func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.StatusResponse {
+func newMerger(cluster *config.Config, reports []*report.ReportResponse) *merger {
 	id, reports := withoutForeign(reports)
 	m := &merger{
 		cluster: cluster,
@@ -62,6 +63,12 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 			m.addSender(region.Name, m.relays[node.Name].GetSender())
 		}
 	}
+	return m
+}
+
+func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.StatusResponse {
+	m := newMerger(cluster, reports)
+	id := clusterid.ID(m.status.ClusterId)
 	m.warnOfOriginIDs(id)
 	m.warnOfRefusedRelays(id)
 	m.warnOfRelaysAhead()
@@ -74,6 +81,7 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 	}
 	m.warnOfEmptyOrigins()
 	m.addTables()
+	m.addLoads()
 	for _, link := range cluster.Links {
 		m.addLink(link)
 	}

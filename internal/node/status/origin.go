@@ -44,6 +44,8 @@ type OriginOptions struct {
 	Groups func() []*report.Group
 	// Tables describes how the node's tables are rounded.
 	Tables func() []*report.Table
+	// Loads describes the bulk work that the node paces.
+	Loads func() []*freshetv1.LoadStatus
 	// Enrolment describes the node's cluster id.
 	Enrolment func() *report.Enrolment
 	// Audit compares the members of the groups that the node leads, and then what they feed.
@@ -81,6 +83,7 @@ func (o *Origin) Report(_ context.Context, request *report.ReportRequest) (*repo
 	now := clock.Now()
 	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups(), Uptime: inAgeUnits(now - o.started)}
 	response.Enrolment = o.options.Enrolment()
+	response.Loads = o.options.Loads()
 	response.Tables, response.WaitingWeight = o.options.Tables(), o.options.Config().Feeds.WaitingWeight
 	o.relays.hear(now, o.node.Replica.Status(now).Peers)
 	response.Relays, response.SilentRelays = o.relays.reports(now)

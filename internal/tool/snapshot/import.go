@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -53,6 +54,10 @@ type Import struct {
 	Doubtful freshetv1.RescueRequest_Doubtful
 	// DeleteUnknown has Redelete delete the rows that it would otherwise count as kept.
 	DeleteUnknown bool
+	// Name is what the cluster's status calls the import.
+	Name string
+	// Unpaced publishes without waiting for the regions to have room.
+	Unpaced bool
 	// BytesPerSecond limits what is published, unless it is zero.
 	BytesPerSecond float64
 	Progress       *Progress
@@ -82,7 +87,11 @@ type importer struct {
 	Import
 	ids       *census
 	publisher *client.Publisher
+	// pace is nil unless the cluster paces the import.
+	pace      *client.Load
 	salvageID uint64
+	// fileBytes is the size of all the rows, as the files have them.
+	fileBytes int64
 
 	mu       sync.Mutex
 	outcomes []Outcome
@@ -110,7 +119,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
-	run := &importer{Import: m, ids: ids}
+	run := &importer{Import: m, ids: ids, fileBytes: files.bytes}
 	if !m.DryRun && files.salvage == nil {
 		// This comes before any comparing. It fences an earlier run, whose last publishes may still be on their way.
 		run.publisher, err = m.Open(ctx)
@@ -118,6 +127,14 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 			return nil, err
 		}
 		defer run.publisher.Close()
+	}
+	if run.publisher != nil && !m.Unpaced {
+		run.pace, err = m.Origin.BeginLoad(ctx, client.LoadOptions{Name: m.Name, Progress: m.Progress.imported})
+		if err != nil {
+			return nil, fmt.Errorf("nothing was published: %w", err)
+		}
+		defer run.pace.End()
+		m.Progress.follow(run.pace)
 	}
 	if files.salvage == nil {
 		if err := run.listLayouts(ctx, files); err != nil {
@@ -142,7 +159,7 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	if m.Redelete {
 		return m.rescueDeletes(ctx, files)
 	}
-	m.Progress.begin("importing")
+	m.Progress.begin(importing)
 	if files.salvage != nil {
 		if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, func(ctx context.Context, rows fileRows) error {
 			return m.rescueChunk(ctx, files.salvage, rows)
@@ -157,7 +174,7 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, m.loadChunk); err != nil {
 		return err
 	}
-	m.Progress.begin("looking for other rows")
+	m.Progress.begin(sweeping)
 	deleting := m.Others == Delete || m.Others == Auto && files.whole
 	return eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
 		return m.sweep(ctx, s, deleting, 1/float64(len(files.tables)*m.ids.partitions))
@@ -192,19 +209,61 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	m.count(table, func(o *Outcome) {
 		o.Unchanged, o.Changed, o.Added = o.Unchanged+len(live)-len(differing.IDs), o.Changed+len(differing.IDs)-added, o.Added+added
 	})
-	if table.Dimension == 0 && rows.layer == 0 {
-		value := differing.Values
-		if len(differing.IDs) == 0 {
-			value = live[0].Value
-		}
-		if err := m.describe(ctx, table, value); err != nil {
+	// A paced chunk may take minutes, so its parts count as progress until eachChunk counts the whole.
+	var counted Stage
+	defer func() { m.Progress.add(-counted.Done, -int(counted.Rows), -int(counted.Bytes)) }()
+	for part, err := range m.parts(ctx, differing) {
+		if err != nil {
 			return err
 		}
-		if err := m.tag(ctx, rows.block, value); err != nil {
+		// This comes after the wait for room, so that the weights follow their tag at once.
+		if table.Dimension == 0 && rows.layer == 0 {
+			if err := m.announceTower(ctx, rows, part, live[0]); err != nil {
+				return err
+			}
+		}
+		if err := m.publish(ctx, part); err != nil {
+			return err
+		}
+		share := float64(int64(len(part.IDs))*rows.width) / float64(m.fileBytes)
+		m.Progress.add(share, len(part.IDs), len(part.Values))
+		counted.Done += share
+		counted.Rows += int64(len(part.IDs))
+		counted.Bytes += int64(len(part.Values))
+	}
+	return nil
+}
+
+// announceTower publishes the layout and the tag of a module's weights: those that differ, or else the live ones.
+func (m *importer) announceTower(ctx context.Context, rows fileRows, differing client.Batch, live client.PublishedRow) error {
+	value := differing.Values
+	if len(differing.IDs) == 0 {
+		value = live.Value
+	}
+	if err := m.describe(ctx, rows.table, value); err != nil {
+		return err
+	}
+	return m.tag(ctx, rows.block, value)
+}
+
+// parts yields a batch's rows as the regions have room for them.
+func (m *importer) parts(ctx context.Context, rows client.Batch) iter.Seq2[client.Batch, error] {
+	if m.pace == nil {
+		return func(yield func(client.Batch, error) bool) { yield(rows, nil) }
+	}
+	return m.pace.Parts(ctx, rows)
+}
+
+func (m *importer) publishPaced(ctx context.Context, rows client.Batch) error {
+	for part, err := range m.parts(ctx, rows) {
+		if err != nil {
+			return err
+		}
+		if err := m.publish(ctx, part); err != nil {
 			return err
 		}
 	}
-	return m.publish(ctx, differing)
+	return nil
 }
 
 // sweep finds the rows of a slice that the files do not have.
@@ -231,7 +290,7 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 				return errFlipped
 			}
 			m.count(s.table, func(o *Outcome) { o.Deleted += len(others) })
-			err = m.publish(ctx, deletes)
+			err = m.publishPaced(ctx, deletes)
 		} else {
 			m.count(s.table, func(o *Outcome) { o.Kept += len(others) })
 		}

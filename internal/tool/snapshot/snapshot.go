@@ -28,7 +28,15 @@ const (
 type Progress struct {
 	mu    sync.Mutex
 	state Stage
+	// load is set if the cluster paces the work.
+	load *client.Load
 }
+
+// The stages of an import that follow its checks.
+const (
+	importing = "importing"
+	sweeping  = "looking for other rows"
+)
 
 // Stage is one pass over a snapshot.
 type Stage struct {
@@ -38,13 +46,36 @@ type Stage struct {
 	Done, Inherited float64
 	// Rows and Bytes count what this run has passed.
 	Rows, Bytes int64
+	// PacedBy is the region that last held an import back, or "".
+	PacedBy string
 }
 
 // Stage returns the present stage.
 func (p *Progress) Stage() Stage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.state
+	stage := p.state
+	if p.load != nil {
+		stage.PacedBy = p.load.PacedBy()
+	}
+	return stage
+}
+
+func (p *Progress) follow(load *client.Load) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.load = load
+}
+
+// imported returns the share of an import's rows that it has dealt with.
+func (p *Progress) imported() float64 {
+	switch stage := p.Stage(); stage.Name {
+	case importing:
+		return stage.Done
+	case sweeping:
+		return 1
+	}
+	return 0
 }
 
 func (p *Progress) change(edit func(*Stage)) {

@@ -220,7 +220,7 @@ class Mirror:
     def flush(self, timeout: float | None = 60) -> None:
         """Returns once the model, as it is now, is on the disks of two origin nodes.
 
-        It compares every row, and the time that this takes does not count toward the timeout.
+        It compares every row, and neither that nor the pacing of a first publish counts toward the timeout.
         A signal's handler may run in the middle of an update. There it publishes the model as it was at the last safe
         moment, and raises if the model has changed since.
         """
@@ -459,8 +459,12 @@ class Mirror:
         return sum(copy.size for copy in copies)
 
     def _until_stalled(self) -> Callable[[], float]:
-        start = time.monotonic()
-        return lambda: max(start, self._sender.progress_at) + _STALL - time.monotonic()
+        """Also gives up on a load that the cluster holds back, which may take hours: training goes on beside it."""
+        sender, start = self._sender, time.monotonic()
+        held_limit = sender.load.held_time + _STALL
+        return lambda: min(
+            max(start, sender.progress_at) + _STALL - time.monotonic(), held_limit - sender.load.held_time
+        )
 
     def _mark_sweep(self) -> None:
         """Marks each table's next rows, as many as are due by now."""
@@ -474,14 +478,14 @@ class Mirror:
 
 
 class _Countdown:
-    """Gives the seconds left of a flush's timeout. Only waiting for the origin counts, not copying or comparing."""
+    """Gives the seconds left of a flush's timeout. Copying, comparing and the pacing of a load do not count."""
 
     def __init__(self, timeout: float | None, sender: Sender) -> None:
         self._sender = sender
         self._end = self._waited() + (math.inf if timeout is None else timeout)
 
     def _waited(self) -> float:
-        return self._sender.waiting_time - self._sender.comparing_time
+        return self._sender.waiting_time - self._sender.comparing_time - self._sender.load.held_time
 
     def __call__(self) -> float:
         return self._end - self._waited()

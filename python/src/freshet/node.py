@@ -10,6 +10,7 @@ import grpc
 
 from freshet import forks
 from freshet.errors import FreshetError, distrust, explain, other_site, transient
+from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
 from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
 from freshet.v1.publish_pb2 import (
@@ -125,6 +126,11 @@ class Node:
     def list_rows(self, request: ListRequest, timeout: float) -> "grpc.Future[ListResponse]":
         with forks.fork_lock():
             call = self._channel.unary_unary(*_method("TableService/List", ListResponse))
+            return call.future(request, timeout, self._pin.header())
+
+    def reserve(self, request: ReserveRequest, timeout: float) -> "grpc.Future[ReserveResponse]":
+        with forks.fork_lock():
+            call = self._channel.unary_unary(*_method("BulkService/Reserve", ReserveResponse))
             return call.future(request, timeout, self._pin.header())
 
     def watch_leaders(self, client: int) -> Stream[WatchLeadersResponse]:

@@ -13,6 +13,7 @@ from freshet.errors import FreshetError, explain, transient
 from freshet.leaders import Leaders
 from freshet.node import Node
 from freshet.table import Table
+from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.publish_pb2 import ReadRequest
 from freshet.v1.table_pb2 import ListRequest
 
@@ -57,6 +58,10 @@ class OriginReader:
                 if not page.next:
                     break
                 setattr(request, "from", page.next)
+
+    def reserve(self, request: ReserveRequest) -> ReserveResponse:
+        """Asks how many rows of a load the regions have room for."""
+        return self._ask(0, Node.reserve, request, lambda asked, answer: answer.rows <= asked.rows)
 
     def _ask(
         self,

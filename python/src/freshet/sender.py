@@ -22,6 +22,7 @@ from freshet.batch import Batch
 from freshet.changes import CHUNK, Changes, Copy, HostCopy, Snapshot, newest_rows
 from freshet.errors import FreshetError
 from freshet.interrupts import Condition
+from freshet.load import Load
 from freshet.publisher import Publisher
 from freshet.table import Table
 
@@ -118,6 +119,7 @@ class Sender:
         self.thread = threading.Thread(target=self._run, name=THREAD_NAME, daemon=True)
         self._publisher = publisher
         self._origin = publisher._origin(lambda: not self.closed.is_set())
+        self.load = Load(self._origin, publisher._stamp.writer, self.closed)
         self._embeddings = embeddings
         self._towers = towers
         self._tower_sizes = {tower.changes.table: tower.size for tower in towers}
@@ -226,6 +228,8 @@ class Sender:
 
     def _run(self) -> None:
         try:
+            if self._embeddings:
+                self.load.begin()
             for queue in self._embeddings:
                 self._settle_extra_rows(queue)
             with self._changed:
@@ -252,7 +256,8 @@ class Sender:
                     f'such as {extra.min()}: attach with extra_rows="delete" if they are from an earlier model, '
                     'or with extra_rows="keep" if hosts should go on serving them'
                 )
-            self._delete(dataclasses.replace(Batch.deleting(table, extra), withdrawn=self.closed))
+            for part, _ in self.load.parts(Batch.deleting(table, extra), 0):
+                self._delete(dataclasses.replace(part, withdrawn=self.closed))
 
     def _delete(self, batch: Batch) -> None:
         self._retry(lambda: self._publisher.submit_batch(batch).wait())
@@ -328,10 +333,12 @@ class Sender:
         batches: list[Batch] = []
         for changes, copies, rows in embeddings:
             for batch in self._batches(changes, copies, rows, as_attached=as_attached, flushing=flushing):
-                batches.append(batch)
-                if sum(len(each.ids) * each.table.dimension for each in batches) >= CHUNK // 2:
-                    self._send(batches)
-                    batches = []
+                for part, wait_follows in self._paced(batch):
+                    if len(part.ids):
+                        batches.append(part)
+                    if wait_follows or sum(len(each.ids) * each.table.dimension for each in batches) >= CHUNK // 2:
+                        self._send(batches)
+                        batches = []
             copies.clear()
         self._send(batches)
         if confirm:  # What the origin has acknowledged counts only if no fence has come since.
@@ -342,6 +349,12 @@ class Sender:
             self._in_hand = 0
             self._rounds_done = number
             self._changed.notify_all()
+
+    def _paced(self, batch: Batch) -> Iterator[tuple[Batch, bool]]:
+        """As Load.parts, but the changes of training are never held back."""
+        if batch.bulk:
+            return self.load.parts(batch, sum(queue.rows for queue in self._embeddings))
+        return iter([(batch, False)])
 
     def _batches(
         self, changes: Changes, copies: Sequence[Copy], rows: int, *, as_attached: bool, flushing: bool

@@ -419,6 +419,8 @@ type ReportResponse struct {
 	Tables []*Table `protobuf:"bytes,60,rep,name=tables,proto3" json:"tables,omitempty"`
 	// The file's feeds.waiting_weight.
 	WaitingWeight float64 `protobuf:"fixed64,61,opt,name=waiting_weight,json=waitingWeight,proto3" json:"waiting_weight,omitempty"`
+	// Only the leader of group 0 knows these.
+	Loads         []*v1.LoadStatus `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *ReportResponse) GetWaitingWeight() float64 {
 		return x.WaitingWeight
 	}
 	return 0
+}
+
+func (x *ReportResponse) GetLoads() []*v1.LoadStatus {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
 }
 
 // Table is how one origin node takes a table to be rounded.
@@ -1768,7 +1777,7 @@ var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
-	"\freport.proto\x12\x11freshet.report.v1\x1a\x19freshet/v1/operator.proto\"\x10\n" +
+	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\"\x10\n" +
 	"\x0eCatalogRequest\"\xc6\x02\n" +
 	"\x0fCatalogResponse\x12\x1d\n" +
 	"\n" +
@@ -1789,7 +1798,7 @@ const file_report_proto_rawDesc = "" +
 	"\fAuditRequest\"\x0f\n" +
 	"\rAuditResponse\"6\n" +
 	"\rReportRequest\x12%\n" +
-	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\"\x93\x03\n" +
+	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\"\xc1\x03\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
@@ -1798,7 +1807,8 @@ const file_report_proto_rawDesc = "" +
 	"\x06uptime\x18\x05 \x01(\x11R\x06uptime\x12:\n" +
 	"\tenrolment\x18( \x01(\v2\x1c.freshet.report.v1.EnrolmentR\tenrolment\x120\n" +
 	"\x06tables\x18< \x03(\v2\x18.freshet.report.v1.TableR\x06tables\x12%\n" +
-	"\x0ewaiting_weight\x18= \x01(\x01R\rwaitingWeight\"\x8d\x01\n" +
+	"\x0ewaiting_weight\x18= \x01(\x01R\rwaitingWeight\x12,\n" +
+	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\"\x8d\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x19\n" +
@@ -1959,7 +1969,8 @@ var file_report_proto_goTypes = []any{
 	(*Audits)(nil),          // 19: freshet.report.v1.Audits
 	(*Trouble)(nil),         // 20: freshet.report.v1.Trouble
 	(*Host)(nil),            // 21: freshet.report.v1.Host
-	(v1.UnreadyCause)(0),    // 22: freshet.v1.UnreadyCause
+	(*v1.LoadStatus)(nil),   // 22: freshet.v1.LoadStatus
+	(v1.UnreadyCause)(0),    // 23: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
@@ -1969,36 +1980,37 @@ var file_report_proto_depIdxs = []int32{
 	17, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
 	11, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
 	8,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	9,  // 7: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	10, // 8: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	10, // 9: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	12, // 10: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	16, // 11: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	15, // 12: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	14, // 13: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	0,  // 14: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	19, // 15: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	18, // 16: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	20, // 17: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	20, // 18: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	20, // 19: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	20, // 20: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	19, // 21: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	22, // 22: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	19, // 23: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	22, // 24: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 25: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	6,  // 26: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 27: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 28: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	7,  // 29: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 30: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 31: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	29, // [29:32] is the sub-list for method output_type
-	26, // [26:29] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	9,  // 8: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	10, // 9: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	10, // 10: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	12, // 11: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	16, // 12: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	15, // 13: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	14, // 14: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	0,  // 15: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	19, // 16: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	18, // 17: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	20, // 18: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	20, // 19: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	20, // 20: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	20, // 21: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	19, // 22: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	23, // 23: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	19, // 24: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	23, // 25: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 26: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	6,  // 27: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 28: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 29: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	7,  // 30: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 31: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 32: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	30, // [30:33] is the sub-list for method output_type
+	27, // [27:30] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }

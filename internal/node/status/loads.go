@@ -1,0 +1,128 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+	"github.com/larkfeed/freshet/internal/publishing/pacing"
+)
+
+// PacingRegions asks the origin nodes what the relays have told them. It returns
+// the regions that loads must wait for, and whether any region holds rows.
+func (o *Origin) PacingRegions(ctx context.Context) (regions []pacing.Region, hasRows bool) {
+	asked := clock.Now()
+	return pacingRegions(asked, o.options.Config(), o.gather(ctx))
+}
+
+func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.ReportResponse) (regions []pacing.Region, hasRows bool) {
+	m := newMerger(cluster, reports)
+	for _, region := range cluster.Regions {
+		heard, lastHeard := newHoldings(cluster.Partitions), newHoldings(cluster.Partitions)
+		hosts := newHostCounts()
+		for _, node := range region.Relays {
+			if relay := m.relays[node.Name]; relay != nil {
+				heard.add(relay, relay.HeardAgo)
+				addHostCounts(hosts, relay.Hosts)
+			} else if relay := m.silent[node.Name]; relay != nil {
+				lastHeard.add(relay, relay.HeardAgo)
+				addHostCounts(hosts, relay.Hosts)
+			}
+		}
+		hasRows = hasRows || heard.rows() > 0 || lastHeard.rows() > 0
+
+		ageHeard, age := pacingAges(heard, lastHeard, cluster.Staleness.Bound)
+		if age < 0 || hosts.Ready+notReady(hosts).Count == 0 {
+			continue // it answers no lookup, whatever a load does
+		}
+		budget, used := m.inflow(region.Name)
+		bitsPerSecond := max(budget, used)
+		if ageHeard > trendSpan {
+			// Rows have waited for as long as use is measured over. So that is all that gets through, whatever the budget.
+			bitsPerSecond = max(used, 1)
+		}
+		regions = append(regions, pacing.Region{Name: region.Name, CompleteAt: now - age, BytesPerSecond: bitsPerSecond / 8})
+	}
+	return regions, hasRows
+}
+
+// pacingAges returns the age of a region's stalest partition: among those whose relays report, and among all.
+// It leaves out one with no proof of its age, and one that is cut off and past the bound. With none left, an age is negative.
+func pacingAges(heard, lastHeard holdings, bound time.Duration) (ofHeard, ofAll time.Duration) {
+	ofHeard, ofAll = unknownAge, unknownAge
+	for p := range heard {
+		if heard[p].age != unknownAge {
+			ofHeard = max(ofHeard, time.Duration(heard[p].age)*ageUnit)
+		} else if age := time.Duration(lastHeard[p].age) * ageUnit; age <= bound {
+			ofAll = max(ofAll, age)
+		}
+	}
+	return ofHeard, max(ofAll, ofHeard)
+}
+
+// inflow returns the bits a second that a region can count on, and those that come into it now.
+// It counts on one link only, since a mesh's others help only as far as routes use them.
+func (m *merger) inflow(region string) (budget, used float64) {
+	var direct, widest float64
+	for _, link := range m.cluster.Links {
+		if link.To != region {
+			continue
+		}
+		widest = max(widest, float64(link.Budget))
+		if link.From == m.cluster.Origin.Site {
+			direct = float64(link.Budget)
+		}
+		for _, part := range m.parts(link.From, link.To) {
+			used += float64(part.UsedBitsPerSecond)
+		}
+	}
+	budget = cmp.Or(direct, widest)
+	if egress := float64(m.cluster.Origin.Egress); egress > 0 {
+		budget = min(budget, egress)
+	}
+	return budget, used
+}
+
+// printLoads writes the loads that are running, and what they cost.
+func printLoads(w io.Writer, s *freshetv1.StatusResponse) {
+	if len(s.Loads) == 0 {
+		return
+	}
+	printTable(w, "LOAD\tROWS\tPROGRESS\tPACED BY", s.Loads, func(load *freshetv1.LoadStatus) string {
+		progress := "-"
+		if load.Progress != nil {
+			progress = fmt.Sprintf("%.0f%%", 100*load.GetProgress())
+		}
+		if load.Remaining != nil {
+			progress += fmt.Sprintf(", about %s to go", Age(load.Remaining))
+		}
+		return fmt.Sprintf("%s\t%s\t%s\t%s", load.Name, humanize.Comma(int64(load.Rows)), progress, cmp.Or(load.PacedBy, "-"))
+	})
+	if s.CutMarginWhileLoading != nil {
+		fmt.Fprintf(w, "While a load runs, the margin for a cut link may shrink to %s.\n", Age(s.CutMarginWhileLoading))
+	}
+	if slices.ContainsFunc(s.Loads, (*freshetv1.LoadStatus).GetFirst) {
+		fmt.Fprintln(w, "A load that began in an empty cluster is not paced. Hosts may refuse lookups until it has crossed.")
+	}
+}
+
+func (m *merger) addLoads() {
+	for _, node := range m.cluster.Origin.Nodes {
+		m.status.Loads = append(m.status.Loads, m.origins[node.Name].GetLoads()...)
+	}
+	limits := m.cluster.Staleness
+	paced := slices.ContainsFunc(m.status.Loads, func(load *freshetv1.LoadStatus) bool { return !load.First })
+	if paced && limits.Bound > 0 {
+		m.status.CutMarginWhileLoading = durationpb.New(limits.Bound - pacing.Limit(limits.Target, limits.Bound))
+	}
+}

@@ -1,0 +1,62 @@
+package status
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/placement"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+	"github.com/larkfeed/freshet/internal/publishing/pacing"
+)
+
+func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
+	const now = time.Hour
+	cluster := &config.Config{
+		Partitions: 1, Groups: 1, Staleness: config.Staleness{Target: 10 * time.Minute, Bound: 15 * time.Minute},
+		Origin: config.Origin{Site: "training"},
+		Regions: []config.Region{
+			{Name: "europe", Relays: placement.List{{Name: "europe-1"}}},
+			{Name: "asia", Relays: placement.List{{Name: "asia-1"}}},
+		},
+		Links: []config.Link{{From: "training", To: "europe", Budget: 8000}, {From: "asia", To: "europe", Budget: 8000}},
+	}
+	europe := func(age time.Duration, bytesPerSecond float64) []pacing.Region {
+		return []pacing.Region{{Name: "europe", CompleteAt: now - age, BytesPerSecond: bytesPerSecond}}
+	}
+	for name, test := range map[string]struct {
+		age, silence time.Duration
+		hosts        uint32
+		// usedOfEach is the bits a second on each of europe's two links.
+		usedOfEach float32
+		want       []pacing.Region
+	}{
+		"idle links: the origin's budget":  {age: time.Second, hosts: 1, want: europe(time.Second, 1000)},
+		"a full mesh: both links":          {age: time.Minute, hosts: 1, usedOfEach: 8000, want: europe(time.Minute, 2000)},
+		"links below their budgets":        {age: time.Minute, hosts: 1, usedOfEach: 800, want: europe(time.Minute, 200)},
+		"cut off: the age goes on growing": {age: time.Minute, silence: 13 * time.Minute, hosts: 1, want: europe(14*time.Minute, 1000)},
+		"cut off and past the bound":       {age: time.Minute, silence: 15 * time.Minute, hosts: 1},
+		"back, and catching up":            {age: 20 * time.Minute, hosts: 1, usedOfEach: 8000, want: europe(20*time.Minute, 2000)},
+		"no hosts":                         {age: time.Minute},
+		"no proof of its age":              {age: -1, hosts: 1},
+	} {
+		relay := &report.Relay{
+			Sender: &report.Sender{Name: "europe-1"}, Hosts: &report.HostCounts{Ready: test.hosts}, HeardAgo: inAgeUnits(test.silence),
+			Partitions: []uint32{0}, Ages: []int32{inAgeUnits(test.age)}, Rows: []uint64{5}, Served: []bool{true},
+		}
+		links := []*report.Link{{To: "europe", UsedBitsPerSecond: test.usedOfEach}}
+		origin := &report.ReportResponse{
+			Sender: &report.Sender{Name: "origin-1", Links: links}, Enrolment: &report.Enrolment{ClusterId: "0123456789abcdef"},
+			Relays: []*report.Relay{{Sender: &report.Sender{Name: "asia-1", Links: links}}},
+		}
+		if test.silence > 0 {
+			origin.SilentRelays = append(origin.SilentRelays, relay)
+		} else {
+			origin.Relays = append(origin.Relays, relay)
+		}
+		if got, hasRows := pacingRegions(now, cluster, []*report.ReportResponse{origin}); !slices.Equal(got, test.want) || !hasRows {
+			t.Errorf("%s: got %v and hasRows %v, want %v", name, got, hasRows, test.want)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package pacing
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// forgetAfter is how long a load may be silent before it is taken to have ended.
+	forgetAfter = 30 * time.Second
+	// mostLoads are remembered. Any more are paced all the same, but are not listed.
+	mostLoads = 4096
+)
+
+// Request asks for room for some rows of a load.
+type Request struct {
+	Load uint64
+	Name string
+	// Rows are waiting, each with a value of RowBytes.
+	Rows, RowBytes int
+	// Progress is the share of the load that is done, or negative if that is unknown.
+	Progress float64
+	// ClusterEmpty says that the cluster has no rows. It counts only in a load's first request.
+	ClusterEmpty bool
+}
+
+// Load is an import, or a model's first publish.
+type Load struct {
+	Name string
+	// First: the load began in an empty cluster. No lookup has anything to lose, so it is not paced.
+	First bool
+	// Rows counts those that were granted.
+	Rows int64
+	// Progress is as in the last Request.
+	Progress float64
+	// PacedBy is the region that last held the load back, or "".
+	PacedBy string
+
+	began, heard    time.Duration
+	progressAtFirst float64
+	// waiting: its last request was not granted in full.
+	waiting bool
+}
+
+// Remaining estimates how long the load will take from now, at its mean pace so far.
+func (l Load) Remaining() (remaining time.Duration, known bool) {
+	gained := l.Progress - l.progressAtFirst
+	if gained < 0.001 {
+		return 0, false
+	}
+	return time.Duration(float64(l.heard-l.began) * (1 - l.Progress) / gained), true
+}
+
+// Reserve returns how many of the rows may be published now. If that is not all, it names the region that has no room.
+func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy string) {
+	load := p.loadOf(now, request)
+	load.heard, load.Progress = now, request.Progress
+	rows = request.Rows
+	if !load.First && rows > 0 {
+		load.waiting = true
+		size := float64(request.RowBytes + rowOverhead)
+		room, tightest := p.room(now)
+		// Rounding up lets through a dense layer that is larger than any window.
+		fitting := math.Ceil(max(0, room) / float64(p.waitingLoads(now)) / size)
+		if fitting < float64(rows) {
+			rows, pacedBy = int(fitting), tightest
+			load.PacedBy = tightest
+		}
+		load.waiting = rows < request.Rows
+		if rows > 0 {
+			p.recordGrant(now, float64(rows)*size)
+		}
+	}
+	load.Rows += int64(rows)
+	return rows, pacedBy
+}
+
+// Knows reports whether a load has made a request before.
+func (p *Pacer) Knows(load uint64) bool { return p.loads[load] != nil }
+
+// Finish forgets a load. Its rows stay in flight.
+func (p *Pacer) Finish(load uint64) { delete(p.loads, load) }
+
+// Loads lists those that are running, the oldest first.
+func (p *Pacer) Loads(now time.Duration) []Load {
+	var running []Load
+	for _, load := range p.loads {
+		if now-load.heard <= forgetAfter {
+			running = append(running, *load)
+		}
+	}
+	slices.SortFunc(running, func(a, b Load) int { return cmp.Or(cmp.Compare(a.began, b.began), cmp.Compare(a.Name, b.Name)) })
+	return running
+}
+
+func (p *Pacer) loadOf(now time.Duration, request Request) *Load {
+	maps.DeleteFunc(p.loads, func(_ uint64, load *Load) bool { return now-load.heard > forgetAfter })
+	if known := p.loads[request.Load]; known != nil {
+		return known
+	}
+	// A load's first request is for no rows. So this one began under another leader, or has long been silent.
+	if request.Rows > 0 && !p.tookOver {
+		p.assumeFullWindow(now)
+		p.tookOver = true
+	}
+	load := &Load{Name: request.Name, First: request.ClusterEmpty, began: now, progressAtFirst: max(0, request.Progress)}
+	if len(p.loads) < mostLoads {
+		p.loads[request.Load] = load
+	}
+	return load
+}
+
+// waitingLoads counts those among which the room is shared.
+func (p *Pacer) waitingLoads(now time.Duration) (count int) {
+	for _, load := range p.loads {
+		if load.waiting && now-load.heard <= 2*p.RetryAfter() {
+			count++
+		}
+	}
+	return max(count, 1)
+}

@@ -1,0 +1,144 @@
+// Package pacing decides how fast bulk loads may publish, so that they push no region past the staleness bound.
+//
+// A load's rows share a frontier with the live rows, so once they are published they must cross within
+// the bound too. They are therefore held back before that, by one rule for each region:
+//
+//	frontier's age + bulk bytes in flight / the link's rate <= limit
+//
+// Bytes are in flight from their grant until the region's frontier has passed that moment. They can delay
+// any other row by at most the time that they take to cross. With the default bound of 15 minutes the limit
+// is 11, which leaves 4 for a cut. So a region that is 7 minutes behind may have 4 minutes' worth in flight.
+//
+// The rule needs no knowledge of backlogs, routes or the order in which feeds send rows.
+// journal/pacing-bulk-work.md has the alternatives.
+package pacing
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Region is what was last heard of a region that serves lookups.
+type Region struct {
+	Name string
+	// CompleteAt is the time up to which the region is known to have every change.
+	CompleteAt time.Duration
+	// BytesPerSecond is how fast its links bring rows in.
+	BytesPerSecond float64
+}
+
+const (
+	// usableShare of a link's bytes goes to the oldest rows when they need all that they can get. Headers and hot rows take the rest.
+	usableShare = 0.8
+	// rowOverhead is what a row's key and version add to it on a link, in bytes.
+	rowOverhead = 8
+	// Grants run at most overdrive times as fast as a link, after a burst of 1/burstsInBound of the bound.
+	// A link that is slower than was thought then shows it before a whole window has been granted.
+	overdrive     = 2
+	burstsInBound = 15
+	// Grants that are less than 1/stepsInBound of the bound apart are recorded as one.
+	stepsInBound = 100
+)
+
+// Limit returns the age up to which loads may push a region's frontier. It stays
+// above the target, since a full link may keep a region that far behind with no load at all.
+func Limit(target, bound time.Duration) time.Duration {
+	return max(bound/15*11, target+(bound-target)/5)
+}
+
+// Pacer paces all of a cluster's loads. It is not safe for concurrent use.
+type Pacer struct {
+	target, bound time.Duration
+	regions       []Region
+	// grants go back for one bound.
+	grants []grant
+	// paidUntil is, by region, when a link that ran at overdrive would have carried all that was granted.
+	paidUntil map[string]time.Duration
+	loads     map[uint64]*Load
+	// tookOver: assumeFullWindow has been called.
+	tookOver bool
+}
+
+// grant is bytes that have been published by some time.
+type grant struct {
+	by    time.Duration
+	bytes float64
+}
+
+// New returns a pacer that knows of no region, and so holds nothing back.
+func New() *Pacer {
+	return &Pacer{paidUntil: map[string]time.Duration{}, loads: map[uint64]*Load{}}
+}
+
+// Observe replaces what the pacer knows of the cluster. With a bound of zero no host refuses, so nothing is paced.
+func (p *Pacer) Observe(target, bound time.Duration, regions []Region) {
+	p.target, p.bound, p.regions = target, bound, regions
+	if bound == 0 {
+		p.regions = nil
+	}
+}
+
+// RetryAfter returns how long a load that was held back should wait before it asks again.
+func (p *Pacer) RetryAfter() time.Duration {
+	return min(max(p.bound/500, 20*time.Millisecond), time.Second)
+}
+
+// room returns the bytes that every region can take now, and the region that can take the fewest.
+func (p *Pacer) room(now time.Duration) (bytes float64, tightest string) {
+	bytes = math.Inf(1)
+	for _, region := range p.regions {
+		unpaid := max(0, p.paidUntil[region.Name]-now)
+		burst := (p.bound/burstsInBound - overdrive*unpaid).Seconds() * region.BytesPerSecond
+		if free := min(p.window(now, region), burst); free < bytes {
+			bytes, tightest = free, region.Name
+		}
+	}
+	return bytes, tightest
+}
+
+// window returns how many more bytes a region may have in flight.
+func (p *Pacer) window(now time.Duration, region Region) float64 {
+	limit := Limit(p.target, p.bound)
+	// Half of the limit keeps any link full. The other half allows for one that carries far less than was thought.
+	slack := min(limit-(now-region.CompleteAt), limit/2)
+	return slack.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region.CompleteAt)
+}
+
+// assumeFullWindow stands in for the grants of an earlier leader, which may have filled the narrowest window just now.
+func (p *Pacer) assumeFullWindow(now time.Duration) {
+	if len(p.regions) == 0 {
+		return
+	}
+	bytes := math.Inf(1)
+	for _, region := range p.regions {
+		bytes = min(bytes, p.window(now, region))
+	}
+	p.grants = append(p.grants, grant{by: now, bytes: max(0, bytes)})
+}
+
+func (p *Pacer) grantedAfter(moment time.Duration) (bytes float64) {
+	for _, g := range p.grants {
+		if g.by > moment {
+			bytes += g.bytes
+		}
+	}
+	return bytes
+}
+
+func (p *Pacer) recordGrant(now time.Duration, bytes float64) {
+	for _, region := range p.regions {
+		crossing := time.Duration(bytes / (overdrive * region.BytesPerSecond) * float64(time.Second))
+		p.paidUntil[region.Name] = max(p.paidUntil[region.Name], now) + crossing
+	}
+	p.grants = slices.DeleteFunc(p.grants, func(g grant) bool { return g.by < now-p.bound })
+
+	// The load is given at least one step in which to publish the rows.
+	step := p.bound / stepsInBound
+	last := len(p.grants) - 1
+	if last >= 0 && p.grants[last].by >= now+step {
+		p.grants[last].bytes += bytes
+		return
+	}
+	p.grants = append(p.grants, grant{by: now + 2*step, bytes: bytes})
+}

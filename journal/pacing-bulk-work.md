@@ -1,0 +1,40 @@
+# Pacing bulk work
+
+## The problem
+
+An import's rows share a frontier with the live rows. One that took the link longer than the bound made every host refuse every lookup, of every table:
+from minute 15 on, for an import of the whole model at the reference budget. `--rate` at 75% of the budget still stopped a region, since it ignored what training uses. A mirror's first publish had no limit at all.
+
+## Where to hold the rows
+
+| option | for | against |
+|---|---|---|
+| The origin holds requests that are marked `bulk` | No client changes. | A writer's requests are ordered, so a held one blocks its live rows. Requests expire, streams time out after 10 s, and held ones take memory. One request may be minutes of a thin link. Each leader needs its part of one allowance. |
+| The origin refuses them, and clients retry | Little state. | The same ordering and sizes, and the rows are sent many times. |
+| **The loader asks first, and then publishes as usual** | The publish path does not change. A grant can be one row. One node sees all loads, so status can list them. | A program that does not ask is not paced. The leader of group 0 must be in reach. |
+
+Only the last was built.
+
+## What to go by
+
+| signal | verdict |
+|---|---|
+| The frontier's age alone | A full link serves deadlines as late as is safe, so the age is high with no load at all. And it shows a load only minutes later. |
+| Backlog over the link's rate | It says the most, but in a mesh it is spread over the relays, and a row's coded size is only a guess until it is sent. |
+| **The age, plus the bulk bytes that the frontier has not passed, over the link's rate** | It is a window that the frontier acknowledges. It needs only the relays' reports. It counts some delay twice, and so stays below the limit. |
+
+The rate is the budget of the origin's link, or what the region's links carry together if that is more. Once rows have waited for 10 s it is only what they carry, so a link that is narrower than its budget counts as it is.
+
+## Wrong guesses
+
+- **That a new leader of group 0 could start with an empty window.** In the unit test's fluid link, a change after 4 minutes put the region 16m23s behind. A leader that meets a load in progress now takes the window to be full, which costs one wait for the rows in flight.
+- **That a link gives rows 80% of its bytes.** At 1 Mbit/s with a target of 7 s, pings and reports take much more than a fifth. A mirror's first window then passed the bound before any feedback came, and the PyTorch test failed.
+  The window is now at most half of the limit. That still fills a link, and a link at half the assumed rate stays within 12 minutes.
+
+## Choices at the edges
+
+- A region that is cut off counts until its last reported age, plus the silence, passes the bound. One that comes back counts again, or a load at the other regions' pace could keep it from ever catching up.
+- So a region that training alone keeps past the limit stops all loads. Status names it, and `--unpaced` goes on regardless.
+- A region of a mesh that the origin cannot hear counts as cut off, even if its neighbours feed it.
+- A load that begins in an empty cluster is not paced. Its hosts could only answer "not found", and the rows arrive no later.
+- A mirror holds back only batches of rows that have not moved. They go in the same rounds as trained rows, which may therefore wait for one round: at most 64 Mi weights.

@@ -1,0 +1,79 @@
+"""Holds bulk rows back until the regions have room for them, so that they push none past the staleness bound."""
+
+import dataclasses
+import logging
+import secrets
+import threading
+import time
+from collections.abc import Iterator
+
+from freshet.batch import Batch
+from freshet.origin import OriginReader
+from freshet.v1.bulk_pb2 import ReserveRequest
+
+#: The seconds between two lines of progress, while the load is held back.
+_TELL_EVERY = 30.0
+
+_log = logging.getLogger("freshet")
+
+
+class Load:
+    """A model's first publish, and any later one of rows that have not moved. Only one thread may call it."""
+
+    def __init__(self, origin: OriginReader, name: str, closed: threading.Event) -> None:
+        #: The seconds for which the cluster has held the load back.
+        self.held_time = 0.0
+        self._origin = origin
+        self._name = name
+        self._closed = closed
+        self._id = secrets.randbits(64)
+        self._granted = 0
+        self._began = self._told_at = time.monotonic()
+
+    def begin(self) -> None:
+        """Call it before publishing anything: a load that begins in an empty cluster is not paced."""
+        self._origin.reserve(ReserveRequest(load=self._id, name=self._name))
+
+    def parts(self, batch: Batch, model_rows: int) -> Iterator[tuple[Batch, bool]]:
+        """Yields each part of a batch once there is room for it, and whether a wait follows.
+
+        Before a wait, the caller must publish all the parts that it has been given.
+        """
+        row_bytes = 0 if batch.values is None else batch.values.shape[1]
+        done = 0
+        while done < len(batch.ids):
+            request = ReserveRequest(load=self._id, name=self._name, rows=len(batch.ids) - done, row_bytes=row_bytes)
+            if self._granted < model_rows:
+                request.progress = self._granted / model_rows
+            answer = self._origin.reserve(request)
+            must_wait = answer.rows < request.rows
+            yield _some_rows(batch, slice(done, done + answer.rows)), must_wait
+            done += answer.rows
+            if batch.values is not None:
+                self._granted += answer.rows
+            if must_wait:
+                self._tell_progress(answer.paced_by, request.progress)
+                start = time.monotonic()
+                self._closed.wait(answer.retry_after.ToTimedelta().total_seconds())
+                self.held_time += time.monotonic() - start
+
+    def _tell_progress(self, region: str, progress: float) -> None:
+        now = time.monotonic()
+        if now < self._told_at + _TELL_EVERY:
+            return
+        self._told_at = now
+        estimate = ""
+        if progress > 0:
+            minutes = (now - self._began) * (1 - progress) / progress / 60
+            estimate = f": {progress:.0%} done, about {minutes:.0f} minutes to go"
+        _log.warning("the model is being published as fast as region %s can take it%s", region, estimate)
+
+
+def _some_rows(batch: Batch, rows: slice) -> Batch:
+    return dataclasses.replace(
+        batch,
+        ids=batch.ids[rows],
+        values=None if batch.values is None else batch.values[rows],
+        importance=None if batch.importance is None else batch.importance[rows],
+        parities=None if batch.parities is None else batch.parities[rows],
+    )
