@@ -97,6 +97,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [What an idle host costs](two-thousand-hosts.md)
 - [A row's CPU is mostly waiting for memory](waiting-for-memory.md)
 - [Other designs for a row's CPU](other-designs-for-a-rows-cpu.md)
+- [Coding a block once for all regions](shared-blocks.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
 
 **Python**

@@ -349,6 +349,18 @@ func (w *world) expectAnswering(names ...string) {
 	}
 }
 
+// awaitWitness runs until the log has recorded a relay that is ahead. A relay may need
+// its connection's timeout to notice that the origin has restarted, and then has half as long again.
+func (w *world) awaitWitness() {
+	deadline := w.now + silence + silence/2
+	for !slices.ContainsFunc(w.log, func(e entry) bool { return e.witness != nil }) {
+		if w.now > deadline {
+			w.fatalf("no relay was recorded as a witness")
+		}
+		w.run(step)
+	}
+}
+
 // The west is stopped while the publishes are made, so only one relay is ever seen to be ahead. Then that loses its folder too.
 func TestOneWitnessStopsItsOwnRegionAndNoOther(t *testing.T) {
 	for name, mesh := range map[string]bool{"direct": false, "mesh": true} {
@@ -366,7 +378,7 @@ func TestOneWitnessStopsItsOwnRegionAndNoOther(t *testing.T) {
 			w.serveAllEverywhere()
 			w.stop(w.named("east-relay-1"))
 			w.restore(backup)
-			w.run(2 * time.Second)
+			w.awaitWitness()
 			for _, name := range east {
 				w.wipe(name)
 			}

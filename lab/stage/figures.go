@@ -32,6 +32,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 	r.reviewPopulations()
 	r.reviewSteps()
 	r.reviewImport()
+	r.reviewSharing()
 	if s.shaped {
 		r.reviewLinks()
 	}

@@ -49,6 +49,7 @@ func (s *stage) monitor(ctx context.Context) {
 		if s.cluster != nil {
 			latest.status, _ = s.cluster.Status(ctx) // faults make it fail, and the charts show the gap
 			s.resumeIfAsked(ctx, latest.status)
+			s.watchSends(ctx)
 		}
 		latest.at = s.now()
 		latest.labCPU = process.OwnCPU()

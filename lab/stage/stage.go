@@ -84,7 +84,8 @@ type stage struct {
 	start   time.Time
 	running atomic.Bool // start is set
 
-	snapshots     []snapshot                      // written only by monitor, and read once it has returned
+	snapshots     []snapshot // written only by monitor, and read once it has returned
+	sends         sends
 	imports       map[*cluster.Node][]importCount // likewise, by watchImports
 	tombstones    report.Figures
 	loadedAt      time.Duration // when every region had the import, or zero; written only by playImport

@@ -22,6 +22,7 @@ import (
 // Save writes an image while rows go on changing, and returns its frontier.
 func (c *Copy) Save(w io.Writer) (row.Version, error) {
 	c.Lock()
+	c.Partition.StopSharing()
 	rows := c.BeginSave()
 	regions := slices.Clone(c.Regions)
 	trackedFrom := make([]row.Version, len(regions))

@@ -50,6 +50,7 @@ func New(options Options) *Node {
 		Direction:      func(replica.Identity) replica.Direction { return replica.Downstream },
 		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks(), n.claimHooks()},
 		NoteDeliveries: true,
+		SharesBlocks:   true,
 		MakesMarks:     true,
 		CatalogChanged: n.followCatalog,
 	})

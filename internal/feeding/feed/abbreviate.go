@@ -52,3 +52,14 @@ func (n *numberedTables) resolve(rows *wire.Rows) (id uint64, ok bool) {
 	}
 	return 0, false
 }
+
+// secondsAhead abbreviates the version from which a shared block counts, since sessions have promised different frontiers.
+// Only its second matters to the coder.
+func secondsAhead(recent, promised row.Version) int64 {
+	return int64(recent/row.PerSecond) - int64(promised/row.PerSecond)
+}
+
+// recentOf returns the version from which a block with a table number counts.
+func recentOf(rows *wire.Rows, promised row.Version) row.Version {
+	return promised + row.Version(rows.SecondsAhead)*row.PerSecond
+}

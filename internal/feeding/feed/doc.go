@@ -35,6 +35,8 @@
 // Inside a site, a receiver that has caught up is sent the coded blocks that its sender receives,
 // and its Feed records nothing (forward.go).
 //
+// An origin codes a block once for all the regions that have caught up, and their Feeds record nothing either (shared.go).
+//
 // No call goes through a whole backlog. That is done in steps (walk.go), since callers hold a lock that pings wait for.
 //
 // Nothing here locks, reads a clock or touches a socket.

@@ -14,6 +14,7 @@ import (
 
 // DropTable applies a drop that is new to this copy. No feed may have a session.
 func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
+	p.StopSharing()
 	for _, feed := range p.feeds {
 		feed.ahead = nil
 		if table.Newest() <= version {

@@ -16,6 +16,9 @@ func (f *Feed) IsPending(id row.Table, key row.Key) (since time.Duration, pendin
 	if !present {
 		return 0, false
 	}
+	if floor := f.sharedFloor(); f.hasUnsentShared() && !id.Dense() && table.Row(slot).Version > floor {
+		return f.born(floor), true
+	}
 	entry, pending := f.findPending(refOf(table, slot))
 	return f.born(entry.floor), pending
 }

@@ -130,6 +130,9 @@ func (s *Sender) RowDemand(now time.Duration) priority.Demand {
 	f := s.feed
 	pacer, paces := f.queue.(priority.Pacer)
 	switch {
+	case f.hasUnsentShared():
+		_, bytes := f.partition.shared.Backlog(f.shared.cursor)
+		return f.partition.planner.Demand(f.partition.shared.Oldest(f.shared.cursor).Born, max(bytes, 1))
 	case !f.hasPendingRows() || f.policy == priority.TopK: // which has no deadlines
 		return priority.Demand{}
 	case paces:

@@ -152,7 +152,7 @@ func (p *Partition) dropBase(ref priority.Ref, name base) {
 func (p *Partition) Settle(overdue row.Version) {
 	p.overdue = overdue
 	p.shed()
-	used := p.bases.shrink() + p.log.bytes + p.borrowed
+	used := p.bases.shrink() + p.log.bytes + p.shared.Shrink() + p.borrowed
 	for _, f := range p.feeds {
 		f.reserved = f.backlog.tickets.end()
 		used += int64(f.reserved)*entryBytes + int64(f.backlog.floors.Len()+len(f.ahead))*goMapBytes + f.spill.size()

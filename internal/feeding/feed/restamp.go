@@ -13,6 +13,7 @@ import "github.com/larkfeed/freshet/internal/model/row"
 // the horizon to it. No feed may have a session. The feeds keep their bases and deadlines, but are
 // not told of the new versions: every receiver's next comparison finds those.
 func (p *Partition) Restamp(version row.Version) {
+	p.StopSharing()
 	for _, table := range p.Rows.Tables() {
 		table.Restamp(version)
 		p.Changed += table.Bytes()

@@ -36,6 +36,9 @@ func NewPlanner(target, bound time.Duration) *Planner {
 	return &Planner{target: target, bound: bound, tickLength: max(1, target/ticksInTarget), rounds: DefaultRounds(target)}
 }
 
+// Target returns how soon a change should arrive.
+func (p *Planner) Target() time.Duration { return p.target }
+
 // SetRounds replaces the default rounds of TopK queues. A field that is zero keeps its default.
 func (p *Planner) SetRounds(rounds Rounds) {
 	p.rounds = Rounds{Every: cmp.Or(rounds.Every, p.rounds.Every), Share: cmp.Or(rounds.Share, p.rounds.Share)}

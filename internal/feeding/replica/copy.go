@@ -78,7 +78,7 @@ type Contents struct {
 func (c *Copy) NewContents(rows *rowset.Set) Contents {
 	return Contents{
 		Partition:     c.NewPartition(rows, &c.Node.memory),
-		regionOptions: feed.Options{Policy: c.Options.Policy, Delta: c.Options.Delta, Noted: c.Node.hooks.NoteDeliveries},
+		regionOptions: feed.Options{Policy: c.Options.Policy, Delta: c.Options.Delta, Noted: c.Node.hooks.NoteDeliveries, Shared: c.Node.hooks.SharesBlocks},
 	}
 }
 

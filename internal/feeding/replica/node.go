@@ -60,6 +60,7 @@ type Node struct {
 	checkups  checkups
 	freezes   *freeze.Detector
 	sealing   sealing
+	sent      sentRows
 	// canQuarantine says that the driver has called KeepLostRows.
 	canQuarantine atomic.Bool
 	// suspectsLossUntil is a little after some copy last had a sign that the origin has lost its rows.

@@ -332,6 +332,9 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	if len(messages) > before {
 		out.announce(turn.Now, messages[before])
 	}
+	if out.Region != nil {
+		c.Node.sent.add(out.Region.Site, out.Feed.TakeSent())
+	}
 	out.noteLateness(turn.Now)
 	out.stream.SetStanding(out.standing())
 	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking()

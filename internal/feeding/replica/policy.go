@@ -59,6 +59,8 @@ type Hooks struct {
 	CheckedRows int
 	// NoteDeliveries has the feeds to other sites list what they send; see feed.Options.Noted.
 	NoteDeliveries bool
+	// SharesBlocks codes a block once for all regions that keep up; see feed.Options.
+	SharesBlocks bool
 	// MakesMarks says that proofs of freshness begin at this node, so its clock is the reference; see clocks.go.
 	MakesMarks bool
 	// RowsOnlyInMemory says that the node saves no rows as it runs, and so must watch for signs that it has their last copy; see lastcopy.go.

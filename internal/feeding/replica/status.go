@@ -14,6 +14,8 @@ type Status struct {
 	Peers  []PeerStatus
 	// FeedBytes is the memory that feeds take, out of FeedLimit. BaseBytes of it holds bases.
 	FeedBytes, FeedLimit, BaseBytes int64
+	// Sent counts the rows that the node has sent to each other site.
+	Sent map[string]feed.SentRows
 }
 
 // CopyStatus is one partition's copy.
@@ -54,6 +56,8 @@ type FeedStatus struct {
 	Comparing, Auditing bool
 	// Raw: the receiver is in this site, and is sent raw rows in place of the coded blocks that this copy receives.
 	Raw bool
+	// Sharing: the feed is an origin's, and its region is sent the blocks that are coded once for all that keep up.
+	Sharing bool
 }
 
 // PeerStatus is one connection.
@@ -66,7 +70,7 @@ type PeerStatus struct {
 
 // Status describes the node.
 func (n *Node) Status(now time.Duration) Status {
-	status := Status{FeedBytes: n.memory.Used(), FeedLimit: n.memory.Limit()}
+	status := Status{FeedBytes: n.memory.Used(), FeedLimit: n.memory.Limit(), Sent: n.sent.snapshot()}
 	for c := range n.Copies {
 		held := c.Status(now)
 		status.Copies = append(status.Copies, held)
@@ -112,5 +116,5 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 
 func feedStatus(site string, of *feed.Feed) FeedStatus {
 	rows, bytes := of.Backlog()
-	return FeedStatus{Site: site, BacklogRows: rows, BacklogBytes: bytes, SpilledRows: of.Spilled()}
+	return FeedStatus{Site: site, BacklogRows: rows, BacklogBytes: bytes, SpilledRows: of.Spilled(), Sharing: of.Sharing()}
 }

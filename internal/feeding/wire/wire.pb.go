@@ -2580,6 +2580,8 @@ type Rows struct {
 	// The session's number for the table, from 1 up. Only the first message with each number has `table` too.
 	// If it is set, the block's versions count from the end of the last Progress, or else from Subscribe.frontier.
 	TableNumber uint32 `protobuf:"varint,5,opt,name=table_number,json=tableNumber,proto3" json:"table_number,omitempty"`
+	// With a table_number: the versions count from so many seconds later. A block that was coded for several sessions needs it.
+	SecondsAhead int64 `protobuf:"zigzag64,6,opt,name=seconds_ahead,json=secondsAhead,proto3" json:"seconds_ahead,omitempty"`
 	// If there is no table_number, the block's versions count from this one.
 	Recent        uint64 `protobuf:"varint,85,opt,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2647,6 +2649,13 @@ func (x *Rows) GetUpperSum() uint32 {
 func (x *Rows) GetTableNumber() uint32 {
 	if x != nil {
 		return x.TableNumber
+	}
+	return 0
+}
+
+func (x *Rows) GetSecondsAhead() int64 {
+	if x != nil {
+		return x.SecondsAhead
 	}
 	return 0
 }
@@ -3536,7 +3545,11 @@ type Delivery struct {
 	Region   string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	Frontier uint64                 `protobuf:"varint,2,opt,name=frontier,proto3" json:"frontier,omitempty"`
 	// 24 bytes for each row: table, key and version, little-endian.
-	Rows          []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The region has been sent every change up to this version but those of dense layers, whether or not `rows` lists it.
+	SentUpTo uint64 `protobuf:"varint,4,opt,name=sent_up_to,json=sentUpTo,proto3" json:"sent_up_to,omitempty"`
+	// The region is being sent shared blocks, whose rows no note lists.
+	Sharing       bool `protobuf:"varint,5,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3590,6 +3603,20 @@ func (x *Delivery) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *Delivery) GetSentUpTo() uint64 {
+	if x != nil {
+		return x.SentUpTo
+	}
+	return 0
+}
+
+func (x *Delivery) GetSharing() bool {
+	if x != nil {
+		return x.Sharing
+	}
+	return false
 }
 
 // Backlog is part of what a region lacked, in an origin's image.
@@ -3876,13 +3903,14 @@ const file_wire_proto_rawDesc = "" +
 	"\adeleted\x18\a \x03(\rR\adeleted\x12\x16\n" +
 	"\x06values\x18\b \x03(\x06R\x06values\"1\n" +
 	"\x06Repair\x12'\n" +
-	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xb8\x01\n" +
+	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xdd\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12,\n" +
 	"\x06repair\x18\x03 \x01(\v2\x14.freshet.wire.RepairR\x06repair\x12\x1b\n" +
 	"\tupper_sum\x18\x04 \x01(\aR\bupperSum\x12!\n" +
-	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12\x16\n" +
+	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12#\n" +
+	"\rseconds_ahead\x18\x06 \x01(\x12R\fsecondsAhead\x12\x16\n" +
 	"\x06recent\x18U \x01(\x04R\x06recent\"]\n" +
 	"\tForwarded\x12&\n" +
 	"\x04rows\x18\x01 \x01(\v2\x12.freshet.wire.RowsR\x04rows\x12\x10\n" +
@@ -3948,11 +3976,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x06author\x18\x01 \x01(\x06R\x06author\x126\n" +
 	"\n" +
 	"deliveries\x18\x02 \x03(\v2\x16.freshet.wire.DeliveryR\n" +
-	"deliveries\"^\n" +
+	"deliveries\"\x96\x01\n" +
 	"\bDelivery\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\x04R\bfrontier\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rowsJ\x04\bF\x10GJ\x04\bG\x10H\"j\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12\x1c\n" +
+	"\n" +
+	"sent_up_to\x18\x04 \x01(\x04R\bsentUpTo\x12\x18\n" +
+	"\asharing\x18\x05 \x01(\bR\asharingJ\x04\bF\x10GJ\x04\bG\x10H\"j\n" +
 	"\aBacklog\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12!\n" +
 	"\ftracked_from\x18\x02 \x01(\x04R\vtrackedFrom\x12\x18\n" +

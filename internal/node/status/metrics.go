@@ -31,6 +31,7 @@ var (
 	backlogBytesMetric = metric("backlog_bytes", "About how many bytes the backlog will take.", "to")
 	spilledMetric      = metric("spilled_rows", "Rows of the backlog that had no room in feeds.memory, and will go without a base.", "to")
 	overdueMetric      = metric("backlog_overdue_rows", "Rows of the backlog that have missed the target.", "to")
+	sentMetric         = metric("sent_rows_total", "Rows sent to another site, in blocks that all regions share or in that site's own.", "to", "blocks")
 )
 
 func metric(name, help string, labels ...string) *prometheus.Desc {
@@ -45,7 +46,7 @@ func (c Collector) Describe(out chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
 		rowsMetric, tombstonesMetric, bytesMetric, basesMetric, ageMetric, partitionsMetric, notReadyMetric,
 		auditsMetric, mendedMetric, backlogRowsMetric, backlogBytesMetric, overdueMetric,
-		feedsMetric, feedsLimitMetric, spilledMetric, importedMetric, rawFeedsMetric,
+		feedsMetric, feedsLimitMetric, spilledMetric, importedMetric, rawFeedsMetric, sentMetric,
 	} {
 		out <- description
 	}
@@ -96,6 +97,10 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 		gauge(backlogBytesMetric, float64(backlog.BacklogBytes), site)
 		gauge(spilledMetric, float64(backlog.SpilledRows), site)
 		gauge(overdueMetric, float64(backlog.OverdueRows), site)
+	}
+	for site, sent := range state.Sent {
+		out <- prometheus.MustNewConstMetric(sentMetric, prometheus.CounterValue, float64(sent.Shared), site, "shared")
+		out <- prometheus.MustNewConstMetric(sentMetric, prometheus.CounterValue, float64(sent.Own), site, "own")
 	}
 }
 

@@ -24,4 +24,5 @@ last_line:
   - publish_p99_ms
   - mean_staleness_s
   - total_error
+  - shared_share
   - cores_busy

@@ -1,0 +1,155 @@
+package sharing
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/internal/storage/store"
+)
+
+// Block is rows of one table, coded against the values that a region holds once it has all earlier blocks.
+type Block struct {
+	Table row.Table
+	Rows  int
+	// Data is never changed, since connections share it.
+	Data []byte
+	// UpperSum is the rest of the block's checksum, or zero if it has no bases. Recent is the encoder's.
+	UpperSum uint32
+	Recent   row.Version
+	// after is the cursor of a region that has been sent the block.
+	after Cursor
+}
+
+// Scratch is working memory for Code. The zero value is ready.
+type Scratch struct {
+	encoder coding.Encoder
+	batch   []*entry
+	changes []coding.Change
+	data    []byte
+}
+
+const (
+	// maxRawBytes bounds a block before coding, however cheap its rows are expected to be.
+	maxRawBytes = 256 << 10
+	// keyBytes is about what a row's key and version take in a block.
+	keyBytes = 4
+)
+
+// Next returns the first coded block that a region lacks, if there is one, and moves its cursor past that.
+func (l *Log) Next(at *Cursor) (block Block, found bool) {
+	if !l.check(*at) || at.block == l.blocks.end() {
+		return Block{}, false
+	}
+	block = l.blocks.from(at.block)[0]
+	*at = block.after
+	return block, true
+}
+
+// Code makes a batch of all changes that are in none, in blocks of about so many bytes. It reads the
+// new values from rows. If those or the log are Damaged afterwards, no block may be sent.
+func (l *Log) Code(rows *rowset.Set, blockBytes int, scratch *Scratch) {
+	if !l.check(l.coded) || !l.HasUnsent(l.coded) {
+		return
+	}
+	batch := l.gatherBatch(scratch.batch[:0])
+	scratch.batch = batch
+	defer clear(batch)
+	for len(batch) > 0 && !l.damaged {
+		table := rows.Tables()[batch[0].Table]
+		count := l.fit(batch, table.ID(), blockBytes)
+		block := l.codeBlock(rows, table, batch[:count], scratch)
+		batch = batch[count:]
+		// The batch is in order of table, so its oldest change may be in its last block.
+		firstUnsent := l.coded.change
+		if len(batch) == 0 {
+			firstUnsent = l.entries.end()
+		}
+		block.after = cursorAt(firstUnsent, l.blocks.end()+1)
+		l.blocks.push(block)
+		l.blockBytes += int64(len(block.Data))
+	}
+	l.coded = l.End()
+}
+
+// gatherBatch appends each row's first uncoded change, in order of table.
+func (l *Log) gatherBatch(batch []*entry) []*entry {
+	waiting := l.entries.from(l.coded.change)
+	for i := range waiting {
+		e := &waiting[i]
+		if e.parity != e.currentParity() {
+			l.damaged = true
+		}
+		// Every change above the first one's floor is in this batch, and so is the one that made the replaced version.
+		if e.Replaced > waiting[0].Floor {
+			e.setBlock(merged)
+		} else {
+			batch = append(batch, e)
+		}
+	}
+	byTable := func(a, b *entry) int { return cmp.Compare(a.Table, b.Table) }
+	if !slices.IsSortedFunc(batch, byTable) {
+		slices.SortStableFunc(batch, byTable)
+	}
+	return batch
+}
+
+// fit returns how many of a batch's first changes go in one block.
+func (l *Log) fit(batch []*entry, table row.Table, blockBytes int) int {
+	most := min(len(batch), coding.MaxRows(table), maxRawBytes/table.Width())
+	count, bytes := 1, l.expectedBytes(batch[0], table.Width())
+	for count < most && bytes < blockBytes && batch[count].Table == batch[0].Table {
+		bytes += l.expectedBytes(batch[count], table.Width())
+		count++
+	}
+	return count
+}
+
+func (l *Log) expectedBytes(e *entry, width int) int {
+	if e.baseBytes == 0 || l.codedShare == 0 {
+		return keyBytes + width
+	}
+	return max(keyBytes, int(l.codedShare*float64(width)))
+}
+
+func (l *Log) codeBlock(rows *rowset.Set, table *rowset.Table, entries []*entry, scratch *Scratch) Block {
+	for _, e := range entries {
+		table.PrefetchRow(store.Slot(e.Slot), true)
+		table.PrefetchIndex(e.Key)
+	}
+	// No prefix shorter than this would be cheaper to send.
+	leastPrefix := max(row.RangeBits(table.Len(), 2), 1)
+	changes, bases := scratch.changes[:0], 0
+	for _, e := range entries {
+		e.setBlock(l.blocks.end())
+		change := coding.Change{Row: table.Row(store.Slot(e.Slot)), Base: l.baseOf(e)}
+		if change.Base != nil {
+			change.Prefix = max(leastPrefix, table.TellingBits(e.Key))
+			bases++
+		}
+		changes = append(changes, change)
+	}
+	scratch.changes = changes
+	defer clear(changes)
+
+	encoder := &scratch.encoder
+	encoder.Compress = true
+	encoder.Recent = rows.Frontier
+	scratch.data = encoder.Append(scratch.data[:0], table.ID(), changes)
+	block := Block{Table: table.ID(), Rows: len(changes), Data: slices.Clone(scratch.data), Recent: encoder.Recent}
+	if bases > 0 {
+		block.UpperSum = encoder.UpperSum()
+		l.codedShare = float64(len(block.Data)) / float64(len(changes)*table.ID().Width())
+	}
+
+	// Not before: the block's checksum would cover a bit that had flipped between the check and the coding.
+	for i, e := range entries {
+		stored := rows.Read(table, store.Slot(e.Slot))
+		if stored.Key != e.Key || changes[i].Key != e.Key || changes[i].Version != stored.Version {
+			rows.MarkDamaged()
+		}
+	}
+	return block
+}

@@ -1,0 +1,44 @@
+package sharing
+
+// window is the latest part of a sequence whose items are numbered from zero. It reuses its memory.
+type window[T any] struct {
+	// items[dropped] has the number first.
+	items   []T
+	dropped int
+	first   uint64
+	// peak is the most room that was in use since the last shrink.
+	peak int
+}
+
+func (w *window[T]) len() int { return len(w.items) - w.dropped }
+
+// end is the number that the next item will have.
+func (w *window[T]) end() uint64 { return w.first + uint64(w.len()) }
+
+// from returns the items from a number on. They are good until the window is next changed.
+func (w *window[T]) from(number uint64) []T { return w.items[w.dropped:][number-w.first:] }
+
+func (w *window[T]) push(items ...T) {
+	w.items = append(w.items, items...)
+	w.peak = max(w.peak, len(w.items))
+}
+
+// dropBefore moves the remaining items to the front once they are the fewer, so on average an item moves at most once.
+func (w *window[T]) dropBefore(number uint64) {
+	w.dropped += int(number - w.first)
+	w.first = number
+	if w.dropped >= w.len() {
+		w.items = w.items[:copy(w.items, w.items[w.dropped:])]
+		w.dropped = 0
+	}
+}
+
+// shrink frees the spare room if most of it has been idle since the last call. It returns the room that is left.
+func (w *window[T]) shrink() int {
+	if w.peak <= cap(w.items)/4 {
+		w.items = append(make([]T, 0, w.peak), w.items[w.dropped:]...)
+		w.dropped = 0
+	}
+	w.peak = len(w.items)
+	return cap(w.items)
+}

@@ -1,0 +1,69 @@
+# Coding a block once for all regions
+
+## The problem
+
+Under `auto` a link has room for nearly every write, so backlogs are nearly empty. Yet each write was recorded, measured, queued,
+taken off, coded and noted once for each region, and recorded and forgotten again for each region on both followers.
+By `perf`, at 158,000 rows a second, that was 20 of the origin's 37 µs a row. All four regions got the same bytes.
+
+## Options
+
+| | leader | followers | outcome |
+|---|---|---|---|
+| Code at the commit, for regions with no backlog | one block for each commit and table | unchanged | A spike: 27.7 → 12.4 µs. Its first version queued blocks by bytes and starved `Progress`, and 12 of 12 hosts refused. Repaired, it still raised `total_error` from 8.2e-6 to 11.1e-6 through a failover. A coded block cannot be taken back, so nothing overtakes it, and a cut loses its bases |
+| Followers keep no feeds | unchanged | free | A spike: every host refused after a failover |
+| Followers keep none while a region lacks under 1% of the rows (`lazy`) | no notes | free | A spike: 36.7 → 27.7 µs. It gives up the bases of that 1%, and of all that changes until a note says otherwise. It also failed a test; see below |
+| Split each block by row: shared if no region has the row pending | a search in each backlog for each row | needs lists | Not built. New changes would overtake a late region's backlog, which would drain at the link's slack alone. In a backlog hot rows merge, which frees far more |
+| **A short log of changes with their old values, coded when the first region asks** | one copy and one coding | one copy | Built |
+
+The log is a way to put off `Feed.record`, and nearly always never to do it. Everything else follows from that:
+
+- **Falling back loses nothing.** A late region, an ended session, an audit, a drop, an override and a checkpoint all replay the
+  unsent changes through `record`, with their bases and floors. No other code knows of the log.
+- **Followers use the same log,** and code nothing. A note has one version for each region, in place of 24 bytes for each row.
+- **Blocks grow with load,** as before, since they are cut when a link asks. Two changes of a row merge without a search:
+  if the replaced version is above the batch's floor, the row is in the batch already.
+- **The floor** is that of the oldest change of the oldest batch that is not wholly sent. `Progress` goes beside the blocks at each ping.
+- **The age limit** is 1/200 of the target, and at least 100 ms. A follower waits 2 s for a note.
+- **Blocks are cut for the thinnest link that shares them,** down to 4 KB, and a link that is thinner still falls back. At first they were cut
+  for whichever link asked first. Then 64 KB for a gigabit link blocked one of 100 kbit/s for half a minute, and `freshet explain` got no answer.
+- **Each partition rejoins by itself,** in the turn that empties its backlog.
+
+It is for the origin only. A relay that feeds another region in a mesh gets versions out of order, which breaks the test for merging.
+
+## Why `lazy` sent a relay backward
+
+It did not. `TestOneWitnessStopsItsOwnRegionAndNoOther` restored the origin, ran for exactly 2 s, and then wiped every node that knew of
+the lost publishes. It took for granted that the relay had been recorded as a witness by then. But a simulated crash resets
+a connection only by chance, and otherwise the relay notices after its timeout, which is also 2 s. `lazy` wrote a note at every step,
+each note draws a random number, and so the draw changed. With no witness and no disk, nothing could have known.
+
+The same test, after discarding 0 to 59 random numbers:
+
+| | the relay had connected, and was recorded | it had not connected |
+|---|---|---|
+| `8be687e0` | 45 runs, none failed | 15 runs, **all failed** |
+| with `lazy` | 37 runs, none failed | 23 runs, all failed |
+
+## Gain
+
+`direct --size 128MB --speed 20 --warm-up 11m --measure 7m`, on 16 cores, `cb719857` and this change alone, in turn. The first
+run of `cb719857` had to wait for its cores, and is void (111 µs, 0.73 s; exact 82.9 µs, 23.0 s).
+
+| | before | after |
+|---|---|---|
+| `auto`: origin µs a row | 90.3, 91.0 | 66.2, 66.6, 65.8 |
+| mean staleness, s | 0.136, 0.134 | 0.095, 0.130, 0.115 |
+| `total_error`, 1e-6 | 4.66, 4.46 | 4.50, 4.50, 4.12 |
+| rows in shared blocks | | 99.8% |
+| exact: origin µs a row | 76.6, 71.4 | 74.5, 76.5, 73.4 |
+| mean staleness, s | 21.6, 21.6 | 21.4, 21.8, 21.6 |
+
+At 20,000 rows a second most of what is left is the fixed cost of entries, frames and timers.
+
+A wrong guess: that `auto` would have to leave more of the link spare. At 93 to 95% of the budget it shares 99.8% of rows, so it is unchanged.
+
+## Tests replaced
+
+- `TestOneWitnessStopsItsOwnRegionAndNoOther` now waits until the witness is in the log, and fails if that takes over 3 s. It ran for 2 s and did not look.
+  It wipes the relay in the very step after the record, which is sooner than before. Its checks are unchanged.
