@@ -55,6 +55,9 @@ GLOBL inOrder<>(SB), RODATA|NOPTR, $8
 	VPERMQ      lanes, IN_ORDER, lanes
 
 #define FIND_LAST_CONTEXT \
+	XORL          LAST_CONTEXT, LAST_CONTEXT     \
+	CMPB          Tables_varied(TABLES), $0      \
+	JEQ           scanned                        \
 	XORL          CX, CX                         \
 	VPXOR         X0, X0, X0                     \
 scan:                                            \
@@ -71,7 +74,8 @@ scan:                                            \
 	VPHMINPOSUW   X0, X0                         \
 	VMOVD         X0, LAST_CONTEXT               \
 	NOTL          LAST_CONTEXT                   \
-	ANDL          $(const_Contexts-1), LAST_CONTEXT
+	ANDL          $(const_Contexts-1), LAST_CONTEXT \
+scanned:
 
 // LOOK_UP reads an array of the table in AX.
 #define LOOK_UP(array, indexes, entries) \
@@ -188,7 +192,9 @@ TEXT ·decodeAVX512(SB), NOSPLIT, $0-68
 	VPSRLW $12, ONES, Z24
 	VPSRLW $15, ONES, Z25
 	FIND_LAST_CONTEXT
-	SUBQ   $32, CX
+	LEAQ   -1(COUNT), CX
+	ANDQ   $-32, CX
+	IN_RUN
 
 next:
 	FIND_STATES

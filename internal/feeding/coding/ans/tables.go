@@ -15,6 +15,8 @@ type Tables struct {
 	each [Contexts]*Table
 	// offsets is where each table lies, in words of four bytes from the first. With it one instruction can read from eight tables.
 	offsets [Contexts]int32
+	// varied is false if all contexts have one table, so that there is no need to look at them.
+	varied bool
 }
 
 // NewTables gives each context the table at its index in the pool.
@@ -22,6 +24,7 @@ func NewTables(pool []Table, indexes [Contexts]int) *Tables {
 	t := new(Tables)
 	for context, index := range indexes {
 		t.each[context] = &pool[index]
+		t.varied = t.varied || index != indexes[0]
 		t.offsets[context] = int32((index - indexes[0]) * int(unsafe.Sizeof(Table{})/4))
 	}
 	return t

@@ -158,12 +158,16 @@ func (d *Decoder) popWords(l lattice, c choice) []uint32 {
 func (d *Decoder) popSteps(l lattice, w *words, s scale, tables *ans.Tables) {
 	d.parts.resize(len(w.bases))
 	l.contexts(s, w, &d.parts)
+	d.decodeSteps(tables)
+	l.join(s, w, &d.parts, d.stack)
+}
+
+func (d *Decoder) decodeSteps(tables *ans.Tables) {
 	if d.wide {
 		d.lanes.Decode(d.stack, tables, d.parts.contexts, d.parts.steps)
 	} else {
 		d.state.Decode(d.stack, tables, d.parts.contexts, d.parts.steps)
 	}
-	l.join(s, w, &d.parts, d.stack)
 }
 
 func (d *Decoder) popTrailer(value, base []byte) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/larkfeed/freshet/internal/feeding/coding/ans"
 	"github.com/larkfeed/freshet/internal/feeding/coding/bitstack"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -122,17 +123,28 @@ func (d *Decoder) popMultiples(f *floats, value, base []byte) bool {
 		g = m.gridOf(bases)
 	}
 	c := d.choice(g)
-	if shift, _ := c.scale.cells(); shift > f.mantissaBits || !m.fit(bases.union, g) {
+	shift, _ := c.scale.cells()
+	if shift > f.mantissaBits || !m.fit(bases.union, g) {
 		return false
 	}
 	zeros := uint32(g - m.finest())
-	scaleDown(&d.all.bases[0], paddedVectors(count), zeros)
+	unit := math.Float32frombits((127 - point + zeros) << 23)
 
 	// Only the values themselves can show that one has left the evenly spaced part.
 	height, before := d.stack.Height, d.position
-	words := d.popWords(m, c)
-	step := math.Float32frombits((127 - point + zeros) << 23)
-	if !m.evenlySpaced(writeMultiples(&value[:f.format.WeightBytes()*count][0], &words[0], count, f.format, step)) {
+	words := d.all.bases
+	if shift == 0 && !c.sparse {
+		// Each value is its base plus its step, which can wait until it is written.
+		d.parts.resize(count)
+		d.decodeSteps(m.tables(c.model))
+	} else {
+		scaleDown(&words[0], paddedVectors(count), zeros)
+		words, zeros = d.popWords(m, c), 0
+		d.parts.resize(count)
+		clear(d.parts.steps)
+	}
+	packed := value[:f.format.WeightBytes()*count]
+	if !m.evenlySpaced(writeMultiples(&packed[0], &words[0], &d.parts.steps[0], count, f.format, zeros, unit)) {
 		d.stack.Height, d.position = height, before
 		return false
 	}
@@ -153,7 +165,18 @@ func (m multiples) pushOffsets(s scale, _ *words, p *parts, stack *bitstack.Writ
 	}
 }
 
-func (m multiples) contexts(_ scale, _ *words, p *parts) { clear(p.contexts) }
+var evenLadders [shapes][levels]lazy[ans.Tables]
+
+// tables gives every context the table of context zero.
+func (multiples) tables(m model) *ans.Tables {
+	_, level := m.scale.cells()
+	return evenLadders[m.shape][level].get(func() *ans.Tables {
+		return newLadder(m.shape, func(int) (scale, int) { return level, 0 })
+	})
+}
+
+// contexts leaves those of an earlier row, since they make no difference.
+func (multiples) contexts(scale, *words, *parts) {}
 
 func (m multiples) join(s scale, w *words, p *parts, stack *bitstack.Reader) {
 	count := paddedVectors(len(w.bases))
@@ -175,7 +198,7 @@ const formatFP16, formatBF16 = row.FP16, row.BF16
 func readFixed(words *uint32, packed *byte, count int, format row.Format) (union, inexact, nonzero uint32)
 
 //go:noescape
-func writeMultiples(packed *byte, words *uint32, count int, format row.Format, step float32) (union uint32)
+func writeMultiples(packed *byte, words *uint32, steps *int32, count int, format row.Format, shift uint32, unit float32) (union uint32)
 
 //go:noescape
 func scaleDown(words *uint32, count int, shift uint32)

@@ -95,27 +95,34 @@ TEXT ·readFixed(SB), NOSPLIT, $0-44
 	MOVL AX, nonzero+40(FP)
 	RETURN
 
-// func writeMultiples(packed *byte, words *uint32, count int, format row.Format, step float32) (union uint32)
-TEXT ·writeMultiples(SB), NOSPLIT, $0-36
+// func writeMultiples(packed *byte, words *uint32, steps *int32, count int, format row.Format, shift uint32, unit float32) (union uint32)
+//
+// Each weight is (word>>shift + step) * unit.
+TEXT ·writeMultiples(SB), NOSPLIT, $0-52
 	MOVQ    packed+0(FP), DI
 	MOVQ    words+8(FP), SI
-	MOVQ    count+16(FP), COUNT
-	MOVBLZX format+24(FP), FORMAT
+	MOVQ    steps+16(FP), STEPS
+	MOVQ    count+24(FP), COUNT
+	MOVBLZX format+32(FP), FORMAT
 
 #define SETUP \
-	VBROADCASTSS step+28(FP), V8 \
+	VBROADCASTSS shift+36(FP), SHIFT \
+	VBROADCASTSS unit+40(FP), V9     \
 	VXORPS       X6, X6, X6
 #define BODY \
-	VPABSD    AT(SI), V1 \
-	VORPS     V1, V6, V6 \
-	VCVTDQ2PS AT(SI), V0 \
-	VMULPS    V8, V0, V0 \
+	VMOVUPS   AT(SI), V0        \
+	VPSRAVD   SHIFT, V0, V0     \
+	VPADDD    AT(STEPS), V0, V0 \
+	VPABSD    V0, V1            \
+	VORPS     V1, V6, V6        \
+	VCVTDQ2PS V0, V0            \
+	VMULPS    V9, V0, V0        \
 	STORE_FLOATS(DI)
 #define FOLD FOLD_HALVES(VPOR, Z6, Y6)
 #include "loop_amd64.h"
 
 	REDUCE(VPOR)
-	MOVL AX, union+32(FP)
+	MOVL AX, union+48(FP)
 	RETURN
 
 // func scaleDown(words *uint32, count int, shift uint32)

@@ -120,7 +120,7 @@ const namingBits = 4
 func (e *Encoder) cheapest(w *words, around scale) quote {
 	e.split(w, around)
 	_, level := around.cells()
-	list := priceLists[e.table.Format()][level].get(func() *priceList { return newPriceList(e.lattice, level) })
+	list := priceLists[e.table.Format()][level].get(func() *priceList { return newPriceList(lattices[e.table.Format()], level) })
 	totals := list.total(&e.parts)
 	totals[0] -= namingBits * partsInBit
 	best := slices.Index(totals[:], slices.Min(totals[:]))
