@@ -18,7 +18,8 @@ var (
 	origins = flag.Int("origins", 24, "the origin nodes of BenchmarkFullShape")
 	groups  = flag.Int("groups", 96, "its Raft groups")
 	shards  = flag.Int("shards", 24, "the shards in each of its regions")
-	idleFor = flag.Duration("idle", 15*time.Second, "how long it is left idle")
+	hosts   = flag.Int("hosts", 1, "the plain hosts of each shard")
+	idleFor = flag.Duration("idle", 15*time.Second, "how long it is left idle, and then published to")
 	useTLS  = flag.Bool("tls", true, "whether it runs under TLS")
 )
 
@@ -30,12 +31,12 @@ func BenchmarkFullShape(b *testing.B) {
 	binary, began := freshet(b), time.Now()
 	var err error
 	c.Cluster, err = local.Start(local.Plan{
-		Binary: binary, Folder: b.TempDir(), Origins: *origins, Regions: c.regions, Shards: *shards, Copies: 1, Budget: 10e9, TLS: *useTLS,
+		Binary: binary, Folder: b.TempDir(), Origins: *origins, Regions: c.regions, Shards: *shards, Copies: *hosts, Budget: 10e9, TLS: *useTLS,
 		Settings: fmt.Sprintf("cluster: bench\ngroups: %d\npartitions: %d\ntables: [{name: items, format: fp32, dimension: 1}]", *groups, 2**groups),
 	})
 	must(b, err)
 	b.Cleanup(c.Stop)
-	ctx, cancel := context.WithTimeout(b.Context(), 2*time.Minute+*idleFor)
+	ctx, cancel := context.WithTimeout(b.Context(), 2*(time.Minute+*idleFor))
 	defer cancel()
 	must(b, c.AwaitReady(ctx))
 	b.ReportMetric(0, "ns/op")
@@ -59,13 +60,13 @@ func (c *cluster) measureIdle() {
 
 // measurePublishes ends by looking up the last publish in every region.
 func (c *cluster) measurePublishes(ctx context.Context) {
-	const publishes, rows, pause = 200, 1000, 50 * time.Millisecond
+	const rows, pause = 1000, 20 * time.Millisecond
 	publisher, err := client.NewPublisher(ctx, local.Addresses(c.Origins), "bench", c.As(trust.Trainer))
 	must(c.b, err)
 	defer publisher.Close()
 	var latencies []time.Duration
 	ids, weights := make([]uint64, rows), make([]float32, rows)
-	for range publishes {
+	for end := time.Now().Add(*idleFor); time.Now().Before(end); {
 		for i := range ids {
 			ids[i], weights[i] = rand.Uint64(), rand.Float32()
 		}
@@ -76,8 +77,8 @@ func (c *cluster) measurePublishes(ctx context.Context) {
 		time.Sleep(pause)
 	}
 	slices.Sort(latencies)
-	c.b.ReportMetric(latencies[publishes/2].Seconds()*1e3, "publish-p50-ms")
-	c.b.ReportMetric(latencies[publishes*99/100].Seconds()*1e3, "publish-p99-ms")
+	c.b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "publish-p50-ms")
+	c.b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "publish-p99-ms")
 	for _, region := range c.regions {
 		reader, err := client.NewReader(ctx, local.Addresses(c.Relays[region]), c.As(trust.Reader))
 		must(c.b, err)

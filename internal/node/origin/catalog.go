@@ -158,9 +158,9 @@ func (o *origin) copyCatalog(ctx context.Context) {
 	for range clock.Ticks(ctx, pollSoon/2) {
 		known := o.replica.Catalog()
 		var proposing sync.WaitGroup
-		for number, l := range o.ledgers {
-			if logged := l.Catalog(); logged.Merge(known) != logged {
-				proposing.Go(func() { o.proposeCatalog(ctx, number, known) })
+		for number := range *o.terms.Load() {
+			if logged := o.ledgers[number].Catalog(); logged.Merge(known) != logged {
+				proposing.Go(func() { o.proposeCatalog(ctx, int(number), known) })
 			}
 		}
 		proposing.Wait()
