@@ -41,6 +41,7 @@ func BenchmarkFullShape(b *testing.B) {
 	must(b, c.AwaitReady(ctx))
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(time.Since(began).Seconds(), "ready-s")
+	b.Logf("%d processes are ready after %v", len(c.Processes()), time.Since(began))
 	c.measureIdle()
 	c.measurePublishes(ctx)
 }

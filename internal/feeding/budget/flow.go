@@ -63,7 +63,10 @@ func (f *Flow) Ask(weight int) {
 	f.weight, f.waiting = weight, true
 }
 
-// Observe charges what the kernel has sent since the last reading. Call it every [Step].
+// Waiting reports whether the flow is in line for a turn.
+func (f *Flow) Waiting() bool { return f.waiting }
+
+// Observe charges what the kernel has sent since the last reading. Call it every [Step], unless the flow is all but idle.
 func (f *Flow) Observe(now time.Duration, counters Counters) {
 	f.limiter.advance(now)
 	f.noteProgress(counters)

@@ -13,6 +13,7 @@ import (
 // throttle drives a budget.Limiter with the real clock and real sockets.
 type throttle struct {
 	opened chan struct{} // there may be a permit
+	roused chan struct{} // a permit has become busy
 
 	mu      sync.Mutex
 	limiter *budget.Limiter
@@ -31,10 +32,29 @@ type permit struct {
 	// resize, unless nil, is given each change in budget.Flow.ReceiveBuffer, which was last buffer. Both are guarded by throttle.mu.
 	resize func(bytes int)
 	buffer int
+
+	// The rest is guarded by throttle.mu too. The counters were last read at observedAt, and
+	// showed whether the kernel had bytes to send or resend. bytesRead is what has been read since.
+	observedAt time.Duration
+	hasQueue   bool
+	bytesRead  int
+	busyUntil  time.Duration
 }
 
+// A busy socket's counters are read each budget.Step. Most of a large cluster's sockets carry only pings, and reading
+// those as often would take whole cores. A late reading is safe, as it must be for a process that is paused: the budget
+// has set aside all that the kernel may send unasked, and frees that only when it sees the counters.
+const (
+	quietStep = 10 * budget.Step
+	// A socket is busy while it waits for a turn, and for a quietStep after it has moved over quietBytes at once.
+	quietBytes = 2 << 10
+)
+
 func newThrottle() *throttle {
-	return &throttle{opened: make(chan struct{}, 1), limiter: budget.NewLimiter(clock.Now()), permits: map[*budget.Flow]*permit{}}
+	return &throttle{
+		opened: make(chan struct{}, 1), roused: make(chan struct{}, 1),
+		limiter: budget.NewLimiter(clock.Now()), permits: map[*budget.Flow]*permit{},
+	}
 }
 
 // with runs f under the lock. The clock is read there too, so the limiter never sees it go back.
@@ -44,27 +64,57 @@ func (t *throttle) with(f func(now time.Duration, limiter *budget.Limiter)) {
 	f(clock.Now(), t.limiter)
 }
 
-// run reads every socket's counters and deals turns, each budget.Step.
-// A node that never talks across sites pays nothing for it.
+// run reads the sockets' counters and deals turns. A node that never talks across sites pays nothing for it.
 func (t *throttle) run(ctx context.Context) {
 	select {
 	case <-ctx.Done():
+		return
 	case <-t.opened:
+	}
+	var quiet sync.WaitGroup
+	defer quiet.Wait()
+	quiet.Go(func() {
+		for range clock.Ticks(ctx, quietStep) {
+			t.step(true)
+		}
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.roused:
+		}
 		for range clock.Ticks(ctx, budget.Step) {
-			t.with(t.step)
+			if !t.step(false) {
+				break
+			}
 		}
 	}
 }
 
-func (t *throttle) step(now time.Duration, _ *budget.Limiter) {
-	for _, permit := range t.permits {
-		permit.observe()
-		permit.followBuffer()
-		if permit.tell != nil {
-			permit.tell(permit.flow.Held())
+// step reads the counters of all sockets, or only of those that may hold up a turn. It reports whether any is busy.
+func (t *throttle) step(all bool) (anyBusy bool) {
+	t.with(func(now time.Duration, _ *budget.Limiter) {
+		for _, permit := range t.permits {
+			busy := permit.flow.Waiting() || now < permit.busyUntil
+			anyBusy = anyBusy || busy
+			if !all && !busy && !permit.hasQueue {
+				continue
+			}
+			permit.observe()
+			permit.followBuffer()
+			if permit.tell != nil {
+				permit.tell(permit.flow.Held())
+			}
 		}
-	}
-	t.deal(now)
+		t.deal(now)
+	})
+	return anyBusy
+}
+
+func (l *permit) markBusy(now time.Duration) {
+	l.busyUntil = now + quietStep
+	signal(l.throttle.roused)
 }
 
 // deal never blocks: it holds the lock that all traffic between sites needs. A turn that finds
@@ -94,7 +144,13 @@ func (t *throttle) open(site string) (*permit, error) {
 func (l *permit) observe() {
 	if l.counters != nil {
 		counters := l.counters()
-		l.flow.Observe(clock.Now(), counters)
+		l.observedAt = clock.Now()
+		l.flow.Observe(l.observedAt, counters)
+		queued := counters.Unsent + counters.Unacked
+		l.hasQueue, l.bytesRead = queued > 0, 0
+		if queued > quietBytes {
+			l.markBusy(l.observedAt)
+		}
 	}
 }
 
@@ -133,8 +189,14 @@ func (l *permit) identify(remote replica.Identity, peer peer) {
 
 func (l *permit) ask(weight int) <-chan budget.Turn {
 	l.throttle.with(func(now time.Duration, _ *budget.Limiter) {
+		if now-l.observedAt > 2*budget.Step {
+			l.observe() // or the next reading would take the flow to have waited since the last
+		}
 		l.flow.Ask(weight)
 		l.throttle.deal(now)
+		if l.flow.Waiting() {
+			l.markBusy(now)
+		}
 	})
 	return l.turns
 }
@@ -149,7 +211,13 @@ func (l *permit) finish() {
 }
 
 func (l *permit) read(bytes int) (wait time.Duration) {
-	l.throttle.with(func(now time.Duration, _ *budget.Limiter) { wait = l.flow.Read(now, bytes) })
+	l.throttle.with(func(now time.Duration, _ *budget.Limiter) {
+		wait = l.flow.Read(now, bytes)
+		l.bytesRead += bytes
+		if wait > 0 || l.bytesRead > quietBytes {
+			l.markBusy(now)
+		}
+	})
 	return wait
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,15 +19,27 @@ import (
 // Package group notices a cold start, and tells the other members when it is over; see group/checked.go.
 // Package lineage decides when that is; see lineage/coldstart.go. This file joins the two.
 
+// keepRegisterEvery is how often a leader looks for relays that have come or gone.
+const keepRegisterEvery = 200 * time.Millisecond
+
 // followRelays runs for the node's life, since a group has a cold start whenever its other two members restart.
 func (o *origin) followRelays(ctx context.Context) {
+	var registerAt time.Duration
 	for now := range clock.Ticks(ctx, group.TickEvery) {
-		regions := o.listedRelays()
+		registerDue := now >= registerAt
+		if registerDue {
+			registerAt = now + keepRegisterEvery - group.TickEvery/2
+		}
+		regions := sync.OnceValue(o.listedRelays)
 		for number, l := range o.ledgers {
-			if o.seatless[number].Load() {
+			// Listing the relays takes a while in a large cluster. Only a cold start needs them, and a leader's register.
+			state, _ := l.Refusals().ColdStart()
+			coldStart := state != lineage.Witnessed && !o.seatless[number].Load()
+			_, leads := (*o.terms.Load())[uint32(number)]
+			if !coldStart && !(leads && registerDue) {
 				continue
 			}
-			relays := lineage.Relays{Regions: regions, Connected: o.replica.Testifiers(number)}
+			relays := lineage.Relays{Regions: regions(), Connected: o.replica.Testifiers(number)}
 			if since := l.Refusals().Advance(now, relays); since != 0 {
 				o.replica.AskForClaims(since)
 			}
