@@ -165,7 +165,8 @@ func (n *Node) listIfUnlisted(now time.Duration, peer *replica.Peer) {
 
 // eachTestifier calls do for each connected relay that has made its claims, by its newest connection.
 func (n *Node) eachTestifier(do func(name string, relay *testifier)) {
-	peers, seen := n.Peers(), map[string]bool{}
+	peers := n.Peers()
+	seen := make(map[string]bool, len(peers))
 	n.testimonies.mu.Lock()
 	defer n.testimonies.mu.Unlock()
 	for _, peer := range peers {
@@ -177,7 +178,8 @@ func (n *Node) eachTestifier(do func(name string, relay *testifier)) {
 }
 
 // Testimonies returns what the connected relays have claimed about a group.
-func (n *Node) Testimonies(group int) (all []Testimony) {
+func (n *Node) Testimonies(group int) []Testimony {
+	all := make([]Testimony, 0, len(n.Peers()))
 	n.eachTestifier(func(_ string, relay *testifier) {
 		for _, kept := range relay.byGroup[group] {
 			all = append(all, kept.Get())
@@ -188,7 +190,7 @@ func (n *Node) Testimonies(group int) (all []Testimony) {
 
 // Testifiers returns the connected relays that have made their claims, by name.
 func (n *Node) Testifiers(group int) map[string]Testifier {
-	all := map[string]Testifier{}
+	all := make(map[string]Testifier, len(n.Peers()))
 	isDirectSeal := func(kept history.Thrice[Testimony]) bool { return kept.Get().Kind == wire.Claim_KIND_SEALED }
 	n.eachTestifier(func(name string, relay *testifier) {
 		all[name] = Testifier{

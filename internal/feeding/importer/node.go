@@ -13,6 +13,7 @@ package importer
 import (
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
@@ -49,6 +50,9 @@ type Node struct {
 	claimant claimant
 }
 
+// ticksPerPing makes a tick 50 ms at the default target. Rows do not wait for one, and waking is most of an idle relay's work.
+const ticksPerPing = 10
+
 // New returns a relay that holds no partition yet.
 func New(options Options) *Node {
 	n := &Node{
@@ -62,6 +66,7 @@ func New(options Options) *Node {
 		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newRelayCopy(now, n, base) },
 		Direction:      direction,
 		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}, n.claimHooks()},
+		TickEvery:      mux.PingEvery(options.Target) / ticksPerPing,
 		AfterTick:      n.afterTick,
 		CatalogChanged: n.followCatalog,
 		ClockMissed:    n.Loans.EndLeases,

@@ -84,6 +84,15 @@ func (l *Ledger) reviewClaims(now time.Duration) {
 	}
 }
 
+// reviewClaimsIfDue leaves the review to Confirm while the group is working. With hundreds of relays it is most of the cost of a Poll.
+func (l *Ledger) reviewClaimsIfDue(now time.Duration) {
+	const usualGap = 500 * time.Millisecond // between a follower's confirmations
+	stopped := l.halted || l.Held() != nil || l.Closed()
+	if stopped || !l.refusals.ConfirmedSince(now-usualGap) {
+		l.reviewClaims(now)
+	}
+}
+
 // takeWitnesses returns the entries that a leader should propose.
 func (l *Ledger) takeWitnesses(now time.Duration) (entries [][]byte) {
 	if !l.leading || now < l.witnessesAt {

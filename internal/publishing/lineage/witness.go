@@ -235,3 +235,10 @@ func (l *Refusals) claimedEra() (era uint64) {
 	}
 	return era
 }
+
+// ConfirmedSince reports whether the member has been confirmed as up to date after some time.
+func (l *Refusals) ConfirmedSince(since time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.confirmed.Get() > max(since, 0)
+}
