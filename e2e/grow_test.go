@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
 func TestTheOriginGrowsAndShrinksWhileItIsUsed(t *testing.T) {
@@ -51,4 +54,45 @@ func TestTheOriginGrowsAndShrinksWhileItIsUsed(t *testing.T) {
 	c.train(trainer)
 	c.checkOrigin(trainer)
 	c.awaitEqual(trainer)
+}
+
+func TestRegionsAndLinksComeAndGoWithoutARestart(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.train(trainer)
+	awaitAsia := func() {
+		c.must(trainer.step(c.ctx))
+		c.await(func() error { return trainer.checkHost(c.ctx, c.Relays["asia"][0].Address, c.As(trust.Reader)) })
+	}
+	c.must(c.AddRegion("asia"))
+	awaitAsia()
+
+	direct, err := os.ReadFile(c.ConfigPath)
+	c.must(err)
+	mesh := strings.Replace(string(direct), "\nlinks:", "\nlinks:\n  - {from: europe, to: asia, budget: 10Gbps}", 1)
+	mesh = strings.Replace(mesh, "to: europe, budget: 1Gbps", "to: europe, budget: 10Gbps", 1)
+	for _, step := range []struct{ file, route string }{{mesh, "to=europe"}, {string(direct), "from=europe"}} {
+		c.must(os.WriteFile(c.ConfigPath, []byte(step.file), 0o600))
+		c.await(func() error {
+			if log := c.Relays["asia"][0].Log(1000); !strings.Contains(log, step.route) {
+				return fmt.Errorf("no route has changed %s:\n%s", step.route, log)
+			}
+			return nil
+		})
+		awaitAsia()
+	}
+
+	c.must(c.RemoveRegion("asia"))
+	for _, node := range c.Origins {
+		c.await(func() error {
+			metrics, err := c.fetch(node, "/metrics")
+			if strings.Contains(metrics, `freshet_backlog_rows{to="asia"}`) {
+				return fmt.Errorf("%s still keeps a backlog for asia", node.Name)
+			}
+			return err
+		})
+	}
+	c.train(trainer)
+	c.awaitEqual(trainer)
+	c.awaitStatus("All is well")
 }

@@ -16,7 +16,7 @@ func (c *Copy) Admit(now time.Duration, peer *replica.Peer, request *wire.Subscr
 	if !c.leading || c.Partition.Rows.Damaged() {
 		return false
 	}
-	if peer.Remote.Role != replica.Relay || !slices.Contains(c.node.options.Regions, peer.Remote.Site) {
+	if peer.Remote.Role != replica.Relay || !slices.Contains(c.node.regions(), peer.Remote.Site) {
 		return false
 	}
 	if c.isBehind(now, peer, request, theirs) || c.mayNotVouchFor(peer.Remote.Site) || c.unverified {

@@ -110,7 +110,7 @@ func (n *Node) sealsFor(peer *replica.Peer) replica.NewestSeals {
 }
 
 func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
-	if peer.Remote.Role != replica.Relay || !slices.Contains(n.options.Regions, peer.Remote.Site) {
+	if peer.Remote.Role != replica.Relay || !slices.Contains(n.regions(), peer.Remote.Site) {
 		return
 	}
 	if frame.Claims == nil {

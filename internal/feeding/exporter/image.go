@@ -47,7 +47,7 @@ func (c *Copy) Load(now time.Duration, from io.Reader) error {
 		return err
 	}
 	loaded := c.NewContents(rows)
-	states := addRegions(&loaded, c.node.options.Regions)
+	states := addRegions(&loaded, c.node.regions())
 	if err := loadBacklogs(r, &loaded, states); err != nil {
 		loaded.Partition.Close()
 		return err

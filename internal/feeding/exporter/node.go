@@ -7,6 +7,7 @@
 package exporter
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
@@ -21,7 +22,7 @@ import (
 // Options is fixed for the life of a node.
 type Options struct {
 	replica.Options
-	// Regions lists the sites that the origin has a link to.
+	// Regions lists the sites that the origin has a link to, until Node.SetRegions is called.
 	Regions []string
 	// Admit, if set, may refuse a subscription. It is called under the copy's lock.
 	Admit func(now time.Duration, s Subscription) bool
@@ -40,11 +41,13 @@ type Node struct {
 	Witness     *share.Witness
 	options     Options
 	testimonies testimonies
+	linked      atomic.Pointer[[]string]
 }
 
 // New returns a node that holds no partition yet.
 func New(options Options) *Node {
 	n := &Node{options: options, Senders: share.NewSenders(options.Self.Site), Witness: share.NewWitness(options.Lenders)}
+	n.SetRegions(options.Regions)
 	n.Node = replica.New(options.Options, replica.Hooks{
 		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newCopy(now, n, base) },
 		Direction:      func(replica.Identity) replica.Direction { return replica.Downstream },
@@ -58,11 +61,13 @@ func New(options Options) *Node {
 }
 
 func (n *Node) followCatalog(recorded *catalog.Catalog) {
-	for _, region := range n.options.Regions {
-		if membership, known := recorded.Membership(region); known {
-			division, _ := share.Divide(membership, n.options.Shape())
-			n.Witness.SetDivision(region, division)
-		}
+	if recorded == nil {
+		return
+	}
+	for region := range recorded.Relays { // this node's file may come to have one only later
+		membership, _ := recorded.Membership(region)
+		division, _ := share.Divide(membership, n.options.Shape())
+		n.Witness.SetDivision(region, division)
 	}
 }
 

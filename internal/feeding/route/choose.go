@@ -69,6 +69,7 @@ type Choice struct {
 func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	self := slices.IndexFunc(plan.topology.Regions, func(r Region) bool { return r.Name == region })
 	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p]}
+	c.passOverUnlinked()
 	c.passOverSilent()
 	entry := c.newEntry()
 	alternative := cmp.Or(entry, c.alternative())
@@ -231,4 +232,12 @@ func (c *chooser) wait(site string) time.Duration {
 		wait += stagger*time.Duration(slices.Index(c.rank, c.self)) - c.waited
 	}
 	return wait
+}
+
+// passOverUnlinked leaves out a site whose link has just been removed. Its connection lasts for a few more seconds, and carries nothing.
+func (c *chooser) passOverUnlinked() {
+	unlinked := func(o Offer) bool { return c.Regions[c.self].Inbound[o.Site] == 0 }
+	if slices.ContainsFunc(c.Offers, unlinked) {
+		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), unlinked)
+	}
 }

@@ -122,8 +122,8 @@ func TestWhatARunningNodeCanChange(t *testing.T) {
 		{"dimension: 64", "dimension: 32", `"items" was removed or reshaped`},
 		{"bound: 15m", "bound: 20m", "staleness: "},
 		{"10.1.0.2", "10.1.0.3", ""},
-		{"asia", "india", "regions: "},
-		{"  - {from: europe", "#", "links: "},
+		{"asia", "india", ""},
+		{"  - {from: europe", "#", ""},
 	} {
 		err := running.CanBecome(mustParse(t, example(t, test.old, test.new)))
 		if (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) {

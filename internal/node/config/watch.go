@@ -26,6 +26,8 @@ type Watcher struct {
 	// Recorded, if set before Run, returns the origin's catalog. A table that is not
 	// recorded as the file had it may be changed, so that a wrong file can be put right.
 	Recorded func() *catalog.Catalog
+	// Region, if set before Run, is one that the file must keep.
+	Region string
 
 	path string
 	log  *slog.Logger
@@ -109,6 +111,9 @@ func (w *Watcher) reload(text []byte, apply func(*Config)) {
 	if err == nil {
 		err = w.Current().asRecorded(w.Recorded()).CanBecome(next)
 	}
+	if err == nil && w.Region != "" && !slices.Contains(next.RegionNames(), w.Region) {
+		err = fmt.Errorf("regions: this node is in %s, which has been removed: stop the node, or undo the change", w.Region)
+	}
 	if err != nil {
 		w.refuse(fmt.Errorf("%s: %w", w.path, err))
 		return
@@ -132,7 +137,7 @@ func (w *Watcher) refuse(err error) {
 }
 
 // CanBecome returns why a running node cannot move from c to next, if it
-// cannot. Budgets, weights, precisions, origin nodes and relays may change, and tables may be added or retired.
+// cannot. Budgets, weights, precisions, origin nodes, regions, links and relays may change, and tables may be added or retired.
 func (c *Config) CanBecome(next *Config) error {
 	if c.Fingerprint() != next.Fingerprint() {
 		return fmt.Errorf("cluster, partitions and groups are fixed for life: go back to %s", c.Fingerprint())
@@ -143,10 +148,6 @@ func (c *Config) CanBecome(next *Config) error {
 			return fmt.Errorf("tables: %q was removed or reshaped: put it back; drop it with `retired: true` and `freshet drop`, and add a new shape under a new name", table.Name)
 		}
 	}
-	sameLinks := len(c.Links) == len(next.Links)
-	for _, link := range c.Links {
-		sameLinks = sameLinks && linked(next.Links, link.From, link.To)
-	}
 	for _, section := range []struct {
 		name string
 		same bool
@@ -154,11 +155,9 @@ func (c *Config) CanBecome(next *Config) error {
 		{"staleness", c.Staleness == next.Staleness},
 		{"feeds", c.Feeds.needingRestart() == next.Feeds.needingRestart()},
 		{"origin", c.Origin.Site == next.Origin.Site},
-		{"regions", slices.Equal(c.RegionNames(), next.RegionNames())},
-		{"links", sameLinks},
 	} {
 		if !section.same {
-			return errors.New(section.name + ": only budgets, weights, precisions, origin nodes, relays and new tables take effect while a node runs: restart it, or undo the change")
+			return errors.New(section.name + ": only budgets, weights, precisions, origin nodes, regions, links, relays and new tables take effect while a node runs: restart it, or undo the change")
 		}
 	}
 	return nil

@@ -102,6 +102,7 @@ func Run(ctx context.Context, options Options) error {
 		return errors.Join(err, listener.Close())
 	}
 	r.disk = newDiskWatch(folder, watcher.Current().Staleness.Target)
+	watcher.Region = r.region
 	watcher.Recorded = r.node.Replica.Catalog
 	r.node.Exchange.LacksCatalog = func() bool { return r.node.Replica.Catalog() == nil }
 	r.node.Exchange.NoteRefused = r.importer.Senders.NoteRefused

@@ -125,3 +125,29 @@ func (c *Cluster) AddHost(region string, shard partition.Shard) (*Process, error
 	}
 	return host, host.Start()
 }
+
+// AddRegion lists one more region, with a link from the origin, and starts its relays.
+func (c *Cluster) AddRegion(region string) error {
+	c.budgets[region] = c.plan.Budget
+	for _, shard := range c.plan.relayShards() {
+		if _, err := c.newRelay(region, shard); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(c.writeConfig(), c.Certify()); err != nil {
+		return err
+	}
+	for _, relay := range c.Relays[region] {
+		if err := relay.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RemoveRegion takes a region and its link out of the configuration. It leaves its nodes running.
+func (c *Cluster) RemoveRegion(region string) error {
+	delete(c.Relays, region)
+	delete(c.budgets, region)
+	return c.writeConfig()
+}
