@@ -97,3 +97,6 @@ func (n *Node) FlipNewestSum() {
 		}
 	}
 }
+
+// IsQuestion tells the messages of ask.go from answers and from Raft's.
+func (m Message) IsQuestion() bool { return m.question != nil }

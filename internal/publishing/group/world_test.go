@@ -150,6 +150,9 @@ func (w *world) carry(arrive func()) {
 
 func (w *world) send(from *machine, node string, message group.Message) {
 	to := w.machine(node)
+	if message.IsQuestion() {
+		w.counts["questions"]++
+	}
 	if w.cut[[2]*machine{from, to}] > 0 || from.losesEntries && message.Bulky() {
 		return
 	}
