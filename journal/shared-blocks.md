@@ -27,6 +27,8 @@ The log is a way to put off `Feed.record`, and nearly always never to do it. Eve
 - **The age limit** is 1/200 of the target, and at least 100 ms. A follower waits 2 s for a note.
 - **Blocks are cut for the thinnest link that shares them,** down to 4 KB, and a link that is thinner still falls back. At first they were cut
   for whichever link asked first. Then 64 KB for a gigabit link blocked one of 100 kbit/s for half a minute, and `freshet explain` got no answer.
+  That rule then hid a second fault. A block's rows were counted by the size of the block before, so in large batches many came out at over twice a turn,
+  and their own link refused them: at 49,000 rows a second in 6 partitions only 46% of rows were shared. A longer average, and coding such a block again, gave 99.9%.
 - **Each partition rejoins by itself,** in the turn that empties its backlog.
 
 It is for the origin only. A relay that feeds another region in a mesh gets versions out of order, which breaks the test for merging.

@@ -61,6 +61,11 @@ func (l *Log) Code(rows *rowset.Set, blockBytes int, scratch *Scratch) {
 		table := rows.Tables()[batch[0].Table]
 		count := l.fit(batch, table.ID(), blockBytes)
 		block := l.codeBlock(rows, table, batch[:count], scratch)
+		// A link refuses a block of over twice its turn. So if the rows were much dearer than expected, take fewer.
+		for count > 1 && len(block.Data) > 2*blockBytes {
+			count = max(1, count*blockBytes/len(block.Data))
+			block = l.codeBlock(rows, table, batch[:count], scratch)
+		}
 		batch = batch[count:]
 		// The batch is in order of table, so its oldest change may be in its last block.
 		firstUnsent := l.coded.change
@@ -114,6 +119,16 @@ func (l *Log) expectedBytes(e *entry, width int) int {
 	return max(keyBytes, int(l.codedShare*float64(width)))
 }
 
+// learnShare takes in a block's size, and that of its rows. Rows differ severalfold, so one block says little of the next.
+func (l *Log) learnShare(coded, raw int) {
+	const memoryBytes = 256 << 10
+	weight := min(1, float64(raw)/memoryBytes)
+	if l.codedShare == 0 {
+		weight = 1
+	}
+	l.codedShare += weight * (float64(coded)/float64(raw) - l.codedShare)
+}
+
 func (l *Log) codeBlock(rows *rowset.Set, table *rowset.Table, entries []*entry, scratch *Scratch) Block {
 	for _, e := range entries {
 		table.PrefetchRow(store.Slot(e.Slot), true)
@@ -141,7 +156,7 @@ func (l *Log) codeBlock(rows *rowset.Set, table *rowset.Table, entries []*entry,
 	block := Block{Table: table.ID(), Rows: len(changes), Data: slices.Clone(scratch.data), Recent: encoder.Recent}
 	if bases > 0 {
 		block.UpperSum = encoder.UpperSum()
-		l.codedShare = float64(len(block.Data)) / float64(len(changes)*table.ID().Width())
+		l.learnShare(len(block.Data), len(changes)*table.ID().Width())
 	}
 
 	// Not before: the block's checksum would cover a bit that had flipped between the check and the coding.

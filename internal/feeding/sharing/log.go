@@ -83,7 +83,7 @@ type Log struct {
 	blockBytes int64
 	// coded is the end of the last batch.
 	coded Cursor
-	// codedShare is the size of the last block that had bases, over that of its rows. It is zero until there was one.
+	// codedShare is the size of recent blocks that had bases, over that of their rows. It is zero until there was one.
 	codedShare float64
 	damaged    bool
 }

@@ -117,3 +117,25 @@ func TestAFlippedBitLosesNoChangeUnnoticed(t *testing.T) {
 		})
 	}
 }
+
+func TestRowsThatAreDearerThanExpectedMakeNoBlockTooLarge(t *testing.T) {
+	const rows, blockBytes = 500, 200
+	o := newOrigin(t)
+	var at Cursor
+	for range 2 {
+		at = o.End()
+		o.Trim(at)
+		for id := range uint64(rows) {
+			o.write(items, items.Key(id))
+		}
+	}
+	o.codedShare = 0.01
+	o.Code(o.rows, blockBytes, new(Scratch))
+	for sent := 0; sent < rows; {
+		block, found := o.Next(&at)
+		sent += block.Rows
+		if unsent := len(o.unsentKeys(at)); !found || len(block.Data) > 2*blockBytes || unsent != rows-sent {
+			t.Fatalf("after a block of %d bytes, %d rows are sent and %d unsent", len(block.Data), sent, unsent)
+		}
+	}
+}
