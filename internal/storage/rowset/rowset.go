@@ -29,6 +29,8 @@ type Set struct {
 
 	tables []*Table
 	byID   map[row.Table]*Table
+	// size is kept up to date by the tables.
+	size   store.Size
 	closed bool
 	damage damage
 }
@@ -55,6 +57,7 @@ func (s *Set) Table(id row.Table) *Table {
 	if table == nil {
 		table = &Table{Table: store.NewTable(id), Number: uint32(len(s.tables))}
 		table.OnDamage(func(slot store.Slot) { s.damage.note(table, slot) })
+		table.CountIn(&s.size)
 		s.tables = append(s.tables, table)
 		s.byID[id] = table
 	}
@@ -123,12 +126,7 @@ func (s *Set) Answer(stored row.Row) row.Row {
 
 // Size returns the number of rows and of tombstones, and the memory that they occupy.
 func (s *Set) Size() (rows, tombstones int, bytes int64) {
-	for _, table := range s.tables {
-		rows += table.Len() - table.Tombstones()
-		tombstones += table.Tombstones()
-		bytes += table.Bytes()
-	}
-	return rows, tombstones, bytes
+	return s.size.Rows, s.size.Tombstones, s.size.Bytes
 }
 
 // Close frees the rows and leaves the set empty. It makes a Save in progress fail.

@@ -68,6 +68,7 @@ func (t *Table) Discard(slots []Slot) (others []Slot) {
 	for _, word := range t.live {
 		t.tombstones -= bits.OnesCount64(word)
 	}
+	t.recount()
 	return others
 }
 

@@ -8,3 +8,5 @@ func allowHuge([]byte) {}
 
 // discard does nothing, since macOS does not promise zeros for pages that it is told to free.
 func discard([]byte) (done bool) { return false }
+
+func startHuge([]byte) {}

@@ -18,3 +18,10 @@ func makeHuge(page []byte) {
 
 // discard frees whole pages, which then read as zeros. It leaves their mapping in one piece.
 func discard(pages []byte) (done bool) { return unix.Madvise(pages, unix.MADV_DONTNEED) == nil }
+
+// startHuge is makeHuge for bytes that have not been written yet.
+func startHuge(page []byte) {
+	allowHuge(page)
+	page[0] = 0
+	keepSmall(page)
+}

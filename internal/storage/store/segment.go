@@ -88,8 +88,14 @@ func newSegment(depth uint8, first, last row.Key, from []entry) *segment {
 			s.count++
 		}
 	}
+	s.layOut(int(s.count), from)
+	return s
+}
+
+// layOut makes room for so many keys, and places the entries of from.
+func (s *segment) layOut(keys int, from []entry) {
 	// The allocator rounds the size up. All of that but a short tail becomes homes.
-	s.entries = slices.Grow(s.entries, int(s.count)*100/rebuiltLoad+4)
+	s.entries = slices.Grow(s.entries, keys*100/rebuiltLoad+4)
 	s.homes = uint32(cap(s.entries) - min(cap(s.entries)/16, tail))
 	for _, e := range from {
 		if e != vacant {
@@ -99,7 +105,6 @@ func newSegment(depth uint8, first, last row.Key, from []entry) *segment {
 	}
 	s.pad(int(s.homes))
 	s.check = s.sum()
-	return s
 }
 
 func (s *segment) pad(length int) {

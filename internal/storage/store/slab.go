@@ -39,6 +39,8 @@ type Slab struct {
 	spare []byte
 	// gathered is where the last mapping's huge pages end.
 	gathered int
+	// filling says that a Loader is adding records, and so a huge page is about to be full.
+	filling bool
 	// issued is how many numbers were ever handed out.
 	issued   uint32
 	nextFree uint32
@@ -84,9 +86,30 @@ func (s *Slab) gather() {
 		return
 	}
 	mapping := s.mappings[len(s.mappings)-1]
-	for filled := s.filled(); s.gathered+hugePage <= filled; s.gathered += hugePage {
+	filled := s.filled()
+	for ; s.gathered+hugePage <= filled; s.gathered += hugePage {
 		makeHuge(mapping[s.gathered:][:hugePage])
 	}
+	// A slab that has outgrown its first block takes each page before it is written, which saves 512 faults and a copy.
+	if s.filling && len(s.mappings) > 1 && s.gathered < filled && s.gathered+hugePage <= len(mapping) {
+		startHuge(mapping[s.gathered:][:hugePage])
+		s.gathered += hugePage
+	}
+}
+
+// endFilling gives back the unused end of the last huge page.
+func (s *Slab) endFilling() {
+	s.filling = false
+	if len(s.mappings) > 0 && s.gathered > s.filled() {
+		s.releaseUnfilled()
+	}
+}
+
+func (s *Slab) releaseUnfilled() {
+	mapping, filled := s.mappings[len(s.mappings)-1], s.filled()
+	zeroFrom(mapping, filled)
+	first := toHugePage(mapping)
+	s.gathered = first + max(filled-first, 0)/hugePage*hugePage
 }
 
 // filled returns how many bytes of the last mapping hold records.
@@ -115,10 +138,7 @@ func (s *Slab) Truncate(end uint32) {
 		clear(s.chunks[chunks-1][(int(end)-1<<(chunks-1)>>1)*s.stride:])
 		return
 	}
-	mapping, filled := s.mappings[len(s.mappings)-1], s.filled()
-	zeroFrom(mapping, filled)
-	first := toHugePage(mapping)
-	s.gathered = first + max(filled-first, 0)/hugePage*hugePage
+	s.releaseUnfilled()
 }
 
 // Free makes a record available to Allocate. Its memory stays with the slab.

@@ -47,6 +47,9 @@ type Table struct {
 	// never written to, so a reader may keep one after it lets go of its lock.
 	layers     [][]byte
 	layerBytes int64
+	// total is from CountIn, and counted is this table's part of it.
+	total   *Size
+	counted Size
 }
 
 // NewTable returns an empty table. Close returns its memory.
@@ -79,7 +82,8 @@ func (t *Table) Bytes() int64 {
 // Close empties the table. No value of a fixed-width row may be used afterwards.
 func (t *Table) Close() {
 	t.records.Close()
-	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records, t.index.onDamage), writes: t.writes + 1}
+	*t = Table{id: t.id, records: t.records, index: newIndex(&t.records, t.index.onDamage), writes: t.writes + 1, total: t.total, counted: t.counted}
+	t.recount()
 }
 
 // Find returns the slot of the row with that key. If a flipped bit may have hidden the row, it reports that; see OnDamage.
@@ -99,12 +103,19 @@ func (t *Table) TellingBits(key row.Key) int { return t.index.tellingBits(key) }
 
 // Insert adds a tombstone of version zero, which is not Intact until it is Set. The key must be absent.
 func (t *Table) Insert(key row.Key) Slot {
+	slot := t.allocate(key)
+	t.index.insert(key, slot)
+	t.recount()
+	return slot
+}
+
+// allocate is Insert, but leaves the index alone.
+func (t *Table) allocate(key row.Key) Slot {
 	slot := Slot(t.records.Allocate())
 	if slot >= maxSlots {
 		panic("store: 2^31 rows of one table in one partition; the cluster needs more partitions")
 	}
 	binary.LittleEndian.PutUint64(t.records.At(uint32(slot)), uint64(key))
-	t.index.insert(key, slot)
 	if int(slot/64) == len(t.live) {
 		t.live = append(t.live, 0)
 	}
@@ -123,6 +134,7 @@ func (t *Table) Set(slot Slot, version row.Version, value []byte) {
 	case t.id.Dense():
 		t.layerBytes += int64(len(value) - len(t.layers[slot]))
 		t.layers[slot] = slices.Clone(value)
+		t.recount()
 	case value == nil:
 	case len(value) == len(record)-valueOffset-checksumBytes:
 		copy(record[valueOffset:], value)
@@ -194,6 +206,7 @@ func (t *Table) unlist(slot Slot) {
 	t.Set(slot, 0, nil)
 	t.tombstones--
 	t.index.remove(slot)
+	t.recount()
 }
 
 // RemoveUpTo forgets every intact row up to a version, and reports whether that was all
@@ -232,4 +245,5 @@ func (t *Table) setLive(slot Slot, live bool) {
 	} else {
 		t.tombstones++
 	}
+	t.recount()
 }

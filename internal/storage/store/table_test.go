@@ -23,7 +23,9 @@ type mirror struct {
 type failer interface{ Fatalf(string, ...any) }
 
 func newMirror(id row.Table) *mirror {
-	return &mirror{NewTable(id), map[row.Key]row.Row{}, map[row.Key]Slot{}}
+	table := NewTable(id)
+	table.CountIn(new(Size))
+	return &mirror{table, map[row.Key]row.Row{}, map[row.Key]Slot{}}
 }
 
 func (m *mirror) put(r row.Row) {
@@ -80,6 +82,9 @@ func (m *mirror) check(t failer) {
 	}
 	if m.Len() != len(m.rows) || m.Tombstones() != tombstones {
 		t.Fatalf("%d rows and %d tombstones, want %d and %d", m.Len(), m.Tombstones(), len(m.rows), tombstones)
+	}
+	if want := (Size{m.Len() - tombstones, tombstones, m.Bytes()}); *m.total != want {
+		t.Fatalf("the total is %+v, want %+v", *m.total, want)
 	}
 	m.checkRange(t, 0, math.MaxUint64)
 }
