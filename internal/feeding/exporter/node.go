@@ -104,3 +104,15 @@ func (n *Node) TablesHeld() (tables []row.Table, complete []partition.ID) {
 	}
 	return tables, complete
 }
+
+// CompletePartitions returns only the second result of TablesHeld, and visits no table.
+func (n *Node) CompletePartitions() (complete []partition.ID) {
+	for c := range n.Copies {
+		c.RLock()
+		if c.AsOf() != frontier.Never {
+			complete = append(complete, c.ID.Partition)
+		}
+		c.RUnlock()
+	}
+	return complete
+}

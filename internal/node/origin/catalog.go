@@ -46,13 +46,17 @@ const noCatalog = "this node does not know the cluster's tables yet. They are re
 var errNoCatalog = status.Error(codes.Unavailable, noCatalog)
 
 // Catalog is part of the CatalogService.
-func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.CatalogResponse, error) {
+func (o *origin) Catalog(_ context.Context, request *report.CatalogRequest) (*report.CatalogResponse, error) {
 	response := &report.CatalogResponse{
-		Cluster: o.self.Cluster, ClusterId: string(o.cluster.ID()), Node: o.self.Name,
-		Recorded: o.replica.Catalog().Encode(), File: o.watcher.Current().Catalog().Encode(), Logged: o.loggedCatalogs(),
+		Cluster: o.self.Cluster, ClusterId: string(o.cluster.ID()), Node: o.self.Name, Logged: o.loggedCatalogs(),
 	}
+	o.ownCatalogs().describe(request, response)
 	o.describeLost(response)
-	tables, complete := o.replica.TablesHeld()
+	var tables []row.Table
+	complete := o.replica.CompletePartitions()
+	if request.WantsTablesHeld {
+		tables, complete = o.replica.TablesHeld()
+	}
 	for _, table := range tables {
 		response.TablesHeld = append(response.TablesHeld, uint64(table))
 	}
@@ -66,17 +70,22 @@ func (o *origin) Catalog(context.Context, *report.CatalogRequest) (*report.Catal
 func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *changeObserver) {
 	var due time.Duration
 	var losses lossTimer
+	// amending says that the last poll called for a change.
+	var amending bool
 	for now := range clock.Ticks(ctx, pollSoon) {
 		o.observeNewcomers()
 		known := o.replica.Catalog()
-		if now < due && known != nil && o.watcher.Current().Disagreement(known) == nil && len(o.replica.LostCatalogs()) == 0 {
+		settled := o.catalogTrouble() == nil && len(o.replica.LostCatalogs()) == 0
+		if now < due && settled {
 			continue
 		}
 		due = now + pollEvery
 		if known.Changing() {
 			due = now + pollWhileChanging
 		}
-		poll, complete := o.poll(ctx, others)
+		// The tables held can alter or forbid a change, and never cause one. So only a poll that may lead to one is thorough, and lists them.
+		thorough := o.leads(0) && (!settled || amending || known.Changing())
+		poll, complete := o.poll(ctx, others, thorough)
 		// The first catalog must not contradict rows that are still being loaded, or that only a silent node holds.
 		known = o.replica.Catalog()
 		if len(complete) < o.shape.Partitions {
@@ -91,15 +100,20 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 		}
 		changes.addTo(ctx, &poll, known)
 		poll.RefusingNewRelays, poll.Evidence.TurnedAway = !o.newcomers.welcome.Load(), o.newcomers.waiting()
-		if amended := known.Amend(poll); amended != known {
+		amended := known.Amend(poll)
+		amending = amended != known
+		switch {
+		case amending && thorough:
 			o.proposeCatalog(ctx, 0, amended)
+		case amending:
+			due = now
 		}
 	}
 }
 
 // poll asks every origin node, and learns what they know to be recorded.
-// It also returns the partitions all of whose tables are among the poll's Held.
-func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll, complete map[partition.ID]bool) {
+// It also returns the partitions all of whose tables are among the poll's Held, if it is thorough.
+func (o *origin) poll(ctx context.Context, others *siblings, thorough bool) (poll catalog.Poll, complete map[partition.ID]bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	nodes := o.watcher.Current().Origin.Nodes
@@ -111,7 +125,7 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 	var adding sync.Mutex
 	for _, node := range o.nodesToPoll(nodes) {
 		asking.Go(func() {
-			answer, file, err := o.askForCatalog(ctx, others, node)
+			answer, file, err := o.askForCatalog(ctx, others, node, thorough)
 			if err != nil {
 				return // status reports a node that is down
 			}
@@ -132,18 +146,22 @@ func (o *origin) poll(ctx context.Context, others *siblings) (poll catalog.Poll,
 	return poll, complete
 }
 
-func (o *origin) askForCatalog(ctx context.Context, others *siblings, node config.Node) (answer *report.CatalogResponse, file *catalog.Catalog, err error) {
+func (o *origin) askForCatalog(ctx context.Context, others *siblings, node config.Node, thorough bool) (answer *report.CatalogResponse, file *catalog.Catalog, err error) {
 	connection, err := others.connect(node)
 	if err != nil {
 		return nil, nil, err
 	}
-	answer, err = report.NewCatalogServiceClient(connection).Catalog(ctx, &report.CatalogRequest{})
+	own := o.ownCatalogs()
+	request := own.request()
+	if thorough {
+		request = &report.CatalogRequest{WantsTablesHeld: true} // a majority must not rest on this node's copy of the file
+	}
+	answer, err = report.NewCatalogServiceClient(connection).Catalog(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
-	recorded, recordedErr := catalog.Decode(answer.Recorded)
-	file, fileErr := catalog.Decode(answer.File)
-	if err := errors.Join(recordedErr, fileErr); err != nil {
+	recorded, file, err := own.read(answer)
+	if err != nil {
 		return nil, nil, err
 	}
 	if answer.Cluster != o.self.Cluster || !o.cluster.ID().Matches(clusterid.ID(answer.ClusterId)) || answer.Node != node.Name || file == nil {
@@ -226,9 +244,9 @@ func (o *origin) awaitLogged(ctx context.Context, number int, name string) error
 
 // catalogTrouble returns what an operator should put right, or nil.
 func (o *origin) catalogTrouble() error {
-	known := o.replica.Catalog()
-	if known == nil {
+	own := o.ownCatalogs()
+	if own.recorded.catalog == nil {
 		return errors.New(noCatalog)
 	}
-	return o.watcher.Current().Disagreement(known)
+	return own.disagreement
 }

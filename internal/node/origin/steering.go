@@ -31,6 +31,8 @@ type steering struct {
 	// The rest belongs to run.
 	controller *precision.Controller
 	surveys    map[row.Table]*precision.Survey
+	// turn says which tables were surveyed last.
+	turn int
 	// capacity, in bits a second, is worked out anew when the configuration is another than capacityOf.
 	capacity   float64
 	capacityOf *config.Config
@@ -84,12 +86,18 @@ func (s *steering) run(ctx context.Context) {
 
 // survey looks at some stored rows of each table, and describes the tables to the controller.
 func (s *steering) survey(cluster *config.Config) (tables []precision.Table) {
-	for _, table := range cluster.Tables {
+	// Many tables take turns, in up to mostTurns periods.
+	const tablesInATurn, mostTurns = 64, 8
+	turns := min(1+len(cluster.Tables)/tablesInATurn, mostTurns)
+	s.turn = (s.turn + 1) % turns
+	for i, table := range cluster.Tables {
 		if s.surveys[table.ID()] == nil {
 			s.surveys[table.ID()] = &precision.Survey{}
 		}
 		survey, record := s.surveys[table.ID()], s.record(table)
-		s.addRandomRows(survey, table.ID())
+		if i%turns == s.turn || survey.RMS() == 0 {
+			s.addRandomRows(survey, table.ID())
+		}
 		tables = append(tables, precision.Table{Record: record, Auto: isSteered(table), MaxStep: table.MaxStep, Weight: table.Weight, RMS: survey.RMS()})
 	}
 	return tables

@@ -77,9 +77,14 @@ func (Keeping) EnumDescriptor() ([]byte, []int) {
 }
 
 type CatalogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hashes of the caller's own `recorded` and `file`.
+	RecordedHash uint64 `protobuf:"fixed64,1,opt,name=recorded_hash,json=recordedHash,proto3" json:"recorded_hash,omitempty"`
+	FileHash     uint64 `protobuf:"fixed64,2,opt,name=file_hash,json=fileHash,proto3" json:"file_hash,omitempty"`
+	// Listing them goes through every table of every partition.
+	WantsTablesHeld bool `protobuf:"varint,3,opt,name=wants_tables_held,json=wantsTablesHeld,proto3" json:"wants_tables_held,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogRequest) Reset() {
@@ -112,6 +117,27 @@ func (*CatalogRequest) Descriptor() ([]byte, []int) {
 	return file_report_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *CatalogRequest) GetRecordedHash() uint64 {
+	if x != nil {
+		return x.RecordedHash
+	}
+	return 0
+}
+
+func (x *CatalogRequest) GetFileHash() uint64 {
+	if x != nil {
+		return x.FileHash
+	}
+	return 0
+}
+
+func (x *CatalogRequest) GetWantsTablesHeld() bool {
+	if x != nil {
+		return x.WantsTablesHeld
+	}
+	return false
+}
+
 type CatalogResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,40,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -120,7 +146,10 @@ type CatalogResponse struct {
 	// Encoded catalogs: what the node knows to be recorded, and what its file would have recorded.
 	Recorded []byte `protobuf:"bytes,3,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	File     []byte `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
-	// The tables of which it has rows, and the partitions for which that list is complete.
+	// Each is left out if it is the same as the caller's.
+	SameRecorded bool `protobuf:"varint,78,opt,name=same_recorded,json=sameRecorded,proto3" json:"same_recorded,omitempty"`
+	SameFile     bool `protobuf:"varint,79,opt,name=same_file,json=sameFile,proto3" json:"same_file,omitempty"`
+	// The tables of which it has rows, if those were wanted, and the partitions for which that list is complete.
 	TablesHeld         []uint64 `protobuf:"fixed64,5,rep,packed,name=tables_held,json=tablesHeld,proto3" json:"tables_held,omitempty"`
 	CompletePartitions []uint32 `protobuf:"varint,6,rep,packed,name=complete_partitions,json=completePartitions,proto3" json:"complete_partitions,omitempty"`
 	// For each group of which it has a member.
@@ -196,6 +225,20 @@ func (x *CatalogResponse) GetFile() []byte {
 		return x.File
 	}
 	return nil
+}
+
+func (x *CatalogResponse) GetSameRecorded() bool {
+	if x != nil {
+		return x.SameRecorded
+	}
+	return false
+}
+
+func (x *CatalogResponse) GetSameFile() bool {
+	if x != nil {
+		return x.SameFile
+	}
+	return false
 }
 
 func (x *CatalogResponse) GetTablesHeld() []uint64 {
@@ -1777,15 +1820,20 @@ var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
-	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\"\x10\n" +
-	"\x0eCatalogRequest\"\xc6\x02\n" +
+	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\"~\n" +
+	"\x0eCatalogRequest\x12#\n" +
+	"\rrecorded_hash\x18\x01 \x01(\x06R\frecordedHash\x12\x1b\n" +
+	"\tfile_hash\x18\x02 \x01(\x06R\bfileHash\x12*\n" +
+	"\x11wants_tables_held\x18\x03 \x01(\bR\x0fwantsTablesHeld\"\x88\x03\n" +
 	"\x0fCatalogResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18( \x01(\tR\tclusterId\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1a\n" +
 	"\brecorded\x18\x03 \x01(\fR\brecorded\x12\x12\n" +
-	"\x04file\x18\x04 \x01(\fR\x04file\x12\x1f\n" +
+	"\x04file\x18\x04 \x01(\fR\x04file\x12#\n" +
+	"\rsame_recorded\x18N \x01(\bR\fsameRecorded\x12\x1b\n" +
+	"\tsame_file\x18O \x01(\bR\bsameFile\x12\x1f\n" +
 	"\vtables_held\x18\x05 \x03(\x06R\n" +
 	"tablesHeld\x12/\n" +
 	"\x13complete_partitions\x18\x06 \x03(\rR\x12completePartitions\x128\n" +
