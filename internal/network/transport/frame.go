@@ -3,10 +3,11 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io"
 	"net"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -20,21 +21,20 @@ const (
 	silence    = 2 * time.Second
 )
 
-var (
-	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-	errChecksum = errors.New("a frame fails its checksum")
-)
+var errChecksum = errors.New("a frame fails its checksum")
 
-// writeFrame writes | length | CRC of the payload | CRC of those two | payload |.
+// writeFrame writes | length | hash of the payload | hash of those two | payload |.
 // An empty frame is a pulse.
 func writeFrame(w io.Writer, pieces [][]byte) error {
-	var length, checksum uint32
+	var length uint32
+	var hasher xxh3.Hasher
 	for _, piece := range pieces {
-		length, checksum = length+uint32(len(piece)), crc32.Update(checksum, castagnoli, piece)
+		length += uint32(len(piece))
+		_, _ = hasher.Write(piece) // it cannot fail
 	}
 	header := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes), length)
-	header = binary.LittleEndian.AppendUint32(header, checksum)
-	_, err := w.Write(binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli)))
+	header = binary.LittleEndian.AppendUint32(header, uint32(hasher.Sum64()))
+	_, err := w.Write(binary.LittleEndian.AppendUint32(header, uint32(xxh3.Hash(header))))
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		_, err = w.Write(pieces[i])
 	}
@@ -48,14 +48,14 @@ func readFrame(r io.Reader) ([]byte, error) {
 		return nil, err
 	}
 	length := binary.LittleEndian.Uint32(header[:])
-	if crc32.Checksum(header[:8], castagnoli) != binary.LittleEndian.Uint32(header[8:]) || length > maxFrameBytes {
+	if uint32(xxh3.Hash(header[:8])) != binary.LittleEndian.Uint32(header[8:]) || length > maxFrameBytes {
 		return nil, errChecksum
 	}
 	payload := make([]byte, length)
 	if _, err := io.ReadFull(r, payload); err != nil {
 		return nil, err
 	}
-	if crc32.Checksum(payload, castagnoli) != binary.LittleEndian.Uint32(header[4:]) {
+	if uint32(xxh3.Hash(payload)) != binary.LittleEndian.Uint32(header[4:]) {
 		return nil, errChecksum
 	}
 	return payload, nil

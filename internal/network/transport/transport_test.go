@@ -80,6 +80,9 @@ func TestANodeOfAnOlderProtocolIsToldWhatToDo(t *testing.T) {
 
 func FuzzFrame(f *testing.F) {
 	f.Add([]byte("a payload of some length"), uint(3))
+	for _, length := range []int{0, 240, 241, 1088, 1089, 2176, 70_001} { // the hash works in stripes and blocks
+		f.Add(bytes.Repeat([]byte("payload"), length)[:length], uint(8*length))
+	}
 	f.Fuzz(func(t *testing.T, payload []byte, bit uint) {
 		_, _ = readFrame(bytes.NewReader(payload))
 		var sent bytes.Buffer
