@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
+	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // RemoveUnchanged removes the writes whose rows have had the same bytes since before a version,
@@ -23,16 +24,27 @@ func (c *Copy) RemoveUnchanged(version, rewritten row.Version, writes []Write, u
 		return writes
 	}
 	changed := writes[:0]
-	keys := make([]row.Key, 0, prefetch.Batch)
-	for some := range slices.Chunk(writes, prefetch.Batch) {
-		keys = keys[:0]
-		for _, write := range some {
-			keys = append(keys, write.Key)
+	// The first steps of a search touch little memory, so they take more rows at a time than the last.
+	const together = 4 * prefetch.Batch
+	var keys [together]row.Key
+	var slots [together]store.Slot
+	for some := range slices.Chunk(writes, together) {
+		for i, write := range some {
+			keys[i] = write.Key
 		}
-		table.Prefetch(keys)
-		for _, write := range some {
-			present := rows.Get(table, write.Key)
-			if !rows.Damaged() && !present.Deleted() && present.Version < version && present.Version != rewritten && bytes.Equal(present.Value, write.Value) {
+		table.Locate(slots[:len(some)], keys[:len(some)])
+		for i, write := range some {
+			if i%prefetch.Batch == 0 {
+				table.PrefetchRows(slots[i:min(i+prefetch.Batch, len(some))])
+			}
+			var present row.Row
+			if table.Holds(slots[i], write.Key) {
+				present = rows.Read(table, slots[i])
+			} else {
+				present = rows.Get(table, write.Key)
+			}
+			same := !present.Deleted() && bytes.Equal(present.Value, write.Value)
+			if same && present.Version < version && present.Version != rewritten && !rows.Damaged() {
 				unchanged(write, present.Version)
 			} else {
 				changed = append(changed, write)

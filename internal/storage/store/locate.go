@@ -90,6 +90,17 @@ func (t *Table) PrefetchIndex(key row.Key) { t.index.prefetch(key) }
 // PrefetchRow asks for a row's key and version, or for the whole of it.
 func (t *Table) PrefetchRow(slot Slot, whole bool) { t.records.Prefetch(uint32(slot), whole) }
 
+// PrefetchRows asks for the whole of each row that Locate has found.
+func (t *Table) PrefetchRows(slots []Slot) {
+	records := make([]*byte, 0, prefetch.Batch)
+	for _, slot := range slots {
+		if slot != NoSlot {
+			records = append(records, &t.records.record(uint32(slot))[0])
+		}
+	}
+	prefetch.Each(records, t.records.stride)
+}
+
 // Prefetch starts to move the rows of a batch into the processor's cache, so
 // that the calls to Find and Row that follow wait for memory once, not each in
 // turn. It pays best for a few dozen keys at a time.
