@@ -31,12 +31,15 @@ func Limit(ctx context.Context, bytes uint64) {
 		return
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	before, current := uint64(0), 0
+	var before, liveBefore uint64
+	var current int
 	for range clock.Ticks(ctx, adjustEvery) {
 		metrics.Read(heap)
 		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		percent := percentFor(live, allocated-before, bytes)
-		before = allocated
+		// A heap that is growing, as in a load, may grow as much again. Collecting it at every tenth would free little.
+		growth := live - min(liveBefore, live)
+		percent := percentFor(live, allocated-before, max(bytes, growth))
+		before, liveBefore = allocated, live
 		// Setting it stops the world, so small changes are not worth making.
 		if 4*percent < 3*current || 3*percent > 4*current {
 			debug.SetGCPercent(percent)

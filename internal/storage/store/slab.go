@@ -33,7 +33,7 @@ type Slab struct {
 	chunks [][]byte
 	// mappings is the blocks in which the larger chunks lie; see blocks.go.
 	mappings [][]byte
-	// reserved[c] is what Truncate goes back to: the address space just after chunks[c] was made.
+	// reserved is what Truncate goes back to: the address space just after each of the chunks in mappings was made.
 	reserved []reservation
 	// spare is what no chunk uses yet of the last mapping.
 	spare []byte
@@ -70,12 +70,22 @@ func (s *Slab) Allocate() uint32 {
 		panic("store: 2^32 rows of one table in one partition; the cluster needs more partitions")
 	}
 	if bits.Len32(s.issued) == len(s.chunks) {
-		s.chunks = append(s.chunks, s.reserve(max(int(s.issued), 1)*s.stride))
-		s.reserved = append(s.reserved, reservation{len(s.mappings), s.spare})
+		s.addChunk()
 	}
 	s.issued++
 	s.gather()
 	return s.issued - 1
+}
+
+func (s *Slab) addChunk() {
+	if s.chunks == nil {
+		const fewChunks = 6 // so that a small slab leaves no garbage as it grows
+		s.chunks = make([][]byte, 0, fewChunks)
+	}
+	s.chunks = append(s.chunks, s.reserve(max(int(s.issued), 1)*s.stride))
+	if len(s.mappings) > 0 {
+		s.reserved = append(s.reserved, reservation{len(s.mappings), s.spare})
+	}
 }
 
 // gather makes a huge page of each stretch of a mapping once it is full, which
@@ -128,11 +138,15 @@ func (s *Slab) Truncate(end uint32) {
 		return
 	}
 	chunks := bits.Len32(end-1) + 1
-	last := s.reserved[chunks-1]
+	s.reserved = s.reserved[:max(len(s.reserved)-(len(s.chunks)-chunks), 0)]
+	var last reservation
+	if len(s.reserved) > 0 {
+		last = s.reserved[len(s.reserved)-1]
+	}
 	for _, mapping := range s.mappings[last.mappings:] {
 		blocks.give(mapping)
 	}
-	s.chunks, s.reserved, s.issued = s.chunks[:chunks], s.reserved[:chunks], end
+	s.chunks, s.issued = s.chunks[:chunks], end
 	s.mappings, s.spare = s.mappings[:last.mappings], last.spare
 	if len(s.mappings) == 0 {
 		clear(s.chunks[chunks-1][(int(end)-1<<(chunks-1)>>1)*s.stride:])
