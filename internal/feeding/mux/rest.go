@@ -6,9 +6,8 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
-// restAfterBlocks is how long blocks may gather after a write. They are small and many, and a
+// restAfterBlocks is how long forwarded blocks may gather after a write. They are small and many, and a
 // write to each of a shard's hosts for every one would cost a relay more than decoding it does.
-// The same goes for an origin whose regions have caught up. A connection with a backlog never rests.
 const restAfterBlocks = 4 * time.Millisecond
 
 // RestUntil returns the time before which the driver had better not call Next again, once Next has had
@@ -18,7 +17,7 @@ func (c *Conn) RestUntil() time.Duration { return c.restUntil }
 // noteForRest is told of each message that is sent in a turn.
 func (c *Conn) noteForRest(now time.Duration, message *wire.Message) {
 	switch message.Body.(type) {
-	case *wire.Message_Forwarded, *wire.Message_Rows:
+	case *wire.Message_Forwarded:
 		c.restUntil = now + restAfterBlocks
 	case *wire.Message_Digests:
 		c.restUntil = 0 // a comparison is many round trips, and each would wait
