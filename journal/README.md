@@ -68,6 +68,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The last bytes](the-last-bytes.md)
 - [Hot rows starved at a cold start](a-cold-start.md)
 - [Deadlines, and the order of a recovery](deadlines-and-recovery-order.md)
+- [A margin for a cut](a-margin-for-a-cut.md)
 - [A restarted leader dates rows by its receiver's marks](dating-after-a-restart.md)
 - [Routes through other regions](routes.md)
 - [What losing a neighbour costs the others](losing-a-neighbour.md)
@@ -97,6 +98,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [What an idle host costs](two-thousand-hosts.md)
 - [A row's CPU is mostly waiting for memory](waiting-for-memory.md)
 - [Other designs for a row's CPU](other-designs-for-a-rows-cpu.md)
+- [A smaller backlog, and plain queues](a-smaller-backlog.md)
 - [Coding a block once for all regions](shared-blocks.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
 

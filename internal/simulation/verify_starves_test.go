@@ -13,7 +13,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Before relays had to be verified, the host refused for no time at all.
@@ -40,14 +39,18 @@ func TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideManyLayers(t *testing.
 	w.expectServingThroughRestarts(func() { w.publish(layers) }, "east-relay-0", "east-relay-1")
 }
 
-// If a load is made to leave the relay verified, this passes.
+// The sender has no base for these rows. Without a hash in its place, each would be sent whole before the relay was verified.
 func TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideSpilledRows(t *testing.T) {
-	if knownbug.StillFails(t, "east-host-0 refused for .* after its relays restarted") {
-		return
-	}
+	t.Parallel()
+	t.Run("raw", func(t *testing.T) { restartRelaysBesideSpilledRows(t, false) })
+	t.Run("delta", func(t *testing.T) { restartRelaysBesideSpilledRows(t, true) })
+}
+
+func restartRelaysBesideSpilledRows(t *testing.T, delta bool) {
 	const rowCount, rowsInStep = 1200, 100
 	w, rows, _ := newLayerWorld(t, rowCount, 4)
 	w.options.FeedMemory = 24 << 10
+	w.options.Delta = delta
 	for _, n := range w.nodes {
 		w.stop(n)
 		w.start(n)

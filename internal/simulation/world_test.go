@@ -71,6 +71,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		Partitions: partitions, Target: target, Bound: bound,
 		Policy:     pick(random, priority.Priority, priority.Priority, priority.OldestFirst),
 		Delta:      random.IntN(4) > 0,
+		SurviveCut: time.Duration(seed%3) * bound * 4 / 15,
 		FeedMemory: pick[int64](random, 1<<10, 24<<10, 1<<30, 1<<30),
 	}
 	w.auditEvery = pick(random, 0, 2*target)

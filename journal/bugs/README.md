@@ -321,7 +321,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [An upgrade stalled at a member that had been filled from the first to be upgraded](upgrade-stalls-after-a-round.md)
 - [An upgrade stalled at the second origin node](upgrade-stalls-in-a-round.md)
 - [An upgrade stopped a region whose files gave its relays different addresses](upgrade-with-unlike-addresses.md)
-- [A relay that restarts with no verified sibling starves the hosts that are serving](verification-starves-hosts.md) (open)
+- [A relay that restarts with no verified sibling starves the hosts that are serving](verification-starves-hosts.md)
 - [A mirror published FSDP's rounded views of a module's weights](views-left-by-fsdp.md)
 - [A session was ended as stuck while its layer waited its turn](waiting-layer-taken-for-stuck.md)
 - [`load_dense` checked only the number of weights that no digest described](weights-without-a-layout.md)

@@ -1,6 +1,6 @@
 # A relay that restarts with no verified sibling starves the hosts that are serving
 
-**Open.** It is fixed for dense layers, and open for a backlog of sparse rows that has outgrown `feeds.memory`. It gives no wrong answer.
+**Fixed,** first for dense layers, and [then](#outcome) for a backlog of sparse rows that has outgrown `feeds.memory`. It gave no wrong answer.
 [The fix of bug 65](65-wrong-rows-under-good-checksums.md) caused it, and stays, since that bug served wrong values.
 
 **How it showed.** On a full link both relays of a region were restarted, or one while the other was dead. The plain host was not touched, and refused.
@@ -26,7 +26,7 @@ A layer that it cannot check, and that holds the frontier back, is not sent agai
 
 **Tests.** `TestAHostGoesOnServingWhileBothItsRelaysAreVerified` fails without the wait, and `TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideManyLayers` without the hashes.
 `TestARelayIsNotVerifiedWhileAWaitingLayerFromItsDiskIsWrong` fails if either lets a wrong value by.
-`TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideSpilledRows` shows what is left, and is expected to fail.
+`TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideSpilledRows` is for sparse rows.
 
 **What failed, for sparse rows.** These were built, and tried on 24 simulated loads with a bound of 6 s. The figures are the host's greatest age in one of them, with 2,400 rows and 24 KiB for feeds.
 
@@ -57,4 +57,10 @@ So other rows do not delay the verification. **The shorter wait keeps the test's
 which the disk has above it. A host is often a ping behind, so relays would have to drain before they stop, and log a frontier that lags.
 In 24 simulated restarts, the host met both conditions in every partition only once. It lacked up to 96 rows. So a fix must also let the relay ask for just those rows again, which needs a new message.
 
-**Until then,** restart one relay of a shard at a time, and only while the other is ready.
+## Outcome
+
+[The new backlog](../a-smaller-backlog.md) keeps an entry for every waiting row. That alone did not help: the host still refused for 1.56 s, since the test's feed sends raw rows and kept nothing of their values.
+Now a feed to another site keeps a hash wherever it keeps no base, and the test passes with and without delta coding. It costs 8 bytes and one hash for each such row.
+The real runs above were not repeated.
+
+Hashes are not saved in checkpoints, and a row that a comparison finds has none. Such a row is still sent whole if it is waiting when a verification comes to it.

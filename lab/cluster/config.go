@@ -157,6 +157,7 @@ func (c Config) sections() section {
 func (c Config) feeds() section {
 	setting := c.Setting
 	feeds := section{"policy": setting.Policy, "coding": setting.Coding, "audit_every": setting.Real(auditEvery)}
+	feeds["memory"] = "proportional" // without the default's floor, so that a small run meets what a large one would
 	topK := section{}
 	if setting.TopKEvery.Length > 0 {
 		topK["every"] = setting.TopKEvery.Real(setting)

@@ -3,7 +3,6 @@ package feed
 import (
 	"testing"
 
-	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
@@ -52,26 +51,6 @@ func TestAFlippedWatermarkOfACopyIsNoticedEvenOnceItHasMovedOn(t *testing.T) {
 		if p.DiscardDamaged(); p.Rows.DroppedAt(p.Rows.Table(deltaTable)) != 0 || p.Rows.Damaged() {
 			t.Errorf("a flipped %s is not repaired", name)
 		}
-	}
-}
-
-func TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers(t *testing.T) {
-	p := newDeltaPair(t).to
-	f := p.NewFeed(Options{})
-	var tickets []priority.Ticket
-	for i := range row.Version(2) {
-		p.Rows.Advance(100 + i)
-		p.Merge(p.Rows.Table(deltaTable), row.Row{Key: row.Key(i), Version: 101 + i}, Arrival{})
-		tickets = append(tickets, priority.Ticket(i))
-	}
-	p.Rows.Advance(200)
-	f.backlog.at(tickets[1]).counted ^= 1 // it now names the floor of the other row
-	f.remove(tickets[1])
-	if got := f.Frontier(); got > 100 {
-		t.Errorf("the frontier is %d, and a row waits at 100", got)
-	}
-	if p.Step(0); f.Frontier() != 100 {
-		t.Errorf("after a step the frontier is %d, and not 100", f.Frontier())
 	}
 }
 

@@ -3,8 +3,8 @@ package feed
 import (
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/backlog"
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
-	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -63,14 +63,14 @@ func (f *Feed) born(floor row.Version) time.Duration {
 }
 
 // PendingSince returns when the deadlines of the oldest waiting row began, or frontier.Never.
-func (f *Feed) PendingSince() time.Duration { return f.born(f.backlog.floors.Lowest(f.spill.lowest())) }
+func (f *Feed) PendingSince() time.Duration { return f.born(f.backlog.Lowest(^row.Version(0))) }
 
 // requeue ends a standby, and begins to queue the backlog. A feed that was not on standby goes through its rows again only if
 // the new session's hints are the first to date them. wasDated says that our marks or the last hints dated the oldest.
 func (f *Feed) requeue(now time.Duration, wasDated bool) {
 	if f.standby || !wasDated && f.PendingSince() != frontier.Never {
-		f.queuesAll = f.standby || f.queuesAll && f.walks.queuing.running()
-		f.walks.queuing.begin(&f.backlog)
+		f.queuesAll = f.standby || f.queuesAll && f.walks.queuing.Running()
+		f.walks.queuing.Begin(f.backlog)
 	}
 	f.standby = false
 	left := f.partition.step
@@ -81,11 +81,11 @@ func (f *Feed) needsQueuing(floor row.Version) bool {
 	return f.queuesAll || f.partition.Timeline.AsOf(floor) == frontier.Never
 }
 
-func (f *Feed) continueQueuing(now time.Duration, left *work) {
-	for ticket := range f.walks.queuing.tickets(&f.backlog, left) {
-		*left -= changeWork // for the search among the marks
-		if !f.backlog.isOrphan(ticket) && f.needsQueuing(f.backlog.at(ticket).floor) {
-			*left -= queueWork - changeWork
+func (f *Feed) continueQueuing(now time.Duration, left *backlog.Work) {
+	for ticket := range f.walks.queuing.Tickets(f.backlog, left) {
+		*left -= backlog.ChangeWork // for the search among the marks
+		if !f.backlog.IsOrphan(ticket) && f.needsQueuing(f.backlog.At(ticket).Floor) {
+			*left -= queueWork - backlog.ChangeWork
 			f.queue.Remove(ticket)
 			f.reschedule(now, ticket)
 		}
@@ -93,11 +93,10 @@ func (f *Feed) continueQueuing(now time.Duration, left *work) {
 }
 
 // reschedule queues a row of the backlog from what the backlog knows of it.
-func (f *Feed) reschedule(now time.Duration, ticket priority.Ticket) {
-	p, entry := f.partition, f.backlog.at(ticket)
-	current := p.row(entry.ref)
-	arrival := Arrival{Born: f.born(entry.floor), Importance: f.backlog.importances.Get(uint32(ticket))}
-	item := f.measure(&change{Arrival: arrival, table: p.table(entry.ref).ID(), ref: entry.ref, old: current, new: current}, entry.base)
-	item.New = entry.heldDeleted
+func (f *Feed) reschedule(now time.Duration, ticket backlog.Ticket) {
+	p, entry := f.partition, f.backlog.At(ticket)
+	current := p.row(entry.Ref)
+	arrival := Arrival{Born: f.born(entry.Floor), Importance: f.backlog.Importance(ticket)}
+	item := f.measure(&change{Arrival: arrival, table: p.table(entry.Ref).ID(), ref: entry.Ref, old: current, new: current}, entry)
 	f.schedule(now, ticket, item)
 }

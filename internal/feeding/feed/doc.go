@@ -3,7 +3,7 @@
 //
 // A [Partition] is a copy's rows. A [Feed] is its record of what one receiver
 // lacks: at most one entry for each row, so only a row's newest value travels.
-// Past the node's [Memory] an entry is only a bit (spill.go).
+// Package backlog keeps the entries, within the node's [Memory], and package priority orders them.
 //
 // That record is a belief. The receiver may have lost its disk, been fed by
 // someone else, or missed the end of the last connection. So each session

@@ -1,7 +1,7 @@
 package feed
 
 import (
-	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/backlog"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
@@ -15,10 +15,13 @@ import (
 // DropTable applies a drop that is new to this copy. No feed may have a session.
 func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 	p.StopSharing()
+	if table.Newest() <= version {
+		p.backlogs.DropTable(table.Number)
+	}
 	for _, feed := range p.feeds {
 		feed.ahead = nil
 		if table.Newest() <= version {
-			feed.forgetTable(table.Number)
+			feed.beginSweeping()
 		} else {
 			feed.forgetUpTo(table, version)
 		}
@@ -30,22 +33,20 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 	}
 }
 
-// forgetTable forgets all of a table's rows. The other tables keep their places in the queue.
-func (f *Feed) forgetTable(table uint32) {
-	f.spill.removeTable(table, f.spilledBytes(priority.Ref{Table: table}))
-	f.backlog.orphan(table)
-	f.walks.sweeping.begin(&f.backlog)
+// beginSweeping begins to forget a dropped table's rows. The other tables keep their places in the queue.
+func (f *Feed) beginSweeping() {
+	f.walks.sweeping.Begin(f.backlog)
 	left := f.partition.step
 	f.continueSweeping(&left)
 }
 
-func (f *Feed) continueSweeping(left *work) {
-	if f.backlog.orphans == 0 {
-		f.walks.sweeping.stop()
+func (f *Feed) continueSweeping(left *backlog.Work) {
+	if f.backlog.Orphans() == 0 {
+		f.walks.sweeping.Stop()
 	}
-	for ticket := range f.walks.sweeping.tickets(&f.backlog, left) {
-		*left -= changeWork
-		if f.backlog.isOrphan(ticket) {
+	for ticket := range f.walks.sweeping.Tickets(f.backlog, left) {
+		*left -= backlog.ChangeWork
+		if f.backlog.IsOrphan(ticket) {
 			f.remove(ticket)
 		}
 	}
@@ -54,15 +55,11 @@ func (f *Feed) continueSweeping(left *work) {
 // forgetUpTo is for a table that has rows from after its drop. It goes through the whole backlog at once,
 // but a copy hears of a drop ahead of any such row, so no ordinary drop comes here.
 func (f *Feed) forgetUpTo(table *rowset.Table, version row.Version) {
-	forget := func(ref priority.Ref) {
-		if ref.Table == table.Number && f.partition.row(ref).Version <= version {
-			f.forget(ref)
+	for ticket := range f.backlog.From(0) {
+		if ref := f.backlog.At(ticket).Ref; ref.Table == table.Number && f.partition.row(ref).Version <= version {
+			f.remove(ticket)
 		}
 	}
-	for _, entry := range f.backlog.from(0) {
-		forget(entry.ref)
-	}
-	f.spill.each(table.Number, forget)
 }
 
 func (p *Partition) drops() (drops []*wire.Drop) {

@@ -19,6 +19,6 @@ func (f *Feed) IsPending(id row.Table, key row.Key) (since time.Duration, pendin
 	if floor := f.sharedFloor(); f.hasUnsentShared() && !id.Dense() && table.Row(slot).Version > floor {
 		return f.born(floor), true
 	}
-	entry, pending := f.findPending(refOf(table, slot))
-	return f.born(entry.floor), pending
+	entry, pending := f.backlog.Get(refOf(table, slot))
+	return f.born(entry.Floor), pending
 }

@@ -102,7 +102,7 @@ func (s *Sender) appendFill(now time.Duration, pace Pace, scratch *Scratch, out 
 
 // filled takes a row out of the backlog, in case it has changed since the session began.
 func (s *Sender) filled(now time.Duration, whole *stretch, slot store.Slot, r row.Row) {
-	if f := s.feed; f.backlog.rows+f.spill.rows > 0 {
+	if f := s.feed; f.backlog.Len() > 0 {
 		f.delivered(now, refOf(whole.table, slot), scope{}.holding(r))
 	}
 }

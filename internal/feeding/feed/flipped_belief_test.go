@@ -2,12 +2,12 @@ package feed
 
 import (
 	"math"
+	"reflect"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
 // pendingBelow counts the rows of which the receiver lacks a change up to a version.
@@ -21,38 +21,50 @@ func (p deltaPair) pendingBelow(version row.Version) (pending int) {
 	return pending
 }
 
+// reach returns a word that another package keeps to itself. The path has names of fields, and indexes.
+func reach[T any](from any, path ...any) *T {
+	at := reflect.ValueOf(from)
+	for _, step := range path {
+		at = reflect.Indirect(at)
+		if name, isField := step.(string); isField {
+			at = at.FieldByName(name)
+		} else {
+			at = at.Index(step.(int))
+		}
+	}
+	return (*T)(at.Addr().UnsafePointer())
+}
+
 // The flips come once the opening comparison is over, so that only the belief says what is left to send.
 func TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired(t *testing.T) {
 	const rows = 600
-	cellOf := func(p deltaPair, slot uint32) *cell {
-		m := &p.feed.backlog.byTable[0][0]
-		return &m.cells[m.seek(slot+1)]
-	}
-	for name, c := range map[string]struct {
-		spills bool
-		flip   func(p deltaPair)
-	}{
-		"control":          {false, func(deltaPair) {}},
-		"control, spilled": {true, func(deltaPair) {}},
-		"a spilled bit":    {true, func(p deltaPair) { p.feed.spill.oldest[0].slots[0] ^= 1 << 5 }},
-		"a batch's slots":  {true, func(p deltaPair) { p.feed.spill.oldest[0].first.Slot ^= 256 }},
-		"an entry's row":   {false, func(p deltaPair) { p.feed.backlog.at(5).ref.Slot ^= 1 }},
-		"a cell's ticket":  {false, func(p deltaPair) { cellOf(p, 5).ticket ^= 1 }},
-		"a cell's slot": {false, func(p deltaPair) {
-			// Slot 512 + 5 does not wait. With one flip the cell of 5 answers for it, if its probe passes there.
-			m, moved := &p.feed.backlog.byTable[0][0], *cellOf(p, 5)
-			m.remove(5)
-			m.add(512+5, moved.ticket)
-			p.publish(512+5, 1)
-		}},
-		"a version that is ahead": {false, func(p deltaPair) {
+	for name, flip := range map[string]func(p deltaPair){
+		"control":  func(deltaPair) {},
+		"a ticket": func(p deltaPair) { *reach[uint32](p.feed.backlog, "pool", "index", "tables", 0, 0, "dense", 5) ^= 2 },
+		"a row that is not pending": func(p deltaPair) {
+			*reach[uint32](p.feed.backlog, "pool", "index", "tables", 0, 0, "dense", 550) ^= 4
+			p.publish(550, 1)
+		},
+		"an entry's row": func(p deltaPair) {
+			*reach[uint32](p.feed.backlog, "pool", "records", "pages", 0, 5, "ref", "Slot") ^= 1
+		},
+		"an entry's floor": func(p deltaPair) {
+			*reach[uint64](p.feed.backlog, "pool", "records", "pages", 0, 5, "floor") ^= 1 << 20
+		},
+		"an entry's counter": func(p deltaPair) {
+			*reach[uint32](p.feed.backlog, "pool", "records", "pages", 0, 5, "counters", 0) ^= 4
+		},
+		"a row in the queue": func(p deltaPair) {
+			*reach[uint32](p.feed.queue, "births", "queues", 0, "head", "tickets", 5) ^= 512
+		},
+		"a version that is ahead": func(p deltaPair) {
 			name := rowName{0, deltaTable.Key(550)}
 			p.feed.noteAhead(name, 1)
 			flipped := p.feed.ahead[name]
 			flipped[0] ^= 1 << 40
 			p.feed.ahead[name] = flipped
 			p.publish(550, 1)
-		}},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newDeltaPair(t)
@@ -77,13 +89,7 @@ func TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired(t *testing.T) {
 			}
 			drain()
 			p.publish(0, 512)
-			if table := p.from.Rows.Table(deltaTable); c.spills {
-				for slot := range store.Slot(512) {
-					p.feed.forget(refOf(table, slot))
-					p.feed.spill.add(refOf(table, slot), 1, 1)
-				}
-			}
-			c.flip(p)
+			flip(p)
 			drain()
 			if newest := p.from.Rows.Frontier; p.from.Rows.Damaged() {
 				sender.Close()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/backlog"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -60,7 +61,7 @@ func (s *Sender) HandleHistory(now time.Duration, report *wire.Reads) {
 		return
 	}
 	for keys, count := range tally.Counts(report) {
-		s.eachRead(row.Table(report.Table), keys, func(ref priority.Ref, ticket priority.Ticket) {
+		s.eachRead(row.Table(report.Table), keys, func(ref priority.Ref, ticket backlog.Ticket) {
 			listener.Recall(now, ref, ticket, count, report.Span)
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/backlog"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -17,13 +18,13 @@ import (
 // finds them, sessions that each last for one layer would all send the same one.
 type layerQueue struct {
 	heap     layerHeap
-	byTicket map[priority.Ticket]*waitingLayer
+	byTicket map[backlog.Ticket]*waitingLayer
 	bytes    int64
 	added    uint64
 }
 
 type waitingLayer struct {
-	ticket priority.Ticket
+	ticket backlog.Ticket
 	floor  row.Version
 	bytes  int64
 	// number breaks ties, and place is in the heap.
@@ -35,9 +36,9 @@ func (q *layerQueue) len() int { return len(q.heap) }
 
 func (q *layerQueue) first() *waitingLayer { return q.heap[0] }
 
-func (q *layerQueue) add(ticket priority.Ticket, floor row.Version, bytes int64) {
+func (q *layerQueue) add(ticket backlog.Ticket, floor row.Version, bytes int64) {
 	if q.byTicket == nil {
-		q.byTicket = map[priority.Ticket]*waitingLayer{}
+		q.byTicket = map[backlog.Ticket]*waitingLayer{}
 	}
 	q.added++
 	q.byTicket[ticket] = &waitingLayer{ticket: ticket, floor: floor, bytes: bytes, number: q.added}
@@ -45,13 +46,13 @@ func (q *layerQueue) add(ticket priority.Ticket, floor row.Version, bytes int64)
 	q.bytes += bytes
 }
 
-func (q *layerQueue) resize(ticket priority.Ticket, bytes int64) {
+func (q *layerQueue) resize(ticket backlog.Ticket, bytes int64) {
 	layer := q.byTicket[ticket]
 	q.bytes += bytes - layer.bytes
 	layer.bytes = bytes
 }
 
-func (q *layerQueue) remove(ticket priority.Ticket) {
+func (q *layerQueue) remove(ticket backlog.Ticket) {
 	layer := q.byTicket[ticket]
 	heap.Remove(&q.heap, layer.place)
 	delete(q.byTicket, ticket)
@@ -146,7 +147,7 @@ func (s *Sender) RowDemand(now time.Duration) priority.Demand {
 func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	partition := s.feed.partition
 	if len(s.transfers) == 0 {
-		ref := s.feed.backlog.checked(s.feed.layers.first().ticket).ref
+		ref := s.feed.backlog.At(s.feed.layers.first().ticket).Ref
 		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
 		partition.Rows.CheckLeaving(partition.table(ref), s.transfers[0].Row)
 	}

@@ -29,15 +29,21 @@ func weigh(p *Partition) int64 {
 	runtime.GC()
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	bytes := int64(stats.HeapAlloc)
-	for _, table := range p.bases.tables {
-		bytes += table.Bytes()
+	return int64(stats.HeapAlloc) + p.backlogs.SlabBytes()
+}
+
+// countWithoutBase counts the pending rows that would cross whole.
+func countWithoutBase(f *Feed) (rows int) {
+	for ticket := range f.backlog.From(0) {
+		if !f.backlog.At(ticket).Base.Kept() {
+			rows++
+		}
 	}
-	return bytes
+	return rows
 }
 
 func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
-	const rows, limit = 60_000, 8 << 20
+	const rows, limit = 60_000, 20 << 20 // entries take most of that, and bases would take 15 MB
 	p := newDeltaPair(t)
 	p.from.account.memory.Fixed = limit
 	p.publish(0, rows)
@@ -51,6 +57,9 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 	before := weigh(p.from)
 	for first := uint64(0); first < rows; first += 100 {
 		p.publish(first, 100)
+		if first%2000 == 0 {
+			p.from.Settle(0)
+		}
 	}
 	if grown := weigh(p.from) - before; grown > limit || grown < limit/2 {
 		t.Errorf("feeds took %d bytes, with a limit of %d", grown, limit)
@@ -62,13 +71,16 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 		feed.Close()
 	}
 	p.session(p.from.Rows.Frontier)
+	for range 20 {
+		p.from.Step(0) // which frees the closed feeds' entries
+	}
 	p.from.Settle(0)
 	p.from.Settle(0)
 	// The coder has built its tables since before, so weigh the feed by doing away with it.
 	with, used := weigh(p.from), p.from.account.memory.Used()
 	p.feed.Close()
 	*p.feed = Feed{}
-	p.from.bases.close()
+	p.from.backlogs.Reset()
 	if kept := with - weigh(p.from); kept > limit/8 || used > 0 {
 		t.Errorf("after the cut, feeds keep %d bytes and are charged for %d", kept, used)
 	}
@@ -84,10 +96,8 @@ func TestARegionThatIsCutOffLeavesTheOthersTheirBases(t *testing.T) {
 	cut := p.from.NewFeed(Options{Delta: true})
 	for first := uint64(0); first < rows; first += 1000 {
 		p.publish(first, 1000)
-		for _, entry := range p.feed.backlog.from(0) {
-			if entry.base == 0 || p.feed.Spilled() > 0 {
-				t.Fatalf("a row has no base, after %d rows were cut off", first)
-			}
+		if countWithoutBase(p.feed) > 0 {
+			t.Fatalf("a row has no base, after %d rows were cut off", first)
 		}
 		p.session(p.from.Rows.Frontier)
 		p.from.Settle(p.from.Rows.Frontier - 1)
@@ -110,10 +120,8 @@ func TestBasesThatOnlyACutRegionStillNeedsGiveWay(t *testing.T) {
 			p.publish(first, step)
 			p.from.Settle(overdue)
 		}
-		for _, entry := range p.feed.backlog.from(0) {
-			if entry.base == 0 || p.feed.Spilled() > 0 {
-				t.Fatalf("a row that is not overdue has no base, and %d are spilled", p.feed.Spilled())
-			}
+		if countWithoutBase(p.feed) > 0 {
+			t.Fatalf("a row that is not overdue has no base, and %d are spilled", p.feed.Spilled())
 		}
 		p.session(p.from.Rows.Frontier)
 	}
@@ -124,13 +132,15 @@ func TestTheFrontierMovesAndStaysTrueThoughRowsAreAlwaysSpilled(t *testing.T) {
 	p := newDeltaPair(t)
 	p.from.account.memory.Fixed = 16 << 10
 	p.publish(0, rows)
+	p.session(1)
+	p.publish(0, rows)
 	receiver, request := p.to.Subscribe()
 	sender := p.feed.Open(0, request)
 	var err error
 	context, scratch := Context{Decoder: new(coding.Decoder)}, new(Scratch)
 	changes := map[row.Key][]row.Version{}
 	for round := 0; err == nil && round < rounds; round++ {
-		p.from.overdue = p.from.Rows.Frontier
+		p.from.Settle(p.from.Rows.Frontier)
 		first := p.random.Uint64N(rows - 100)
 		p.publish(first, 100)
 		for id := first; id < first+100; id++ {

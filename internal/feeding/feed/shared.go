@@ -141,7 +141,6 @@ func (f *Feed) stopSharing(now time.Duration) {
 			floor:   logged.Floor,
 			old:     row.Row{Key: logged.Key, Version: logged.Replaced, Value: replaced},
 			new:     p.row(ref),
-			base:    p.keptBase(ref, logged.Replaced),
 		})
 	}
 	p.trimShared()
@@ -285,7 +284,6 @@ func (f *Feed) ApplySharedNote(now time.Duration, note SharedNote, frontier row.
 	case !note.Sharing:
 		f.stopSharing(now)
 	case f.shared.allowed && !f.shared.active:
-		f.spill = spill{}
 		f.startSharing()
 	}
 }

@@ -18,7 +18,7 @@ func TestSpilledRowsMeetTheTarget(t *testing.T) {
 		p.feed.Close()
 		p.from.account.memory.Fixed = limit
 		p.publish(0, hot+cold)
-		p.feed = p.from.NewFeed(Options{Policy: priority.Priority})
+		p.feed = p.from.NewFeed(Options{Policy: priority.Priority, Delta: true})
 		for slot := range p.from.Rows.Table(deltaTable).Scan(0, ^row.Key(0)) {
 			p.to.Merge(p.to.Rows.Table(deltaTable), p.from.Rows.Table(deltaTable).Row(slot), Arrival{})
 		}

@@ -115,7 +115,7 @@ func (c *comparison) verified(now time.Duration, f *Feed, ref priority.Ref, curr
 		c.verification.noteTheirs(theirs, f.partition.Rows.Frontier)
 		return theirs.version <= f.partition.Rows.Frontier
 	}
-	entry, pending := f.findPending(ref)
+	entry, pending := f.backlog.Get(ref)
 	if theirs == c.holding(current) || pending && theirs.version == 0 {
 		return false // it has nothing wrong to serve
 	}
@@ -123,12 +123,12 @@ func (c *comparison) verified(now time.Duration, f *Feed, ref priority.Ref, curr
 		f.delivered(now, ref, scope{}.holding(current))
 		return true
 	}
-	if pending && theirs.version == entry.held && slices.Contains(f.heldLayers[ref], theirs) {
+	if pending && theirs.version == entry.Held && slices.Contains(f.heldLayers[ref], theirs) {
 		return false
 	}
 	// A layer that holds the frontier back is under way, or is next. The version that crosses is above its floor, and so replaces theirs.
-	if pending && !f.eager && theirs.version <= entry.floor && entry.floor <= f.sender.promised {
-		c.verification.awaited = max(c.verification.awaited, entry.floor+1)
+	if pending && !f.eager && theirs.version <= entry.Floor && entry.Floor <= f.sender.promised {
+		c.verification.awaited = max(c.verification.awaited, entry.Floor+1)
 		return false
 	}
 	// A layer counts as delivered only with its last piece, or the frontier could pass it.

@@ -57,8 +57,8 @@ func (f *Feed) states(id row.Table, keys row.Range) iter.Seq2[row.Row, row.Row] 
 		for slot := range table.Scan(keys.Keys()) {
 			present := f.partition.Rows.Read(table, slot)
 			believed := present
-			if entry, pending := f.findPending(refOf(table, slot)); pending && (entry.base != 0 || entry.heldDeleted) {
-				believed = row.Row{Key: present.Key, Version: entry.held, Value: f.partition.bases.value(table.Number, entry.base)}
+			if entry, pending := f.backlog.Get(refOf(table, slot)); pending && (entry.Base.Kept() || entry.HeldDeleted) {
+				believed = row.Row{Key: present.Key, Version: entry.Held, Value: f.backlog.Base(entry)}
 			}
 			if !yield(present, believed) {
 				return

@@ -1,10 +1,9 @@
 package feed
 
 import (
-	"iter"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/backlog"
 )
 
 // A backlog may have millions of entries, and commits, lookups and pings all wait for the copy's lock.
@@ -22,80 +21,36 @@ import (
 // The first two change the belief without proof. That is safe only ahead of a comparison: an entry
 // that was forgotten after its range had been compared would be a change that the frontier passes.
 
-// work is what is left of a step. Its unit is a look at one entry.
-type work int
-
 const (
 	// defaultStep takes about two milliseconds.
-	defaultStep work = 256 << 10
-	// changeWork is the cost of adding or removing an entry, and queueWork that of measuring a row and queuing it.
-	changeWork work = 16
-	queueWork  work = 128
+	defaultStep backlog.Work = 256 << 10
+	// queueWork is the cost of measuring a row and queuing it.
+	queueWork backlog.Work = 128
 )
 
 // SetStep replaces the number of entries that one step of a walk may look at. Zero keeps the default.
 func (p *Partition) SetStep(entries int) {
 	if entries > 0 {
-		p.step = work(entries)
-	}
-}
-
-// walk goes once round the tickets that a backlog had when it began. The zero value has ended.
-type walk struct {
-	next, end priority.Ticket
-	left      int
-}
-
-// begin starts a round from where the last one stopped. So a walk that is begun again and again still comes to every entry.
-func (w *walk) begin(b *backlog) {
-	w.end = b.tickets.end()
-	w.left = int(w.end)
-}
-
-func (w *walk) running() bool { return w.left > 0 }
-
-func (w *walk) stop() { *w = walk{} }
-
-// tickets yields the next tickets that are taken, until the step's work is spent. The loop's body may change the backlog.
-func (w *walk) tickets(b *backlog, left *work) iter.Seq[priority.Ticket] {
-	return func(yield func(priority.Ticket) bool) {
-		for w.left > 0 && *left > 0 {
-			if w.next >= w.end {
-				w.next = 0
-			}
-			ticket := w.next
-			w.next++
-			w.left--
-			*left--
-			if ticket < b.tickets.end() && b.tickets.isTaken(ticket) && !yield(ticket) {
-				return
-			}
-		}
-		if w.left == 0 {
-			w.stop()
-		}
+		p.step = backlog.Work(entries)
 	}
 }
 
 // walks is the walks of one feed.
 type walks struct {
-	imitating, catchingUp, sweeping, queuing, shedding walk
+	imitating, catchingUp, sweeping, queuing backlog.Walk
 }
 
 // Step takes one step of the partition's walks, if it has any. Call it at every tick.
 func (p *Partition) Step(now time.Duration) {
 	p.LimitSharing(now)
 	left := p.step
-	p.continueReleasing(&left)
+	p.backlogs.Step(&left)
 	for _, f := range p.feeds {
 		if f.damaged() {
 			p.Rows.MarkDamaged()
 			return
 		}
-		if f.backlog.floors.Damaged() {
-			f.backlog.recountFloors()
-		}
-		f.continueShedding(&left)
+		f.backlog.RepairFloors()
 	}
 	for _, f := range p.feeds {
 		f.continueWalks(now, &left)
@@ -103,7 +58,7 @@ func (p *Partition) Step(now time.Duration) {
 }
 
 // continueWalks goes on with the walks that a session needs, the most urgent first.
-func (f *Feed) continueWalks(now time.Duration, left *work) {
+func (f *Feed) continueWalks(now time.Duration, left *backlog.Work) {
 	f.continueImitating(now, left)
 	f.continueCatchingUp(left)
 	f.continueSweeping(left)
@@ -111,10 +66,10 @@ func (f *Feed) continueWalks(now time.Duration, left *work) {
 }
 
 // guessing reports whether the belief is still being changed without proof.
-func (f *Feed) guessing() bool { return f.walks.imitating.running() || f.walks.catchingUp.running() }
+func (f *Feed) guessing() bool { return f.walks.imitating.Running() || f.walks.catchingUp.Running() }
 
 // Walking reports whether the next call of Next will take a step of a walk. It should then be called again soon, even if it has nothing to send.
 func (s *Sender) Walking() bool {
 	f := s.feed
-	return f.guessing() || f.walks.sweeping.running() || f.walks.queuing.running()
+	return f.guessing() || f.walks.sweeping.Running() || f.walks.queuing.Running()
 }

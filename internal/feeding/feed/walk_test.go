@@ -77,7 +77,7 @@ func (p deltaPair) finish(between func()) {
 		walking := sender.Walking()
 		messages := sender.Next(0, Pace{Bytes: 64 << 10, BytesPerSecond: math.Inf(1)}, scratch, nil)
 		if len(messages) == 0 && !walking {
-			p.Fatalf("the session has stopped, with %d rows waiting", p.feed.backlog.rows)
+			p.Fatalf("the session has stopped, with %d rows waiting", p.feed.backlog.Len())
 		}
 		for _, message := range messages {
 			reply, err := receiver.Handle(context, message)
@@ -119,7 +119,7 @@ func TestSessionsThatKeepBreakingStillQueueEveryRow(t *testing.T) {
 
 func TestABeliefThatIsOlderThanTheReceiverIsForgottenInSteps(t *testing.T) {
 	p := newLongBacklog(t)
-	p.inSteps("forgot", func() int { return p.feed.backlog.rows }, 0, mostChanged, func() { p.feed.Open(0, &wire.Subscribe{Frontier: 2}) })
+	p.inSteps("forgot", func() int { return p.feed.backlog.Len() }, 0, mostChanged, func() { p.feed.Open(0, &wire.Subscribe{Frontier: 2}) })
 }
 
 // Another sender has brought the receiver to version 2. Version 3 is in the same entries, and is forgotten with them.
@@ -134,7 +134,7 @@ func TestNoRowIsForgottenAfterItsRangeWasCompared(t *testing.T) {
 func TestAFeedImitatesAnotherInSteps(t *testing.T) {
 	p := newLongBacklog(t)
 	imitator := p.from.NewFeed(Options{Delta: true})
-	p.inSteps("copied", func() int { return imitator.backlog.rows }, longBacklog, mostChanged, func() { imitator.Imitate(p.feed) })
+	p.inSteps("copied", func() int { return imitator.backlog.Len() }, longBacklog, mostChanged, func() { imitator.Imitate(p.feed) })
 
 	// A session opens at once, and rows change meanwhile.
 	p.feed = p.from.NewFeed(Options{Delta: true})
@@ -172,7 +172,7 @@ func TestADropLeavesOtherTablesRowsInTheQueue(t *testing.T) {
 
 func TestADroppedTablesRowsLeaveTheBacklogInSteps(t *testing.T) {
 	p := newLongBacklog(t)
-	p.inSteps("forgot", func() int { return p.feed.backlog.rows }, 0, mostChanged, func() { p.from.DropTable(p.from.Rows.Table(deltaTable), 3) })
+	p.inSteps("forgot", func() int { return p.feed.backlog.Len() }, 0, mostChanged, func() { p.from.DropTable(p.from.Rows.Table(deltaTable), 3) })
 	if bases := p.countBases(); bases > 0 {
 		t.Errorf("%d bases are left", bases)
 	}

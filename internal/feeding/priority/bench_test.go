@@ -51,6 +51,20 @@ func BenchmarkFreshness(b *testing.B) {
 	}
 }
 
+// BenchmarkMargin is like BenchmarkFreshness. It shows what the margin for a cut of 8 minutes costs, and how much of it is kept.
+func BenchmarkMargin(b *testing.B) {
+	for _, w := range workloads {
+		b.Run(w.name, func(b *testing.B) {
+			w.cut = 8 * time.Minute
+			got := newTrial(w, Priority, partitionRows, 1).steady()
+			b.ReportMetric(got.mean, "mean-s")
+			b.ReportMetric(got.p99, "p99-s")
+			b.ReportMetric(got.worst, "worst-s")
+			b.ReportMetric(got.servedError, "error-ppm")
+		})
+	}
+}
+
 // BenchmarkTopKRounds searches for the rounds that suit TopK best on the reference link, with raw rows as in QuickUpdate.
 // A load of 1 selects as many rows as the link carries.
 func BenchmarkTopKRounds(b *testing.B) {
@@ -113,8 +127,8 @@ func BenchmarkChange(b *testing.B) {
 					waiting[ref.Slot], count = true, count+1
 				}
 				if count > backlog {
-					ticket, _ := queue.Pop(now, 100_000)
-					waiting[ticket], count = false, count-1
+					sent, _ := queue.Pop(now, 100_000)
+					waiting[sent.Ticket], count = false, count-1
 				}
 			}
 		})

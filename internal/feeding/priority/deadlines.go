@@ -1,20 +1,22 @@
 package priority
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // deadlines holds waiting rows by age, and reserves for the oldest the share of
 // the link that they need. It reserves as little and as late as is safe, since
 // the rows that reach a deadline are those that hardly anyone reads.
 type deadlines struct {
-	wheel      // by period of birth
-	bound tick // zero if there is none
+	calendar      // by period of birth
+	bound    tick // zero if there is none
+	// margin is how long before the deadline rows leave, if the link has room for that; see margin.go.
+	margin tick
 
-	// bytes is the size of the rows in each of the wheel's periods, and older of all before.
-	bytes []int64
-	older int64
-	// unlisted is the size of the rows that wait outside the queue, the oldest since unlistedBorn.
-	unlisted     int64
-	unlistedBorn tick
+	// bytes is the size of the rows in each of the calendar's periods, and olderBytes of all before.
+	bytes      []int64
+	olderBytes int64
 	// Rows born before hurried are awaited by a host that refuses lookups meanwhile.
 	hurried tick
 
@@ -37,12 +39,14 @@ const (
 	// When the target is missed anyway, this share still goes by index, provided
 	// that the bound is safe. A little of the link keeps most reads fresh.
 	keptForHotRows = 1.0 / 8
+	// mostForMargin is the largest share that rows get for the margin alone.
+	mostForMargin = 3.0 / 4
 )
 
-func newDeadlines(bound tick) deadlines {
+func newDeadlines(owner keyed, bound tick) deadlines {
 	span := min(max(bound, ticksInTarget), 15*ticksInTarget)
 	periods := 1 << bits.Len64(uint64(span>>periodShift))
-	return deadlines{wheel: newWheel(periods, 0), bound: bound, bytes: make([]int64, periods), planned: longAgo, hurried: longAgo}
+	return deadlines{calendar: newCalendar(owner, periods), bound: bound, bytes: make([]int64, periods), planned: longAgo, hurried: longAgo}
 }
 
 // lastCall is the age by which a row must leave for a host that is refusing to
@@ -62,36 +66,70 @@ func (d *deadlines) lastCall() tick { return lastCall(d.bound) }
 
 func (d *deadlines) deadline() tick { return deadline(d.bound) }
 
-func (d *deadlines) add(ticket Ticket, born tick, bytes uint32) {
-	period := int64(born >> periodShift)
+func periodOf(born tick) int64 { return int64(born >> periodShift) }
+
+// add files a row, as one of so many.
+func (d *deadlines) add(ticket Ticket, born tick, bytes uint32, rows int) {
+	period := periodOf(born)
 	for old := d.latest - d.size + 1; old <= min(d.latest, period-d.size); old++ {
-		d.older += d.bytes[d.list(old)]
-		d.bytes[d.list(old)] = 0
+		d.olderBytes += d.bytes[d.place(old)]
+		d.bytes[d.place(old)] = 0
 	}
-	d.wheel.add(ticket, period)
+	d.calendar.add(ticket, period, rows)
 	d.resize(born, int64(bytes))
 }
 
-func (d *deadlines) remove(ticket Ticket, born tick, bytes uint32) bool {
-	held := d.wheel.remove(ticket)
-	if held {
-		d.resize(born, -int64(bytes))
-	}
-	return held
-}
-
 func (d *deadlines) resize(born tick, change int64) {
-	if period := int64(born >> periodShift); period > d.latest-d.size {
-		d.bytes[d.list(period)] += change
+	if period := periodOf(born); d.isOlder(period) {
+		d.olderBytes += change
 	} else {
-		d.older += change
+		d.bytes[d.place(period)] += change
 	}
 }
 
-// oldest must not be called when there are no rows.
-func (d *deadlines) oldest() Ticket {
-	ticket, _, _ := d.earliest()
-	return ticket
+// hasLostRows reports whether some period has bytes and no entries, which only a flipped bit can bring about.
+func (d *deadlines) hasLostRows() bool {
+	for place := range d.queues {
+		if d.bytes[place] != 0 && d.queues[place].empty() {
+			return true
+		}
+	}
+	return d.olderBytes != 0 && d.older.empty()
+}
+
+// sample yields about so many rows, from each period by its bytes.
+func (d *deadlines) sample(rows int64) iter.Seq[Ticket] {
+	total := d.olderBytes
+	for _, bytes := range d.bytes {
+		total += bytes
+	}
+	return func(yield func(Ticket) bool) {
+		var sum, taken int64
+		for period := d.latest - d.size; period <= d.latest; period++ {
+			if d.isOlder(period) {
+				sum += d.olderBytes
+			} else {
+				sum += d.bytes[d.place(period)]
+			}
+			const looksPerRow = 16
+			wanted := rows * sum / max(total, 1)
+			looks := looksPerRow * (wanted - taken)
+			for ticket := range d.queue(period).all {
+				if taken >= wanted || looks == 0 {
+					break
+				}
+				looks--
+				if !d.isLive(ticket, period) {
+					continue
+				}
+				taken++
+				if !yield(ticket) {
+					return
+				}
+			}
+			taken = wanted
+		}
+	}
 }
 
 // isDue reports whether the oldest row, born at oldest, should go next.
@@ -107,6 +145,9 @@ func (d *deadlines) isDue(now, oldest tick, bytesInTick float32) bool {
 		d.share, d.planned = 1-keptForHotRows, now
 	default:
 		d.share, d.planned = 1, now
+	}
+	if d.margin > 0 && now-oldest >= d.deadline()-d.margin {
+		d.share = max(d.share, mostForMargin)
 	}
 	if oldest < d.hurried {
 		d.share = max(d.share, 1-keptForHotRows)
@@ -131,16 +172,12 @@ func (d *deadlines) need(now, oldest, limit tick) float32 {
 
 // mostPressing returns the bytes that set that rate, and the tick by which they must have left.
 func (d *deadlines) mostPressing(now, oldest, limit tick) (bytes int64, by tick) {
-	sum := d.older
+	sum := d.olderBytes
 	bytes, by = sum, oldest+limit
 	rate := float32(sum) / float32(max(1, by-now))
-	first := max(d.latest-d.size+1, int64(oldest>>periodShift))
-	unlistedAt := min(max(first, int64(d.unlistedBorn>>periodShift)), d.latest)
+	first := max(d.latest-d.size+1, periodOf(oldest))
 	for period := first; period <= d.latest; period++ {
-		sum += d.bytes[d.list(period)]
-		if period == unlistedAt {
-			sum += d.unlisted
-		}
+		sum += d.bytes[d.place(period)]
 		due := tick(period)<<periodShift + limit
 		if needed := float32(sum) / float32(max(1, due-now)); needed > rate {
 			rate, bytes, by = needed, sum, due

@@ -55,11 +55,11 @@ func (q *scheduler) Demand(now time.Duration) Demand {
 		return q.demand
 	}
 	q.demandedAt = q.now
-	if q.heatBuckets.count > 0 {
+	_, oldest, found := q.oldest()
+	if !found || q.heatBuckets.count > 0 {
 		q.demand = q.planner.Demand(q.planner.time(q.now-q.deadlines.bound), 1) // they are overdue, whatever their size
 		return q.demand
 	}
-	oldest := q.born(q.row(q.deadlines.oldest()))
 	q.demand = q.planner.Demand(q.planner.time(oldest), 0)
 	for _, due := range []*Due{&q.demand.Target, &q.demand.Bound} {
 		bytes, by := q.deadlines.mostPressing(q.now, oldest, q.planner.tick(due.By)-oldest)

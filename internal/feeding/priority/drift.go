@@ -25,7 +25,7 @@ const (
 )
 
 // move takes in a write.
-func (row *waiting) move(item Item) {
+func (row *waiting) move(item *Item) {
 	const most = 1e12
 	switch {
 	case item.New:
@@ -56,10 +56,10 @@ type norm struct {
 type norms [][measures]norm // by table
 
 func (n *norms) of(row *waiting) *norm {
-	for int(row.Table) >= len(*n) {
+	for int(row.table) >= len(*n) {
 		*n = append(*n, [measures]norm{})
 	}
-	return &(*n)[row.Table][row.measure]
+	return &(*n)[row.table][row.measure]
 }
 
 func (n norms) fade(keep float64) {

@@ -56,19 +56,19 @@ func (f *forecast) recall(now tick, ref Ref, row *waiting, count float32, span t
 }
 
 // written takes in a write to a row that was already waiting.
-func (f *forecast) written(row *waiting) {
-	row.writes = f.writes.get(row.Ref)
+func (f *forecast) written(row *waiting, item *Item) {
+	row.writes = f.writes.get(item.Ref)
 	if row.cohort != noCohort {
-		f.cohorts[row.cohort].writes.events++
+		f.cohorts[row.cohort].writes.events += 1 + float64(item.Skipped)
 	}
 }
 
 // admit takes in a row that begins to wait. If it is new, the reads of whichever row had its slot are dropped.
-func (f *forecast) admit(now tick, row *waiting, isNew bool) {
-	if isNew && f.heard() {
-		f.reads.restart(f.listened(now), row.Ref)
+func (f *forecast) admit(now tick, row *waiting, item *Item) {
+	if item.New && f.heard() {
+		f.reads.restart(f.listened(now), item.Ref)
 	}
-	row.writes, row.reads = f.writes.get(row.Ref), f.reads.get(row.Ref)
+	row.writes, row.reads = f.writes.get(item.Ref), f.reads.get(item.Ref)
 }
 
 // rates returns a row's rates, and moves it to the cohort that it now belongs in.

@@ -10,6 +10,7 @@ type History struct {
 	// lastRead is when a report last came, and silentFor the time before that without any.
 	lastRead, silentFor tick
 	totals              []total // by table, on the clock of listened
+	total               total   // of all tables
 }
 
 // After so long without a report, the receiver is cut off or not serving.

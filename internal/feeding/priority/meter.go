@@ -67,9 +67,9 @@ func (m *meter) window(now tick, ref Ref) *window {
 	return m.tables[ref.Table].At(ref.Slot)
 }
 
-func (m *meter) prefetch(ref Ref) {
-	if int(ref.Table) < len(m.tables) {
-		m.tables[ref.Table].Prefetch(ref.Slot)
+func (m *meter) prefetch(table uint32, slots []uint32) {
+	if int(table) < len(m.tables) {
+		paged.PrefetchEach(&m.tables[table], slots)
 	}
 }
 

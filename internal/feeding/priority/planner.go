@@ -16,9 +16,12 @@ func (t tick) targets() float32 { return float32(t) / ticksInTarget }
 // Planner holds what the queues of one partition share.
 type Planner struct {
 	target, bound time.Duration
-	tickLength    time.Duration
-	rounds        Rounds
-	tables        []table
+	// cut is from SetCut.
+	cut         time.Duration
+	tickLength  time.Duration
+	tickSeconds float32
+	rounds      Rounds
+	tables      []table
 	// counting is set by the first Priority queue. Until then rows cost no memory.
 	counting bool
 	writes   meter
@@ -33,7 +36,8 @@ type table struct {
 // NewPlanner returns the planner of a partition whose rows should arrive
 // within target and must within bound. A bound of zero means that there is none.
 func NewPlanner(target, bound time.Duration) *Planner {
-	return &Planner{target: target, bound: bound, tickLength: max(1, target/ticksInTarget), rounds: DefaultRounds(target)}
+	tickLength := max(1, target/ticksInTarget)
+	return &Planner{target: target, bound: bound, tickLength: tickLength, tickSeconds: float32(tickLength.Seconds()), rounds: DefaultRounds(target)}
 }
 
 // Target returns how soon a change should arrive.
@@ -74,8 +78,8 @@ func (p *Planner) Forget(table uint32) {
 	}
 }
 
-// Prefetch prepares for a Written.
-func (p *Planner) Prefetch(ref Ref) { p.writes.prefetch(ref) }
+// Prefetch prepares for the Written of some rows of a table.
+func (p *Planner) Prefetch(table uint32, slots []uint32) { p.writes.prefetch(table, slots) }
 
 // NewQueue returns an empty queue for one receiver.
 func (p *Planner) NewQueue(policy Policy) Queue {

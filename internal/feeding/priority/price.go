@@ -27,7 +27,8 @@ const (
 	// steerGain is the part of the error that one change corrects.
 	steerGain = 0.5
 	// damping answers the error's own change. Lag builds up, so without it a poor first price swings for minutes.
-	damping = 1.5
+	// Twice as much can itself keep the price swinging.
+	damping = 0.7
 )
 
 func (p *price) known() bool { return p.value > 0 }
@@ -53,10 +54,8 @@ func (q *scheduler) guessPrice(oldest *waiting) float32 {
 	const probes = 512
 	worth := func(row *waiting) float32 { return q.index(row).at((q.now - q.born(row) + 1).targets()) }
 	sample := []float32{worth(oldest)}
-	for ticket := Ticket(0); ticket < q.end; ticket += q.end/probes + 1 {
-		if q.deadlines.holds(ticket) {
-			sample = append(sample, worth(q.row(ticket)))
-		}
+	for ticket := range q.deadlines.sample(probes) {
+		sample = append(sample, worth(q.row(ticket)))
 	}
 	slices.Sort(sample)
 	return sample[len(sample)*97/100]

@@ -7,14 +7,14 @@
 // for each byte (index.go). The rates in it are counted for each row (meter.go)
 // and sharpened by watching similar rows (forecast.go). A row's turn comes when
 // its index reaches a price, which is steered to fill the link (price.go). So a
-// turn is known when the row is written, and a timing wheel replaces sorting.
-// Old rows override that order when they must (deadlines.go), and a receiver
-// that is past the bound gets an order of its own (recovery.go).
+// turn is known when the row is written, and plain queues replace sorting (calendar.go).
+// Old rows override that order when they must (deadlines.go), or earlier where that
+// is cheap (margin.go). A receiver that is past the bound gets an order of its own (recovery.go).
 //
 // Ages are measured in "targets": multiples of the staleness target. Rates are events in one target.
 //
-// Except under TopK, every call takes bounded time, whatever the backlog. A row costs
-// 4 bytes, 4 more in each queue that hears of reads, and 48 while it waits in one.
+// Except under TopK, calls take constant time on average, whatever the backlog. A row costs 4 bytes,
+// 4 more in each queue that hears of reads, and about 45 while it waits in one.
 //
 // It has no clock and no randomness, and is not safe for concurrent use. The
 // caller holds one lock over a Planner and all of its queues.
@@ -74,6 +74,12 @@ type Ticket uint32
 // NoTicket stands for a row that is not waiting.
 const NoTicket = ^Ticket(0)
 
+// Choice is a row to send, with the table and the bytes that it was last put with.
+type Choice struct {
+	Ticket       Ticket
+	Table, Bytes uint32
+}
+
 // Item describes a change that a receiver lacks.
 type Item struct {
 	Ref
@@ -90,6 +96,8 @@ type Item struct {
 	New bool
 	// Importance is the trainer's own measure of the last write, or zero.
 	Importance float32
+	// Skipped is how many writes this one stands for beside itself; see Sampling.
+	Skipped uint8
 }
 
 // Queue orders the rows that one receiver lacks of one partition.
@@ -100,21 +108,21 @@ type Queue interface {
 	Remove(ticket Ticket)
 	// Pop removes and returns the row to send next. bytesPerSecond is this
 	// queue's share of the link, or +Inf. Only TopK holds rows back.
-	Pop(now time.Duration, bytesPerSecond float64) (Ticket, bool)
+	Pop(now time.Duration, bytesPerSecond float64) (Choice, bool)
 	// Read reports the receiver's sampled lookups of a row since its last report.
 	// The ticket is the row's if it is waiting, and otherwise NoTicket.
 	Read(now time.Duration, ref Ref, ticket Ticket, count float32)
-	// Prefetch prepares for any use of a ticket, and PrefetchRow for a Read or for the Put of a row that is not waiting.
-	Prefetch(ticket Ticket)
-	PrefetchRow(ref Ref)
-	// Trim frees the memory of tickets from end on. None of them may be waiting.
-	Trim(end Ticket)
+	// Prefetch prepares for any use of some tickets, and PrefetchRows for a Read or for the Put of rows that are not waiting.
+	Prefetch(tickets []Ticket)
+	PrefetchRows(table uint32, slots []uint32)
+	// Trim frees the memory that has fallen out of use, and returns what waiting rows still take. Call it now and then.
+	Trim() (bytes int64)
+	// Damaged reports whether a flipped bit has made the queue lose a row. It must then be replaced.
+	Damaged() bool
 }
 
-// Pacer is a [Queue] that leaves rows until their deadlines, and so must know of all that wait.
+// Pacer is a [Queue] that leaves rows until their deadlines.
 type Pacer interface {
-	// Expect says how many bytes of rows wait outside the queue, and when the oldest was born.
-	Expect(born time.Duration, bytes int64)
 	// Hurry treats the rows born until now as having missed their deadlines.
 	Hurry(now time.Duration)
 	// Demand returns what the waiting rows need in order to meet their deadlines.

@@ -16,7 +16,8 @@ const (
 
 func drain(queue Queue, now time.Duration) (order []Ticket) {
 	for {
-		ticket, found := queue.Pop(now, 1e6)
+		choice, found := queue.Pop(now, 1e6)
+		ticket := choice.Ticket
 		if !found {
 			return order
 		}
@@ -69,6 +70,12 @@ func TestNoTicketIsLostOrInvented(t *testing.T) {
 				}
 				queue.Read(now, ref, ticket, amounts.Draw(t, "count"))
 			},
+			"trim": func(t *rapid.T) {
+				queue.Trim()
+				if queue.Damaged() {
+					t.Fatal("the queue takes itself for damaged")
+				}
+			},
 			"weigh": func(t *rapid.T) { planner.SetWeight(0, float64(amounts.Draw(t, "weight"))) },
 			"remove": func(t *rapid.T) {
 				ticket := tickets.Draw(t, "ticket")
@@ -76,7 +83,8 @@ func TestNoTicketIsLostOrInvented(t *testing.T) {
 				delete(waiting, ticket)
 			},
 			"pop": func(t *rapid.T) {
-				ticket, found := queue.Pop(now, rapid.SampledFrom([]float64{0, 1, 1e6, math.Inf(1)}).Draw(t, "rate"))
+				choice, found := queue.Pop(now, rapid.SampledFrom([]float64{0, 1, 1e6, math.Inf(1)}).Draw(t, "rate"))
+				ticket := choice.Ticket
 				if found != (len(waiting) > 0) || found && !waiting[ticket] {
 					t.Fatalf("popped %d, %v from %v", ticket, found, waiting)
 				}

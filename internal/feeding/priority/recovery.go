@@ -7,11 +7,8 @@ package priority
 // to be sent twice, so the order is: least likely to change, for the link time
 // that it takes. The hottest rows go last, and so arrive fresh.
 type heatBuckets struct {
-	lists *lists // shared with turns, since no row is in both
-	first int
+	calendar
 	count int
-	// lowest is at or below the lowest bucket in use.
-	lowest int
 }
 
 const (
@@ -25,34 +22,43 @@ const (
 //
 // Recovery begins at the bound, and takes in every row past the last call.
 // So when it ends the receiver has a margin, and does not drop out again.
-func (q *scheduler) nextInRecovery() (Ticket, bool) {
-	s := &q.heatBuckets
-	for moves := 0; moves < maxMoves && q.deadlines.bound > 0 && s.count < q.count; moves++ {
-		ticket := q.deadlines.oldest()
-		row := q.row(ticket)
-		if age := q.now - q.born(row); age < q.deadlines.lastCall() || age < q.deadlines.bound && s.count == 0 {
+func (q *scheduler) nextInRecovery() (ticket Ticket, found bool) {
+	buckets := &q.heatBuckets
+	for moves := 0; moves < maxMoves && q.deadlines.mayBePastLastCall(q.now); moves++ {
+		ticket, born, found := q.oldest()
+		age := q.now - born
+		if !found || age < q.deadlines.lastCall() || age < q.deadlines.bound && buckets.count == 0 {
 			break
 		}
-		q.deadlines.remove(ticket, q.born(row), row.bytes)
-		s.count++
+		row := q.row(ticket)
+		q.deadlines.resize(born, -int64(row.bytes))
+		buckets.count++
 		q.putInBucket(ticket, row)
 	}
-	if s.count == 0 {
+	if buckets.count == 0 {
 		return 0, false
 	}
 	q.price = price{} // no turns are being taken, so nothing steers it
-	for ; ; s.lowest++ {
-		if ticket, found := s.lists.first(s.first + s.lowest); found {
-			return ticket, true
-		}
+	ticket, found = buckets.first()
+	if !found {
+		q.damaged = true
+		return 0, false
 	}
+	buckets.dropFirst()
+	return ticket, true
 }
 
+// mayBePastLastCall spares most calls a look at the oldest row.
+func (d *deadlines) mayBePastLastCall(now tick) bool {
+	return d.bound > 0 && (!d.older.empty() || d.cursor <= periodOf(now-d.lastCall()))
+}
+
+// putInBucket files a row by its heat.
 func (q *scheduler) putInBucket(ticket Ticket, row *waiting) {
 	heat := q.forecast.rates(q.now, row).writes / float32(row.bytes)
-	bucket := int(within(bucketsInOctave*(log2(heat)-coldestBucket), 0, bucketCount-1))
-	s := &q.heatBuckets
-	s.lists.remove(ticket)
-	s.lists.push(s.first+bucket, ticket)
-	s.lowest = min(s.lowest, bucket)
+	bucket := place(within(bucketsInOctave*(log2(heat)-coldestBucket), 0, bucketCount-1))
+	if row.place != inRecovery+bucket {
+		row.place = inRecovery + bucket
+		q.heatBuckets.add(ticket, int64(bucket), q.count)
+	}
 }

@@ -1,9 +1,8 @@
 package priority
 
 import (
+	"math/bits"
 	"time"
-
-	"github.com/larkfeed/freshet/internal/storage/paged"
 )
 
 // scheduler is the Priority policy. Pop asks three parts in turn:
@@ -17,35 +16,25 @@ type scheduler struct {
 	planner *Planner
 	now     tick
 	lastPop tick
+	// pricedAt is when the price was last guessed.
+	pricedAt tick
 
-	rows        paged.Array[waiting] // by ticket
+	rows        byTicket[waiting]
 	count       int
-	end         Ticket // above every ticket that is waiting
 	deadlines   deadlines
-	turns       wheel
+	turns       calendar
 	heatBuckets heatBuckets
+	damaged     bool
 
-	forecast forecast
-	norms    norms
-	price    price
+	norms  norms
+	price  price
+	margin margin
 
 	// demand is what Demand last worked out, at demandedAt.
 	demand     Demand
 	demandedAt tick
-}
 
-// waiting is a row in the backlog. With its places in two lists it takes 48 bytes.
-type waiting struct {
-	Ref
-	born  uint32 // the low bits of a tick
-	bytes uint32
-	// drift is how far the row has moved from the receiver's value, by its measure.
-	drift   float32
-	cohort  cohortID
-	step    uint8 // the size class of its first write
-	measure measure
-	// writes and reads are copies from the meters, so that a look at its turn needs nothing else of the row.
-	writes, reads window
+	forecast forecast
 }
 
 const (
@@ -54,22 +43,20 @@ const (
 	// A queue that has not been popped for so long has lost its session or its link.
 	// It only records rows, and works out their turns when it wakes.
 	dormantAfter = ticksInTarget / 10
-	// maxMoves bounds the rows that one Pop may refile or putInBucket.
-	maxMoves = 64
-	// oldestBirth keeps an age within the bits that waiting has for it.
+	// maxMoves bounds the rows that one Pop may file again, and maxStale the stale turns that it drops for each.
+	maxMoves, maxStale = 1024, 16
+	// oldestBirth keeps an age within the bits that packed has for it.
 	oldestBirth = 1 << 30
+	// A row may leave late by one part in turnTolerance of its wait, which spares filing it again.
+	// The loss is of second order, since at its turn a row is worth just what it costs.
+	turnTolerance = 16
 )
 
 func newScheduler(planner *Planner) *scheduler {
-	q := &scheduler{
-		planner:    planner,
-		lastPop:    longAgo,
-		demandedAt: longAgo,
-		deadlines:  newDeadlines(planner.tick(planner.bound)),
-		turns:      newWheel(2*recheckWithin, bucketCount),
-		forecast:   newForecast(&planner.writes),
-	}
-	q.heatBuckets = heatBuckets{lists: &q.turns.lists, first: q.turns.spare()}
+	q := &scheduler{planner: planner, lastPop: longAgo, demandedAt: longAgo, forecast: newForecast(&planner.writes)}
+	q.deadlines = newDeadlines(byBirth{q}, planner.tick(planner.bound))
+	q.turns = newCalendar(byTurn{q}, 2*recheckWithin)
+	q.heatBuckets.calendar = newCalendar(byHeat{q}, bucketCount)
 	return q
 }
 
@@ -77,52 +64,95 @@ func (q *scheduler) advance(now time.Duration) { q.now = max(q.now, q.planner.ti
 
 func (q *scheduler) dormant() bool { return q.now-q.lastPop > dormantAfter }
 
-func (q *scheduler) row(ticket Ticket) *waiting { return q.rows.At(uint32(ticket)) }
-
-func (q *scheduler) born(row *waiting) tick { return q.now - tick(uint32(q.now)-row.born) }
-
 func (q *scheduler) Put(now time.Duration, ticket Ticket, item Item) {
 	q.advance(now)
-	row, bytes := q.row(ticket), uint32(max(1, item.Bytes))
 	born := min(q.now, max(q.planner.tick(item.Born), q.now-oldestBirth))
-	if !q.turns.holds(ticket) {
-		q.count, q.end = q.count+1, max(q.end, ticket+1)
-		*row = waiting{Ref: item.Ref, born: uint32(born), bytes: bytes, cohort: noCohort}
-		row.move(item)
-		row.step = q.norms.of(row).stepClass(row.drift)
-		q.deadlines.add(ticket, born, bytes)
-		q.forecast.admit(q.now, row, item.New)
-		q.schedule(ticket, row)
+	row, bytes := q.row(ticket), uint32(max(1, item.Bytes))
+	if row == nil {
+		row = q.rows.add(ticket)
+		*row = waiting{table: item.Table, born: uint32(born), bytes: bytes, cohort: noCohort}
+		q.admit(ticket, row, &item)
 		return
 	}
-	row.move(item)
-	q.forecast.written(row)
-	if !q.deadlines.holds(ticket) {
+	row.move(&item)
+	q.forecast.written(row, &item)
+	if row.place >= inRecovery {
 		row.bytes = bytes
 		q.putInBucket(ticket, row)
 		return
 	}
-	if was := q.born(row); born < was {
-		q.deadlines.remove(ticket, was, row.bytes)
-		q.deadlines.add(ticket, born, bytes)
-		row.born = uint32(born)
+	was := q.born(row)
+	q.deadlines.resize(was, -int64(row.bytes))
+	row.born, row.bytes = uint32(min(was, born)), bytes
+	if periodOf(born) < periodOf(was) {
+		q.deadlines.add(ticket, born, bytes, q.count)
 	} else {
-		q.deadlines.resize(was, int64(bytes)-int64(row.bytes))
+		q.deadlines.resize(was, int64(bytes))
 	}
-	row.bytes = bytes
-	q.schedule(ticket, row)
+	q.reconsider(ticket, row)
+}
+
+// admit takes in a row that was not waiting. While there is no price, its turn is now, and is checked once there is one.
+func (q *scheduler) admit(ticket Ticket, row *waiting, item *Item) {
+	q.count++
+	row.move(item)
+	row.step = q.norms.of(row).stepClass(row.drift)
+	q.forecast.admit(q.now, row, item)
+	turn := q.now
+	if q.hasPrice() {
+		turn = max(turn, q.turn(row))
+	}
+	q.file(ticket, row, turn)
+	q.deadlines.add(ticket, q.born(row), row.bytes, q.count)
+}
+
+func (q *scheduler) hasPrice() bool { return q.price.known() && !q.dormant() }
+
+// reconsider follows news of a row, and moves it up if its turn is now clearly earlier.
+// If its turn is later, that is found out when the row comes first.
+//
+// The row may go among the overdue, or the hottest would wait behind all of those.
+func (q *scheduler) reconsider(ticket Ticket, row *waiting) {
+	if row == nil || row.place >= inRecovery || !q.hasPrice() {
+		return
+	}
+	earliest := min(q.now, max(tick(q.turns.cursor), q.born(row)))
+	turn := max(earliest, q.turn(row))
+	if turn+(turn-q.born(row))/turnTolerance < q.filedAt(row.place) {
+		q.file(ticket, row, turn)
+	}
+}
+
+// latestTurn is when a row is looked at again, however far off its turn seems. That is soon while
+// the price and the cohorts are young, as after a change of leader, since their first figures are poor.
+func (q *scheduler) latestTurn() tick {
+	return q.now + min(max(q.now-q.pricedAt, updateEvery), recheckWithin)
+}
+
+// file puts a row in turns. The further off a turn is the more it is rounded,
+// so that rows are added to about a hundred queues at any time, whose ends stay in the cache.
+func (q *scheduler) file(ticket Ticket, row *waiting, turn tick) {
+	turn = min(turn, q.latestTurn())
+	if ahead := turn - q.now; ahead > 0 {
+		grain := tick(1) << bits.Len64(uint64(ahead/(2*turnTolerance)))
+		turn = (turn + grain/2) &^ (grain - 1)
+	}
+	row.place = placeOfTurn(turn)
+	q.turns.add(ticket, int64(turn), q.count)
 }
 
 func (q *scheduler) Read(now time.Duration, ref Ref, ticket Ticket, count float32) {
-	row := q.listen(now, ticket)
+	q.advance(now)
+	row := q.row(ticket)
 	q.forecast.read(q.now, ref, row, within(count, 0, mostEvents))
-	if row != nil && q.deadlines.holds(ticket) {
-		q.schedule(ticket, row)
-	}
+	q.reconsider(ticket, row)
 }
 
-func (q *scheduler) Expect(born time.Duration, bytes int64) {
-	q.deadlines.unlistedBorn, q.deadlines.unlisted = q.planner.tick(born), bytes
+func (q *scheduler) Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32) {
+	q.advance(now)
+	row := q.row(ticket)
+	q.forecast.recall(q.now, ref, row, within(count, 1, 1e9), tick(within(span*ticksInTarget, shortestWindow/4, longestWindow)))
+	q.reconsider(ticket, row)
 }
 
 // Hurry takes in a little more, since the marks that date a frontier are some way apart.
@@ -136,96 +166,106 @@ func (q *scheduler) Shares(ref Ref) (ofRow, ofTable float64, known bool) {
 	return q.forecast.Shares(ref)
 }
 
-func (q *scheduler) Recall(now time.Duration, ref Ref, ticket Ticket, count, span float32) {
-	row := q.listen(now, ticket)
-	q.forecast.recall(q.now, ref, row, within(count, 1, 1e9), tick(within(span*ticksInTarget, shortestWindow/4, longestWindow)))
-	if row != nil && q.deadlines.holds(ticket) {
-		q.schedule(ticket, row)
-	}
-}
-
-// listen prepares for news of a row's lookups, and returns the row if it is waiting.
-func (q *scheduler) listen(now time.Duration, ticket Ticket) *waiting {
-	q.advance(now)
-	if ticket == NoTicket || !q.turns.holds(ticket) {
-		return nil
-	}
-	return q.row(ticket)
-}
-
+// Remove leaves the row's entries in the calendars, where they are now stale.
 func (q *scheduler) Remove(ticket Ticket) {
-	if !q.turns.remove(ticket) {
+	row := q.row(ticket)
+	if row == nil {
 		return
 	}
-	row := q.row(ticket)
-	if !q.deadlines.remove(ticket, q.born(row), row.bytes) {
+	if row.place >= inRecovery {
 		q.heatBuckets.count--
+	} else {
+		q.deadlines.resize(q.born(row), -int64(row.bytes))
 	}
 	q.forecast.enrol(q.now, row, noCohort)
+	q.rows.remove(ticket)
 	q.count--
 }
 
-func (q *scheduler) Trim(end Ticket) {
-	q.end = min(q.end, end)
-	q.rows.Trim(uint32(end))
-	q.turns.trim(end)
-	q.deadlines.trim(end)
-}
-
-func (q *scheduler) PrefetchRow(ref Ref) { q.forecast.reads.prefetch(ref) }
-
-func (q *scheduler) Prefetch(ticket Ticket) {
-	q.rows.Prefetch(uint32(ticket))
-	q.turns.prefetch(ticket)
-	q.deadlines.prefetch(ticket)
-}
-
-// lookAhead is called as a row's turn is looked at. It asks for the rest of what
-// the next row needs, and for enough of the one after to do the same then.
-func (q *scheduler) lookAhead(ticket Ticket) {
-	if next, found := q.turns.after(ticket); found {
-		if later, found := q.turns.after(next); found {
-			q.Prefetch(later)
-		}
-		q.deadlines.prefetchNeighbours(next)
+func (q *scheduler) Trim() (bytes int64) {
+	q.damaged = q.damaged || q.deadlines.hasLostRows()
+	if q.count == 0 {
+		q.turns.clear()
+		q.deadlines.clear()
 	}
+	if q.heatBuckets.count == 0 {
+		q.heatBuckets.clear()
+	}
+	return q.rows.trim() + q.turns.memory() + q.deadlines.memory() + q.heatBuckets.memory()
 }
 
-func (q *scheduler) Pop(now time.Duration, bytesPerSecond float64) (Ticket, bool) {
+func (q *scheduler) Damaged() bool { return q.damaged }
+
+func (q *scheduler) Prefetch(tickets []Ticket) { q.rows.prefetch(tickets) }
+
+func (q *scheduler) PrefetchRows(table uint32, slots []uint32) {
+	q.forecast.reads.prefetch(table, slots)
+}
+
+func (q *scheduler) Pop(now time.Duration, bytesPerSecond float64) (Choice, bool) {
 	q.advance(now)
 	if q.forecast.inform(q.now) || q.dormant() {
 		q.price = price{}
 	}
 	q.lastPop = q.now
 	if q.count == 0 {
-		return 0, false
+		return Choice{}, false
 	}
 	if keep, updated := q.forecast.update(q.now); updated {
 		q.norms.fade(keep)
+		q.deadlines.margin = q.margin.adjust(q.planner.wantedMargin())
 	}
-	ticket, recovering := q.nextInRecovery()
-	if !recovering {
-		ticket = q.choose(float32(bytesPerSecond * q.planner.tickLength.Seconds()))
+	ticket, found := q.nextInRecovery()
+	if !found {
+		ticket, found = q.choose(float32(bytesPerSecond) * q.planner.tickSeconds)
 	}
+	if !found {
+		q.damaged = true
+		return Choice{}, false
+	}
+	row := q.row(ticket)
+	choice := Choice{Ticket: ticket, Table: row.table, Bytes: row.bytes}
 	q.Remove(ticket)
-	return ticket, true
+	return choice, true
+}
+
+// oldest returns the row that has waited longest, of those that are not in recovery.
+func (q *scheduler) oldest() (ticket Ticket, born tick, found bool) {
+	ticket, found = q.deadlines.first()
+	if !found {
+		return 0, 0, false
+	}
+	return ticket, q.born(q.row(ticket)), true
 }
 
 // choose returns the next row for a receiver that is being read.
-func (q *scheduler) choose(bytesInTick float32) Ticket {
-	ticket := q.deadlines.oldest()
-	oldest := q.row(ticket)
-	if !q.price.known() {
-		q.price.start(q.now, q.guessPrice(oldest))
+func (q *scheduler) choose(bytesInTick float32) (ticket Ticket, found bool) {
+	ticket, born, found := q.oldest()
+	if !found {
+		return 0, false
 	}
-	due := q.deadlines.isDue(q.now, q.born(oldest), bytesInTick)
+	if !q.price.known() {
+		q.pricedAt = q.now
+		q.price.start(q.now, q.guessPrice(q.row(ticket)))
+	}
+	due := q.deadlines.isDue(q.now, born, bytesInTick)
 	if !due {
 		ticket = q.nextInTurn(ticket)
 	}
 	row := q.row(ticket)
 	q.deadlines.spend(due, row.bytes)
-	q.norms.of(row).observe(row.drift, (q.now - q.born(row) + 1).targets(), q.forecast.rates(q.now, row))
-	return ticket
+	q.learnFrom(row, due)
+	return ticket, true
+}
+
+// learnFrom takes in a row as it leaves.
+func (q *scheduler) learnFrom(row *waiting, due bool) {
+	age, rates := (q.now - q.born(row) + 1).targets(), q.forecast.rates(q.now, row)
+	q.norms.of(row).observe(row.drift, age, rates)
+	q.margin.addStaleness(rates.reads*q.planner.table(row.table).weight, age)
+	if due {
+		q.margin.addLoss(q.index(row), row.bytes, age, q.price.value, q.deadlines.deadline().targets())
+	}
 }
 
 // nextInTurn returns the row whose turn comes first, even if that is not yet.
@@ -233,38 +273,26 @@ func (q *scheduler) choose(bytesInTick float32) Ticket {
 // If many in a row have moved, as after a long sleep, it settles for fallback.
 func (q *scheduler) nextInTurn(fallback Ticket) Ticket {
 	for range maxMoves {
-		ticket, filed, _ := q.turns.earliest()
-		q.lookAhead(ticket)
-		row := q.row(ticket)
-		turn := q.turn(row)
-		if min(turn, q.now+recheckWithin) > max(tick(filed), q.now) {
-			q.file(ticket, turn)
+		ticket, filed, found := q.turns.firstWithin(maxStale)
+		if !found {
 			continue
 		}
-		q.price.steer(q.now, q.born(row), max(turn, tick(filed)))
+		q.turns.dropFirst()
+		row := q.row(ticket)
+		turn := q.turn(row)
+		if min(turn, q.latestTurn()) > max(tick(filed), q.now) {
+			q.file(ticket, row, turn)
+			continue
+		}
+		// The price is steered by the turn as filed, so that the queue itself runs on time.
+		// If it ran late, every urgent row would wait behind the overdue.
+		if filed != longAgo {
+			turn = tick(filed)
+		}
+		q.price.steer(q.now, q.born(row), turn)
 		return ticket
 	}
 	return fallback
-}
-
-// schedule gives a row its turn, or one that will be checked as soon as there is a price.
-func (q *scheduler) schedule(ticket Ticket, row *waiting) {
-	switch {
-	case q.price.known() && !q.dormant():
-		q.file(ticket, q.turn(row))
-	case !q.turns.holds(ticket):
-		q.file(ticket, q.now)
-	}
-}
-
-// file puts a row in turns. One that was there already may go among the overdue,
-// or each write and read would send it to the back of them, and the hottest would never leave.
-func (q *scheduler) file(ticket Ticket, turn tick) {
-	earliest := q.now
-	if q.turns.remove(ticket) {
-		earliest = min(q.now, max(tick(q.turns.cursor), q.born(q.row(ticket))))
-	}
-	q.turns.add(ticket, int64(min(max(turn, earliest), q.now+recheckWithin)))
 }
 
 func (q *scheduler) turn(row *waiting) tick {
@@ -272,7 +300,7 @@ func (q *scheduler) turn(row *waiting) tick {
 }
 
 func (q *scheduler) index(row *waiting) index {
-	weightPerByte := q.planner.table(row.Table).weight / float32(row.bytes)
+	weightPerByte := q.planner.table(row.table).weight / float32(row.bytes)
 	age := (q.now - q.born(row)).targets()
 	return newIndex(q.forecast.rates(q.now, row), weightPerByte, age, q.norms.of(row).headStart(row))
 }

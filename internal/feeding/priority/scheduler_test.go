@@ -178,7 +178,7 @@ func TestAnOverdueRowIsNotSetBackByItsOwnWrites(t *testing.T) {
 			}
 			for sent := range flood / 2 {
 				now += 10 * time.Millisecond
-				if ticket, _ := queue.Pop(now, 10_000); ticket == hot {
+				if choice, _ := queue.Pop(now, 10_000); choice.Ticket == hot {
 					return
 				} else if sent%10 == 0 {
 					planner.Written(now, Ref{Slot: hot})

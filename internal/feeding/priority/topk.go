@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/larkfeed/freshet/internal/storage/paged"
 )
 
 // Rounds says how often the TopK policy selects rows, and how many.
@@ -24,7 +22,7 @@ func DefaultRounds(target time.Duration) Rounds {
 // snapshotTargets is how many targets pass between the rounds that select every row: QuickUpdate's 6 hours.
 const snapshotTargets = 36
 
-// The lists of a topK.
+// The keys of a topK's calendars.
 const (
 	held = iota
 	selected
@@ -36,46 +34,84 @@ const (
 // Two things favour it: its snapshots leave out unchanged rows, and rows that
 // the receiver has never had, such as a first load, go at once.
 type topK struct {
-	planner                 *Planner
-	lists                   lists
-	moved                   paged.Array[float32]
+	planner *Planner
+	// lists has the rows that are held, and those that are selected.
+	lists                   [2]calendar
+	rows                    byTicket[ranked]
+	count                   int
 	started                 bool
 	nextRound, nextSnapshot time.Duration
 }
 
-func newTopK(planner *Planner) *topK { return &topK{planner: planner, lists: newLists(2)} }
+// ranked is a waiting row. bytes is never zero.
+type ranked struct {
+	moved        float32
+	table, bytes uint32
+	list         int32
+}
+
+func newTopK(planner *Planner) *topK {
+	q := &topK{planner: planner}
+	q.lists = [2]calendar{newCalendar(q, 1), newCalendar(q, 1)}
+	return q
+}
+
+func (q *topK) key(ticket Ticket) (list int64, present bool) {
+	row := q.rows.Get(uint32(ticket))
+	return int64(row.list), row.bytes != 0
+}
 
 func (q *topK) Put(_ time.Duration, ticket Ticket, item Item) {
-	moved := q.moved.At(uint32(ticket))
-	if !q.lists.holds(ticket) {
-		*moved = 0
-		if item.New {
-			q.lists.push(selected, ticket)
-		} else {
-			q.lists.push(held, ticket)
-		}
-	}
+	row := q.rows.Get(uint32(ticket))
+	wasWaiting := row.bytes != 0
+	row.table, row.bytes = item.Table, uint32(max(1, item.Bytes))
 	switch {
 	case item.Importance > 0:
-		*moved += item.Importance
+		row.moved += item.Importance
 	case item.HasBase:
-		*moved = item.Distance
+		row.moved = item.Distance
 	default:
-		*moved += item.Distance
+		row.moved += item.Distance
+	}
+	*q.rows.At(uint32(ticket)) = row
+	if wasWaiting {
+		return
+	}
+	q.rows.add(ticket)
+	q.count++
+	if item.New {
+		q.file(ticket, selected)
+	} else {
+		q.file(ticket, held)
 	}
 }
 
-func (q *topK) Remove(ticket Ticket) { q.lists.remove(ticket) }
-
-func (q *topK) Trim(end Ticket) {
-	q.lists.trim(end)
-	q.moved.Trim(uint32(end))
+func (q *topK) file(ticket Ticket, list int32) {
+	row := q.rows.Get(uint32(ticket))
+	row.list = list
+	*q.rows.At(uint32(ticket)) = row
+	q.lists[list].add(ticket, int64(list), q.count)
 }
 
-func (q *topK) Prefetch(Ticket) {}
-func (q *topK) PrefetchRow(Ref) {}
+func (q *topK) Remove(ticket Ticket) {
+	if _, present := q.key(ticket); present {
+		q.rows.remove(ticket)
+		q.count--
+	}
+}
 
-func (q *topK) Pop(now time.Duration, _ float64) (Ticket, bool) {
+func (q *topK) Trim() (bytes int64) {
+	return q.rows.trim() + q.lists[held].memory() + q.lists[selected].memory()
+}
+
+// Damaged is never true, since this policy holds rows back for any time.
+func (q *topK) Damaged() bool { return false }
+
+func (q *topK) Prefetch(tickets []Ticket) { q.rows.prefetch(tickets) }
+
+func (q *topK) PrefetchRows(uint32, []uint32) {}
+
+func (q *topK) Pop(now time.Duration, _ float64) (Choice, bool) {
 	if !q.started {
 		q.started = true
 		q.nextRound = now + q.planner.rounds.Every
@@ -85,30 +121,40 @@ func (q *topK) Pop(now time.Duration, _ float64) (Ticket, bool) {
 		q.nextRound = max(q.nextRound+q.planner.rounds.Every, now)
 		q.selectRows(now)
 	}
-	ticket, found := q.lists.first(selected)
-	return ticket, found && q.lists.remove(ticket)
+	ticket, found := q.lists[selected].first()
+	if !found {
+		return Choice{}, false
+	}
+	row := q.rows.Get(uint32(ticket))
+	q.lists[selected].dropFirst()
+	q.Remove(ticket)
+	return Choice{Ticket: ticket, Table: row.table, Bytes: row.bytes}, true
 }
 
 func (q *topK) selectRows(now time.Duration) {
+	var backlog []Ticket
+	seen := map[Ticket]bool{} // a row that was removed and put again has two entries
+	for ticket, found := q.lists[held].first(); found; ticket, found = q.lists[held].first() {
+		q.lists[held].dropFirst()
+		if !seen[ticket] {
+			seen[ticket] = true
+			backlog = append(backlog, ticket)
+		}
+	}
+	top := q.planner.rounds.Share * float64(q.planner.rows())
 	if now >= q.nextSnapshot {
 		q.nextSnapshot = now + snapshotTargets*q.planner.target
-		q.lists.splice(held, selected)
-		return
+		top = float64(len(backlog))
+	} else {
+		slices.SortFunc(backlog, func(a, b Ticket) int {
+			return cmp.Compare(q.rows.Get(uint32(b)).moved, q.rows.Get(uint32(a)).moved)
+		})
 	}
-	var backlog []Ticket
-	for ticket, found := q.lists.first(held); found; ticket, found = q.lists.first(held) {
-		q.lists.remove(ticket)
-		backlog = append(backlog, ticket)
-	}
-	slices.SortFunc(backlog, func(a, b Ticket) int {
-		return cmp.Compare(*q.moved.At(uint32(b)), *q.moved.At(uint32(a)))
-	})
-	top := q.planner.rounds.Share * float64(q.planner.rows())
 	for rank, ticket := range backlog {
 		if float64(rank) < top {
-			q.lists.push(selected, ticket)
+			q.file(ticket, selected)
 		} else {
-			q.lists.push(held, ticket)
+			q.file(ticket, held)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type pendingRow struct {
 	waiting, missing bool
 	born             time.Duration
 	drift            float64
+	sampling         Sampling
 }
 
 const (
@@ -40,6 +41,7 @@ const (
 
 func newTrial(w workload, policy Policy, rows int, seed uint64) *trial {
 	t := &trial{population: newPopulation(w, rows, seed), planner: NewPlanner(target, bound), rows: make([]pendingRow, rows)}
+	t.planner.SetCut(w.cut)
 	t.queue = t.planner.NewQueue(policy)
 	if w.takeoverAt > 0 {
 		t.leader = t.planner.NewQueue(policy)
@@ -63,7 +65,7 @@ func (t *trial) put(slot int) {
 	row := &t.rows[slot]
 	item := Item{
 		Ref: Ref{Slot: uint32(slot)}, Born: row.born, Bytes: t.bytes(row.drift, !row.missing),
-		Distance: float32(row.drift), HasBase: true, New: row.missing,
+		Distance: float32(row.drift), HasBase: true, New: row.missing, Skipped: row.sampling.Skipped(),
 	}
 	t.queue.Put(t.now(), Ticket(slot), item)
 	if t.second < t.takeoverAt {
@@ -73,12 +75,18 @@ func (t *trial) put(slot int) {
 
 func (t *trial) publish(slot, writes int) {
 	row := &t.rows[slot]
-	if !row.waiting {
+	wasWaiting := row.waiting
+	if !wasWaiting {
 		*row = pendingRow{waiting: true, born: t.now()}
 	}
 	row.drift += float64(writes) * t.step[slot]
 	t.planner.Written(t.now(), Ref{Slot: uint32(slot)})
-	t.put(slot)
+	if !wasWaiting {
+		t.put(slot)
+	} else if row.sampling.Takes(uint64(t.now()) + uint64(slot)) {
+		t.put(slot)
+		row.sampling = row.sampling.Next()
+	}
 }
 
 func (t *trial) report(slot, reads int) {
@@ -99,7 +107,8 @@ func (t *trial) send(now time.Duration) {
 		return
 	}
 	for t.credit > 0 {
-		ticket, found := t.sender().Pop(now, rate)
+		choice, found := t.sender().Pop(now, rate)
+		ticket := choice.Ticket
 		if !found {
 			t.credit = 0
 			return

@@ -15,15 +15,14 @@ func (p *Planner) WriteRate(now time.Duration, ref Ref) float64 {
 // Shares returns the shares of the receiver's lookups that go to a row and to its table,
 // as of its last report. It reports false if there have been none.
 func (h *History) Shares(ref Ref) (ofRow, ofTable float64, known bool) {
-	var all, table float64
+	if !h.heard() {
+		return 0, 0, false
+	}
 	// Just after a report a hot row would seem hotter than it is, so look from about half way to the next.
 	listened := h.listened(h.lastRead) + ticksInTarget/80
-	for number, total := range h.totals {
-		rate := total.at(listened) / h.totalSpan(listened)
-		all += rate
-		if uint32(number) == ref.Table {
-			table = rate
-		}
+	all, table := h.total.at(listened)/h.totalSpan(listened), 0.0
+	if int(ref.Table) < len(h.totals) {
+		table = h.totals[ref.Table].at(listened) / h.totalSpan(listened)
 	}
 	if all == 0 {
 		return 0, 0, false
@@ -53,9 +52,14 @@ func (h *History) addToTotal(listened tick, table uint32, count float64) {
 	for int(table) >= len(h.totals) {
 		h.totals = append(h.totals, total{asOf: listened})
 	}
-	t := &h.totals[table]
-	if listened != t.asOf {
-		*t = total{count: t.at(listened), asOf: listened}
+	h.totals[table].add(listened, count)
+	h.total.add(listened, count)
+}
+
+func (t *total) add(now tick, count float64) {
+	if t.count > 0 && now != t.asOf {
+		t.count = t.at(now)
 	}
 	t.count += count
+	t.asOf = now
 }

@@ -4,24 +4,26 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // workload describes a stream of writes and reads. Its zero fields mean "as in
 // the lab's reference workload". Times are in seconds, with a target of 600.
 type workload struct {
 	name         string
-	skew, knee   float64 // the row of rank x in [0,1) is written at a rate ~ (x+knee)^-skew
-	churn, in    float64 // this share of rows changes in so many seconds
-	budget       float64 // a multiple of 2.5% of the model a minute
-	reads        float64 // sampled reads of a row in a second, on average
-	raw          bool    // no delta coding
-	unrelated    bool    // reads rank rows in an order of their own
-	trendEvery   int     // so often, the hottest rows change places with others
-	creeping     bool    // hot rows take large steps and cold rows tiny ones
-	burst        float64 // this share of rows is rewritten at once in minute 40
-	unevenShare  bool    // the queue's share of the link swings by half
-	frameSeconds float64 // the queue is served in bursts this far apart
-	takeoverAt   int     // until then the queue is a follower's
+	skew, knee   float64       // the row of rank x in [0,1) is written at a rate ~ (x+knee)^-skew
+	churn, in    float64       // this share of rows changes in so many seconds
+	budget       float64       // a multiple of 2.5% of the model a minute
+	reads        float64       // sampled reads of a row in a second, on average
+	raw          bool          // no delta coding
+	unrelated    bool          // reads rank rows in an order of their own
+	trendEvery   int           // so often, the hottest rows change places with others
+	creeping     bool          // hot rows take large steps and cold rows tiny ones
+	burst        float64       // this share of rows is rewritten at once in minute 40
+	unevenShare  bool          // the queue's share of the link swings by half
+	frameSeconds float64       // the queue is served in bursts this far apart
+	cut          time.Duration // what the receiver should outlast
+	takeoverAt   int           // until then the queue is a follower's
 }
 
 func reference(name string, change func(*workload)) workload {

@@ -88,6 +88,7 @@ func (c *Copy) NewPartition(rows *rowset.Set, memory *feed.Memory) *feed.Partiti
 	timeline := frontier.NewTimeline(c.Options.Target / marksPerTarget)
 	planner := priority.NewPlanner(c.Options.Target, c.Options.Bound)
 	planner.SetRounds(c.Options.TopK)
+	planner.SetCut(c.Options.SurviveCut)
 	p := feed.NewPartition(rows, timeline, planner, memory)
 	p.SetStep(c.Options.WalkStep)
 	return p

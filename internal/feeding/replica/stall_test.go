@@ -22,7 +22,7 @@ func TestASessionWhoseRowsHaveStoppedIsOpenedAgainBesideABusyLayer(t *testing.T)
 	expectStalledSessionsToEnd(t, exporter.Write{Table: tower, Key: tower.Key(0), Value: make([]byte, 4000)})
 }
 
-// The feed has no room, so it takes spilled rows back only once the older layer has crossed.
+// The feed has no room for bases, and an older layer holds the frontier back.
 func TestSpilledRowsThatWaitForALayerEndNoSession(t *testing.T) {
 	origin := chainOptions("origin", "training", replica.Origin)
 	origin.FeedMemory = 1

@@ -47,6 +47,8 @@ type Feeds struct {
 	Delta      bool  // code rows against the value that the receiver holds
 	Memory     int64 // bytes that one node may spend on rows that wait, or zero for the default
 	AuditEvery time.Duration
+	// SurviveCut is how long a region should go on serving once its link is cut. Zero keeps no margin for that.
+	SurviveCut time.Duration
 	// NoRefill (`refill: off`) keeps a stolen host from handing rows to a relay. That gain has no figure. It is off by default because a
 	// relay that has lost its rows must then fetch them all over the link. Turn it on where hosts are trusted less than relays. See
 	// journal/checking-a-refill.md and journal/tls-within-the-budget.md.

@@ -47,6 +47,21 @@ func TestDefaultsAndReverseLinks(t *testing.T) {
 	}
 }
 
+func TestTheCutToSurviveFollowsTheBound(t *testing.T) {
+	for _, test := range []struct {
+		bound, feeds string
+		want         time.Duration
+	}{
+		{"15m", "{}", 8 * time.Minute}, {"30m", "{}", 16 * time.Minute},
+		{"15m", "{survive_cut: 10m}", 10 * time.Minute}, {"15m", "{survive_cut: off}", 0},
+	} {
+		c := mustParse(t, example(t, "bound: 15m", "bound: "+test.bound, "links:", "feeds: "+test.feeds+"\nlinks:"))
+		if c.Feeds.SurviveCut != test.want {
+			t.Errorf("%+v: got %v", test, c.Feeds.SurviveCut)
+		}
+	}
+}
+
 func TestAStepIsTakenDownToAPowerOfTwo(t *testing.T) {
 	for text, want := range map[string]string{"0.001": "2^-10", "2^-10": "2^-10", "0.25": "2^-2", "3": "2^1", "auto": "auto", "exact": "exact"} {
 		c := mustParse(t, example(t, "format: fp16", "format: fp16, precision: "+text))
@@ -58,6 +73,7 @@ func TestAStepIsTakenDownToAPowerOfTwo(t *testing.T) {
 
 func TestMistakesNameTheFieldAndTheFix(t *testing.T) {
 	for _, test := range []struct{ old, new, want string }{
+		{"links:", "feeds: {survive_cut: 20m}\nlinks:", "feeds.survive_cut: 20m0s is not below the bound of 15m0s"},
 		{"cluster: ranking", "", "cluster: missing: set it"},
 		{"cluster: ranking", "cluster: a\ncluster: b", "line 4: cluster: already set on line 3"},
 		{"cluster: ranking", "cluster: a\npartitions: 4\ngroups: 5", "groups: \"5\" is out of range: use a whole number from 1 to 4"},

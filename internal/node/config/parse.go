@@ -9,6 +9,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
@@ -69,7 +70,7 @@ func (p parser) config(f field) *Config {
 	}
 	c.Groups = optional(top["groups"], min(defaultGroups, c.Partitions), between(1, c.Partitions))
 	c.Staleness = parseStaleness(top["staleness"])
-	c.Feeds = parseFeeds(top["feeds"])
+	c.Feeds = parseFeeds(top["feeds"], c.Staleness.Bound)
 	c.Tables = parseTables(top["tables"])
 	c.Origin = p.origin(top["origin"])
 	for _, region := range top["regions"].list(1, "for hosts to join") {
@@ -94,17 +95,34 @@ func parseStaleness(f field) Staleness {
 	return s
 }
 
-func parseFeeds(f field) Feeds {
-	fields := f.section("policy", "top_k", "coding", "memory", "audit_every", "refill", "waiting_weight")
+func parseFeeds(f field, bound time.Duration) Feeds {
+	fields := f.section("policy", "top_k", "coding", "memory", "survive_cut", "audit_every", "refill", "waiting_weight")
 	return Feeds{
 		Policy:        optional(fields["policy"], priority.Priority, priority.ParsePolicy),
 		TopK:          parseTopK(fields["top_k"]),
 		Delta:         optional(fields["coding"], true, either("delta", "raw")),
-		Memory:        optional(fields["memory"], 0, parseSize),
+		Memory:        optional(fields["memory"], 0, parseFeedMemory),
+		SurviveCut:    parseSurviveCut(fields["survive_cut"], bound),
 		AuditEvery:    optional(fields["audit_every"], defaultAuditEvery, parseDuration),
 		NoRefill:      optional(fields["refill"], false, either("off", "on")),
 		WaitingWeight: optional(fields["waiting_weight"], defaultWaitingWeight, parseWaitingWeight),
 	}
+}
+
+// parseSurviveCut defaults to 8 minutes of a bound of 15, and to as large a part of any other.
+func parseSurviveCut(f field, bound time.Duration) time.Duration {
+	cut := optional(f, bound/15*8, parseBound)
+	if bound != 0 && cut >= bound {
+		f.fail("%s is not below the bound of %s, at which hosts refuse: lower it, or raise staleness.bound", cut, bound)
+	}
+	return cut
+}
+
+func parseFeedMemory(text string) (int64, error) {
+	if text == "proportional" {
+		return feed.Proportional, nil
+	}
+	return parseSize(text)
 }
 
 func parseTopK(f field) priority.Rounds {

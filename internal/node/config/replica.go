@@ -21,6 +21,7 @@ func (c *Config) Replica(role replica.Role, site string, node Node) replica.Opti
 		Policy:     c.Feeds.Policy,
 		TopK:       c.Feeds.TopK,
 		Delta:      c.Feeds.Delta,
+		SurviveCut: c.Feeds.SurviveCut,
 		FeedMemory: c.Feeds.Memory,
 		Wall:       clock.Wall,
 	}

@@ -98,8 +98,8 @@ func TestPrintARegionThatIsCatchingUp(t *testing.T) {
 	Print(&got, s.status(t))
 	const want = `Cluster test: staleness target 10m, bound 15m
 
-REGION  RELAYS UP  HOSTS READY  FRONTIER AGE  ROWS   BACKLOG  CATCH-UP
-eu      2/2        3/4          13m           2,000  1,000    75%, about 1m15s to go
+REGION  RELAYS UP  HOSTS READY  FRONTIER AGE  OUTLASTS A CUT OF  ROWS   BACKLOG  CATCH-UP
+eu      2/2        3/4          13m           2m                 2,000  1,000    75%, about 1m15s to go
 
 LINK          BUDGET                IN USE
 origin -> eu  10Mbps (unconfirmed)  60%

@@ -29,7 +29,7 @@ var (
 
 	backlogRowsMetric  = metric("backlog_rows", "Rows that this node has yet to send to a site.", "to")
 	backlogBytesMetric = metric("backlog_bytes", "About how many bytes the backlog will take.", "to")
-	spilledMetric      = metric("spilled_rows", "Rows of the backlog that had no room in feeds.memory, and will go without a base.", "to")
+	spilledMetric      = metric("spilled_rows", "Rows of the backlog whose base had no room in feeds.memory, and that will go without it.", "to")
 	overdueMetric      = metric("backlog_overdue_rows", "Rows of the backlog that have missed the target.", "to")
 	sentMetric         = metric("sent_rows_total", "Rows sent to another site, in blocks that all regions share or in that site's own.", "to", "blocks")
 )

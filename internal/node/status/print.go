@@ -23,9 +23,9 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 		bound = Age(s.Bound)
 	}
 	fmt.Fprintf(w, "Cluster %s: staleness target %s, bound %s\n", s.Cluster, Age(s.Target), bound)
-	printTable(w, "REGION\tRELAYS UP\tHOSTS READY\tFRONTIER AGE\tROWS\tBACKLOG\tCATCH-UP", s.Regions, func(r *freshetv1.RegionStatus) string {
-		return fmt.Sprintf("%s\t%d/%d\t%d/%d\t%s\t%s\t%s\t%s", r.Name, r.RelaysUp, r.Relays, r.HostsReady, r.Hosts,
-			Age(r.FrontierAge), humanize.Comma(int64(r.Rows)), humanize.Comma(int64(r.BacklogRows)), catchUpText(r.CatchUp))
+	printTable(w, "REGION\tRELAYS UP\tHOSTS READY\tFRONTIER AGE\tOUTLASTS A CUT OF\tROWS\tBACKLOG\tCATCH-UP", s.Regions, func(r *freshetv1.RegionStatus) string {
+		return fmt.Sprintf("%s\t%d/%d\t%d/%d\t%s\t%s\t%s\t%s\t%s", r.Name, r.RelaysUp, r.Relays, r.HostsReady, r.Hosts,
+			Age(r.FrontierAge), outlasts(r, s.Bound.AsDuration()), humanize.Comma(int64(r.Rows)), humanize.Comma(int64(r.BacklogRows)), catchUpText(r.CatchUp))
 	})
 	links := s.Links
 	if s.Egress != nil {
@@ -92,6 +92,17 @@ func budgetText(link *freshetv1.LinkStatus) string {
 		return config.Rate(link.BudgetBitsPerSecond).String() + " (unconfirmed)"
 	}
 	return config.Rate(link.BudgetBitsPerSecond).String()
+}
+
+// outlasts says for how long a region would go on serving if it were cut off now: until its frontier reaches the bound.
+func outlasts(region *freshetv1.RegionStatus, bound time.Duration) string {
+	switch {
+	case bound == 0:
+		return "any length"
+	case region.FrontierAge == nil:
+		return "unknown"
+	}
+	return roughly(max(0, bound-region.FrontierAge.AsDuration()))
 }
 
 func catchUpText(catchUp *freshetv1.CatchUp) string {

@@ -299,7 +299,8 @@ func (w *world) send() {
 func (w *world) sendBlocks(rate float64) {
 	blocks := make([][]coding.Change, len(w.tables))
 	for left := max(w.credit, rate/10); left > 0; {
-		ticket, found := w.queue.Pop(w.now, rate)
+		choice, found := w.queue.Pop(w.now, rate)
+		ticket := choice.Ticket
 		if !found {
 			break
 		}

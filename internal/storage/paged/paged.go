@@ -3,6 +3,7 @@ package paged
 
 import (
 	"math/bits"
+	"unsafe"
 
 	"github.com/larkfeed/freshet/internal/storage/prefetch"
 )
@@ -33,14 +34,17 @@ type Array[T any] struct {
 func (a *Array[T]) At(i uint32) *T {
 	page, offset := Locate(i)
 	for page >= len(a.pages) {
-		a.pages = append(a.pages, make([]T, Size(len(a.pages))))
+		a.pages = append(a.pages, nil)
+	}
+	if a.pages[page] == nil {
+		a.pages[page] = make([]T, Size(page))
 	}
 	return &a.pages[page][offset]
 }
 
 // Get returns element i without making room for it.
 func (a *Array[T]) Get(i uint32) (element T) {
-	if page, offset := Locate(i); page < len(a.pages) {
+	if page, offset := Locate(i); page < len(a.pages) && offset < len(a.pages[page]) {
 		element = a.pages[page][offset]
 	}
 	return element
@@ -48,8 +52,39 @@ func (a *Array[T]) Get(i uint32) (element T) {
 
 // Prefetch asks for element i, if there is room for it.
 func (a *Array[T]) Prefetch(i uint32) {
-	if page, offset := Locate(i); page < len(a.pages) {
+	if page, offset := Locate(i); page < len(a.pages) && offset < len(a.pages[page]) {
 		prefetch.Value(&a.pages[page][offset])
+	}
+}
+
+// PrefetchEach asks for many elements, which is several times as fast as asking for each by itself.
+func PrefetchEach[T any, I ~uint32](a *Array[T], indexes []I) {
+	elements := make([]*T, 0, 2*prefetch.Batch)
+	size := int(unsafe.Sizeof(*new(T)))
+	for _, i := range indexes {
+		if page, offset := Locate(uint32(i)); page < len(a.pages) && offset < len(a.pages[page]) {
+			elements = append(elements, &a.pages[page][offset])
+		}
+		if len(elements) == cap(elements) {
+			prefetch.Each(elements, size)
+			elements = elements[:0]
+		}
+	}
+	prefetch.Each(elements, size)
+}
+
+// Find returns element i, or nil if there is no room for it.
+func (a *Array[T]) Find(i uint32) *T {
+	if page, offset := Locate(i); page < len(a.pages) && offset < len(a.pages[page]) {
+		return &a.pages[page][offset]
+	}
+	return nil
+}
+
+// Release frees a page, whose elements are then zero again.
+func (a *Array[T]) Release(page int) {
+	if page < len(a.pages) {
+		a.pages[page] = nil
 	}
 }
 
@@ -61,4 +96,12 @@ func (a *Array[T]) Trim(end uint32) {
 		clear(a.pages[kept:])
 		a.pages = a.pages[:kept]
 	}
+}
+
+// Bytes returns the memory that the pages take.
+func (a *Array[T]) Bytes() (bytes int64) {
+	for _, page := range a.pages {
+		bytes += int64(len(page)) * int64(unsafe.Sizeof(page[0]))
+	}
+	return bytes
 }

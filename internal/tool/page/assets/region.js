@@ -19,6 +19,7 @@ export function regionCard(region, { status, history, span }) {
     staleness(region),
     chart(region.name, history ?? [], limits),
     hosts(region),
+    outlasts(region, seconds(status.bound)),
     status.links.filter((link) => link.to === region.name).map((link) => inbound(link, status.links, region)),
     fact("Backlog", plural(region.backlogRows, "row")),
     region.catchUp && catchUp(region.catchUp),
@@ -63,6 +64,12 @@ function inbound(link, links, region) {
     fact(`From ${link.from}`, `${used}% of ${rate(link.budgetBitsPerSecond)}${link.unconfirmedBy?.length ? " (unconfirmed)" : ""}`,
       back && region.relaysUp && html("small", {}, ` · ${percent(share(back))} back`)),
     bar([["flow", used], ["idle", 100 - used]]));
+}
+
+// How long the region would go on serving if it were cut off now.
+function outlasts({ frontierAge }, bound) {
+  if (!bound || !frontierAge) return null;
+  return fact("Outlasts a cut of", duration(Math.max(0, bound - seconds(frontierAge))));
 }
 
 function catchUp({ progress, remaining }) {

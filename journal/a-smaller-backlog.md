@@ -1,0 +1,71 @@
+# A smaller backlog, and plain queues
+
+**The problem.** Backlogs and their order were 42% of an exact row's CPU at the origin. For each region, a write went through a hash map to a ticket, an entry, a counted base and two linked lists.
+Past `feeds.memory` a row became one bit, in a second structure with rules of its own. Those rules had caused [three](bugs/verification-starves-hosts.md) [separate](bugs/waiting-layer-taken-for-stuck.md) [bugs](bugs/81-narrow-rows-recover-slowly.md).
+
+**The roofline.** A published row is sent 1.5 times, and meets an entry that is already pending 2.5 times. Three members must touch about 25 cache lines for that, bases included.
+At the 40 to 70 ns that a prefetched line cost here, that is 1 to 1.7 µs. The aim was 3.
+
+**How it was measured.** `BenchmarkOrigin` in `internal/feeding/feed` runs a leader and a follower of one partition of 500,000 rows, with four regions. The machine was busy, so only runs made side by side compare.
+The order was measured by `BenchmarkFreshness`, as in [priority-index.md](priority-index.md).
+
+## Two designs
+
+Both share one record and base among the regions that hold the same version, and file rows in append-only queues whose stale entries are skipped.
+
+- **By slot**. Each region has 4 bytes a row for its record, and each queue 12 bytes a row for its order. There are no tickets in `priority`.
+- **By ticket** (chosen). All regions together have 4 bytes a row, which lead to a short chain of records. A queue keeps 32 bytes for each waiting row. Prefetches go out in batches, and most rewrites skip the queue.
+
+| ns for a published row | old | by slot | old, beside the next | by ticket |
+|---|---|---|---|---|
+| the store alone | 469 | 410 | 405 | 384 |
+| leader: apply | 5,503 | 3,648 | 4,206 | 2,839 |
+| leader: send, of which coding is about 2,000 | 5,474 | 4,333 | 4,553 | 4,177 |
+| leader: read reports | 1,567 | 947 | 1,377 | 1,182 |
+| follower: apply | 2,137 | 1,082 | 1,522 | 1,047 |
+| follower: notes | 1,600 | 773 | 1,240 | 629 |
+| bytes charged for each row: leader; follower | 74; 74 | 108; 50 | 70; 70 | 54; 37 |
+
+The first pair ran in turn and had small pages, and the second ran together with the heap in huge ones, as an origin's is. The old design charged a follower for a queue that it did not have, about 18 of those bytes.
+The two designs gain about as much CPU. Memory decided: **only 8.5% of the rows are pending,** and we had guessed 20. So state for every row costs more than the maps that it replaced.
+
+## The order
+
+Mean staleness in seconds / served error in parts per million, with no [margin](a-margin-for-a-cut.md). Each line adds to the one above.
+
+| | reference | reads unrelated to writes | 0.6 of the budget |
+|---|---|---|---|
+| old | 21.5 / 67.2 | 0.98 / 4.7 | 137 / 405 |
+| plain queues; a turn may be off by an eighth of its wait | 21.5 / 68.5 | 0.95 / 7.6 | 142 / 416 |
+| the price is steered by the turn as filed | 21.4 / 68.7 | 0.97 / 5.1 | 146 / 424 |
+| off by a sixteenth | 21.5 / 67.8 | 0.98 / 4.8 | 144 / 422 |
+| a waiting row's later writes are sampled | 21.6 / 67.1 | 0.98 / 4.7 | 150 / 432 |
+| a `Pop` may file 1,024 rows again, not 64 | 21.7 / 67.4 | 0.98 / 4.7 | 128 / 386 |
+| **no row leaves early; young prices are checked soon; half the damping** | 21.7 / 66.3 | 0.98 / 4.7 | 132 / 389 |
+
+- Rows that left a little early hid from the price that the queue ran late, and urgent rows waited behind the overdue.
+- Rounded turns come in bunches. A `Pop` that gave up after 64 sent the oldest row instead, which wasted the hot rows' eighth of a thin link.
+- After a takeover, every cold row was filed 150 s ahead on the first poor figures, and then many were overdue at once: the mean went from 16 to 26 s for half a minute.
+  With the first two changes of the last line, a takeover cost over five seeds 1.2 to 1.7 s where it had cost 2.0 to 2.7, and 1.5 to 2.3 in the old design.
+- With the old damping, a few seeds had a price that never stopped swinging, and a mean 1.2 s higher.
+
+The prototype's 64 queues by length of wait were not built again. Its own figure was 22.6 s, and births that come out of order would break its queues' order.
+
+## Memory
+
+Entries no longer give way, so the spill is gone. A base that has no room becomes its hash, which still lets a verification check the row.
+
+- Dropping a base frees no memory unless the slab's end is free. A record now owns its base alone, so shedding moves the survivors down.
+- Shedding only at each `Settle` let a region that was cut off take the others' room in between. A region that keeps up now evicts an abandoned base at once.
+- While one region is cut off, most tickets are its alone. The others' queues free their empty pages.
+- A default of 304 bytes a row failed the storm of narrow rows, which peaks at 308 on a node that leads everything. The default is 384, down from 512.
+
+## Tests that were replaced
+
+| test | why, and what took its place |
+|---|---|
+| `feed/backlog_test.go`, both tests | Their structures are gone. Package `backlog` has a model test of nine backlogs, one of the index, and one of high tickets. |
+| `TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers` | A flipped record now damages the store. `TestNoFlippedBitLosesAPendingRowUnnoticed` flips every bit of two records, and `TestDamagedFloorsHoldTheFrontierBack...` has the recount. |
+| `TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired` | Its flips of the spill and the map are now flips of the index, a record and the queue. |
+| `TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack` | **Its limit is 20 MB, and was 8.** Entries alone need more than 8, and by design no longer give way. It also settles as a node does, and lets closed feeds be freed in steps. |
+| `TestSpilledRowsMeetTheTarget`, `TestTheFrontierMoves...AlwaysSpilled` | A row is spilled only if it would have had a base. So the first has a delta feed, and the second a receiver that holds the rows. Their limits are unchanged. |
