@@ -62,7 +62,7 @@ func (c *comparison) filling() bool { return c.fill != nil && len(c.todo) > 0 }
 
 // needsFill reports whether the comparison is ready for its next range, but for the fill.
 func (c *comparison) needsFill() bool {
-	return len(c.todo) > 0 && len(c.unanswered) < maxUnanswered && !c.todo[len(c.todo)-1].askable()
+	return len(c.todo) > 0 && len(c.unanswered)-c.riders < maxUnanswered && !c.todo[len(c.todo)-1].askable()
 }
 
 // appendFill appends the fill's next block. If it finds no rows for one, it has at least finished a range.

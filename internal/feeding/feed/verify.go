@@ -85,7 +85,7 @@ func (s *Sender) continueVerification(pace Pace) *wire.Message {
 	running := s.audit.running
 	switch {
 	case running.canAsk():
-		return &wire.Message{Body: &wire.Message_Digests{Digests: running.ask(s.feed, pace)}}
+		return s.appendDigests(0, running, pace, nil, nil)[0] // it has no fill
 	case running.done() && s.hasSentLayers(running.verification.awaited):
 		s.audit.running, s.audit.owed = nil, 0
 		result := &wire.Verified{Complete: !running.verification.incomplete, SenderFrontier: uint64(running.verification.frontier)}

@@ -2281,10 +2281,12 @@ type Digests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
 	// A range is the keys whose leading `bits` bits equal a prefix.
-	Bits          uint32   `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
-	Prefixes      []uint64 `protobuf:"varint,3,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
-	Sums          []uint64 `protobuf:"fixed64,4,rep,packed,name=sums,proto3" json:"sums,omitempty"`
-	Scope         *Scope   `protobuf:"bytes,5,opt,name=scope,proto3" json:"scope,omitempty"`
+	Bits     uint32   `protobuf:"varint,2,opt,name=bits,proto3" json:"bits,omitempty"`
+	Prefixes []uint64 `protobuf:"varint,3,rep,packed,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Sums     []uint64 `protobuf:"fixed64,4,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	Scope    *Scope   `protobuf:"bytes,5,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Questions about further tables, with the same scope. They have no `more` of their own.
+	More          []*Digests `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2350,6 +2352,13 @@ func (x *Digests) GetSums() []uint64 {
 func (x *Digests) GetScope() *Scope {
 	if x != nil {
 		return x.Scope
+	}
+	return nil
+}
+
+func (x *Digests) GetMore() []*Digests {
+	if x != nil {
+		return x.More
 	}
 	return nil
 }
@@ -2433,7 +2442,9 @@ type Differences struct {
 	// Positions in keys.
 	Deleted []uint32 `protobuf:"varint,7,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
 	// Hashes of the values, if the scope asks for them.
-	Values        []uint64 `protobuf:"fixed64,8,rep,packed,name=values,proto3" json:"values,omitempty"`
+	Values []uint64 `protobuf:"fixed64,8,rep,packed,name=values,proto3" json:"values,omitempty"`
+	// The answers to Digests.more, in order.
+	More          []*Differences `protobuf:"bytes,9,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2520,6 +2531,13 @@ func (x *Differences) GetDeleted() []uint32 {
 func (x *Differences) GetValues() []uint64 {
 	if x != nil {
 		return x.Values
+	}
+	return nil
+}
+
+func (x *Differences) GetMore() []*Differences {
+	if x != nil {
+		return x.More
 	}
 	return nil
 }
@@ -3882,17 +3900,18 @@ const file_wire_proto_rawDesc = "" +
 	"\x04Drop\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x05\n" +
-	"\x03End\"\x8e\x01\n" +
+	"\x03End\"\xb9\x01\n" +
 	"\aDigests\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\x04R\bprefixes\x12\x12\n" +
 	"\x04sums\x18\x04 \x03(\x06R\x04sums\x12)\n" +
-	"\x05scope\x18\x05 \x01(\v2\x13.freshet.wire.ScopeR\x05scope\"G\n" +
+	"\x05scope\x18\x05 \x01(\v2\x13.freshet.wire.ScopeR\x05scope\x12)\n" +
+	"\x04more\x18\x06 \x03(\v2\x15.freshet.wire.DigestsR\x04more\"G\n" +
 	"\x05Scope\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\bR\x03all\x12\x16\n" +
-	"\x06values\x18\x03 \x01(\bR\x06values\"\xc7\x01\n" +
+	"\x06values\x18\x03 \x01(\bR\x06values\"\xf6\x01\n" +
 	"\vDifferences\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\x12\x14\n" +
@@ -3901,7 +3920,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x04keys\x18\x05 \x03(\x06R\x04keys\x12\x1a\n" +
 	"\bversions\x18\x06 \x03(\x12R\bversions\x12\x18\n" +
 	"\adeleted\x18\a \x03(\rR\adeleted\x12\x16\n" +
-	"\x06values\x18\b \x03(\x06R\x06values\"1\n" +
+	"\x06values\x18\b \x03(\x06R\x06values\x12-\n" +
+	"\x04more\x18\t \x03(\v2\x19.freshet.wire.DifferencesR\x04more\"1\n" +
 	"\x06Repair\x12'\n" +
 	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xdd\x01\n" +
 	"\x04Rows\x12\x14\n" +
@@ -4094,17 +4114,19 @@ var file_wire_proto_depIdxs = []int32{
 	22, // 39: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
 	19, // 40: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
 	25, // 41: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	27, // 42: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
-	28, // 43: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	27, // 44: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
-	3,  // 45: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	40, // 46: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	42, // 47: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	24, // 42: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
+	26, // 43: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
+	27, // 44: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
+	28, // 45: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	27, // 46: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
+	3,  // 47: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	40, // 48: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	42, // 49: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
