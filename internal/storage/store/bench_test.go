@@ -75,7 +75,9 @@ func BenchmarkScan(b *testing.B) {
 	defer table.Close()
 	for b.Loop() {
 		for slot := range table.Scan(0, math.MaxUint64) {
-			copy(value, table.Row(slot).Value)
+			if table.Intact(slot) {
+				copy(value, table.Row(slot).Value)
+			}
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rows), "ns/row")
