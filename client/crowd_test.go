@@ -32,7 +32,7 @@ func listed(t *testing.T, service freshetv1.LookupServiceServer, count int) (ser
 		t.Fatal(err)
 	}
 	host := grpc.NewServer()
-	freshetv1.RegisterLookupServiceServer(host, service)
+	freshetv1.RegisterLookupServiceServer(host, packing{service})
 	go host.Serve(listener)
 	t.Cleanup(host.Stop)
 	connection, err := dial(trust.Host, listener.Addr().String(), nil)

@@ -18,10 +18,24 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
-// summed gives a stand-in's answer its checksum.
-func summed(request *freshetv1.LookupRequest, response *freshetv1.LookupResponse) *freshetv1.LookupResponse {
-	response.Checksum = answer.SumLookup(request, response)
-	return response
+// packing answers LookupMany from a stand-in's Lookup of one table, and adds the checksum.
+type packing struct{ freshetv1.LookupServiceServer }
+
+func (p packing) LookupMany(ctx context.Context, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
+	plain, err := p.Lookup(ctx, &freshetv1.LookupRequest{Table: request.Tables[0], Ids: answer.Unpack(request.Ids), CallerTimeUs: request.CallerTimeUs})
+	if err != nil {
+		return nil, err
+	}
+	response := &freshetv1.LookupManyResponse{
+		Values: plain.Values, Versions: answer.Pack(plain.Versions), Found: make([]byte, len(plain.Found)), Host: plain.Host, GoodFor: plain.GoodFor,
+	}
+	for i, found := range plain.Found {
+		if found {
+			response.Found[i] = 1
+		}
+	}
+	response.Checksum, _ = answer.SumLookupMany(request, []int{halvesTable.Width()}, response)
+	return response, nil
 }
 
 // timedHost has its first answer take some time, and be good for some time. Later ones are prompt, and good for long.
@@ -37,9 +51,9 @@ func (h *timedHost) Lookup(_ context.Context, request *freshetv1.LookupRequest) 
 		time.Sleep(h.takes)
 		goodFor = h.goodFor
 	}
-	return summed(request, &freshetv1.LookupResponse{
+	return &freshetv1.LookupResponse{
 		Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count), GoodFor: durationpb.New(goodFor),
-	}), nil
+	}, nil
 }
 
 // readerOfShards has one shard on each of the hosts.
@@ -51,7 +65,7 @@ func readerOfShards(t *testing.T, hosts ...*timedHost) *Reader {
 			t.Fatal(err)
 		}
 		host := grpc.NewServer()
-		freshetv1.RegisterLookupServiceServer(host, timed)
+		freshetv1.RegisterLookupServiceServer(host, packing{timed})
 		go host.Serve(listener)
 		t.Cleanup(host.Stop)
 		connection, err := dial(trust.Host, listener.Addr().String(), nil)
@@ -108,7 +122,7 @@ func (h *scriptedHost) Lookup(ctx context.Context, request *freshetv1.LookupRequ
 	}
 	select {
 	case answer := <-h.answers:
-		return summed(request, answer), nil
+		return answer, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -160,9 +174,9 @@ func (hostAtTheBound) Lookup(_ context.Context, request *freshetv1.LookupRequest
 	if slices.ContainsFunc(request.Ids, inPartitionZero) {
 		goodFor = time.Nanosecond
 	}
-	return summed(request, &freshetv1.LookupResponse{
+	return &freshetv1.LookupResponse{
 		Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count), GoodFor: durationpb.New(goodFor),
-	}), nil
+	}, nil
 }
 
 func TestAPartitionAtTheBoundTakesNoOthersRowsWithIt(t *testing.T) {

@@ -10,17 +10,17 @@ import (
 
 func TestALookupGivesUpRowsThatExpiredWhileItWaitedForOthers(t *testing.T) {
 	table := Table{Name: "items", Format: FP16, Dimension: 1}
-	l := newLookup(nil, &hedgeDelay{}, table, []uint64{1, 2})
+	rows := newRows(table, []uint64{1, 2})
+	l := newLookup(&routes{holders: make([][]*server, 1)}, &hedgeDelay{}, results{rows})
 	for i, left := range []time.Duration{-time.Second, time.Hour} {
-		answer, err := parseRows(table, []uint64{1}, &freshetv1.LookupResponse{Values: []byte{1, 1}, Versions: []uint64{5}, Found: []bool{true}, Host: "host"})
-		if err != nil {
-			t.Fatal(err)
+		answer := hostAnswer{
+			LookupManyResponse: &freshetv1.LookupManyResponse{Values: []byte{1, 1}, Versions: make([]byte, 8), Found: []byte{1}, Host: "host"},
+			expiry:             expiry{time.Now().Add(left)},
 		}
-		answer.expiry = expiry{time.Now().Add(left)}
 		l.finish(t.Context(), &request{positions: []int{i}, asked: []*server{{}}, answer: answer})
 	}
 	l.forgetExpired()
-	if _, refused := errors.AsType[*NotReadyError](errors.Join(l.failures...)); !refused || l.unanswered != 1 || l.rows.Value(0) != nil || l.rows.Hosts[0] != "" || l.rows.Value(1) == nil {
-		t.Errorf("got %+v, with failures %v", l.rows, l.failures)
+	if _, refused := errors.AsType[*NotReadyError](errors.Join(l.failures...)); !refused || l.unanswered != 1 || rows.Value(0) != nil || rows.Hosts[0] != "" || rows.Value(1) == nil {
+		t.Errorf("got %+v, with failures %v", rows, l.failures)
 	}
 }

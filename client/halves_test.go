@@ -37,7 +37,7 @@ func (h partlyReadyHost) Lookup(_ context.Context, request *freshetv1.LookupRequ
 		}
 	}
 	count := len(request.Ids)
-	return summed(request, &freshetv1.LookupResponse{Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count)}), nil
+	return &freshetv1.LookupResponse{Host: "host", Versions: make([]uint64, count), Found: make([]bool, count), Values: make([]byte, 2*count)}, nil
 }
 
 func TestALookupGetsEveryRowThatSomeHostCanAnswerFor(t *testing.T) {
@@ -53,7 +53,7 @@ func TestALookupGetsEveryRowThatSomeHostCanAnswerFor(t *testing.T) {
 				t.Fatal(err)
 			}
 			host := grpc.NewServer()
-			freshetv1.RegisterLookupServiceServer(host, partlyReadyHost{ready: ready})
+			freshetv1.RegisterLookupServiceServer(host, packing{partlyReadyHost{ready: ready}})
 			go host.Serve(listener)
 			defer host.Stop()
 			connection, err := dial(trust.Host, listener.Addr().String(), nil)

@@ -21,11 +21,14 @@ const (
 type hedgeDelay struct{ least, usual atomic.Int64 }
 
 // heft is how many times longer than a small one a lookup may take.
-func heft(table Table, rows int) time.Duration {
-	if table.Dimension == 0 {
-		return denseHedge
+func (all results) heft() time.Duration {
+	heft := time.Duration(1 + all.count()/rowsForEachWait)
+	for _, rows := range all {
+		if rows.Table.Dimension == 0 {
+			return max(heft, denseHedge)
+		}
 	}
-	return time.Duration(1 + rows/rowsForEachWait)
+	return heft
 }
 
 func (p *hedgeDelay) wait(heft time.Duration) time.Duration {

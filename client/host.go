@@ -104,11 +104,22 @@ func (h *Host) Ready(ctx context.Context) error {
 
 // Lookup returns rows that lie in the host's shard: all of them, or an error.
 func (h *Host) Lookup(ctx context.Context, table string, ids []uint64) (*Rows, error) {
-	known, err := h.table(ctx, table)
+	return only(h.LookupMany(ctx, []Query{{table, ids}}))
+}
+
+// LookupMany is Lookup for several tables, in one call. It returns rows for each query.
+func (h *Host) LookupMany(ctx context.Context, queries []Query) ([]*Rows, error) {
+	all, err := newResults(queries, func(name string) (Table, error) { return h.table(ctx, name) })
+	if err != nil || len(all) == 0 {
+		return all, err
+	}
+	positions := all.positions()
+	answered, err := lookUp(ctx, h.connection, h.view.Load().region, all.question(positions))
 	if err != nil {
 		return nil, err
 	}
-	return lookUp(ctx, h.connection, h.view.Load().region, known, ids)
+	all.take(positions, answered, func(int) bool { return true })
+	return all, nil
 }
 
 // Scan yields the host's live rows of a table, a page at a time and in no
@@ -146,10 +157,7 @@ func (h *Host) page(ctx context.Context, table string, part Part, token []byte) 
 	if err != nil {
 		return nil, nil, hostError(h.connection, err)
 	}
-	rows, err := parseRows(known, page.Ids, &freshetv1.LookupResponse{
-		Values: page.Values, Versions: page.Versions, Lengths: page.Lengths,
-		Found: slices.Repeat([]bool{true}, len(page.Ids)), Host: h.Name(),
-	})
+	rows, err := parsePage(known, h.Name(), page)
 	if err != nil {
 		return nil, nil, hostError(h.connection, err)
 	}
@@ -191,27 +199,19 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 	return self, nil
 }
 
-func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, table Table, ids []uint64) (*Rows, error) {
+func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, q question) (hostAnswer, error) {
 	sent := time.Now()
+	q.CallerTimeUs = sent.UnixMicro()
 	var answered peer.Peer
-	request := &freshetv1.LookupRequest{Table: table.Name, Ids: ids, CallerTimeUs: sent.UnixMicro()}
-	response, err := freshetv1.NewLookupServiceClient(connection).Lookup(ctx, request, grpc.Peer(&answered))
+	response, err := freshetv1.NewLookupServiceClient(connection).LookupMany(ctx, q.LookupManyRequest, grpc.Peer(&answered))
 	if err == nil {
 		err = checkRegion(&answered, response.Region, region)
 	}
 	if err != nil {
-		return nil, hostError(connection, err)
+		return hostAnswer{}, hostError(connection, err)
 	}
-	rows, err := parseRows(table, ids, response)
-	if err != nil {
-		return nil, hostError(connection, err)
-	}
-	rows.expiry = expiryOf(sent, response.GoodFor)
-	damage := answer.CheckLookup(request, response)
-	if err := cmp.Or(rows.expiry.check(response.Host), hostError(connection, damage)); err != nil {
-		return nil, err
-	}
-	return rows, nil
+	checked, err := q.check(sent, response)
+	return checked, hostError(connection, err)
 }
 
 // checkRegion refuses a host that has been moved. It knows nothing of what it served in its old region,
@@ -226,8 +226,8 @@ func checkRegion(answered *peer.Peer, got, want string) error {
 
 // hostError turns a refusal into its type, and says where any other error came from.
 func hostError(connection *grpc.ClientConn, err error) error {
-	if err == nil {
-		return nil
+	if _, typed := err.(*NotReadyError); typed || err == nil {
+		return err
 	}
 	for _, detail := range status.Convert(err).Details() {
 		if refusal, ok := detail.(*freshetv1.NotReady); ok {

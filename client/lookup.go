@@ -32,8 +32,9 @@ const (
 type lookup struct {
 	routes     *routes
 	hedgeDelay *hedgeDelay
-	rows       *Rows
-	turn       int // picks among equally good hosts
+	rows       results
+	partitions []partition.ID // by position
+	turn       int            // picks among equally good hosts
 	unanswered int
 	waiting    []*request
 	finished   chan *request
@@ -42,6 +43,8 @@ type lookup struct {
 	answered []*request
 	// sources has, for each row, the request from whose answer it was taken, or nil.
 	sources []*request
+	// askedAgain says that rows have expired in this lookup, and were asked for again.
+	askedAgain bool
 	// unreachable is the hosts whose connection was down.
 	unreachable []*server
 	// foundDead is those of them that were not silent when they were asked.
@@ -65,41 +68,48 @@ type request struct {
 	// ageing says that its answer has used up half of its time, so that a newer one is wanted.
 	ageing bool
 
-	answer *Rows
+	answer hostAnswer
 	err    error
 }
 
-func newLookup(view *routes, hedgeDelay *hedgeDelay, table Table, ids []uint64) *lookup {
+func newLookup(view *routes, hedgeDelay *hedgeDelay, rows results) *lookup {
 	return &lookup{
-		routes: view, hedgeDelay: hedgeDelay, rows: newRows(table, ids),
-		turn: rand.Int(), unanswered: len(ids), finished: make(chan *request), sources: make([]*request, len(ids)),
+		routes: view, hedgeDelay: hedgeDelay, rows: rows, partitions: rows.partitions(len(view.holders)),
+		turn: rand.Int(), unanswered: rows.count(), finished: make(chan *request), sources: make([]*request, rows.count()),
 	}
 }
 
 func (l *lookup) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	slow := time.NewTicker(l.hedgeDelay.wait(l.heft()))
+	slow := time.NewTicker(l.hedgeDelay.wait(l.rows.heft()))
 	defer slow.Stop()
 
-	all := make([]int, l.unanswered)
-	for i := range all {
-		all[i] = i
+	l.ask(ctx, l.rows.positions(), &request{})
+	for again := true; again; {
+		l.wait(ctx, slow.C)
+		again = l.askAgainForExpired(ctx)
 	}
-	l.ask(ctx, all, nil)
-	l.wait(ctx, slow.C)
-	// Rows may have expired while the lookup waited for others. Their hosts are asked again, but only once, so that this ends.
-	for _, r := range l.forgetExpired() {
-		if ctx.Err() == nil {
-			l.askApart(ctx, r.taken, []*server{r.host()})
-		}
-	}
-	l.wait(ctx, slow.C)
-	l.forgetExpired()
 	if l.unanswered == 0 {
 		return nil
 	}
-	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, len(all), errors.Join(append(l.failures, ctx.Err())...))
+	return fmt.Errorf("no answer for %d of %d rows: %w", l.unanswered, len(l.sources), errors.Join(append(l.failures, ctx.Err())...))
+}
+
+// askAgainForExpired is for rows that expired while the lookup waited for others. It reports whether it asked for any.
+//
+// More can expire during the next wait, and take healthy rows with them. So an answer for several partitions always earns
+// another try. The tries are apart, as is all that follows from them, and those earn one only the first time. So this ends.
+func (l *lookup) askAgainForExpired(ctx context.Context) (asked bool) {
+	for _, r := range l.forgetExpired() {
+		spent := r.apart && l.askedAgain
+		if !spent && ctx.Err() == nil {
+			l.askApart(ctx, r.taken, []*server{r.host()})
+			asked = true
+		}
+	}
+	l.askedAgain = true
+	return asked
 }
 
 // wait takes answers until none is needed, or none can come. At each tick of slow it asks other hosts too, and renews old answers.
@@ -137,7 +147,7 @@ func (l *lookup) renew(ctx context.Context) {
 		}
 		r.ageing = true
 		if held := l.stillFrom(r); len(held) > 0 {
-			l.send(ctx, &request{positions: held, sent: time.Now(), asked: []*server{r.host()}})
+			l.send(ctx, request{positions: held, sent: time.Now(), asked: []*server{r.host()}, apart: r.apart})
 		}
 	}
 	l.answered = slices.DeleteFunc(l.answered, func(r *request) bool { return r.ageing && len(l.stillFrom(r)) == 0 })
@@ -148,38 +158,56 @@ func (l *lookup) stillFrom(r *request) []int {
 	return slices.DeleteFunc(slices.Clone(r.taken), func(i int) bool { return l.sources[i] != r })
 }
 
-// ask sends each wanted row to the best of its hosts that was not asked before. It returns those that have none.
-func (l *lookup) ask(ctx context.Context, positions []int, before []*server) (unplaced []int) {
-	table, now := l.rows.Table.id(), time.Now()
-	chosen := map[partition.ID]*server{}
-	shares := map[*server][]int{}
+// ask sends each wanted row to the best of its hosts that an earlier request has not tried. It returns those that have none.
+func (l *lookup) ask(ctx context.Context, positions []int, earlier *request) (unplaced []int) {
+	now, before := time.Now(), earlier.asked
+	// shareOf is 1 + the place in hosts and sizes of each partition's host, or 0 until that is chosen.
+	shareOf := make([]int32, len(l.routes.holders))
+	var hosts []*server
+	var sizes []int
 	for _, i := range positions {
 		if !l.wants(i) {
 			continue
 		}
-		p := partition.Of(table.Key(l.rows.IDs[i]), len(l.routes.holders))
-		host, known := chosen[p]
-		if !known {
-			host = l.choose(now, p, before)
-			chosen[p] = host
+		p := l.partitions[i]
+		if shareOf[p] == 0 {
+			host := l.choose(now, p, before)
+			if !slices.Contains(hosts, host) {
+				hosts = append(hosts, host)
+				sizes = append(sizes, 0)
+			}
+			shareOf[p] = int32(1 + slices.Index(hosts, host))
 		}
-		shares[host] = append(shares[host], i)
+		sizes[shareOf[p]-1]++
 	}
-	if shares[nil] != nil && len(before) == 0 {
+	shares := make([][]int, len(hosts))
+	for s, size := range sizes {
+		shares[s] = make([]int, 0, size)
+	}
+	for _, i := range positions {
+		if l.wants(i) {
+			s := shareOf[l.partitions[i]] - 1
+			shares[s] = append(shares[s], i)
+		}
+	}
+	for s, host := range hosts {
+		if host == nil {
+			unplaced = shares[s]
+			continue
+		}
+		l.send(ctx, request{positions: shares[s], sent: now, asked: append(slices.Clip(before), host), apart: earlier.apart})
+	}
+	if unplaced != nil && len(before) == 0 {
 		l.failures = append(l.failures, errors.New("the relays know of no host that holds them: start a host for each shard"))
 	}
-	for host, share := range shares {
-		if host != nil {
-			l.send(ctx, &request{positions: share, sent: now, asked: append(slices.Clip(before), host)})
-		}
-	}
-	return shares[nil]
+	return unplaced
 }
 
 // choose prefers hosts that are thought to be well, and spreads lookups evenly over them.
 // The last resort is a second try of those that were out of reach.
 func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server {
-	var well, doubtful []*server
+	well := make([]*server, 0, 8) // on the stack
+	var doubtful []*server
 	for _, host := range l.routes.holders[p] {
 		switch until := host.avoidUntil.Load(); {
 		case slices.Contains(before, host):
@@ -249,22 +277,28 @@ func provenOf(hosts []*server) []*server {
 	return slices.DeleteFunc(slices.Clone(hosts), func(host *server) bool { return !host.proven() || !host.ready.Load() })
 }
 
-func (l *lookup) send(ctx context.Context, r *request) {
-	ids := make([]uint64, len(r.positions))
-	for j, i := range r.positions {
-		ids[j] = l.rows.IDs[i]
+// send makes as many calls as a request needs, which as a rule is one.
+func (l *lookup) send(ctx context.Context, whole request) {
+	for rest := whole.positions; len(rest) > 0; {
+		part := whole
+		part.positions = rest[:l.rows.fitInOneCall(rest)]
+		rest = rest[len(part.positions):]
+		l.call(ctx, &part)
 	}
+}
+
+func (l *lookup) call(ctx context.Context, r *request) {
 	if r.host().avoidUntil.Load() != nil {
 		r.host().avoid(r.sent)
 	}
 	r.wasSilent = r.host().isSilent()
 	l.waiting = append(l.waiting, r)
-	table, finished := l.rows.Table, l.finished
+	q, finished := l.rows.question(r.positions), l.finished
 	go func() {
 		if firstTry := slices.Index(r.asked, r.host()) == len(r.asked)-1; firstTry {
-			r.answer, r.err = lookUp(ctx, r.host().connection, r.host().region, table, ids)
+			r.answer, r.err = lookUp(ctx, r.host().connection, r.host().region, q)
 		} else {
-			r.answer, r.err = r.host().lookUpAfresh(ctx, table, ids)
+			r.answer, r.err = r.host().lookUpAfresh(ctx, q)
 		}
 		select {
 		case finished <- r:
@@ -275,13 +309,13 @@ func (l *lookup) send(ctx context.Context, r *request) {
 
 // lookUpAfresh uses a connection of its own. gRPC fails calls
 // between its attempts to connect, in which time a host may have come back.
-func (s *server) lookUpAfresh(ctx context.Context, table Table, ids []uint64) (*Rows, error) {
+func (s *server) lookUpAfresh(ctx context.Context, q question) (hostAnswer, error) {
 	connection, err := dial(trust.Host, addressOf(s.connection), s.options)
 	if err != nil {
-		return nil, err
+		return hostAnswer{}, err
 	}
 	defer connection.Close()
-	rows, err := lookUp(ctx, connection, s.region, table, ids)
+	rows, err := lookUp(ctx, connection, s.region, q)
 	if err == nil {
 		s.connection.ResetConnectBackoff()
 	}
@@ -300,7 +334,7 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 		l.askAgainForWhatIsReady(ctx, r)
 		if r.hedged {
 			// It was slow before it failed. Only now has its host become one to dial afresh.
-			l.ask(ctx, r.unplaced, r.asked)
+			l.ask(ctx, r.unplaced, r)
 		} else {
 			l.passOn(ctx, r)
 		}
@@ -309,21 +343,22 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 	if !r.host().answered.Load() {
 		r.host().answered.Store(true)
 	}
-	l.hedgeDelay.learn(time.Since(r.sent), l.heft())
+	l.hedgeDelay.learn(time.Since(r.sent), l.rows.heft())
 	if !r.hedged && r.host().avoidUntil.Load() != nil {
 		r.host().avoidUntil.Store(nil)
 	}
 	r.taken = make([]int, 0, len(r.positions))
-	for j, i := range r.positions {
+	l.rows.take(r.positions, r.answer, func(i int) bool {
 		if !l.wants(i) {
-			continue
+			return false
 		}
 		if l.sources[i] == nil {
 			l.unanswered--
 		}
-		l.rows.take(i, r.answer, j)
-		l.sources[i], r.taken = r, append(r.taken, i)
-	}
+		l.sources[i] = r
+		r.taken = append(r.taken, i)
+		return true
+	})
 	l.answered = append(l.answered, r)
 }
 
@@ -364,7 +399,7 @@ func (l *lookup) askAgainForWhatIsReady(ctx context.Context, r *request) {
 	}
 	var ready, rest []int
 	for _, i := range r.positions {
-		if isReady[partition.Of(l.rows.Table.id().Key(l.rows.IDs[i]), len(isReady))] {
+		if isReady[l.partitions[i]] {
 			ready = append(ready, i)
 		} else {
 			rest = append(rest, i)
@@ -373,7 +408,7 @@ func (l *lookup) askAgainForWhatIsReady(ctx context.Context, r *request) {
 	// With no rest, the host has become ready since it refused. It gets one more try.
 	if len(ready) > 0 && (len(rest) > 0 || !r.repeated) {
 		r.positions = rest
-		l.send(ctx, &request{positions: ready, sent: time.Now(), asked: r.asked, repeated: true, apart: r.apart})
+		l.send(ctx, request{positions: ready, sent: time.Now(), asked: r.asked, repeated: true, apart: r.apart})
 	}
 }
 
@@ -383,12 +418,12 @@ func (l *lookup) askApart(ctx context.Context, positions []int, asked []*server)
 	shares := map[partition.ID][]int{}
 	for _, i := range positions {
 		if l.wants(i) {
-			p := partition.Of(l.rows.Table.id().Key(l.rows.IDs[i]), len(l.routes.holders))
+			p := l.partitions[i]
 			shares[p] = append(shares[p], i)
 		}
 	}
 	for _, share := range shares {
-		l.send(ctx, &request{positions: share, sent: time.Now(), asked: asked, apart: true})
+		l.send(ctx, request{positions: share, sent: time.Now(), asked: asked, apart: true})
 	}
 }
 
@@ -398,14 +433,14 @@ func (l *lookup) forgetExpired() (expired []*request) {
 		if len(r.taken) == 0 {
 			continue
 		}
-		err := r.answer.expiry.check(r.answer.Hosts[0])
+		err := r.answer.expiry.check(r.answer.Host)
 		if err == nil {
 			continue
 		}
 		if r.taken = l.stillFrom(r); len(r.taken) > 0 {
 			l.failures = append(l.failures, err)
+			l.rows.forget(r.taken)
 			for _, i := range r.taken {
-				l.rows.forget(i)
 				l.sources[i] = nil
 			}
 			l.unanswered += len(r.taken)
@@ -423,10 +458,8 @@ func (l *lookup) passOn(ctx context.Context, r *request) {
 	}
 	r.hedged = true
 	r.host().avoid(time.Now())
-	r.unplaced = l.ask(ctx, r.positions, r.asked)
+	r.unplaced = l.ask(ctx, r.positions, r)
 }
-
-func (l *lookup) heft() time.Duration { return heft(l.rows.Table, len(l.rows.IDs)) }
 
 func (s *server) avoid(now time.Time) { s.avoidUntil.Store(new(now.Add(avoidFor))) }
 

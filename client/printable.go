@@ -37,7 +37,7 @@ func printableAnswers(ctx context.Context, method string, request, answer any, c
 		return status.ErrorProto(cleaned)
 	}
 	switch answer := answer.(type) {
-	case *freshetv1.LookupResponse: // spared the reflection
+	case *freshetv1.LookupManyResponse: // spared the reflection
 		answer.Host = printable(answer.Host)
 	case proto.Message:
 		makePrintable(answer.ProtoReflect())

@@ -117,20 +117,27 @@ func (r *Reader) SetHedge(after time.Duration) {
 // Tables lists the cluster's tables.
 func (r *Reader) Tables() []Table { return slices.Clone(r.routes.Load().tables) }
 
-// Lookup returns the rows with the given ids, which may repeat. A host refuses
-// more than 65,536 at a time, or more than 64 MiB of values.
+// Lookup returns the rows with the given ids, which may repeat.
 //
 // If some rows could not be had from any host, it returns the rest together
 // with an error, which wraps a [*NotReadyError] if a host refused. Rows.Hosts
 // tells them apart. For an unknown table the rows are nil.
 func (r *Reader) Lookup(ctx context.Context, table string, ids []uint64) (*Rows, error) {
+	return only(r.LookupMany(ctx, []Query{{table, ids}}))
+}
+
+// LookupMany is Lookup for several tables. It returns rows for each query, in the same order.
+//
+// It makes one call to each host concerned, or more if that host's share is
+// over 65,536 rows or 64 MiB. The dense layers that one host holds must fit in one call.
+func (r *Reader) LookupMany(ctx context.Context, queries []Query) ([]*Rows, error) {
 	view := r.routes.Load()
-	known, err := findTable(view.tables, table)
+	all, err := newResults(queries, func(name string) (Table, error) { return findTable(view.tables, name) })
 	if err != nil {
 		r.doubtRoutes()
 		return nil, err
 	}
-	l := newLookup(view, &r.hedgeDelay, known, ids)
+	l := newLookup(view, &r.hedgeDelay, all)
 	err = l.run(ctx)
 	// An overloaded host is no news of the routes, and its relays need no more callers.
 	if slices.ContainsFunc(l.failures, func(err error) bool { return status.Code(err) != codes.ResourceExhausted }) {

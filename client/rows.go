@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
@@ -24,8 +25,6 @@ type Rows struct {
 	Hosts []string
 
 	layers [][]byte
-	// expiry is set in the answer of a single host.
-	expiry expiry
 }
 
 func newRows(table Table, ids []uint64) *Rows {
@@ -56,17 +55,6 @@ func (r *Rows) Value(i int) []byte {
 	}
 }
 
-// take makes the i-th row a copy of the j-th of other.
-func (r *Rows) take(i int, other *Rows, j int) {
-	r.Versions[i], r.Found[i], r.Hosts[i] = other.Versions[j], other.Found[j], other.Hosts[j]
-	if width := r.Table.Width(); width == 0 {
-		r.layers[i] = other.layers[j]
-	} else {
-		into := r.Values[i*width:][:width]
-		clear(into[copy(into, other.Value(j)):])
-	}
-}
-
 // forget makes the i-th row one that no host answered for.
 func (r *Rows) forget(i int) {
 	r.Versions[i], r.Found[i], r.Hosts[i] = 0, false, ""
@@ -77,29 +65,29 @@ func (r *Rows) forget(i int) {
 	}
 }
 
-// parseRows checks that an answer has the shape of its question, and wraps it.
-func parseRows(table Table, ids []uint64, answer *freshetv1.LookupResponse) (*Rows, error) {
-	size, lengths := uint64(len(ids)*table.Width()), 0
+// parsePage checks that the columns of a page of a scan fit each other, and wraps it.
+func parsePage(table Table, host string, page *freshetv1.ScanResponse) (*Rows, error) {
+	count := len(page.Ids)
+	size, lengths := uint64(count*table.Width()), 0
 	if table.Dimension == 0 {
-		lengths = len(ids)
-		for _, length := range answer.Lengths {
+		lengths = count
+		for _, length := range page.Lengths {
 			size += uint64(length)
 		}
 	}
-	if len(answer.Versions) != len(ids) || len(answer.Found) != len(ids) || len(answer.Lengths) != lengths ||
-		uint64(len(answer.Values)) != size || answer.Host == "" {
-		return nil, fmt.Errorf("its answer does not fit %d rows of table %q", len(ids), table.Name)
+	if len(page.Versions) != count || len(page.Lengths) != lengths || uint64(len(page.Values)) != size {
+		return nil, fmt.Errorf("its answer does not fit %d rows of table %q", count, table.Name)
 	}
-	rows := &Rows{Table: table, IDs: ids, Versions: answer.Versions, Found: answer.Found, Hosts: make([]string, len(ids))}
-	for i := range rows.Hosts {
-		rows.Hosts[i] = answer.Host
+	rows := &Rows{
+		Table: table, IDs: page.Ids, Versions: page.Versions,
+		Found: slices.Repeat([]bool{true}, count), Hosts: slices.Repeat([]string{host}, count),
 	}
 	if table.Dimension != 0 {
-		rows.Values = answer.Values
+		rows.Values = page.Values
 		return rows, nil
 	}
-	rest := answer.Values
-	for _, length := range answer.Lengths {
+	rest := page.Values
+	for _, length := range page.Lengths {
 		rows.layers, rest = append(rows.layers, rest[:length:length]), rest[length:]
 	}
 	return rows, nil

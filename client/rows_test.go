@@ -7,30 +7,40 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
 // FuzzParseRows checks that any answer is either refused, or safe to read and to merge.
 func FuzzParseRows(f *testing.F) {
 	for dimension, lengths := range [][]uint32{{4, 0}, nil} {
-		answer, _ := proto.Marshal(&freshetv1.LookupResponse{
-			Values: []byte{1, 2, 3, 4}, Versions: []uint64{5, 6}, Found: []bool{true, false}, Lengths: lengths, Host: "h",
+		encoded, _ := proto.Marshal(&freshetv1.LookupManyResponse{
+			Values: []byte{1, 2, 3, 4, 5, 6}, Versions: answer.Pack([]uint64{5, 6, 7}), Found: []byte{1, 0, 1}, Lengths: lengths, Host: "h",
 		})
-		f.Add(answer, uint8(dimension))
+		f.Add(encoded, uint8(dimension))
+		encoded, _ = proto.Marshal(&freshetv1.ScanResponse{Ids: []uint64{1, 2}, Values: []byte{1, 2, 3, 4}, Versions: []uint64{5, 6}, Lengths: lengths})
+		f.Add(encoded, uint8(dimension))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, dimension uint8) {
-		answer, table, ids := &freshetv1.LookupResponse{}, Table{Name: "t", Format: FP16, Dimension: int(dimension)}, []uint64{1, 2}
-		if proto.Unmarshal(encoded, answer) != nil {
-			return
-		}
-		rows, err := parseRows(table, ids, answer)
-		if err != nil {
-			return
-		}
-		swapped := newRows(table, ids)
-		for i := range ids {
-			if swapped.take(1-i, rows, i); !bytes.Equal(swapped.Value(1-i), rows.Value(i)) {
-				t.Errorf("row %d changed in the merge", i)
+		table := Table{Name: "t", Format: FP16, Dimension: int(dimension)}
+		if page := new(freshetv1.ScanResponse); proto.Unmarshal(encoded, page) == nil {
+			if rows, err := parsePage(table, "h", page); err == nil && !bytes.Equal(allValues(rows), page.Values) {
+				t.Error("the values of a page changed")
 			}
+		}
+		response := new(freshetv1.LookupManyResponse)
+		if proto.Unmarshal(encoded, response) != nil {
+			return
+		}
+		all := results{newRows(table, []uint64{1, 2}), newRows(halvesTable, []uint64{3})}
+		q := all.question(all.positions())
+		if _, fits := answer.SumLookupMany(q.LookupManyRequest, q.widths, response); !fits {
+			return
+		}
+		all.take(all.positions(), hostAnswer{LookupManyResponse: response}, func(int) bool { return true })
+		if !bytes.Equal(append(allValues(all[0]), allValues(all[1])...), response.Values) {
+			t.Error("the values changed in the merge")
 		}
 	})
 }
+
+func allValues(rows *Rows) []byte { return append(bytes.Join(rows.layers, nil), rows.Values...) }

@@ -98,6 +98,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.TableService/Explain", "monitor operator"},
 			{origin, "report.v1.ReportService/Audit", "origin"},
 			{host, "v1.LookupService/Lookup", "reader trainer operator"},
+			{host, "v1.LookupService/LookupMany", "reader trainer operator"},
 			{host, "v1.LookupService/Scan", "reader trainer operator"},
 			{relay, "v1.DirectoryService/Describe", "origin relay host trainer reader monitor operator"},
 		} {

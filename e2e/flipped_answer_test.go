@@ -34,7 +34,7 @@ func TestABitThatFlipsInAnAnswerIsNoticed(t *testing.T) {
 
 	flip := func(ctx context.Context, method string, request, reply any, to *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		err := call(ctx, method, request, reply, to, options...)
-		if answer, isLookup := reply.(*freshetv1.LookupResponse); isLookup && len(answer.Values) > 0 {
+		if answer, isLookup := reply.(*freshetv1.LookupManyResponse); isLookup && len(answer.Values) > 0 {
 			answer.Values[0] ^= 1
 		}
 		return err

@@ -7,6 +7,8 @@ package freshetv1
 const (
 	// MaxLookupRows is the most ids that one lookup or page may hold.
 	MaxLookupRows = 1 << 16
+	// MaxLookupTables is the most tables that one call of LookupMany may name.
+	MaxLookupTables = 256
 	// MaxLookupBytes is the most bytes of values that one answer may hold.
 	MaxLookupBytes = 64 << 20
 	// MaxMessageBytes is the message size to allow in gRPC, whose default of

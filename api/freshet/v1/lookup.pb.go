@@ -203,6 +203,185 @@ func (x *LookupResponse) GetChecksum() uint64 {
 	return 0
 }
 
+type LookupManyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256. They may repeat.
+	Tables []string `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// For each table, how many of the ids are its.
+	Counts []uint32 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	// Little-endian 64-bit ids: the first table's, then the second's, and so on. The limits are those of LookupRequest.
+	Ids []byte `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`
+	// As in LookupRequest.
+	CallerTimeUs  int64 `protobuf:"fixed64,4,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupManyRequest) Reset() {
+	*x = LookupManyRequest{}
+	mi := &file_freshet_v1_lookup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupManyRequest) ProtoMessage() {}
+
+func (x *LookupManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_lookup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupManyRequest.ProtoReflect.Descriptor instead.
+func (*LookupManyRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_lookup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LookupManyRequest) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *LookupManyRequest) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *LookupManyRequest) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *LookupManyRequest) GetCallerTimeUs() int64 {
+	if x != nil {
+		return x.CallerTimeUs
+	}
+	return 0
+}
+
+// LookupManyResponse has an entry for each id, in the order asked. Its fields mean what LookupResponse's do.
+type LookupManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rows end to end, each as wide as its table's.
+	Values []byte `protobuf:"bytes,1,opt,name=values,proto3" json:"values,omitempty"`
+	// A little-endian 64-bit word for each id.
+	Versions []byte `protobuf:"bytes,2,opt,name=versions,proto3" json:"versions,omitempty"`
+	// A byte for each id: 1 if the row was found, and otherwise 0.
+	Found []byte `protobuf:"bytes,3,opt,name=found,proto3" json:"found,omitempty"`
+	// For each id in a table of dense layers, and no other: the bytes that it takes in values.
+	Lengths []uint32             `protobuf:"varint,4,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Host    string               `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
+	GoodFor *durationpb.Duration `protobuf:"bytes,6,opt,name=good_for,json=goodFor,proto3" json:"good_for,omitempty"`
+	Region  string               `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
+	// As in LookupResponse, but the first word is the XXH3 of the request's tables
+	// with a new line between each two, and a word for each of its counts follows the last.
+	Checksum      uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupManyResponse) Reset() {
+	*x = LookupManyResponse{}
+	mi := &file_freshet_v1_lookup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupManyResponse) ProtoMessage() {}
+
+func (x *LookupManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_lookup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupManyResponse.ProtoReflect.Descriptor instead.
+func (*LookupManyResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_lookup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LookupManyResponse) GetValues() []byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *LookupManyResponse) GetVersions() []byte {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *LookupManyResponse) GetFound() []byte {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *LookupManyResponse) GetLengths() []uint32 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
+func (x *LookupManyResponse) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *LookupManyResponse) GetGoodFor() *durationpb.Duration {
+	if x != nil {
+		return x.GoodFor
+	}
+	return nil
+}
+
+func (x *LookupManyResponse) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *LookupManyResponse) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -222,7 +401,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_freshet_v1_lookup_proto_msgTypes[2]
+	mi := &file_freshet_v1_lookup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +413,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_lookup_proto_msgTypes[2]
+	mi := &file_freshet_v1_lookup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +426,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_lookup_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_lookup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScanRequest) GetTable() string {
@@ -314,7 +493,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_freshet_v1_lookup_proto_msgTypes[3]
+	mi := &file_freshet_v1_lookup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +505,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_lookup_proto_msgTypes[3]
+	mi := &file_freshet_v1_lookup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +518,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_lookup_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_lookup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScanResponse) GetIds() []uint64 {
@@ -417,7 +596,7 @@ type NotReady struct {
 
 func (x *NotReady) Reset() {
 	*x = NotReady{}
-	mi := &file_freshet_v1_lookup_proto_msgTypes[4]
+	mi := &file_freshet_v1_lookup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +608,7 @@ func (x *NotReady) String() string {
 func (*NotReady) ProtoMessage() {}
 
 func (x *NotReady) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_lookup_proto_msgTypes[4]
+	mi := &file_freshet_v1_lookup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +621,7 @@ func (x *NotReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotReady.ProtoReflect.Descriptor instead.
 func (*NotReady) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_lookup_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_lookup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NotReady) GetHost() string {
@@ -498,6 +677,20 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"{\n" +
+	"\x11LookupManyRequest\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x10\n" +
+	"\x03ids\x18\x03 \x01(\fR\x03ids\x12$\n" +
+	"\x0ecaller_time_us\x18\x04 \x01(\x10R\fcallerTimeUs\"\xf6\x01\n" +
+	"\x12LookupManyResponse\x12\x16\n" +
+	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
+	"\bversions\x18\x02 \x01(\fR\bversions\x12\x14\n" +
+	"\x05found\x18\x03 \x01(\fR\x05found\x12\x18\n" +
+	"\alengths\x18\x04 \x03(\rR\alengths\x12\x12\n" +
+	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
+	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
+	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
 	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xaf\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
@@ -521,9 +714,11 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12+\n" +
 	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12)\n" +
-	"\x10ready_partitions\x18\x05 \x03(\rR\x0freadyPartitions2\x8b\x01\n" +
+	"\x10ready_partitions\x18\x05 \x03(\rR\x0freadyPartitions2\xd8\x01\n" +
 	"\rLookupService\x12?\n" +
-	"\x06Lookup\x12\x19.freshet.v1.LookupRequest\x1a\x1a.freshet.v1.LookupResponse\x129\n" +
+	"\x06Lookup\x12\x19.freshet.v1.LookupRequest\x1a\x1a.freshet.v1.LookupResponse\x12K\n" +
+	"\n" +
+	"LookupMany\x12\x1d.freshet.v1.LookupManyRequest\x1a\x1e.freshet.v1.LookupManyResponse\x129\n" +
 	"\x04Scan\x12\x17.freshet.v1.ScanRequest\x1a\x18.freshet.v1.ScanResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
 var (
@@ -538,28 +733,33 @@ func file_freshet_v1_lookup_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_lookup_proto_rawDescData
 }
 
-var file_freshet_v1_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_freshet_v1_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_freshet_v1_lookup_proto_goTypes = []any{
 	(*LookupRequest)(nil),       // 0: freshet.v1.LookupRequest
 	(*LookupResponse)(nil),      // 1: freshet.v1.LookupResponse
-	(*ScanRequest)(nil),         // 2: freshet.v1.ScanRequest
-	(*ScanResponse)(nil),        // 3: freshet.v1.ScanResponse
-	(*NotReady)(nil),            // 4: freshet.v1.NotReady
-	(*durationpb.Duration)(nil), // 5: google.protobuf.Duration
+	(*LookupManyRequest)(nil),   // 2: freshet.v1.LookupManyRequest
+	(*LookupManyResponse)(nil),  // 3: freshet.v1.LookupManyResponse
+	(*ScanRequest)(nil),         // 4: freshet.v1.ScanRequest
+	(*ScanResponse)(nil),        // 5: freshet.v1.ScanResponse
+	(*NotReady)(nil),            // 6: freshet.v1.NotReady
+	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
 }
 var file_freshet_v1_lookup_proto_depIdxs = []int32{
-	5, // 0: freshet.v1.LookupResponse.good_for:type_name -> google.protobuf.Duration
-	5, // 1: freshet.v1.ScanResponse.good_for:type_name -> google.protobuf.Duration
-	5, // 2: freshet.v1.NotReady.age:type_name -> google.protobuf.Duration
-	0, // 3: freshet.v1.LookupService.Lookup:input_type -> freshet.v1.LookupRequest
-	2, // 4: freshet.v1.LookupService.Scan:input_type -> freshet.v1.ScanRequest
-	1, // 5: freshet.v1.LookupService.Lookup:output_type -> freshet.v1.LookupResponse
-	3, // 6: freshet.v1.LookupService.Scan:output_type -> freshet.v1.ScanResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 0: freshet.v1.LookupResponse.good_for:type_name -> google.protobuf.Duration
+	7, // 1: freshet.v1.LookupManyResponse.good_for:type_name -> google.protobuf.Duration
+	7, // 2: freshet.v1.ScanResponse.good_for:type_name -> google.protobuf.Duration
+	7, // 3: freshet.v1.NotReady.age:type_name -> google.protobuf.Duration
+	0, // 4: freshet.v1.LookupService.Lookup:input_type -> freshet.v1.LookupRequest
+	2, // 5: freshet.v1.LookupService.LookupMany:input_type -> freshet.v1.LookupManyRequest
+	4, // 6: freshet.v1.LookupService.Scan:input_type -> freshet.v1.ScanRequest
+	1, // 7: freshet.v1.LookupService.Lookup:output_type -> freshet.v1.LookupResponse
+	3, // 8: freshet.v1.LookupService.LookupMany:output_type -> freshet.v1.LookupManyResponse
+	5, // 9: freshet.v1.LookupService.Scan:output_type -> freshet.v1.ScanResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_lookup_proto_init() }
@@ -573,7 +773,7 @@ func file_freshet_v1_lookup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_lookup_proto_rawDesc), len(file_freshet_v1_lookup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

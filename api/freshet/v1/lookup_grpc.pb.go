@@ -19,15 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	LookupService_Lookup_FullMethodName = "/freshet.v1.LookupService/Lookup"
-	LookupService_Scan_FullMethodName   = "/freshet.v1.LookupService/Scan"
+	LookupService_Lookup_FullMethodName     = "/freshet.v1.LookupService/Lookup"
+	LookupService_LookupMany_FullMethodName = "/freshet.v1.LookupService/LookupMany"
+	LookupService_Scan_FullMethodName       = "/freshet.v1.LookupService/Scan"
 )
 
 // LookupServiceClient is the client API for LookupService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// LookupService is how hosts serve rows. Both calls answer whole or not at all:
+// LookupService is how hosts serve rows. Each call answers whole or not at all:
 //
 //	UNAVAILABLE with a NotReady detail  the host cannot prove that it is fresh
 //	RESOURCE_EXHAUSTED                  the host is overloaded: ask another of the shard
@@ -37,6 +38,8 @@ const (
 type LookupServiceClient interface {
 	// Lookup returns the host's current state of each row asked for.
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
+	// LookupMany is Lookup for several tables at once. Its columns are packed bytes, which a client can use as arrays.
+	LookupMany(ctx context.Context, in *LookupManyRequest, opts ...grpc.CallOption) (*LookupManyResponse, error)
 	// Scan returns one page of the rows that the host holds of a table. A row
 	// that exists throughout a scan appears exactly once, in no useful order.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
@@ -60,6 +63,16 @@ func (c *lookupServiceClient) Lookup(ctx context.Context, in *LookupRequest, opt
 	return out, nil
 }
 
+func (c *lookupServiceClient) LookupMany(ctx context.Context, in *LookupManyRequest, opts ...grpc.CallOption) (*LookupManyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LookupManyResponse)
+	err := c.cc.Invoke(ctx, LookupService_LookupMany_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *lookupServiceClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanResponse)
@@ -74,7 +87,7 @@ func (c *lookupServiceClient) Scan(ctx context.Context, in *ScanRequest, opts ..
 // All implementations must embed UnimplementedLookupServiceServer
 // for forward compatibility.
 //
-// LookupService is how hosts serve rows. Both calls answer whole or not at all:
+// LookupService is how hosts serve rows. Each call answers whole or not at all:
 //
 //	UNAVAILABLE with a NotReady detail  the host cannot prove that it is fresh
 //	RESOURCE_EXHAUSTED                  the host is overloaded: ask another of the shard
@@ -84,6 +97,8 @@ func (c *lookupServiceClient) Scan(ctx context.Context, in *ScanRequest, opts ..
 type LookupServiceServer interface {
 	// Lookup returns the host's current state of each row asked for.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
+	// LookupMany is Lookup for several tables at once. Its columns are packed bytes, which a client can use as arrays.
+	LookupMany(context.Context, *LookupManyRequest) (*LookupManyResponse, error)
 	// Scan returns one page of the rows that the host holds of a table. A row
 	// that exists throughout a scan appears exactly once, in no useful order.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
@@ -99,6 +114,9 @@ type UnimplementedLookupServiceServer struct{}
 
 func (UnimplementedLookupServiceServer) Lookup(context.Context, *LookupRequest) (*LookupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lookup not implemented")
+}
+func (UnimplementedLookupServiceServer) LookupMany(context.Context, *LookupManyRequest) (*LookupManyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookupMany not implemented")
 }
 func (UnimplementedLookupServiceServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
@@ -142,6 +160,24 @@ func _LookupService_Lookup_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LookupService_LookupMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookupManyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LookupServiceServer).LookupMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LookupService_LookupMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LookupServiceServer).LookupMany(ctx, req.(*LookupManyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _LookupService_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanRequest)
 	if err := dec(in); err != nil {
@@ -170,6 +206,10 @@ var LookupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Lookup",
 			Handler:    _LookupService_Lookup_Handler,
+		},
+		{
+			MethodName: "LookupMany",
+			Handler:    _LookupService_LookupMany_Handler,
 		},
 		{
 			MethodName: "Scan",

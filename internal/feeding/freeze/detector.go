@@ -61,6 +61,7 @@ type Detector struct {
 	options   Options
 	tolerance time.Duration
 	own       Clock
+	pauses    pauses
 
 	// lost is all the time that the node's clock is known to have missed, and corrections is how often that has grown.
 	lost        duration
@@ -110,6 +111,7 @@ func (d *Detector) Tick(now time.Duration) {
 }
 
 func (d *Detector) tick(now time.Duration) {
+	d.pauses.tick(now)
 	d.believeUncontradicted(now)
 	jump := d.readOwn(now)
 	if d.ownJump.load() == 0 {
@@ -176,10 +178,10 @@ func (d *Detector) ForReadiness() time.Duration { return d.overdueJump.load() }
 // given a reading of its wall clock that has just arrived. A reading of zero is none.
 func (d *Detector) ForCaller(clock *Clock, now, reading time.Duration) Jump {
 	var theirs Jump
-	if reading != 0 {
-		theirs = d.Observe(clock, now, reading)
-	} else {
+	if reading == 0 {
 		theirs = d.readOwn(now) // the lookup may come before the first tick after a freeze
+	} else if !d.waitedForPause(clock, now, reading) {
+		theirs = d.Observe(clock, now, reading)
 	}
 	ours := Jump{By: max(d.ownJump.load(), d.senderJump.load()), SeenAt: now}
 	if theirs.By >= ours.By {

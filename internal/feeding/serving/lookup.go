@@ -30,13 +30,26 @@ type Reader struct {
 	views  []view
 	// byRow points into views.
 	byRow []*view
+	// tableOf is for Lookup to call LookupMany with.
+	tableOf []row.Table
 	// expiry is that of the last lookup.
 	expiry time.Duration
 }
 
 type view struct {
-	copy  *Copy
-	table *rowset.Table // nil if the copy has none of its rows
+	copy *Copy
+	// id is the table that was last asked for, and table its rows, or nil if the copy has none.
+	id    row.Table
+	table *rowset.Table
+}
+
+// rowsOf is called under the copy's lock.
+func (v *view) rowsOf(id row.Table) *rowset.Table {
+	if v.id != id {
+		v.id = id
+		v.table = v.copy.Partition.Rows.Existing(id)
+	}
+	return v.table
 }
 
 // NewReader returns a reader, which is worth keeping for many lookups.
@@ -49,10 +62,19 @@ func (n *Node) NewReader() *Reader {
 // now must include the jump that freeze.Detector.ForCaller gives for this lookup.
 // If the error is not nil it is a *NotReady, and what was found must not be served.
 func (r *Reader) Lookup(now func() time.Duration, release partition.Release, id row.Table, keys []row.Key, found func(i int, r row.Row)) error {
+	r.tableOf = r.tableOf[:0]
+	for range keys {
+		r.tableOf = append(r.tableOf, id)
+	}
+	return r.LookupMany(now, release, r.tableOf, keys, found)
+}
+
+// LookupMany is Lookup with a table for each key.
+func (r *Reader) LookupMany(now func() time.Duration, release partition.Release, tableOf []row.Table, keys []row.Key, found func(i int, r row.Row)) error {
 	r.release = release
 	r.expiry = NoExpiry
 	for first := 0; first < len(keys); first += lockedRows {
-		if err := r.lookUpSome(now, id, keys[:min(first+lockedRows, len(keys))], first, found); err != nil {
+		if err := r.lookUpSome(now, tableOf, keys[:min(first+lockedRows, len(keys))], first, found); err != nil {
 			return err
 		}
 	}
@@ -62,14 +84,14 @@ func (r *Reader) Lookup(now func() time.Duration, release partition.Release, id 
 // Expiry returns when the rows of the last successful Lookup may pass the bound, or NoExpiry.
 func (r *Reader) Expiry() time.Duration { return r.expiry }
 
-func (r *Reader) lookUpSome(now func() time.Duration, id row.Table, keys []row.Key, first int, found func(int, row.Row)) error {
+func (r *Reader) lookUpSome(now func() time.Duration, tableOf []row.Table, keys []row.Key, first int, found func(int, row.Row)) error {
 	defer r.reset()
-	if err := r.place(id, keys[first:]); err != nil {
+	if err := r.place(tableOf[first:], keys[first:]); err != nil {
 		return err
 	}
-	r.lock(id)
+	r.lock()
 	defer r.unlock()
-	readTogether(r.byRow, keys, first, found)
+	readTogether(r.byRow, tableOf, keys, first, found)
 	afterwards := now() // so that a pause while reading cannot outlast the proof
 	for _, p := range r.locked {
 		if err := r.views[p].copy.ready(afterwards); err != nil {
@@ -81,8 +103,8 @@ func (r *Reader) lookUpSome(now func() time.Duration, id row.Table, keys []row.K
 }
 
 // place finds the copy of each key, and has it count the lookup.
-func (r *Reader) place(id row.Table, keys []row.Key) error {
-	draw := uint64(id.Key(r.node.lookups.Add(1))) // a key is a number scrambled
+func (r *Reader) place(tableOf []row.Table, keys []row.Key) error {
+	draw := uint64(tableOf[0].Key(r.node.lookups.Add(1))) // a key is a number scrambled
 	for i, key := range keys {
 		p := partition.Of(key, len(r.views))
 		v := &r.views[p]
@@ -93,18 +115,16 @@ func (r *Reader) place(id row.Table, keys []row.Key) error {
 			}
 			r.locked = append(r.locked, p)
 		}
-		v.copy.sampler.Observe(id, key, draw+uint64(i))
+		v.copy.sampler.Observe(tableOf[i], key, draw+uint64(i))
 		r.byRow = append(r.byRow, v)
 	}
 	return nil
 }
 
-func (r *Reader) lock(id row.Table) {
+func (r *Reader) lock() {
 	slices.Sort(r.locked)
 	for _, p := range r.locked {
-		v := &r.views[p]
-		v.copy.RLock()
-		v.table = v.copy.Partition.Rows.Existing(id)
+		r.views[p].copy.RLock()
 	}
 }
 
@@ -124,12 +144,14 @@ func (r *Reader) reset() {
 // readTogether takes each step for all its rows before the next: index, the start of the row, and
 // only then reading. Asking for whole rows sooner would fill the processor's queue with a few
 // of them, each waiting for its page table.
-func readTogether(views []*view, keys []row.Key, first int, found func(int, row.Row)) {
+func readTogether(views []*view, tableOf []row.Table, keys []row.Key, first int, found func(int, row.Row)) {
 	var slots [lockedRows]store.Slot
 	var tables [lockedRows]*store.Table
+	var sets [lockedRows]*rowset.Table
 	for i, v := range views {
-		if v.table != nil {
-			tables[i] = v.table.Table
+		sets[i] = v.rowsOf(tableOf[first+i])
+		if sets[i] != nil {
+			tables[i] = sets[i].Table
 		}
 	}
 	store.Locate(slots[:len(views)], tables[:len(views)], keys[first:])
@@ -137,20 +159,20 @@ func readTogether(views []*view, keys []row.Key, first int, found func(int, row.
 	for i, v := range views {
 		for ; asked < min(i+wholeAhead, len(views)); asked++ {
 			if slots[asked] != store.NoSlot {
-				views[asked].table.PrefetchRow(slots[asked], true)
+				tables[asked].PrefetchRow(slots[asked], true)
 			}
 		}
 		rows, key := v.copy.Partition.Rows, keys[first+i]
 		use := func(r row.Row) { found(first+i, r) }
 		switch {
 		case slots[i] == store.NoSlot:
-		case v.table.Holds(slots[i], key):
-			rows.Lend(v.table, slots[i], use)
+		case tables[i].Holds(slots[i], key):
+			rows.Lend(sets[i], slots[i], use)
 			continue
 		default:
-			rows.Read(v.table, slots[i]) // it may be the row that is wanted, with a damaged key
+			rows.Read(sets[i], slots[i]) // it may be the row that is wanted, with a damaged key
 		}
-		rows.LendKey(v.table, key, use)
+		rows.LendKey(sets[i], key, use)
 	}
 }
 

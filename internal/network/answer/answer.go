@@ -117,13 +117,6 @@ func CheckLookup(request *freshetv1.LookupRequest, answer *freshetv1.LookupRespo
 	return damagedUnless(s.addColumns(request.Ids, answer.Versions, answer.Found, answer.Lengths, answer.Values) && s.OfLookup(request, answer) == answer.Checksum)
 }
 
-// SumLookup returns the checksum of a whole answer. A host sums each row as it reads it, so this is for stand-ins of one.
-func SumLookup(request *freshetv1.LookupRequest, answer *freshetv1.LookupResponse) uint64 {
-	var s Sum
-	s.addColumns(request.Ids, answer.Versions, answer.Found, answer.Lengths, answer.Values)
-	return s.OfLookup(request, answer)
-}
-
 // CheckScan is CheckLookup for a page of a scan.
 func CheckScan(request *freshetv1.ScanRequest, page *freshetv1.ScanResponse) error {
 	var s Sum

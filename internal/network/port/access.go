@@ -34,8 +34,9 @@ var access = map[string]roles{
 
 	"/freshet.v1.DirectoryService/Describe": members,
 
-	"/freshet.v1.LookupService/Lookup": readers,
-	"/freshet.v1.LookupService/Scan":   readers,
+	"/freshet.v1.LookupService/Lookup":     readers,
+	"/freshet.v1.LookupService/LookupMany": readers,
+	"/freshet.v1.LookupService/Scan":       readers,
 
 	"/freshet.v1.PublishService/OpenWriter":     publishers,
 	"/freshet.v1.PublishService/Publish":        publishers,

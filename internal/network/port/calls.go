@@ -39,6 +39,7 @@ var trafficOf = map[string]traffic{
 	freshetv1.PublishService_Read_FullMethodName:           reads,
 	freshetv1.TableService_List_FullMethodName:             reads,
 	freshetv1.LookupService_Lookup_FullMethodName:          lookups,
+	freshetv1.LookupService_LookupMany_FullMethodName:      lookups,
 	freshetv1.LookupService_Scan_FullMethodName:            lookups,
 }
 

@@ -70,7 +70,7 @@ func TestNoBitOfARequestOrAnAnswerCanFlipAndChangeTheRowsThatAReadReturns(t *tes
 			}
 			text += fmt.Sprintf("%x", rows.Values)
 		}
-		if method == "Lookup" {
+		if method == "LookupMany" {
 			rows, err := host.Lookup(t.Context(), table, []uint64{2, 99, 1})
 			if err == nil {
 				add(rows)
@@ -85,7 +85,7 @@ func TestNoBitOfARequestOrAnAnswerCanFlipAndChangeTheRowsThatAReadReturns(t *tes
 		}
 		return text, nil
 	}
-	for _, method := range []string{"Lookup", "Scan"} {
+	for _, method := range []string{"LookupMany", "Scan"} {
 		for table, step := range map[string]int{"items": 31, "tower": 1} { // its wide rows would take long
 			f.armed = false
 			want, err := read(method, table)

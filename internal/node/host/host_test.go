@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -70,6 +71,55 @@ func TestLookupsAnswerInTheOrderAsked(t *testing.T) {
 			if !right {
 				t.Errorf("row %d: found %v at version %d: %x", id, rows.Found[i], rows.Versions[i], got)
 			}
+		}
+	}
+}
+
+func TestOneLookupTakesManyTablesFromManyShards(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	published := map[string]map[uint64][]byte{"items": model(50, 1), "tower": {1: {1, 2, 3, 4}, 2: {5, 6}}}
+	r.publish(items, published["items"])
+	r.publish(tower, published["tower"])
+	for index := range 2 {
+		r.startHost(r.hostOptions(partition.Shard{Index: index, Count: 2}))
+	}
+	reader, err := client.NewReader(t.Context(), r.relays[:])
+	r.check(err)
+	defer reader.Close()
+	queries := []client.Query{
+		{Table: "items", IDs: []uint64{7, 99, 3, 7, 20, 21, 22}}, {Table: "tower", IDs: []uint64{2, 9, 1}}, {Table: "items"},
+		{Table: "items", IDs: make([]uint64, freshetv1.MaxLookupRows)}, // so that one host needs two calls
+		{Table: "tower", IDs: []uint64{1}},
+	}
+	var all []*client.Rows
+	r.await(func() (err error) {
+		all, err = reader.LookupMany(t.Context(), queries)
+		return err
+	})
+	for q, query := range queries {
+		for i, id := range query.IDs {
+			if want := published[query.Table][id]; !bytes.Equal(all[q].Value(i), want) || all[q].Found[i] != (want != nil) {
+				t.Fatalf("query %d has %x for row %d, want %x", q, all[q].Value(i), id, want)
+			}
+		}
+	}
+}
+
+func TestTheCallForOneTableHasItsOwnChecksum(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	r.publish(items, model(3, 1))
+	r.publish(tower, map[uint64][]byte{1: {1, 2}})
+	options := r.hostOptions(whole)
+	host, _ := r.startHost(options)
+	r.await(func() error { return host.Ready(t.Context()) })
+	for _, table := range []string{"items", "tower"} {
+		request := &freshetv1.LookupRequest{Table: table, Ids: []uint64{9, 1}}
+		response, err := r.dial(options.Listen).Lookup(t.Context(), request)
+		r.check(err)
+		if err := answer.CheckLookup(request, response); err != nil || response.Found[0] || !response.Found[1] {
+			t.Errorf("%s: found %v: %v", table, response.Found, err)
 		}
 	}
 }
@@ -162,6 +212,10 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 		_, err := service.Lookup(t.Context(), &freshetv1.LookupRequest{Table: table, Ids: ids})
 		return err
 	}
+	many := func(tables []string, idBytes int, counts ...uint32) error {
+		_, err := service.LookupMany(t.Context(), &freshetv1.LookupManyRequest{Tables: tables, Counts: counts, Ids: make([]byte, idBytes)})
+		return err
+	}
 	startOfPartition0 := make([]byte, 12)
 	_, badToken := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", PageToken: startOfPartition0})
 	_, badPart := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", Part: 2, Parts: 2})
@@ -173,6 +227,10 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 		{lookup("item", 1), codes.NotFound, `use one of ["items" "tower"]`},
 		{lookup("items", items.ID(0)), codes.FailedPrecondition, "in partition 0, outside shard 1/2"},
 		{lookup("items", make([]uint64, freshetv1.MaxLookupRows+1)...), codes.InvalidArgument, "at most 65536"},
+		{many(nil, 0), codes.InvalidArgument, "name from 1 to 256"},
+		{many([]string{"items", "tower"}, 8, 1), codes.InvalidArgument, "give one for each"},
+		{many([]string{"items"}, 15, 2), codes.InvalidArgument, "give 8 bytes for each"},
+		{many([]string{"items", "item"}, 0, 0, 0), codes.NotFound, `"item" is unknown`},
 		{badToken, codes.InvalidArgument, "page_token"},
 		{badPart, codes.InvalidArgument, "no such part"},
 	} {

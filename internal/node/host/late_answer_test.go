@@ -21,7 +21,7 @@ func TestNoKindOfReadTakesAnAnswerWhoseTimeIsUp(t *testing.T) {
 		err := call(ctx, method, request, reply, cc, options...)
 		var goodFor **durationpb.Duration
 		switch answer := reply.(type) {
-		case *freshetv1.LookupResponse:
+		case *freshetv1.LookupManyResponse:
 			goodFor = &answer.GoodFor
 		case *freshetv1.ScanResponse:
 			goodFor = &answer.GoodFor

@@ -150,7 +150,7 @@ func TestAReaderTurnsFromAnOverloadedHostToAnother(t *testing.T) {
 	var overloaded atomic.Bool
 	var refusals atomic.Int64
 	refuse := func(ctx context.Context, method string, request, answer any, to *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if overloaded.Load() && method == freshetv1.LookupService_Lookup_FullMethodName && strings.HasSuffix(to.Target(), full.Listen) {
+		if overloaded.Load() && method == freshetv1.LookupService_LookupMany_FullMethodName && strings.HasSuffix(to.Target(), full.Listen) {
 			refusals.Add(1)
 			return admission.ErrUnsent
 		}

@@ -52,6 +52,7 @@ func withBuffer(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 
 var (
 	lookupValues = valuesField(new(freshetv1.LookupResponse))
+	manyValues   = valuesField(new(freshetv1.LookupManyResponse))
 	scanValues   = valuesField(new(freshetv1.ScanResponse))
 )
 
@@ -71,6 +72,8 @@ func (c codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch m := answer.message.(type) {
 	case *freshetv1.LookupResponse:
 		return marshal(m, lookupValues, &m.Values, answer.buffer)
+	case *freshetv1.LookupManyResponse:
+		return marshal(m, manyValues, &m.Values, answer.buffer)
 	case *freshetv1.ScanResponse:
 		return marshal(m, scanValues, &m.Values, answer.buffer)
 	}

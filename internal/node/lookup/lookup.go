@@ -18,51 +18,117 @@ import (
 	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
-// Lookup answers a batch, whole or not at all.
+// Lookup is LookupMany for one table, with columns that are not packed.
 func (s *Service) Lookup(ctx context.Context, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+	var sum answer.Sum
+	packed, err := s.serve(ctx, &sum, &freshetv1.LookupManyRequest{
+		Tables: []string{request.Table}, Counts: []uint32{uint32(len(request.Ids))},
+		Ids: answer.Pack(request.Ids), CallerTimeUs: request.CallerTimeUs,
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &freshetv1.LookupResponse{
+		Values: packed.Values, Versions: answer.Unpack(packed.Versions), Found: make([]bool, len(packed.Found)), Lengths: packed.Lengths,
+		Host: packed.Host, Region: packed.Region, GoodFor: packed.GoodFor,
+	}
+	for i, found := range packed.Found {
+		response.Found[i] = found != 0
+	}
+	response.Checksum = sum.OfLookup(request, response)
+	return response, nil
+}
+
+// LookupMany answers a batch, whole or not at all.
+func (s *Service) LookupMany(ctx context.Context, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
+	var sum answer.Sum
+	response, err := s.serve(ctx, &sum, request)
+	if err != nil {
+		return nil, err
+	}
+	response.Checksum = sum.OfLookupMany(request, response)
+	return response, nil
+}
+
+// serve returns an answer that lacks only its checksum, and adds the rows to sum.
+func (s *Service) serve(ctx context.Context, sum *answer.Sum, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
 	start := clock.Now()
-	response, err := s.lookup(ctx, start, request)
+	response, err := s.lookup(ctx, start, sum, request)
 	if err == nil {
 		s.rows.Load().Pacer.LookedUp(start)
 	}
-	s.metrics.record(len(request.Ids), clock.Now()-start, err)
+	s.metrics.record(len(request.Ids)/answer.WordBytes, clock.Now()-start, err)
 	return response, err
 }
 
-func (s *Service) lookup(ctx context.Context, arrived time.Duration, request *freshetv1.LookupRequest) (*freshetv1.LookupResponse, error) {
+func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer.Sum, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
 	callClock, err := s.clockFor(ctx, arrived, request.CallerTimeUs)
 	if err != nil {
 		return nil, err
 	}
-	held, table, err := s.find(callClock, request.Table)
-	if err != nil {
+	if err := checkColumns(request); err != nil {
 		return nil, err
 	}
-	if most := mostRows(table); len(request.Ids) > most {
-		return nil, status.Errorf(codes.InvalidArgument, "ids: %d are too many for one lookup in table %q: ask for at most %d at a time",
-			len(request.Ids), request.Table, most)
-	}
+	held := s.rows.Load()
 	b := held.batches.Get().(*batch)
 	defer held.batches.Put(b)
-	b.clock = callClock
-	if outside, ok := b.fill(held, table, request.Ids); !ok {
-		return nil, status.Errorf(codes.FailedPrecondition, "ids: %d is in partition %d, outside shard %s of host %s: ask a host that holds it",
-			outside, partition.Of(table.Key(outside), len(held.copies)), s.shard, s.name)
+	b.reset(callClock)
+	if err := s.fill(b, request); err != nil {
+		return nil, err
 	}
-	response := &freshetv1.LookupResponse{
-		Versions: make([]uint64, len(request.Ids)), Found: make([]bool, len(request.Ids)), Host: s.name, Region: held.region,
-	}
-	if table.Dense() {
-		err = b.readLayers(ctx, table, response)
-	} else {
-		err = b.readRows(ctx, table, response)
-	}
+	response := &freshetv1.LookupManyResponse{Host: s.name, Region: held.region}
+	err = b.read(ctx, sum, response)
 	if err != nil {
 		return nil, s.Refuse(err)
 	}
 	response.GoodFor = callClock.goodFor(b.reader.Expiry())
-	response.Checksum = b.sum.OfLookup(request, response)
 	return response, nil
+}
+
+// checkColumns refuses a request whose columns do not fit each other.
+func checkColumns(request *freshetv1.LookupManyRequest) error {
+	if len(request.Tables) == 0 || len(request.Tables) > freshetv1.MaxLookupTables {
+		return status.Errorf(codes.InvalidArgument, "tables: there are %d: name from 1 to %d", len(request.Tables), freshetv1.MaxLookupTables)
+	}
+	if len(request.Counts) != len(request.Tables) {
+		return status.Errorf(codes.InvalidArgument, "counts: there are %d for %d tables: give one for each", len(request.Counts), len(request.Tables))
+	}
+	total := 0
+	for _, count := range request.Counts {
+		total += int(count)
+	}
+	if total*answer.WordBytes != len(request.Ids) {
+		return status.Errorf(codes.InvalidArgument, "ids: there are %d bytes, and the counts come to %d ids: give 8 bytes for each", len(request.Ids), total)
+	}
+	return nil
+}
+
+// fill gives a batch the keys of a request, or returns a gRPC error.
+func (s *Service) fill(b *batch, request *freshetv1.LookupManyRequest) error {
+	for t, name := range request.Tables {
+		held, table, err := s.find(b.clock, name)
+		if err != nil {
+			return err
+		}
+		count := int(request.Counts[t])
+		b.rowBytes += count * table.Width()
+		if len(b.keys)+count > freshetv1.MaxLookupRows || b.rowBytes > freshetv1.MaxLookupBytes {
+			return status.Errorf(codes.InvalidArgument, "ids: %d are too many for one lookup in table %q: ask for at most %d at a time",
+				len(b.keys)+count, name, mostRows(table))
+		}
+		b.hasLayers = b.hasLayers || table.Dense()
+		for range count {
+			id := answer.Word(request.Ids, len(b.keys))
+			key := table.Key(id)
+			if p := partition.Of(key, len(held.copies)); held.copies[p] == nil {
+				return status.Errorf(codes.FailedPrecondition, "ids: %d is in partition %d, outside shard %s of host %s: ask a host that holds it",
+					id, p, s.shard, s.name)
+			}
+			b.keys = append(b.keys, key)
+			b.tableOf = append(b.tableOf, table)
+		}
+	}
+	return nil
 }
 
 // goodFor returns the time that is left until an answer's expiry, or nil if it has none.
@@ -127,78 +193,4 @@ func (s *Service) readyPartitions() (ready []uint32) {
 		}
 	}
 	return ready
-}
-
-// batch is what one lookup works with. Batches are used again.
-type batch struct {
-	reader *serving.Reader
-	clock  callClock
-	keys   []row.Key
-	sum    answer.Sum
-}
-
-// fill takes the keys of some ids, unless it meets one that is outside the shard.
-func (b *batch) fill(held *shardRows, table row.Table, ids []uint64) (outside uint64, ok bool) {
-	b.keys = b.keys[:0]
-	b.sum.Reset()
-	for _, id := range ids {
-		key := table.Key(id)
-		if held.copies[partition.Of(key, len(held.copies))] == nil {
-			return id, false
-		}
-		b.keys = append(b.keys, key)
-	}
-	return 0, true
-}
-
-func (b *batch) readRows(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
-	width := table.Width()
-	response.Values, err = answerBuffer(ctx, len(b.keys), width*len(b.keys))
-	if err != nil {
-		return err
-	}
-	return b.reader.Lookup(b.clock.now, partition.FirstRelease, table, b.keys, func(i int, r row.Row) {
-		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
-		into := response.Values[i*width:][:width]
-		clear(into[copy(into, r.Value):])
-		b.sum.Add(table, r)
-		b.sum.Pad(width - len(r.Value))
-	})
-}
-
-// readLayers copies after the locks are gone, since a layer is replaced and never written to.
-func (b *batch) readLayers(ctx context.Context, table row.Table, response *freshetv1.LookupResponse) (err error) {
-	layers, size := make([][]byte, len(response.Versions)), 0
-	response.Lengths = make([]uint32, len(layers))
-	if err := b.reader.Lookup(b.clock.now, partition.FirstRelease, table, b.keys, func(i int, r row.Row) {
-		response.Versions[i], response.Found[i] = uint64(r.Version), !r.Deleted()
-		layers[i], response.Lengths[i] = r.Value, uint32(len(r.Value))
-		size += len(r.Value)
-		b.sum.Add(table, r)
-	}); err != nil {
-		return err
-	}
-	if size > freshetv1.MaxLookupBytes {
-		return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
-			size, freshetv1.MaxLookupBytes)
-	}
-	response.Values, err = joinLayers(ctx, layers)
-	return err
-}
-
-// joinLayers copies layers into an answer's buffer.
-func joinLayers(ctx context.Context, layers [][]byte) ([]byte, error) {
-	size := 0
-	for _, layer := range layers {
-		size += len(layer)
-	}
-	values, err := answerBuffer(ctx, len(layers), size)
-	if err != nil {
-		return nil, err
-	}
-	values = values[:0]
-	for _, layer := range layers {
-		values = append(values, layer...)
-	}
-	return values, nil
 }

@@ -19,6 +19,7 @@ const (
 	// writeBuffer lets several answers leave in one system call.
 	writeBuffer = 256 << 10
 	// requestBytes holds the most ids that a lookup may have, at their longest encoding, and a table's name.
+	// LookupMany's ids are a byte shorter each, which leaves room for its names.
 	// gRPC refuses a longer request on seeing its length.
 	requestBytes = 9*freshetv1.MaxLookupRows + 4<<10
 	// requestWindow is what gRPC buffers of a request before it has looked at that length.

@@ -2,27 +2,26 @@
 
 import numpy as np
 import xxhash
+from google.protobuf.duration_pb2 import Duration
 from numpy.typing import NDArray
 
-from freshet.arrays import Ids
-from freshet.v1.lookup_pb2 import LookupResponse
+from freshet.v1.lookup_pb2 import LookupManyRequest
 from freshet.v1.publish_pb2 import PublishToGroupResponse, ReadRequest, ReadResponse
 from freshet.v1.table_pb2 import ListRequest, ListResponse
 
 
-def lookup_intact(
-    table: str,
-    ids: Ids,
+def lookup_checksum(
+    request: LookupManyRequest,
     versions: NDArray[np.uint64],
-    found: NDArray[np.bool_],
-    values: NDArray[np.uint8],
-    answer: LookupResponse,
-) -> bool:
-    """Whether the columns that were taken out of an answer pass its checksum. Values has a row for each id."""
-    good_for = (answer.good_for.seconds * 10**9 + answer.good_for.nanos) % 2**64
-    heads = np.empty((len(ids), 3), "<u8")
-    heads[:, 0], heads[:, 1], heads[:, 2] = ids, versions, found * (1 + values.shape[1])
-    return answer.checksum == _checksum(table, heads.tobytes(), values.reshape(-1).data, good_for)
+    sizes: NDArray[np.int64],
+    values: bytes,
+    good_for: Duration,
+) -> int:
+    """The checksum of an answer with these columns. A row's size is 1 + its bytes, or 0 if it was not found."""
+    heads = np.empty((len(versions), 3), "<u8")
+    heads[:, 0], heads[:, 1], heads[:, 2] = np.frombuffer(request.ids, "<u8"), versions, sizes
+    nanoseconds = (good_for.seconds * 10**9 + good_for.nanos) % 2**64
+    return _checksum("\n".join(request.tables), heads.tobytes(), values, nanoseconds, *request.counts)
 
 
 def read_intact(request: ReadRequest, answer: ReadResponse) -> bool:

@@ -2,11 +2,11 @@
 
 import contextlib
 import math
-import queue
 import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import TypeAlias
 
 import grpc
 import numpy as np
@@ -15,8 +15,9 @@ from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 from freshet.arrays import Positions, split
 from freshet.discovery import Host, Refusal, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
-from freshet.rows import DamagedAnswerError, Rows
-from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
+from freshet.inbox import LoopInbox, ThreadInbox
+from freshet.results import DamagedAnswerError, Results
+from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse, NotReady
 
 #: A generator of its own, so that lookups do not disturb a program that has seeded the shared one.
 _random = random.SystemRandom()
@@ -28,8 +29,8 @@ _PROVEN_COPIES = 2
 _MOST_FOUND_DEAD = 16
 #: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
 _AVOID_FOR = 1.0
-#: A large lookup goes in waves of this size, since a host refuses once too many answers wait for the network.
-_WAVE_ROWS, _WAVE_BYTES = 1 << 16, 16 << 20
+
+Call: TypeAlias = "grpc.Future[LookupManyResponse]"
 
 
 @dataclass
@@ -59,6 +60,7 @@ class _Request:
     asked: tuple[Host, ...]  # for these rows so far; the last is this request's
     sent: float = field(default_factory=time.monotonic)
     sent_by_wall: float = field(default_factory=time.time)  # the monotonic clock stops while a machine is suspended
+    question: LookupManyRequest = field(init=False)  # set when it is sent
     hedged: bool = False  # the rows have been passed on to another host
     was_silent: bool = False  # its host was, when it was sent
     unplaced: bool = False  # there was no other host at the time
@@ -77,16 +79,17 @@ class _Request:
 class Lookup:
     """Only the calling thread touches it."""
 
-    def __init__(self, rows: Rows, routes: Routes, hedge_delay: HedgeDelay) -> None:
+    def __init__(self, rows: Results, routes: Routes, hedge_delay: HedgeDelay) -> None:
         self.failures: list[Exception] = []
         #: An overloaded host is no news of the routes, and its relays need no more callers.
         self.overloads = 0
         self._rows = rows
+        self._partitions = rows.partitions(len(routes.places))
         self._routes = routes
         self._hedge_delay = hedge_delay
         self._heft = 1  # how many times longer than a small one this wave may take
-        self._waiting: dict[grpc.Future[LookupResponse], _Request] = {}
-        self._finished: queue.SimpleQueue[grpc.Future[LookupResponse]] = queue.SimpleQueue()
+        self._waiting: dict[Call, _Request] = {}
+        self._finished: ThreadInbox[Call] | LoopInbox[Call] = ThreadInbox()
         self._unreachable: set[Host] = set()
         self._found_dead: set[Host] = set()  # those that were out of reach, and not silent when they were asked
         self._redialled = contextlib.ExitStack()
@@ -95,25 +98,40 @@ class Lookup:
         self._wanted = np.ones(len(rows.ids), np.bool_)  # the rows that are unanswered, or being renewed
 
     def run(self, deadline: float, newest_routes: Callable[[], Routes] | None = None) -> None:
-        """Asks once more for rows that have expired, and for all that it lacks if new hosts are known by then."""
-        self._run_waves(np.arange(len(self._rows.ids)), deadline)
-        again, routes = self._forget_expired(), newest_routes() if newest_routes else self._routes
+        """Blocks the calling thread. With this inbox the coroutine never suspends, so one step finishes it."""
+        with contextlib.suppress(StopIteration):
+            self._run(deadline, newest_routes).send(None)
+
+    async def run_async(self, deadline: float, newest_routes: Callable[[], Routes] | None = None) -> None:
+        """Lets the event loop run while hosts are awaited."""
+        self._finished = LoopInbox()
+        await self._run(deadline, newest_routes)
+
+    async def _run(self, deadline: float, newest_routes: Callable[[], Routes] | None) -> None:
+        """Asks again for rows that have expired, and for all that it lacks if new hosts are known by then.
+
+        More rows can expire during that, and take healthy ones with them. So an answer for several partitions always
+        earns another try. The tries are apart, and those earn one only the first time. So this ends.
+        """
+        await self._run_waves(np.arange(len(self._rows.ids)), deadline)
+        again, routes = self._forget_expired(first_time=True), newest_routes() if newest_routes else self._routes
         expired = len(again) > 0
         if routes is not self._routes and not routes.hosts() <= self._routes.hosts():
             again, self._routes = np.flatnonzero(~self._rows.answered), routes
-        if len(again) and time.monotonic() < deadline:
-            self._run_waves(again, deadline, apart=expired)
-            self._forget_expired()
+        while len(again) and time.monotonic() < deadline:
+            await self._run_waves(again, deadline, apart=expired)
+            again, expired = self._forget_expired(first_time=False), True
 
-    def _forget_expired(self) -> Positions:
-        """Gives up the rows that may have passed the bound while the lookup waited for others, and returns them."""
+    def _forget_expired(self, *, first_time: bool) -> Positions:
+        """Gives up the rows that may have passed the bound while the lookup waited. Returns those to ask for again."""
         expired = []
         for place, (request, host) in enumerate(self._taken):
             if request.expired() and len(held := self._still_from(place)):
                 self._rows.forget(held)
                 self._sources[held], self._wanted[held] = -1, True
                 self.failures.append(_late(host))
-                expired.append(held)
+                if first_time or not request.apart:
+                    expired.append(held)
         return np.unique(np.concatenate(expired)) if expired else np.empty(0, np.intp)
 
     def _still_from(self, place: int) -> Positions:
@@ -131,14 +149,13 @@ class Lookup:
                 request.renewed = True
                 if len(held := self._still_from(place)):
                     self._wanted[held] = True
-                    self._send(_Request(held, request.holders, request.asked[-1:]))
+                    self._send(_Request(held, request.holders, request.asked[-1:], apart=request.apart))
 
-    def _run_waves(self, positions: Positions, deadline: float, *, apart: bool = False) -> None:
-        step = min(_WAVE_ROWS, _WAVE_BYTES // max(self._rows.table.width, 1))
-        for start in range(0, len(positions), step):
+    async def _run_waves(self, positions: Positions, deadline: float, *, apart: bool = False) -> None:
+        for wave in self._rows.waves(positions):
             try:
-                self._start(positions[start : start + step], apart)
-                self._wait(deadline)
+                self._start(wave, apart)
+                await self._wait(deadline)
             except TimeoutError as error:
                 self.failures.append(error)
                 return
@@ -146,39 +163,38 @@ class Lookup:
                 self._end()
 
     def _start(self, wave: Positions, apart: bool) -> None:
-        table, places, ids = self._rows.table, self._routes.places, self._rows.ids[wave]
-        self._heft = 100 if table.dense else 1 + len(ids) // 4096
-        for place, positions in split(places[table.partitions(ids, len(places))]):
+        self._heft = 100 if self._rows.is_layer(wave) else 1 + len(wave) // 4096
+        for place, positions in split(self._routes.places[self._partitions[wave]]):
             holders = self._routes.holders[place]
             if not holders:
                 self.failures.append(FreshetError("no relay knows a host that holds them: start one for each shard"))
             for share in self._by_partition(wave[positions]) if apart else [wave[positions]]:
-                self._ask(share, holders, ())
+                self._ask(share, holders, (), apart)
 
     def _by_partition(self, positions: Positions) -> list[Positions]:
         """An answer lasts only as long as its stalest partition, which must not take the others with it again."""
-        partitions = self._rows.table.partitions(self._rows.ids[positions], len(self._routes.places))
+        partitions = self._partitions[positions]
         return [positions[share] for _, share in split(partitions)]
 
     def _end(self) -> None:
         while self._waiting:
             self._waiting.popitem()[0].cancel()
-        self._finished = queue.SimpleQueue()
         self._unreachable.clear()
         self._redialled.close()
         for request, _ in self._taken:
             request.renewed = False  # if it is still needed, its renewal has just been cancelled
 
-    def _wait(self, deadline: float) -> None:
+    async def _wait(self, deadline: float) -> None:
         hedge_delay = self._hedge_delay.wait(self._heft)
         slow = time.monotonic() + hedge_delay
         # No lookup waits only to renew a row.
         while not all(self._rows.answered[request.positions].all() for request in self._waiting.values()):
-            try:
-                self._finish(self._finished.get(timeout=max(min(slow, deadline) - time.monotonic(), 0)))
-            except queue.Empty:
+            call = await self._finished.get(max(min(slow, deadline) - time.monotonic(), 0))
+            if call in self._waiting:  # Any other is of an earlier wave.
+                self._finish(call)
+            elif call is None:
                 if time.monotonic() >= deadline:
-                    raise TimeoutError("the hosts did not answer in time") from None
+                    raise TimeoutError("the hosts did not answer in time")
                 for request in list(self._waiting.values()):
                     if not request.hedged:
                         request.asked[-1].refusal = Refusal(time.monotonic(), [], silent=True)
@@ -186,11 +202,11 @@ class Lookup:
                 self._renew()
                 slow = time.monotonic() + hedge_delay
 
-    def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...]) -> bool:
+    def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...], apart: bool) -> bool:
         """Returns whether there was a host to ask."""
         hosts = self._choices(holders, before)
         for host, share in self._share_out(positions, hosts) if hosts else []:
-            self._send(_Request(share, holders, (*before, host)))
+            self._send(_Request(share, holders, (*before, host), apart=apart))
         return bool(hosts)
 
     def _share_out(self, positions: Positions, hosts: list[Host]) -> list[tuple[Host, Positions]]:
@@ -199,7 +215,7 @@ class Lookup:
         if first.ready or not first.refusal:
             return [(first, positions)]
         refusals = [None if host.ready else host.refusal for host in hosts]  # Other threads change both.
-        partitions = self._rows.table.partitions(self._rows.ids[positions], len(self._routes.places))
+        partitions = self._partitions[positions]
         places = np.full(len(positions), -1)
         for place in np.random.default_rng().permutation(len(hosts)):
             refusal, left = refusals[place], places < 0
@@ -216,10 +232,10 @@ class Lookup:
         if host.avoid_until:
             host.avoid_until = time.monotonic() + _AVOID_FOR
         node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
+        request.question = self._rows.question(request.positions)
+        request.question.caller_time_us = time.time_ns() // 1000
         try:
-            ids = self._rows.ids[request.positions].tolist()
-            message = LookupRequest(table=self._rows.table.name, ids=ids, caller_time_us=time.time_ns() // 1000)
-            call = node.lookup(message)
+            call = node.lookup(request.question)
         except ValueError:
             self.failures.append(FreshetError(f"the connection to host {host.node.address} was closed"))
             self._unreachable.add(host)
@@ -244,7 +260,7 @@ class Lookup:
             well = [host for host in proven if now > host.avoid_until] or proven or well
         return well or left or [host for host in self._unreachable if before.count(host) == 1]
 
-    def _finish(self, call: "grpc.Future[LookupResponse]") -> None:
+    def _finish(self, call: Call) -> None:
         """Takes an answer's rows, unless another host was quicker with them."""
         request = self._waiting.pop(call)
         host = request.asked[-1]
@@ -263,7 +279,7 @@ class Lookup:
                     request.positions = request.positions[:0]
                 raise _late(answer.host)
             if not self._answered(request):
-                self._rows.take(request.positions, answer)
+                self._rows.take(request.positions, request.question, answer)
                 self._sources[request.positions], self._wanted[request.positions] = len(self._taken), False
                 self._taken.append((request, answer.host))
         except FreshetError as error:
@@ -294,7 +310,7 @@ class Lookup:
             return
         if request.unplaced and not self._answered(request):
             # It was slow before it failed. Only now has its host become one to dial afresh.
-            self._ask(request.positions, request.holders, request.asked)
+            self._ask(request.positions, request.holders, request.asked, request.apart)
         else:
             self._pass_on(request)
 
@@ -303,8 +319,7 @@ class Lookup:
 
         Each such request is smaller than the last, but for one more try of a host that has become ready, so this ends.
         """
-        ids = self._rows.ids[request.positions]
-        ready = np.isin(self._rows.table.partitions(ids, len(self._routes.places)), partitions)
+        ready = np.isin(self._partitions[request.positions], partitions)
         if ready.any() and not (ready.all() and request.repeated):
             again = _Request(
                 request.positions[ready], request.holders, request.asked, repeated=True, apart=request.apart
@@ -318,7 +333,7 @@ class Lookup:
             request.hedged = True
             request.asked[-1].avoid_until = time.monotonic() + _AVOID_FOR
             if not self._answered(request):
-                request.unplaced = not self._ask(request.positions, request.holders, request.asked)
+                request.unplaced = not self._ask(request.positions, request.holders, request.asked, request.apart)
 
     def _answered(self, request: _Request) -> bool:
         return not self._wanted[request.positions].any()

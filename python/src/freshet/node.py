@@ -12,7 +12,7 @@ from freshet import forks
 from freshet.errors import FreshetError, distrust, explain, other_site, transient
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
-from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse
+from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
 from freshet.v1.publish_pb2 import (
     PublishToGroupRequest,
     PublishToGroupResponse,
@@ -113,9 +113,9 @@ class Node:
             call = self._channel.unary_unary(*_method("DirectoryService/Describe", DescribeResponse))
             return call.future(DescribeRequest(only_own_hosts=True), timeout, self._pin.header())
 
-    def lookup(self, request: LookupRequest) -> "grpc.Future[LookupResponse]":
+    def lookup(self, request: LookupManyRequest) -> "grpc.Future[LookupManyResponse]":
         with forks.fork_lock():
-            call = self._channel.unary_unary(*_method("LookupService/Lookup", LookupResponse))
+            call = self._channel.unary_unary(*_method("LookupService/LookupMany", LookupManyResponse))
             return call.future(request, metadata=self._pin.header())
 
     def read(self, request: ReadRequest, timeout: float) -> "grpc.Future[ReadResponse]":

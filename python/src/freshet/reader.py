@@ -3,7 +3,7 @@
 import contextlib
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Self
 
 from freshet.arrays import Array, as_ids
@@ -14,6 +14,7 @@ from freshet.interrupts import close_or_abandon
 from freshet.lookup import HedgeDelay, Lookup
 from freshet.node import list_addresses
 from freshet.owner import Owner
+from freshet.results import Results
 from freshet.rows import Rows, UnansweredError
 from freshet.table import Table, find_table
 
@@ -83,24 +84,53 @@ class Reader:
 
         Raises UnansweredError if some could not be had from any host.
         """
+        return self.lookup_many({table: ids})[table]
+
+    def lookup_many(self, ids: Mapping[str, Array]) -> dict[str, Rows]:
+        """Like lookup, given ids by table. It makes one call to each host concerned.
+
+        Dense layers, and each further 65,536 rows or 16 MiB, take another round of calls.
+        """
+        if not ids:
+            return {}
+        with self._looking_up(ids) as (lookup, tables):
+            lookup.run(time.monotonic() + self.timeout, lambda: self._routes)
+        return tables
+
+    async def lookup_async(self, table: str, ids: Array) -> Rows:
+        """Like lookup, for asyncio."""
+        return (await self.lookup_many_async({table: ids}))[table]
+
+    async def lookup_many_async(self, ids: Mapping[str, Array]) -> dict[str, Rows]:
+        """Like lookup_many, for asyncio. Any event loop may call it, and cancelling it ends its calls."""
+        if not ids:
+            return {}
+        with self._looking_up(ids) as (lookup, tables):
+            await lookup.run_async(time.monotonic() + self.timeout, lambda: self._routes)
+        return tables
+
+    @contextlib.contextmanager
+    def _looking_up(self, ids: Mapping[str, Array]) -> Iterator[tuple[Lookup, dict[str, Rows]]]:
+        """Yields a lookup to run, and the rows that it will fill in."""
         self._owner.check("Reader")
         if self._closed.is_set():
             raise FreshetError("the reader is closed")
-        rows = Rows(self.table(table), as_ids(ids))
-        if rows.table.dense and len(rows.ids) != 1:
-            raise ValueError(f"got {len(rows.ids)} ids for the dense table {table!r}: look up one layer at a time")
-        lookup = Lookup(rows, self._routes, self._hedge_delay)
+        asked = [(self.table(name), as_ids(each)) for name, each in ids.items()]
+        for table, each in asked:
+            if table.dense and len(each) != 1:
+                raise ValueError(f"got {len(each)} ids for the dense table {table.name!r}: look up one layer at a time")
+        results = Results(asked)
+        lookup = Lookup(results, self._routes, self._hedge_delay)
         try:
-            lookup.run(time.monotonic() + self.timeout, lambda: self._routes)
+            yield lookup, results.tables
         except (KeyboardInterrupt, SystemExit):
             self._discovery.interrupted = True
             self._doubt.set()
             raise
         if len(lookup.failures) > lookup.overloads:
             self._doubt.set()
-        if not rows.answered.all():
-            raise UnansweredError(rows, lookup.failures)
-        return rows
+        if not results.answered.all():
+            raise UnansweredError(results.tables, lookup.failures)
 
     def _follow(self) -> None:
         """Keeps the routes current. While no relay answers, the last ones stand."""

@@ -1,6 +1,7 @@
 """Tables, and the arithmetic that says where a row lives. docs/api.md defines it."""
 
 import enum
+import functools
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -41,18 +42,27 @@ class Table:
     def dense(self) -> bool:
         return self.dimension == 0
 
-    @property
+    @functools.cached_property
     def width(self) -> int:
         """The bytes in a row, or zero for dense layers."""
         return 0 if self.dense else self.format.width(self.dimension)
 
+    @functools.cached_property
+    def code(self) -> np.uint64:
+        """The table's name and shape in 64 bits."""
+        code = xxhash.xxh3_64_intdigest(self.name.encode()) << 20 | self.format.value << 16 | self.dimension
+        return np.uint64(code % 2**64)
+
     def partitions(self, ids: Ids, count: int) -> NDArray[np.uint16]:
         """Each row's partition, in a cluster that has count of them."""
-        table = xxhash.xxh3_64_intdigest(self.name.encode()) << 20 | self.format.value << 16 | self.dimension
-        x = ids ^ np.uint64(table % 2**64)
-        x = (x ^ x >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
-        x = (x ^ x >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
-        return np.asarray((x ^ x >> np.uint64(31)) % np.uint64(count), np.uint16)
+        return partitions_of(ids ^ self.code, count)
+
+
+def partitions_of(coded: Ids, count: int) -> NDArray[np.uint16]:
+    """Table.partitions for rows of any tables, each given as its id XOR its table's code."""
+    x = (coded ^ coded >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+    x = (x ^ x >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    return np.asarray((x ^ x >> np.uint64(31)) % np.uint64(count), np.uint16)
 
 
 def tables_of(description: DescribeResponse) -> dict[str, Table]:

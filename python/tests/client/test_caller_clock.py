@@ -2,8 +2,8 @@ import time
 
 import numpy as np
 
-import freshet.lookup
-from freshet.v1.lookup_pb2 import LookupRequest
+import freshet.results
+from freshet.v1.lookup_pb2 import LookupManyRequest
 
 
 def test_a_lookup_carries_the_callers_clock_and_is_answered_though_that_is_wrong(reader, eventually, monkeypatch):
@@ -12,11 +12,11 @@ def test_a_lookup_carries_the_callers_clock_and_is_answered_though_that_is_wrong
     sent = []
 
     def record(**fields):
-        sent.append(LookupRequest(**fields))
+        sent.append(LookupManyRequest(**fields))
         return sent[-1]
 
     in_an_hour = time.time_ns() + 3600 * 10**9
-    monkeypatch.setattr(freshet.lookup, "LookupRequest", record)
+    monkeypatch.setattr(freshet.results, "LookupManyRequest", record)
     monkeypatch.setattr(time, "time_ns", lambda: in_an_hour)
     assert reader.lookup("users", ids).answered.all()
     assert {request.caller_time_us for request in sent} == {in_an_hour // 1000}

@@ -10,7 +10,8 @@ import pytest
 
 from freshet import FencedError, Format, FreshetError, Publisher, Reader, decode, encode
 from freshet.local import Cluster
-from freshet.v1.lookup_pb2 import LookupResponse
+from freshet.results import Results
+from freshet.v1.lookup_pb2 import LookupManyResponse
 
 random = np.random.default_rng(1)
 
@@ -135,9 +136,9 @@ def test_a_table_added_later_is_found(cluster, publisher, reader, eventually):
 
 
 def test_an_answer_of_the_wrong_shape_is_refused(reader):
-    rows = reader.lookup("users", [1])
+    rows, first = Results([(reader.table("users"), np.ones(1, np.uint64))]), np.array([0])
     with pytest.raises(FreshetError, match="does not fit"):
-        rows.take(np.array([0]), LookupResponse(values=bytes(31), versions=[1], found=[True]))
+        rows.take(first, rows.question(first), LookupManyResponse(values=bytes(31), versions=bytes(8), found=b"\1"))
 
 
 def test_closed_clients_say_so(publisher, reader):

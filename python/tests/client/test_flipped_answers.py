@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from freshet import node
-from freshet.v1.lookup_pb2 import LookupResponse
+from freshet.v1.lookup_pb2 import LookupManyResponse
 from freshet.v1.publish_pb2 import ReadResponse
 
 
@@ -13,16 +13,16 @@ def flip_value(answer):
 
 
 def flip_version(answer):
-    answer.versions[0] ^= 1
+    answer.versions = bytes([answer.versions[0] ^ 1]) + answer.versions[1:]
 
 
 def flip_found(answer):
-    answer.found[0] ^= True
+    answer.found = bytes([answer.found[0] ^ 1]) + answer.found[1:]
 
 
 def lose_checksum(answer):
     answer.checksum = 0
-    (flip_value if isinstance(answer, LookupResponse) else flip_read_value)(answer)
+    (flip_value if isinstance(answer, LookupManyResponse) else flip_read_value)(answer)
 
 
 def flip_read_value(answer):
@@ -54,7 +54,7 @@ def test_a_lookup_asks_again_for_an_answer_that_is_damaged(publisher, reader, ev
     weights = np.arange(8, dtype=np.float32).reshape(1, 8)
     [version] = publisher.publish(table, [7], weights)
     eventually(lambda: all(reader.lookup(table, [7]).versions[0] == version for _ in range(30)))  # on both its hosts
-    left = damage_next(monkeypatch, LookupResponse, flip)
+    left = damage_next(monkeypatch, LookupManyResponse, flip)
     rows = reader.lookup(table, [7])
     assert not left
     assert rows.versions[0] == version

@@ -9,7 +9,7 @@ import pytest
 from freshet import NotReadyError, UnansweredError
 from freshet.arrays import as_ids
 from freshet.lookup import Lookup
-from freshet.rows import Rows
+from freshet.results import Results
 
 IDS = np.arange(100)
 #: The default staleness bound, in seconds.
@@ -53,7 +53,7 @@ def test_rows_that_expire_while_others_are_awaited_are_asked_for_again(reader, e
 
 def test_a_lookup_uses_hosts_that_became_known_while_it_waited(reader, eventually):
     eventually(lambda: reader.lookup("users", IDS).answered.all())
-    rows, newest = Rows(reader.table("users"), as_ids(IDS)), reader._routes
+    rows, newest = Results([(reader.table("users"), as_ids(IDS))]), reader._routes
     earlier = dataclasses.replace(newest, holders=[() for _ in newest.holders])
     Lookup(rows, earlier, reader._hedge_delay).run(time.monotonic() + 60, lambda: newest)
     assert rows.answered.all()

@@ -12,23 +12,25 @@ from google.rpc.status_pb2 import Status
 from freshet.discovery import Host, Refusal, Routes
 from freshet.lookup import HedgeDelay, Lookup
 from freshet.node import Node
-from freshet.rows import Rows
-from freshet.v1.lookup_pb2 import LookupRequest, LookupResponse, NotReady
+from freshet.results import Results
+from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse, NotReady
 
 PARTITIONS = 4
 
 
 def serve(table, ready, answer):
     def lookup(request, context):
-        if not np.isin(table.partitions(np.array(request.ids, np.uint64), PARTITIONS), ready).all():
+        if not np.isin(table.partitions(np.frombuffer(request.ids, np.uint64), PARTITIONS), ready).all():
             refusal = Status(code=grpc.StatusCode.UNAVAILABLE.value[0], message="stale")
             refusal.details.add().Pack(NotReady(host="host", reason="stale", ready_partitions=ready))
             context.set_trailing_metadata([("grpc-status-details-bin", refusal.SerializeToString())])
             context.abort(grpc.StatusCode.UNAVAILABLE, "stale")
         return answer(request, table)
 
-    method = grpc.unary_unary_rpc_method_handler(lookup, LookupRequest.FromString, LookupResponse.SerializeToString)
-    service = grpc.method_handlers_generic_handler("freshet.v1.LookupService", {"Lookup": method})
+    method = grpc.unary_unary_rpc_method_handler(
+        lookup, LookupManyRequest.FromString, LookupManyResponse.SerializeToString
+    )
+    service = grpc.method_handlers_generic_handler("freshet.v1.LookupService", {"LookupMany": method})
     server = grpc.server(ThreadPoolExecutor(2), [service])
     address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
     server.start()
@@ -39,7 +41,7 @@ def serve(table, ready, answer):
 def test_a_lookup_gets_every_row_that_some_host_can_answer_for(reader, ready, answer_of_zeros):
     table, ids = reader.table("users"), np.arange(100, dtype=np.uint64)
     servers, hosts = zip(*(serve(table, each, answer_of_zeros) for each in ready), strict=True)
-    rows = Rows(table, ids)
+    rows = Results([(table, ids)])
     routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
     Lookup(rows, routes, HedgeDelay(0.02)).run(time.monotonic() + 60)
     for server, host in zip(servers, hosts, strict=True):
@@ -58,7 +60,7 @@ def test_false_listings_do_not_crowd_out_a_host_that_has_answered(reader, answer
     def answered(*hosts):
         for host in hosts:
             host.ready = True
-        rows = Rows(table, np.arange(1, dtype=np.uint64))
+        rows = Results([(table, np.arange(1, dtype=np.uint64))])
         routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
         Lookup(rows, routes, HedgeDelay(60)).run(time.monotonic() + 60)
         return rows.answered.all()
@@ -79,7 +81,7 @@ def test_a_new_reader_gets_past_dead_relays_and_two_dead_hosts(reader, answer_of
     )
     dead = [Host(false.node, "europe", ready=True, is_relay=number < 2) for number in range(4)]
     alive.ready = False  # so that it is asked last
-    rows = Rows(table, np.arange(1, dtype=np.uint64))
+    rows = Results([(table, np.arange(1, dtype=np.uint64))])
     routes = Routes({"users": table}, [(*dead, alive)], np.zeros(PARTITIONS, np.uint16))
     Lookup(rows, routes, HedgeDelay(60)).run(time.monotonic() + 60)
     for each, host in (server, alive), (refuser, false):
@@ -98,7 +100,7 @@ def among(answer_of_zeros, reader):
         return started[-1][1]
 
     def answered(*hosts):
-        rows = Rows(table, np.arange(100, dtype=np.uint64))
+        rows = Results([(table, np.arange(100, dtype=np.uint64))])
         routes = Routes({"users": table}, [hosts], np.zeros(PARTITIONS, np.uint16))
         Lookup(rows, routes, HedgeDelay(60)).run(time.monotonic() + 60)
         return rows.answered.all()

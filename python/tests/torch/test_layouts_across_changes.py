@@ -12,7 +12,7 @@ import freshet.torch
 from freshet import FencedError, Grid, Publisher, Reader
 from freshet.local import Cluster
 from freshet.torch.layout import HISTORY_ID, LAYOUT_ID, Layout, tags_id, tags_in
-from freshet.v1.lookup_pb2 import LookupRequest
+from freshet.v1.lookup_pb2 import LookupManyRequest
 
 
 def dense(*names):
@@ -218,5 +218,5 @@ def wait_for_the_host(cluster, eventually, rows):
     with Reader(cluster.relay_addresses) as reader:
         (host,) = (host.node for host in reader._routes.hosts() if host.node.address == cluster.hosts[0].address)
         for id, row in rows.items():
-            request = LookupRequest(table="tower", ids=[id])
+            request = LookupManyRequest(tables=["tower"], counts=[1], ids=np.uint64(id).tobytes())
             eventually(lambda request=request, row=row: host.lookup(request).result().values == row.tobytes())

@@ -21,7 +21,7 @@ import freshet.torch
 from freshet import FreshetError
 from freshet.torch.copies import RowsCopy
 from freshet.torch.layout import LAYOUT_ID, Layout
-from freshet.v1.lookup_pb2 import LookupRequest
+from freshet.v1.lookup_pb2 import LookupManyRequest
 
 ROWS = 50
 
@@ -227,7 +227,7 @@ def test_half_an_edit_of_a_tower_is_never_published(publisher, way):
 
 def all_copies_have(reader, table, id, row):
     """One copy may be behind another, and each lookup may go to either."""
-    routes, request = reader._routes, LookupRequest(table=table, ids=[id])
+    routes, request = reader._routes, LookupManyRequest(tables=[table], counts=[1], ids=np.uint64(id).tobytes())
     [partition] = reader.table(table).partitions(np.array([id], np.uint64), len(routes.places))
     calls = [host.node.lookup(request) for host in routes.holders[routes.places[partition]]]
     return all(not call.exception() and np.frombuffer(call.result().values, "<f4").tolist() == row for call in calls)

@@ -39,6 +39,38 @@ class LookupResponse(_message.Message):
     checksum: int
     def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
+class LookupManyRequest(_message.Message):
+    __slots__ = ("tables", "counts", "ids", "caller_time_us")
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    COUNTS_FIELD_NUMBER: _ClassVar[int]
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    CALLER_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    tables: _containers.RepeatedScalarFieldContainer[str]
+    counts: _containers.RepeatedScalarFieldContainer[int]
+    ids: bytes
+    caller_time_us: int
+    def __init__(self, tables: _Optional[_Iterable[str]] = ..., counts: _Optional[_Iterable[int]] = ..., ids: _Optional[bytes] = ..., caller_time_us: _Optional[int] = ...) -> None: ...
+
+class LookupManyResponse(_message.Message):
+    __slots__ = ("values", "versions", "found", "lengths", "host", "good_for", "region", "checksum")
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    FOUND_FIELD_NUMBER: _ClassVar[int]
+    LENGTHS_FIELD_NUMBER: _ClassVar[int]
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    GOOD_FOR_FIELD_NUMBER: _ClassVar[int]
+    REGION_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    values: bytes
+    versions: bytes
+    found: bytes
+    lengths: _containers.RepeatedScalarFieldContainer[int]
+    host: str
+    good_for: _duration_pb2.Duration
+    region: str
+    checksum: int
+    def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[bytes] = ..., found: _Optional[bytes] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
+
 class ScanRequest(_message.Message):
     __slots__ = ("table", "page_token", "page_size", "part", "parts", "caller_time_us")
     TABLE_FIELD_NUMBER: _ClassVar[int]

@@ -1,0 +1,116 @@
+package lookup
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/serving"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
+)
+
+// columnBytes is what a row takes in an answer's versions and found.
+const columnBytes = answer.WordBytes + 1
+
+// batch is what one lookup works with. Batches are used again.
+type batch struct {
+	reader *serving.Reader
+	clock  callClock
+	// release is that of all its rows.
+	release partition.Release
+	// keys and tableOf have an entry for each id.
+	keys    []row.Key
+	tableOf []row.Table
+	// rowBytes is the size of the values, without dense layers, whose sizes are known only once they have been read.
+	rowBytes  int
+	hasLayers bool
+}
+
+func (b *batch) reset(clock callClock) {
+	*b = batch{reader: b.reader, clock: clock, release: partition.FirstRelease, keys: b.keys[:0], tableOf: b.tableOf[:0]}
+}
+
+// read fills in an answer's columns.
+func (b *batch) read(ctx context.Context, sum *answer.Sum, response *freshetv1.LookupManyResponse) (err error) {
+	if b.hasLayers {
+		return b.readWithLayers(ctx, sum, response)
+	}
+	response.Values, err = answerBuffer(ctx, len(b.keys), b.rowBytes)
+	if err != nil {
+		return err
+	}
+	_, err = b.readInto(response.Values, sum, response)
+	return err
+}
+
+// readInto copies the rows into values, and fills in the answer's versions and found. It returns the dense
+// layers without copying them. That can wait until the locks are gone, since a layer is replaced and never written to.
+func (b *batch) readInto(values []byte, sum *answer.Sum, response *freshetv1.LookupManyResponse) (layers [][]byte, err error) {
+	columns := make([]byte, len(b.keys)*columnBytes)
+	response.Found = columns[:len(b.keys)]
+	response.Versions = columns[len(b.keys):]
+	err = b.reader.LookupMany(b.clock.now, b.release, b.tableOf, b.keys, func(i int, r row.Row) {
+		table := b.tableOf[i]
+		answer.SetWord(response.Versions, i, uint64(r.Version))
+		if !r.Deleted() {
+			response.Found[i] = 1
+		}
+		sum.Add(table, r)
+		if table.Dense() {
+			layers = append(layers, r.Value)
+			return
+		}
+		into := values[:table.Width()]
+		clear(into[copy(into, r.Value):])
+		sum.Pad(len(into) - len(r.Value))
+		values = values[len(into):]
+	})
+	return layers, err
+}
+
+// readWithLayers takes the answer's buffer only after reading, when its size is known.
+func (b *batch) readWithLayers(ctx context.Context, sum *answer.Sum, response *freshetv1.LookupManyResponse) error {
+	rows := make([]byte, b.rowBytes)
+	layers, err := b.readInto(rows, sum, response)
+	if err != nil {
+		return err
+	}
+	values := make([][]byte, len(b.keys))
+	size := 0
+	for i, table := range b.tableOf {
+		if table.Dense() {
+			values[i], layers = layers[0], layers[1:]
+			response.Lengths = append(response.Lengths, uint32(len(values[i])))
+		} else {
+			values[i], rows = rows[:table.Width()], rows[table.Width():]
+		}
+		size += len(values[i])
+	}
+	if size > freshetv1.MaxLookupBytes {
+		return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
+			size, freshetv1.MaxLookupBytes)
+	}
+	response.Values, err = joinLayers(ctx, values)
+	return err
+}
+
+// joinLayers copies layers into an answer's buffer.
+func joinLayers(ctx context.Context, layers [][]byte) ([]byte, error) {
+	size := 0
+	for _, layer := range layers {
+		size += len(layer)
+	}
+	values, err := answerBuffer(ctx, len(layers), size)
+	if err != nil {
+		return nil, err
+	}
+	values = values[:0]
+	for _, layer := range layers {
+		values = append(values, layer...)
+	}
+	return values, nil
+}
