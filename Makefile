@@ -101,7 +101,7 @@ verify-python: .venv/.test
 	@diff -r -x '__*' out/python/freshet/v1 python/src/freshet/v1 || { echo "run 'make generate'"; exit 1; }
 
 verify-torch: .venv/.torch ## Check the types of the Python code that needs PyTorch and TorchRec, which take 6 GB
-	$(MYPY) --cache-dir out/mypy-torch python/src python/examples python/bench/torch_step.py
+	$(MYPY) --cache-dir out/mypy-torch python/src python/examples python/bench/torch*.py
 
 system-packages:
 	@tools/get-packages

@@ -13,12 +13,15 @@ from freshet.arrays import Ids, Positions, as_ids
 from freshet.batch import Batch
 from freshet.formats import decode
 from freshet.grid import Grid
+from freshet.slots import EMPTY, Reassignment, SlotMap
 from freshet.table import Table
 
 #: About the most weights that are copied, compared or published at a time.
 CHUNK = 4 << 20
 #: Rows of more bytes than this are hashed one by one, and narrower ones all at once.
 _WIDE = 4096
+#: Stands for the fingerprint of a row that must be published, and is no part of a bulk load.
+_MOVED = 2
 
 Weights: TypeAlias = NDArray[np.float32]
 
@@ -53,6 +56,21 @@ class HostCopy:
     def read(self) -> tuple[Positions, Weights]:
         return self.rows, self.weights
 
+    def detached(self) -> "HostCopy":
+        """One that keeps no larger copy from being freed."""
+        return self if self.weights.base is None else HostCopy(self.rows.copy(), self.weights.copy())
+
+
+@dataclass(frozen=True)
+class Cancellation:
+    """It is a Copy with no weights. Earlier copies of its rows are void, since those slots have other ids now."""
+
+    rows: Positions
+    size = 0
+
+    def read(self) -> tuple[Positions, Weights]:
+        return self.rows, np.zeros((len(self.rows), 0), np.float32)
+
 
 def size_of_copy(rows: int, dimension: int) -> int:
     """A row's number takes the memory of two weights, and the objects around a copy that of a few hundred."""
@@ -61,31 +79,31 @@ def size_of_copy(rows: int, dimension: int) -> int:
 
 def newest_rows(copies: Sequence[Copy], table_rows: int) -> Iterator[HostCopy]:
     """Yields each row once, from the last of the copies that has it."""
-    seen = np.zeros(table_rows, np.bool_)
-    for group in _groups(copies[::-1]):
-        parts = [copy.read() for copy in group]
-        rows = np.concatenate([rows for rows, _ in parts])
-        weights = np.concatenate([weights for _, weights in parts]) if len(parts) > 1 else parts[0][1]
-        distinct, first = np.unique(rows, return_index=True)
-        kept = first[~seen[distinct]]
-        seen[distinct] = True
-        if len(kept) == len(rows):
-            yield HostCopy(rows, weights)
-        elif len(kept):
-            yield HostCopy(rows[kept], weights[kept])
-
-
-def _groups(copies: Sequence[Copy]) -> Iterator[list[Copy]]:
-    group: list[Copy] = []
+    # For each row that has been seen, one more than its place in the copy that it is taken from.
+    places = np.zeros(table_rows, np.int32)
+    parts: list[tuple[Positions, Weights]] = []
     size = 0
-    for copy in copies:
-        if group and size + copy.size > CHUNK:
-            yield group
-            group, size = [], 0
-        group.append(copy)
-        size += copy.size
-    if group:
-        yield group
+    for copy in reversed(copies):
+        rows, weights = copy.read()
+        unseen = np.flatnonzero(places.take(rows) == 0)
+        unseen_rows = rows.take(unseen)
+        places[unseen_rows] = unseen + 1
+        kept = unseen[places.take(unseen_rows) == unseen + 1]  # A row that is there twice keeps one of its places.
+        if not len(kept) or isinstance(copy, Cancellation):
+            continue
+        parts.append((rows, weights) if len(kept) == len(rows) else (rows.take(kept), weights.take(kept, axis=0)))
+        size += parts[-1][1].size
+        if size >= CHUNK // 2:
+            yield _join(parts)
+            parts, size = [], 0
+    if parts:
+        yield _join(parts)
+
+
+def _join(parts: list[tuple[Positions, Weights]]) -> HostCopy:
+    if len(parts) == 1:
+        return HostCopy(*parts[0])
+    return HostCopy(np.concatenate([rows for rows, _ in parts]), np.concatenate([weights for _, weights in parts]))
 
 
 class Changes:
@@ -95,8 +113,10 @@ class Changes:
     that misses nothing, since PyTorch has many ways to change a weight that no hook sees.
     """
 
-    def __init__(self, table: Table, first_id: int = 0) -> None:
+    def __init__(self, table: Table, first_id: int = 0, end: int | None = None) -> None:
+        """end is the first id beyond the model's table at attach, or None if another shard has its last row."""
         self.table = table
+        self._end = end
         self._first_id = first_id
         # Of each row's weights as they were last seen, or zero for a row that has not been seen.
         self._weights = np.zeros(0, np.uint64)
@@ -112,18 +132,41 @@ class Changes:
     def ids(self, rows: Positions) -> Ids:
         return as_ids(rows + self._first_id)
 
+    @property
+    def looks_for_extra_rows(self) -> bool:
+        return self._end is not None
+
+    def extra_among(self, ids: Ids) -> Ids:
+        """Those of the origin's ids that the model lacks, and that this shard answers for."""
+        return ids[:0] if self._end is None else ids[ids >= self._end]
+
+    def describe_extra_rows(self) -> str:
+        return f"the module for table {self.table.name!r} has {self._end} rows, but the cluster has rows beyond them"
+
+    def with_ids(self, copy: HostCopy) -> HostCopy:
+        """Leaves out the rows that no id has."""
+        return copy
+
+    def never_seen(self, rows: Positions) -> Positions:
+        """Their places among the rows."""
+        return np.flatnonzero(self._weights[rows] == 0)
+
     def differs(self, rows: Positions, weights: Weights) -> bool:
         """Whether any of the rows has moved since it was last seen."""
         self.grow(int(rows.max()) + 1)
-        return bool((_fingerprints(weights) != self._weights[rows]).any())
+        copy = self.with_ids(HostCopy(rows, weights))
+        return bool((_fingerprints(copy.weights) != self._weights[copy.rows]).any())
 
-    def note_held(self, rows: Positions, weights: Weights, held: Sequence[bytes], grid: Grid) -> None:
+    def note_held(
+        self, rows: Positions, weights: Weights, held: Sequence[bytes], grid: Grid, *, missing_wait: bool
+    ) -> None:
         """Given what the origin has of each row, takes those for published that publishing could not improve.
 
-        A row that the origin lacks counts as seen, so it waits until it moves, or for a flush.
+        With missing_wait, a row that the origin lacks counts as seen, so it waits until it moves, or for a flush.
         """
         found = np.fromiter(map(bool, held), np.bool_, len(held))
-        self._weights[rows[~found]] = _fingerprints(weights[~found])
+        if missing_wait:
+            self._weights[rows[~found]] = _fingerprints(weights[~found])
         rows, weights = rows[found], weights[found]
         ours = self._encode(rows, weights, grid)
         theirs = np.frombuffer(b"".join(held), np.uint8).reshape(ours.shape)
@@ -165,6 +208,49 @@ class Changes:
             return grid.encode(self.table.format, self.ids(rows), weights)
         except ValueError as error:
             raise ValueError(f"table {self.table.name!r}: {error}") from None
+
+
+class SlotChanges(Changes):
+    """The same for a shard whose rows are slots for raw ids. It takes 8 more bytes a row."""
+
+    def __init__(self, table: Table, rows: int, slots: SlotMap) -> None:
+        """The trainer's thread calls this, at a safe moment."""
+        super().__init__(table)
+        self.grow(rows)
+        self._space, self._shard = slots.space, slots.shard
+        self._ids = np.full(rows, EMPTY)
+        first = slots.take_reassignment()
+        assert first is not None
+        self._ids[first.slots] = first.ids
+        self._sorted_at_attach = np.sort(first.ids)
+
+    def ids(self, rows: Positions) -> Ids:
+        return self._ids[rows]
+
+    @property
+    def looks_for_extra_rows(self) -> bool:
+        return True
+
+    def extra_among(self, ids: Ids) -> Ids:
+        ours, known = ids[self._space.keepers(ids) == self._shard], self._sorted_at_attach
+        return ours[known.take(np.searchsorted(known, ours), mode="clip") != ours]
+
+    def describe_extra_rows(self) -> str:
+        return f"the cluster has rows of table {self.table.name!r} whose ids have no slot in the model"
+
+    def with_ids(self, copy: HostCopy) -> HostCopy:
+        taken = self._ids[copy.rows] != EMPTY
+        return copy if taken.all() else HostCopy(copy.rows[taken], copy.weights[taken])
+
+    def reassign(self, reassignments: Sequence[Reassignment]) -> Ids:
+        """Returns the ids that are left with no slot. One that has moved keeps its row until its new slot is copied."""
+        self._sorted_at_attach = self._sorted_at_attach[:0].copy()
+        slots = np.unique(np.concatenate([each.slots for each in reassignments]))
+        before = self._ids[slots]
+        for each in reassignments:
+            self._ids[each.slots] = each.ids
+        self._weights[slots], self._values[slots] = _MOVED, 0
+        return as_ids(np.setdiff1d(before[before != EMPTY], self._ids[slots]))
 
 
 def _fingerprints(matrix: NDArray[np.float32] | NDArray[np.uint8]) -> NDArray[np.uint64]:

@@ -17,7 +17,6 @@ from freshet.credentials import Credentials
 from freshet.errors import FreshetError
 from freshet.node import Node, NodeRole, describe
 
-_REGION = "region"
 #: Ports come from below the range for outgoing connections, which could take a node's port while it is down.
 _PORTS = range(10_000, 32_000)
 #: A UDP socket stays open on each port that was handed out, so that no other local cluster takes it too.
@@ -44,7 +43,7 @@ class Process:
 
 
 class Cluster:
-    """Three origin nodes, and one region with two relays and some copies of each shard. Starts ready to use.
+    """Three origin nodes, and in each region two relays and some copies of each shard. Starts ready to use.
 
     tables and settings are as in docs/configuration.md. With tls, credentials names each role's folder.
     """
@@ -55,6 +54,7 @@ class Cluster:
         *,
         settings: Mapping[str, object] | None = None,
         budget: str = "1Gbps",
+        regions: Sequence[str] = ("region",),
         shards: int = 1,
         copies: int = 1,
         # tls has a program meet the roles and handshakes of a real cluster; that gain has no figure. It is off by
@@ -64,10 +64,14 @@ class Cluster:
     ) -> None:
         self.folder = Path(tempfile.mkdtemp(prefix="freshet-"))
         self.origins = [Process("origin", f"origin-{i}", self.folder) for i in range(3)]
-        self.relays = [Process("relay", f"relay-{i}", self.folder) for i in range(2)]
-        self.hosts = [Process("host", f"host-{i}", self.folder) for i in range(shards * copies)]
+        self.relays = [Process("relay", f"relay-{i}", self.folder) for i in range(2 * len(regions))]
+        self.hosts = [Process("host", f"host-{i}", self.folder) for i in range(shards * copies * len(regions))]
+        self._relays_of = {region: self.relays[2 * i : 2 * i + 2] for i, region in enumerate(regions)}
+        each = shards * copies
+        self._hosts_of = {region: self.hosts[each * i : each * (i + 1)] for i, region in enumerate(regions)}
         self.origin_addresses = [origin.address for origin in self.origins]
-        self.relay_addresses = [relay.address for relay in self.relays]
+        #: Those of the first region.
+        self.relay_addresses = self.relays_of(regions[0])
         self.config = self.folder / "freshet.yaml"
         self._tls = tls
         try:
@@ -95,6 +99,9 @@ class Cluster:
     def processes(self) -> list[Process]:
         return self.origins + self.relays + self.hosts
 
+    def relays_of(self, region: str) -> list[str]:
+        return [relay.address for relay in self._relays_of[region]]
+
     def credentials(self, role: str) -> Path | None:
         return self.folder / "certs" / role if self._tls else None
 
@@ -109,7 +116,7 @@ class Cluster:
         """Waits until every host is ready, by its own word and by both relays', which is a second or two old."""
         deadline = time.monotonic() + timeout
         while not (
-            all(self._ready_hosts(relay, "relay") == len(self.hosts) for relay in self.relays)
+            all(self._ready_hosts(relay, "relay") == len(self.hosts) // len(self._hosts_of) for relay in self.relays)
             and all(self._ready_hosts(host, "host") for host in self.hosts)
         ):
             for process in self.processes():
@@ -134,20 +141,22 @@ class Cluster:
         layout = {
             "cluster": "local",
             "origin": {"site": "training", "nodes": listed(self.origins)},
-            "regions": [{"name": _REGION, "relays": listed(self.relays)}],
-            "links": [{"from": "training", "to": _REGION, "budget": budget}],
+            "regions": [{"name": region, "relays": listed(relays)} for region, relays in self._relays_of.items()],
+            "links": [{"from": "training", "to": region, "budget": budget} for region in self._relays_of],
         }
         self.config.write_text(json.dumps({**layout, **settings}, indent=2))  # JSON is YAML
         for process in self.origins + self.relays:
             process.arguments += ["--config", str(self.config)]
-        for i, host in enumerate(self.hosts):
-            host.arguments += ["--region", _REGION, "--shard", f"{i % shards}/{shards}"]
-            host.arguments += ["--relay", ",".join(self.relay_addresses)]
+        holders = {process: f"{process.arguments[0]}/{process.name}" for process in self.origins + self.relays}
+        for region, hosts in self._hosts_of.items():
+            for i, host in enumerate(hosts):
+                host.arguments += ["--region", region, "--shard", f"{i % shards}/{shards}"]
+                host.arguments += ["--relay", ",".join(self.relays_of(region))]
+                holders[host] = f"host/{region}"
         if self._tls:
             certs = [_command(), "certs", "--config", str(self.config), "--out", str(self.folder / "certs")]
             subprocess.run(certs, check=True, stdout=subprocess.DEVNULL)
-            for process in self.processes():
-                holder = f"host/{_REGION}" if process in self.hosts else f"{process.arguments[0]}/{process.name}"
+            for process, holder in holders.items():
                 process.arguments += ["--tls", str(self.credentials(holder))]
 
 

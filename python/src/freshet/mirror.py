@@ -25,18 +25,21 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from typing import Protocol, Self
 
-from freshet.changes import CHUNK, Changes, Copy, Snapshot, size_of_copy
+from freshet.arrays import Positions
+from freshet.changes import CHUNK, Changes, Copy, SlotChanges, Snapshot, size_of_copy
 from freshet.errors import FreshetError
 from freshet.interrupts import in_signal_handler
+from freshet.lag import earliest
 from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
 from freshet.owner import Owner
 from freshet.publisher import Publisher
 from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
+from freshet.slots import SlotMap
 from freshet.table import Table, find_table
 
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
 _SWEEP_PERIOD = 20.0
-_SWEEP_RATE = 16 << 20
+_SWEEP_RATE = 4 << 20
 #: How long attach, or a trainer that is catching up, waits for an origin that takes nothing.
 _STALL = 5.0
 #: Safe moments that are further apart than this are too few to work a backlog off in shares.
@@ -57,11 +60,18 @@ class RowSource(Protocol):
     rows: int
     #: Whether it has the table's last row.
     is_last_shard: bool
+    #: Which raw id each row has, or None if its number is its id.
+    slots: SlotMap | None
 
     def look(self) -> None:
         """Finds the weights in the model. Raises ValueError if they have changed in a way that cannot be followed."""
 
     def mark_all(self) -> None: ...
+
+    def mark_slots(self, slots: Positions) -> None: ...
+
+    def marked_since(self) -> float | None:
+        """When the oldest mark in its backlog was made. The sweep's do not count."""
 
     def mark_next(self, rows: int) -> None:
         """Marks some more rows, going round the table from call to call."""
@@ -102,6 +112,8 @@ class Device(Protocol):
     def finish_copies(self) -> None:
         """Waits until the copies are made."""
 
+    def free_spare_memory(self) -> None: ...
+
 
 class Watchdog(Protocol):
     def note_training(self) -> None:
@@ -136,8 +148,8 @@ class Mirror:
         self._embeddings: dict[RowSource, RowQueue] = {}
         # Smallest first, so that large tables get the room that small ones leave.
         for source in sorted(embeddings, key=lambda source: source.rows * source.table.dimension):
-            end = source.first_id + source.rows if source.is_last_shard else None
-            self._embeddings[source] = RowQueue(Changes(source.table, source.first_id), end)
+            self._embeddings[source] = RowQueue(_changes_of(source), source.rows)
+        self._slot_maps = {source: source.slots for source in embeddings if source.slots}
         self._towers = {tower: TowerQueue(Changes(tower.table), tower.description, tower.size) for tower in towers}
         self._tables = {source.table.name: source.table for source in embeddings}
         self._tables |= {tower.table.name: tower.table for tower in towers}
@@ -154,6 +166,11 @@ class Mirror:
     def published(self) -> int:
         """How many rows the origin has acknowledged."""
         return self._sender.published
+
+    @property
+    def behind(self) -> float:
+        """The age, in seconds, of the oldest step whose embeddings' rows are not all acknowledged, or zero."""
+        return self._sender.behind()
 
     def __enter__(self) -> Self:
         return self
@@ -259,13 +276,27 @@ class Mirror:
     def _end_block(self) -> None:
         """Marks the rows that the block may have changed."""
 
+    def _sources_with_news(self) -> list[RowSource]:
+        """Those that a safe moment must visit. The others are visited once in `every` seconds."""
+        return list(self._embeddings)
+
+    def _copy_jointly(self) -> None:
+        """Copies the rows that were marked for several sources together."""
+
+    def _gather_backlog(self) -> None:
+        """Hands such marks as have found no room to their sources."""
+
+    def _marks_since(self) -> list[float | None]:
+        return [source.marked_since() for source in self._embeddings if source.has_backlog()]
+
     def _end_update(self) -> None:
         """The whole model has been found at a safe moment."""
         self._cut_short = False
         self._watchdog.reset()
         self._safe_at = time.monotonic()
-        backlog = any(source.has_backlog() for source in self._embeddings)
-        self._sender.uncopied_since = self._safe_at if backlog else None
+        oldest = earliest(*self._marks_since())
+        self._sender.note_copied(oldest)
+        self._sender.uncopied_since = None if oldest is None else self._safe_at
 
     def _is_mid_update(self) -> bool:
         """Whether an update is known to have begun and not ended. If not, only the trainer's word shows that it has."""
@@ -281,6 +312,7 @@ class Mirror:
         sender = self._sender
         try:
             self._install_hooks()
+            sender.note_change()
             sender.thread.start()
             copied = self._copy_everything(self._until_stalled())
             compared = sender.ask_for_round()
@@ -296,6 +328,7 @@ class Mirror:
 
     def _stop(self, linger: float) -> None:
         self._hooks.close()
+        self._device.free_spare_memory()
         self._sender.stop(linger)
 
     def _check(self) -> None:
@@ -353,6 +386,8 @@ class Mirror:
     def _is_all_published(self) -> bool:
         """Compares the model with what was published, and publishes nothing. The sender must be idle."""
         with self._reading(list(self._embeddings)):
+            if any(slots.has_changed() for slots in self._slot_maps.values()):
+                return False
             for tower, tower_queue in self._towers.items():
                 if tower_queue.changes.differs(LAYER, tower.snapshot().read()):
                     return False
@@ -380,8 +415,7 @@ class Mirror:
 
     def _note_change(self) -> None:
         self._device.note_work()
-        if self._sender.uncopied_since is None:
-            self._sender.uncopied_since = time.monotonic()
+        self._sender.note_change()
 
     def _note_training(self) -> None:
         if self._open_blocks or self._owner.is_elsewhere():
@@ -396,10 +430,12 @@ class Mirror:
         """The caller knows that the whole model is between two updates."""
         if self._sender.failure:
             return
-        embeddings, now = list(self._embeddings), time.monotonic()
+        now = time.monotonic()
+        pause = now - self._safe_at
+        visits_all = pause > _RARE or now >= self._backlog_due
+        embeddings = list(self._embeddings) if visits_all else self._sources_with_news()
         with self._reading(embeddings):
             self._copy_changes(embeddings, list(self._towers))
-            pause = now - self._safe_at
             if pause > _RARE:  # With a step a minute, a share for each would leave a large table hours behind.
                 until_stalled = self._until_stalled()
                 self._copy_whole_backlog(lambda: min(until_stalled(), now + pause / 2 - time.monotonic()))
@@ -424,18 +460,32 @@ class Mirror:
     def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
         for tower in towers:
             self._sender.put_tower(self._towers[tower], tower.snapshot())
+        reassigned = [source for source, slots in self._slot_maps.items() if self._follow_slots(source, slots)]
+        self._copy_jointly()
         room = self._sender.room()
-        for source in embeddings:
+        for source in dict.fromkeys(embeddings + reassigned):
             queue = self._embeddings[source]
             queued = queue.size
             whole = source.copy_whole(room + queued)
             if whole:
                 room += queued - self._put(source, whole, replace=True)
-            else:
-                room -= self._put(source, source.copy_recent(room))
+                continue
+            for copy in source.copy_recent(room):
+                queue.rows = source.rows
+                self._sender.put_recent([(queue, copy)])
+                room -= copy.size
+
+    def _follow_slots(self, source: RowSource, slots: SlotMap) -> bool:
+        """Reports whether any slot has another id than at the last safe moment."""
+        reassignment = slots.take_reassignment()
+        if reassignment:
+            self._sender.put_reassignment(self._embeddings[source], reassignment)
+            source.mark_slots(reassignment.slots)
+        return reassignment is not None
 
     def _copy_share_of_backlog(self, embeddings: list[RowSource]) -> None:
         """Leaves a quarter of the room for the next steps' rows."""
+        self._gather_backlog()
         behind = [source for source in embeddings if source.has_backlog()]
         room = self._sender.room() * 3 // 4
         for served, source in enumerate(behind):
@@ -443,6 +493,7 @@ class Mirror:
 
     def _copy_whole_backlog(self, seconds_left: Callable[[], float]) -> bool:
         """Waits for room as often as it must. Reports whether it was done in time."""
+        self._gather_backlog()
         sender = self._sender
         for source in self._embeddings:
             while source.has_backlog():
@@ -475,6 +526,12 @@ class Mirror:
             if count:
                 self._swept[source] = swept + count * period / source.rows
                 source.mark_next(count)
+
+
+def _changes_of(source: RowSource) -> Changes:
+    if source.slots:
+        return SlotChanges(source.table, source.rows, source.slots)
+    return Changes(source.table, source.first_id, source.first_id + source.rows if source.is_last_shard else None)
 
 
 class _Countdown:

@@ -1,6 +1,7 @@
 """A ranker's connection to its region."""
 
 import contextlib
+import os
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
@@ -40,6 +41,13 @@ class Reader:
         self, relays: str | Sequence[str], *, tls: Folder | None = None, timeout: float = 10, hedge: float = 0.02
     ) -> None:
         self.timeout = timeout
+        #: Arguments that make another like it, as plain data.
+        self._settings = {
+            "relays": list_addresses(relays),
+            "tls": os.fspath(tls) if tls else None,
+            "timeout": timeout,
+            "hedge": hedge,
+        }
         self._owner = Owner()
         self._hedge_delay = HedgeDelay(least=max(hedge, 0.001))
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,

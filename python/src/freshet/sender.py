@@ -11,19 +11,22 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, Protocol, TypeAlias, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
+from freshet.arrays import Ids
 from freshet.batch import Batch
-from freshet.changes import CHUNK, Changes, Copy, HostCopy, Snapshot, newest_rows
+from freshet.changes import CHUNK, Cancellation, Changes, Copy, HostCopy, SlotChanges, Snapshot, newest_rows
 from freshet.errors import FreshetError
 from freshet.interrupts import Condition
+from freshet.lag import earliest
 from freshet.load import Load
 from freshet.publisher import Publisher
+from freshet.slots import Reassignment
 from freshet.table import Table
 
 THREAD_NAME = "freshet-mirror"
@@ -74,15 +77,15 @@ class RowQueue:
     """The copies of one embedding table, or of one shard, that wait for a round."""
 
     changes: Changes
-    #: The first id beyond the model's table at attach, or None if another shard has the table's last row.
-    end: int | None
     #: How many rows the table or shard has now.
-    rows: int = 0
+    rows: int
     #: Oldest first.
     copies: list[Copy] = field(default_factory=list)
     size: int = 0
-    #: How much of size the thread has merged already.
-    merged: int = 0
+    #: How much of size is in steps' copies, which repeat popular rows until the thread merges them.
+    unmerged: int = 0
+    #: For a table of raw ids, oldest first. A round takes them together with the copies.
+    reassignments: list[Reassignment] = field(default_factory=list)
 
 
 @dataclass(eq=False)
@@ -125,14 +128,35 @@ class Sender:
         self._tower_sizes = {tower.changes.table: tower.size for tower in towers}
         self._options = options
         self._warned_of: float | None = None  # the last uncopied_since that the user was told of
+        # The tables whose rows are compared with the origin's when they are first seen.
+        self._resumed = {queue.changes for queue in embeddings if not options.initial}
 
         self._changed = Condition()  # guards the queues, and what follows
         self._as_attached = not options.initial  # The queues hold only weights that the origin should have already.
         self._flushing = False
+        self._has_rows = False  # Some have been put in the queues since the last round.
         self._in_hand = 0  # the size of the copies that the thread has taken out of the queues
+        # The time of the oldest change that the trainer has yet to copy, that is queued, and that is in this round.
+        self._oldest_uncopied: float | None = None
+        self._oldest_queued: float | None = None
+        self._oldest_in_round: float | None = None
         self._rows_due = self._towers_due = math.inf  # when the next round for each is
         self._rounds_asked = self._rounds_done = 0
         self._confirm_in = 0  # the number of the asked round that ends a flush
+
+    def behind(self) -> float:
+        with self._changed:
+            oldest = earliest(self._oldest_uncopied, self._oldest_queued, self._oldest_in_round)
+        return 0.0 if oldest is None else time.monotonic() - oldest
+
+    def note_change(self) -> None:
+        now = time.monotonic()
+        self.uncopied_since = self.uncopied_since or now
+        self._oldest_uncopied = self._oldest_uncopied or now
+
+    def note_copied(self, oldest_left: float | None) -> None:
+        """All changes are in the queues, apart from some that are no older than oldest_left."""
+        self._oldest_uncopied = oldest_left
 
     def room(self) -> int:
         with self._changed:
@@ -141,14 +165,36 @@ class Sender:
     def put_rows(self, queue: RowQueue, copies: list[Copy], rows: int, *, replace: bool = False) -> None:
         """With replace, the copies have all the table's rows, so earlier ones are of no more use."""
         with self._changed:
-            was_empty = not queue.copies
             if replace:
-                queue.copies, queue.size, queue.merged = [], 0, 0
+                queue.copies, queue.size, queue.unmerged = [], 0, 0
             queue.rows = rows
             queue.size += sum(copy.size for copy in copies)
             queue.copies += copies
-            if was_empty or self._needs_merging(queue):
+            self._note_queued()
+
+    def put_recent(self, copies: Iterable[tuple[RowQueue, Copy]]) -> None:
+        """Takes the rows that steps have marked."""
+        with self._changed:
+            for queue, copy in copies:
+                queue.size += copy.size
+                queue.unmerged += copy.size
+                queue.copies.append(copy)
+            self._note_queued()
+            if self._needs_merging():
                 self._changed.notify_all()
+
+    def put_reassignment(self, queue: RowQueue, reassignment: Reassignment) -> None:
+        """It must come before any copy of those slots' new weights."""
+        with self._changed:
+            queue.reassignments.append(reassignment)
+            queue.copies.append(Cancellation(reassignment.slots))
+            self._note_queued()
+
+    def _note_queued(self) -> None:
+        self._oldest_queued = earliest(self._oldest_queued, self._oldest_uncopied)
+        if not self._has_rows:
+            self._has_rows = True
+            self._changed.notify_all()
 
     def put_tower(self, queue: TowerQueue, snapshot: Snapshot) -> None:
         with self._changed:
@@ -231,36 +277,46 @@ class Sender:
             if self._embeddings:
                 self.load.begin()
             for queue in self._embeddings:
-                self._settle_extra_rows(queue)
+                self._survey(queue.changes)
             with self._changed:
                 self.surveyed = True
                 self._changed.notify_all()
+            if self._resumed:
+                self._confirm()  # The origin's rows must not be about to change, by an earlier call of the publisher.
             while True:
                 self._wait_for_work()()
         except BaseException as error:
             self.fail(_as_failure(error))
 
-    def _settle_extra_rows(self, queue: RowQueue) -> None:
-        """Hosts would go on serving the last rows of an earlier, larger model."""
-        if queue.end is None or self._options.extra_rows == "keep":
-            return
-        table = queue.changes.table
-        for ids in self._origin.list_ids(table):
+    def _survey(self, changes: Changes) -> None:
+        """Finds out whether the origin has rows of a table, and settles those that the model lacks."""
+        for ids in self._origin.list_ids(changes.table):
             self.progress_at = time.monotonic()
-            extra = ids[ids >= queue.end]
-            if not len(extra):
+            if not len(ids):
                 continue
-            if self._options.extra_rows == "refuse":
+            self._resumed.add(changes)
+            if not changes.looks_for_extra_rows or self._options.extra_rows == "keep":
+                return
+            extra = changes.extra_among(ids)
+            if len(extra) and self._options.extra_rows == "refuse":
                 raise ValueError(
-                    f"the module for table {table.name!r} has {queue.end} rows, but the cluster has rows beyond them, "
-                    f'such as {extra.min()}: attach with extra_rows="delete" if they are from an earlier model, '
+                    f"{changes.describe_extra_rows()}, such as {extra.min()}: "
+                    'attach with extra_rows="delete" if they are from an earlier model, '
                     'or with extra_rows="keep" if hosts should go on serving them'
                 )
-            for part, _ in self.load.parts(Batch.deleting(table, extra), 0):
-                self._delete(dataclasses.replace(part, withdrawn=self.closed))
+            if len(extra):
+                for part, _ in self.load.parts(Batch.deleting(changes.table, extra), 0):
+                    self._delete(part.table, part.ids)
 
-    def _delete(self, batch: Batch) -> None:
-        self._retry(lambda: self._publisher.submit_batch(batch).wait())
+    def _delete(self, table: Table, ids: Ids) -> None:
+        if len(ids):
+            batch = dataclasses.replace(Batch.deleting(table, ids), withdrawn=self.closed)
+            self._retry(lambda: self._publisher.submit_batch(batch).wait())
+
+    def _confirm(self) -> None:
+        """Returns once all that the publisher was given has landed. Raises if it has been fenced."""
+        tables = [queue.changes.table for queue in self._embeddings] + list(self._tower_sizes)
+        self._retry(lambda: self._publisher._confirm(tables, self.closed))
 
     def _wait_for_work(self) -> Callable[[], None]:
         with self._changed:
@@ -268,13 +324,13 @@ class Sender:
                 self.check()
                 self._warn_of_uncopied_changes()
                 due = math.inf
-                if any(queue.copies for queue in self._embeddings):
+                if self._has_rows:
                     due = self._rows_due
                 if any(tower.snapshot for tower in self._towers):
                     due = min(due, max(self._towers_due, self._rows_due))
                 if self._rounds_asked > self._rounds_done or time.monotonic() >= due:
                     return self._round
-                if any(map(self._needs_merging, self._embeddings)):
+                if self._needs_merging():
                     return self._merge
                 self._changed.wait(min(due - time.monotonic(), 1))
 
@@ -288,28 +344,31 @@ class Sender:
             "whole: call mirror.flush() before the trainer waits or evaluates for long"
         )
 
-    def _needs_merging(self, queue: RowQueue) -> bool:
-        """Each table has an equal share of a quarter of the capacity. Merging costs more the more is merged already."""
-        unmerged = queue.size - queue.merged
-        return len(queue.copies) > 16 and unmerged > max(CAPACITY // 4 // len(self._embeddings), queue.merged // 2)
+    def _needs_merging(self) -> bool:
+        """Merging costs more the more is merged already."""
+        unmerged = sum(queue.unmerged for queue in self._embeddings)
+        return unmerged > CAPACITY // 4 and 3 * unmerged > sum(queue.size for queue in self._embeddings)
 
     def _merge(self) -> None:
-        """Makes room between rounds: popular rows are copied again by each step."""
+        """Makes room between rounds: popular rows are copied again by each step.
+
+        It takes all tables at once, since their copies may share memory.
+        """
         with self._changed:
-            queue = max(self._embeddings, key=self._needs_merging)
-            older, rows = self._take(queue), queue.rows
-        merged: list[Copy] = list(newest_rows(older, rows))
+            taken = [(queue, self._take(queue), queue.rows) for queue in self._embeddings if queue.unmerged]
+        merged = [(queue, [copy.detached() for copy in newest_rows(copies, rows)]) for queue, copies, rows in taken]
+        del taken
         with self._changed:
-            queue.copies = merged + queue.copies
-            queue.merged = sum(copy.size for copy in merged)
-            queue.size += queue.merged
+            for queue, older in merged:
+                queue.copies[:0] = older
+                queue.size += sum(copy.size for copy in older)
             self._in_hand = 0
             self._changed.notify_all()
 
     def _take(self, queue: RowQueue) -> list[Copy]:
         copies = queue.copies
         self._in_hand += queue.size
-        queue.copies, queue.size, queue.merged = [], 0, 0
+        queue.copies, queue.size, queue.unmerged = [], 0, 0
         return copies
 
     def _round(self) -> None:
@@ -319,6 +378,11 @@ class Sender:
             as_attached, flushing = self._as_attached, self._flushing
             self._rows_due = now + self._options.every
             embeddings = [(queue.changes, self._take(queue), queue.rows) for queue in self._embeddings]
+            reassigned = {queue.changes: queue.reassignments for queue in self._embeddings if queue.reassignments}
+            for queue in self._embeddings:
+                queue.reassignments = []
+            self._has_rows = False
+            self._oldest_in_round, self._oldest_queued = self._oldest_queued, None
             towers = []
             if number > self._rounds_done or now >= self._towers_due:
                 towers = [(tower, tower.snapshot) for tower in self._towers if tower.snapshot]
@@ -330,6 +394,9 @@ class Sender:
             layer = HostCopy(LAYER, snapshot.read())  # The first always goes out: the origin's may lack a tag.
             for batch in self._batches(tower.changes, [layer], 1, as_attached=False, flushing=flushing):
                 self._send_tower(tower, batch)
+        for changes, reassignments in reassigned.items():
+            assert isinstance(changes, SlotChanges)
+            self._delete(changes.table, changes.reassign(reassignments))
         batches: list[Batch] = []
         for changes, copies, rows in embeddings:
             for batch in self._batches(changes, copies, rows, as_attached=as_attached, flushing=flushing):
@@ -342,11 +409,11 @@ class Sender:
             copies.clear()
         self._send(batches)
         if confirm:  # What the origin has acknowledged counts only if no fence has come since.
-            tables = [queue.changes.table for queue in self._embeddings] + list(self._tower_sizes)
-            self._retry(lambda: self._publisher._confirm(tables, self.closed))
+            self._confirm()
 
         with self._changed:
             self._in_hand = 0
+            self._oldest_in_round = None
             self._rounds_done = number
             self._changed.notify_all()
 
@@ -362,12 +429,12 @@ class Sender:
         """Yields those of the copied rows that need publishing."""
         changes.grow(rows)
         start = time.monotonic()
-        for copy in newest_rows(copies, rows):
+        for copy in map(changes.with_ids, newest_rows(copies, rows)):
             grid = self._publisher.grid(changes.table.name)
-            if as_attached:
-                held = self._origin.read(changes.table, changes.ids(copy.rows))
+            if changes in self._resumed and len(first := changes.never_seen(copy.rows)):
+                held = self._origin.read(changes.table, changes.ids(copy.rows[first]))
                 start = time.monotonic()
-                changes.note_held(copy.rows, copy.weights, held, grid)
+                changes.note_held(copy.rows[first], copy.weights[first], held, grid, missing_wait=as_attached)
             batch = changes.batch(copy.rows, copy.weights, grid, flushing=flushing)
             self.progress_at = time.monotonic()
             self.comparing_time += self.progress_at - start

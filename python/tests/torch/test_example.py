@@ -26,3 +26,9 @@ def test_a_model_with_a_dense_tower_is_served_rounded(tmp_path, model):
     command = [sys.executable, EXAMPLE, "--model", model, "--compare", "auto", "--count", "5000", "--seconds", "5"]
     report = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True, cwd=tmp_path).stdout
     assert re.search(r"^auto +0\.\d+ ", report, re.MULTILINE)
+
+
+def test_two_ranks_are_served_in_two_regions():
+    command = [sys.executable, EXAMPLE.with_name("torchrec_regions.py")]
+    report = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert re.findall(r"^(\w+) gives the trainer's 128 scores", report, re.MULTILINE) == ["east", "west"]

@@ -1,7 +1,6 @@
 """A stand-in gives the output of the trainer's module, whatever its options, or raises."""
 
 import copy
-import io
 import itertools
 
 import pytest
@@ -103,10 +102,6 @@ def test_a_module_that_a_stand_in_would_not_equal_is_refused(reader):
 def test_a_ranker_can_be_copied_and_what_cannot_work_names_the_table(reader):
     ranker = nn.Sequential(freshet.torch.Embedding(reader, "items"), nn.Linear(8, 1))
     assert torch.equal(copy.deepcopy(ranker)(BAGS), ranker(BAGS))
-    with pytest.raises(TypeError, match="'items'"):
-        torch.save(ranker, io.BytesIO())
-    with pytest.raises(RuntimeError, match="'items'"):
-        torch.export.export(ranker, (BAGS,))
     with pytest.raises(FreshetError, match="'items' has no weight"):
         ranker[0].weight.sum()
     with pytest.raises(TypeError, match="'tower'"):

@@ -111,8 +111,12 @@ def test_managed_collisions_are_imported_as_the_manual_says(cluster, reader, eve
         model(batch)
 
     used = slots._mch_sorted_raw_ids != torch.iinfo(torch.int64).max
+    used[-1] = True
     rows = bags.embedding_bags["shops"].weight.detach()[slots._mch_remapped_ids_mapping[used]]
     save_file({"shops.ids": slots._mch_sorted_raw_ids[used], "shops.weight": rows}, tmp_path / "shops.safetensors")
 
     subprocess.run(["freshet", "import", tmp_path / "shops.safetensors", "--config", cluster.config], check=True)
     eventually(lambda: torch.equal(freshet.torch.Embedding(reader, "shops")(seen), model.eval()(batch)[0].values()))
+    served = freshet.torchrec.stand_in(reader, model)
+    unseen = torchrec.KeyedJaggedTensor(["shop"], seen + 1, lengths=batch.lengths())
+    eventually(lambda: torch.equal(served(unseen)[0].values(), model(unseen)[0].values()))

@@ -25,7 +25,7 @@ def expect_no_growth(sharded, others):
         train(sharded)
         for other in others:
             assert all(len(ids) for ids in tracker.get_unique_ids(other).values())
-    assert not any(kernel._forward_hooks for kernel in freshet.torchrec._kernels_of(sharded.module.sparse))
+    assert not any(kernel._forward_hooks for kernel in freshet.torchrec.kernels.kernels_of(sharded.module.sparse))
     kept = sum(map(len, tracker.store.per_fqn_lookups.values())) if tracker else 0
     assert kept == 0, f"the tracker keeps {kept} lookups"
 

@@ -56,7 +56,7 @@ def main(rank, folder, relay, origins):
 
         moved = EmbeddingModuleShardingPlan({"one": place(one=1, two=0)["one"]})
         sharded.reshard({"sparse": (0.0, moved)}, "sparse")
-        time.sleep(freshet.torchrec._LOOK_EVERY)
+        time.sleep(freshet.torchrec.kernels._LOOK_EVERY)
         with pytest.raises(ValueError, match="sharded anew"), mirror.step():
             pass
         with pytest.raises(ValueError, match="sharded anew"):

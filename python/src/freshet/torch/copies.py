@@ -11,6 +11,7 @@ import torch
 from freshet.arrays import Positions, as_numpy
 from freshet.changes import Weights, size_of_copy
 from freshet.formats import as_matrix
+from freshet.torch.memory import rows_like
 from freshet.torch.streams import Transfer
 
 
@@ -27,6 +28,14 @@ class RowsCopy:
         weights, *numbers = self._transfer.to_host()
         rows = numbers[0].numpy() if numbers else np.arange(self._first, self._first + len(weights))
         return rows, as_matrix(weights)
+
+
+def copy_rows(matrix: torch.Tensor, rows: torch.Tensor) -> RowsCopy:
+    return RowsCopy(rows, torch.index_select(matrix, 0, rows, out=rows_like(matrix, len(rows))))
+
+
+def copy_range(matrix: torch.Tensor, first: int, count: int) -> RowsCopy:
+    return RowsCopy(first, rows_like(matrix, count).copy_(matrix[first : first + count]))
 
 
 class LayersSnapshot:

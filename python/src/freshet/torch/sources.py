@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import operator
+import time
 from collections.abc import Collection, Hashable
 from typing import NamedTuple, cast
 
@@ -10,10 +11,13 @@ import torch
 from torch import nn
 from torch.nn.utils import parametrizations, parametrize
 
+from freshet.arrays import Positions
 from freshet.changes import CHUNK, Copy, size_of_copy
+from freshet.lag import Laps, earliest
 from freshet.sender import Description
+from freshet.slots import SlotMap
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.torch.copies import LayersSnapshot, RowsCopy, reshaped
+from freshet.torch.copies import LayersSnapshot, copy_range, copy_rows, reshaped
 from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
@@ -53,12 +57,14 @@ class Matrix:
         self.first_id = first_id
         self.is_last_shard = is_last_shard
         self.rows = len(weight)
+        self.slots: SlotMap | None = None
         self._weight = weight.detach()
         self._revision = self._current_revision()
         self._recent: list[torch.Tensor] = []
         self._cursor = self._unread = 0
         self._deferred: torch.Tensor | None = None  # a flag for each row
         self._deferred_cursor = 0
+        self._unread_laps, self._deferred_laps = Laps(), Laps()
 
     def tensors(self) -> list[torch.Tensor]:
         """Those in which the model keeps the rows."""
@@ -89,9 +95,25 @@ class Matrix:
         if len(self._recent) > _MOST_RECENT:
             self._defer_recent()
 
+    def mark_slots(self, slots: Positions) -> None:
+        self.mark(torch.from_numpy(slots).to(self._weight.device))
+
     def mark_all(self) -> None:
+        self._unread_laps.begin(self.rows, self._deferred_laps.since() or time.monotonic())
         self._unread = self.rows
         self._deferred = None
+        self._deferred_laps = Laps()
+
+    def defer(self, flags: torch.Tensor, since: float) -> None:
+        """Adds rows to the backlog. It takes the flags over."""
+        self._deferred = flags if self._deferred is None else flags.logical_or_(self._deferred)
+        self._deferred_laps.begin(self.rows, since)
+
+    def marked_since(self) -> float | None:
+        return earliest(self._unread_laps.since(), self._deferred_laps.since())
+
+    def has_deferred_rows(self) -> bool:
+        return self._deferred is not None
 
     def mark_next(self, rows: int) -> None:
         self._unread = min(self._unread + rows, self.rows)
@@ -103,8 +125,9 @@ class Matrix:
         small = self._weight.numel() <= (_SMALL_ON_CPU if self._weight.is_cpu else _SMALL_ON_GPU)
         if not small or not 0 < self.rows == self._unread or self._rows_in(room) < self.rows:
             return []
-        copy = RowsCopy(0, self._weight.clone())
+        copy = copy_range(self._weight, 0, self.rows)
         self._recent, self._unread, self._deferred = [], 0, None
+        self._unread_laps, self._deferred_laps = Laps(), Laps()
         return [copy]
 
     def copy_recent(self, room: int) -> list[Copy]:
@@ -130,10 +153,11 @@ class Matrix:
             count = min(self._unread, self.rows - self._cursor, chunk, self._rows_in(room))
             if count <= 0:
                 return copies
-            copies.append(RowsCopy(self._cursor, self._weight[self._cursor : self._cursor + count].clone()))
+            copies.append(copy_range(self._weight, self._cursor, count))
             room -= copies[-1].size
             self._cursor = (self._cursor + count) % self.rows
             self._unread -= count
+            self._unread_laps.advance(count)
 
     def _copy_deferred(self, room: int) -> list[Copy]:
         most = self._rows_in(room)
@@ -151,6 +175,7 @@ class Matrix:
             copies += [self._copy_rows(some) for some in ids.split(chunk) if len(some)]  # type: ignore[no-untyped-call]
             flags[:searched] = False
             self._deferred_cursor = (start + searched) % self.rows
+            self._deferred_laps.advance(searched)
             unsearched -= searched
             most -= len(ids)
         if not unsearched:
@@ -161,6 +186,7 @@ class Matrix:
         if self._deferred is None:
             self._deferred = torch.zeros(self.rows, dtype=torch.bool, device=self._weight.device)
         self._deferred.index_fill_(0, self._recent_ids(), True)
+        self._deferred_laps.begin(self.rows, time.monotonic())
         self._recent = []
 
     def _recent_ids(self) -> torch.Tensor:
@@ -169,7 +195,7 @@ class Matrix:
         return ids.to(self._weight.device).clamp(0, self.rows - 1)
 
     def _copy_rows(self, ids: torch.Tensor) -> Copy:
-        return RowsCopy(ids, self._weight.index_select(0, ids))
+        return copy_rows(self._weight, ids)
 
     def _rows_in(self, room: int) -> int:
         empty = size_of_copy(0, self.table.dimension)

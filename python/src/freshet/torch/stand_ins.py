@@ -1,6 +1,6 @@
 """Modules that hold no weights, and look their rows up in a region."""
 
-from typing import Any, NoReturn, Self
+from typing import Any
 
 import torch
 from torch import nn
@@ -8,32 +8,36 @@ from torch.nn import functional
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
+from freshet.torch.connections import Connection, reader_named
+from freshet.torch.operator import Source, describe, look_up
 
 #: The functions that compute a plain embedding's output.
 _PLAIN_FORWARDS = (nn.Embedding.forward, nn.EmbeddingBag.forward)
+#: In the order in which PyTorch numbers them.
+_MODES = ["sum", "mean", "max"]
 
 
 class _NoWeightError(FreshetError, AttributeError):
     """It is an AttributeError too, so that hasattr works in code that goes through all of a model's modules."""
 
 
-class _SharedReader:
-    """Lets a ranker be copied, as to refresh one copy while another serves. Both then use the same connections."""
+class ConnectedModule(nn.Module):
+    """A module that reads from a region. Assign to its reader to have it use another."""
 
-    def __init__(self, reader: Reader, table: str) -> None:
-        self.reader, self._table = reader, table
+    def __init__(self, reader: Reader) -> None:
+        super().__init__()
+        self.reader = reader
 
-    def __deepcopy__(self, memo: object) -> Self:
-        return self
+    @property
+    def reader(self) -> Reader:
+        return reader_named(self._connection.name)
 
-    def __reduce__(self) -> NoReturn:
-        raise TypeError(
-            f"the stand-in for table {self._table!r} has a freshet.Reader, which cannot be pickled: "
-            "save the ranker's state_dict, and make the stand-ins in each process"
-        )
+    @reader.setter
+    def reader(self, reader: Reader) -> None:
+        self._connection = Connection(reader)
 
 
-class _StandIn(nn.Module):
+class _StandIn(ConnectedModule):
     #: Has no elements. Casting the model casts it, and rows take its type.
     _sample: torch.Tensor
 
@@ -52,31 +56,17 @@ class _StandIn(nn.Module):
         device: torch.device | str | None = None,
         dtype: torch.dtype | None = None,
     ) -> None:
-        super().__init__()
-        known = reader.table(table)
-        if known.dense:
-            raise ValueError(f"table {table!r} is dense: use load_dense")
-        if embedding_dim not in (None, known.dimension):
-            raise ValueError(
-                f"table {table!r} has dimension {known.dimension}, not {embedding_dim}: name another table"
-            )
+        super().__init__(reader)
+        source = Source.find(reader, table, embedding_dim, num_embeddings)
         if padding_idx is not None and num_embeddings is not None:
             if not -num_embeddings <= padding_idx < num_embeddings:
                 raise ValueError(f"padding_idx of table {table!r} is {padding_idx}: give one within num_embeddings")
             padding_idx %= num_embeddings
-        self.table, self._shared = table, _SharedReader(reader, table)
-        self.num_embeddings, self.embedding_dim = num_embeddings, known.dimension
+        self.table, self._sources = table, describe([source])
+        self.num_embeddings, self.embedding_dim = num_embeddings, source.dimension
         self.padding_idx, self.max_norm, self.norm_type = padding_idx, max_norm, norm_type
         self.scale_grad_by_freq, self.sparse = scale_grad_by_freq, sparse  # These change only gradients.
         self.register_buffer("_sample", torch.empty(0, device=device, dtype=dtype), persistent=False)
-
-    @property
-    def reader(self) -> Reader:
-        return self._shared.reader
-
-    @reader.setter
-    def reader(self, reader: Reader) -> None:
-        self._shared = _SharedReader(reader, self.table)
 
     def __getattr__(self, name: str) -> Any:
         if name == "weight":
@@ -88,27 +78,14 @@ class _StandIn(nn.Module):
     def extra_repr(self) -> str:
         return f"{self.table!r}, {self.embedding_dim}"
 
-    def _look_up(self, input: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
-        """Returns the distinct ids, the place of each input among them, and their rows."""
-        is_exporting = getattr(torch.compiler, "is_exporting", lambda: False)  # since PyTorch 2.7
-        if torch.jit.is_tracing() or is_exporting():  # type: ignore[attr-defined, no-untyped-call]
-            raise RuntimeError(
-                f"a trace would keep this lookup's rows of table {self.table!r} for all ids, and so would an export: "
-                "use torch.compile instead"
-            )
-        ids, places = torch.unique(input, return_inverse=True)
-        return ids, places, self._fetch(ids)
-
-    @torch.compiler.disable  # type: ignore[untyped-decorator]  # A lookup cannot be traced.
-    def _fetch(self, ids: torch.Tensor) -> torch.Tensor:
-        if self.num_embeddings is not None and len(ids):
-            least, greatest = int(ids[0]), int(ids[-1])
-            if least < 0 or greatest >= self.num_embeddings:
-                raise IndexError(
-                    f"got ids from {least} to {greatest}, and table {self.table!r} has {self.num_embeddings} rows: "
-                    "leave num_embeddings out to get zeros for other ids"
-                )
-        return torch.from_numpy(self.reader.lookup(self.table, ids).weights()).to(ids.device, self._sample.dtype)
+    def _look_up(self, input: torch.Tensor) -> torch.Tensor:
+        """Returns a matrix with a row for each id."""
+        [rows] = look_up([input.reshape(-1)], self._sources, self._connection.name)
+        rows = rows.to(self._sample.dtype)
+        if self.max_norm is None:
+            return rows
+        # A step can take a row past max_norm, and it is published so.
+        return functional.embedding(_places(input).flatten(), rows, max_norm=self.max_norm, norm_type=self.norm_type)
 
 
 class Embedding(_StandIn):
@@ -120,9 +97,7 @@ class Embedding(_StandIn):
     def forward(self, input: torch.Tensor) -> torch.Tensor:
         if input.is_nested:
             return torch.nested.nested_tensor_from_jagged(self.forward(input.values()), _offsets(input, self.table))
-        _, places, rows = self._look_up(input)
-        # A step can take a row past max_norm, and it is published so.
-        return functional.embedding(places, rows, max_norm=self.max_norm, norm_type=self.norm_type)
+        return self._look_up(input).view(*input.shape, self.embedding_dim)
 
 
 class EmbeddingBag(_StandIn):
@@ -134,7 +109,7 @@ class EmbeddingBag(_StandIn):
         self, reader: Reader, table: str, *, mode: str = "mean", include_last_offset: bool = False, **options: Any
     ) -> None:
         super().__init__(reader, table, **options)
-        if mode not in ("sum", "mean", "max"):
+        if mode not in _MODES:
             raise ValueError(f"mode of table {table!r} is {mode!r}: give 'sum', 'mean' or 'max'")
         if self.padding_idx is not None and self.padding_idx < 0:
             raise ValueError(
@@ -151,27 +126,40 @@ class EmbeddingBag(_StandIn):
             offsets, include_last_offset = _offsets(input, self.table), True
             input = input.values()
             per_sample_weights = None if per_sample_weights is None else per_sample_weights.values()
-        ids, places, rows = self._look_up(input)
+        rows, places = self._look_up(input), _places(input)
         if per_sample_weights is not None:  # TorchRec's kernels weigh rows of 16 bits in float32.
             rows = rows.to(torch.promote_types(rows.dtype, per_sample_weights.dtype))
-        return functional.embedding_bag(
-            places,
-            rows,
-            offsets,
-            max_norm=self.max_norm,
-            norm_type=self.norm_type,
-            mode=self.mode,
-            per_sample_weights=per_sample_weights,
-            include_last_offset=include_last_offset,
-            padding_idx=self._place_of_padding(ids),
-        )
-
-    def _place_of_padding(self, ids: torch.Tensor) -> int | None:
         if self.padding_idx is None:
-            return None
+            return functional.embedding_bag(
+                places,
+                rows,
+                offsets,
+                mode=self.mode,
+                per_sample_weights=per_sample_weights,
+                include_last_offset=include_last_offset,
+            )
+        if (input.dim(), offsets is None) not in [(1, False), (2, True)]:
+            raise ValueError(f"give table {self.table!r} a vector of ids with offsets, or a matrix without")
+        if per_sample_weights is not None and self.mode != "sum":
+            raise NotImplementedError(f"table {self.table!r} was given per_sample_weights, which need mode='sum'")
+        if offsets is None:
+            offsets, include_last_offset = torch.arange(input.shape[0], device=input.device) * input.shape[1], False
+        # All padding goes to a new first row. The public function would fix the number of ids in a graph.
         as_int64 = (int(self.padding_idx) + 2**63) % 2**64 - 2**63  # A tensor has ids from 2**63 up as negative.
-        places = (ids.long() == as_int64).nonzero()
-        return int(places[0]) if len(places) else None
+        return torch._embedding_bag(
+            functional.pad(rows, (0, 0, 1, 0)),
+            torch.where(input.long() == as_int64, 0, places + 1).flatten(),
+            offsets,
+            mode=_MODES.index(self.mode),
+            per_sample_weights=None if per_sample_weights is None else per_sample_weights.flatten(),
+            include_last_offset=include_last_offset,
+            padding_idx=0,
+        )[0]
+
+
+def _places(input: torch.Tensor) -> torch.Tensor:
+    """Where each id's row is in the matrix from _look_up."""
+    return torch.arange(input.numel(), device=input.device).view(input.shape)
 
 
 def _offsets(nested: Any, table: str) -> torch.Tensor:

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 import torch
 
 from freshet.sender import THREAD_NAME
+from freshet.torch import memory
 
 _this_thread = threading.local()
 
@@ -53,6 +54,9 @@ class Streams:
     def finish_copies(self) -> None:
         for stream in self._current():
             stream.synchronize()
+
+    def free_spare_memory(self) -> None:
+        memory.free_spare()
 
     def _current(self) -> list[torch.cuda.Stream]:
         if not _uses_cuda():

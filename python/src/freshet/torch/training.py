@@ -41,9 +41,9 @@ def attach(
 
     A step is copied when the next training forward pass begins. So flush before the trainer waits for long.
 
-    All rows are published at the start. With initial=False embeddings are read from the origin: rows that differ are
-    published, and those that it lacks wait until they change, or for a flush. If the origin has rows beyond the end of
-    an embedding, extra_rows says whether to "refuse" with a ValueError, to "delete" them or to "keep" them.
+    At the start, the rows that the origin lacks, or has with other weights, are published. With initial=False those
+    that it lacks wait until they change, or for a flush. If the origin has rows beyond the end of an embedding,
+    extra_rows says whether to "refuse" with a ValueError, to "delete" them or to "keep" them.
 
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
     thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.

@@ -1,0 +1,163 @@
+"""A ranker whose dense layers refresh themselves.
+
+Weights are never written while they serve. A refresh loads them into a copy of the model, and then replaces one
+reference. A request reads that reference once, so all its layers are from one refresh, however long it takes.
+"""
+
+import atexit
+import copy
+import logging
+import math
+import threading
+import time
+import weakref
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import torch
+from torch import nn
+
+from freshet.reader import Reader
+from freshet.torch.layout import Layout
+from freshet.torch.moments import untraced
+from freshet.torch.serving import load_dense
+from freshet.torch.stand_ins import ConnectedModule
+
+#: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
+_GRACE = 10.0
+_THREAD_NAME = "freshet-ranker"
+
+_log = logging.getLogger("freshet")
+_exiting = threading.Event()
+
+
+class Ranker(ConnectedModule):
+    """Calls a model, and keeps its dense modules equal to their tables. Safe for concurrent use.
+
+    towers gives each dense table's module, which is the model or a part of it. They are loaded now, and again every so
+    many seconds. The model that was given is never changed: the attribute `model` is the copy that serves now.
+    If refreshes keep failing, calls raise their error.
+    """
+
+    def __init__(self, reader: Reader, model: nn.Module, towers: Mapping[str, nn.Module], *, every: float = 2) -> None:
+        super().__init__(reader)
+        if not 0 < every < threading.TIMEOUT_MAX:
+            raise ValueError(f"every is {every}: give a positive number of seconds")
+        if any(part._compiled_call_impl or hasattr(part, "_orig_mod") for part in model.modules()):
+            raise ValueError("the model is compiled, so its copies may run the old weights: compile the Ranker instead")
+        paths = {part: path for path, part in model.named_modules()}
+        for table, tower in towers.items():
+            if not isinstance(tower, nn.Module) or tower not in paths:
+                raise ValueError(f"what was given for table {table!r} is no module of the model: give one that is")
+        self.model = model
+        self.training = model.training
+        self._paths = {table: paths[tower] for table, tower in towers.items()}
+        self._every = every
+        self._refresher = _Refresher()
+        self._current()
+
+    @property
+    def versions(self) -> dict[str, int]:
+        """The version of each table that the model has."""
+        return self._refresher.versions
+
+    def forward(self, *args: Any, **kwargs: Any) -> Any:
+        return self._refresher.call(self._current(), *args, **kwargs)
+
+    def compile(self, *args: Any, **kwargs: Any) -> None:
+        """Compiles the model's call, once for all refreshes. Unlike torch.compile(ranker), it allows fullgraph."""
+        self._refresher.call = torch.compile(_call, *args, **kwargs)
+
+    def refresh(self) -> None:
+        """Loads the tables that have changed. If it raises, the model is as it was."""
+        with self._refresher.lock:
+            start, reader = time.monotonic(), self.reader
+            changed = {table: path for table, path in self._paths.items() if self._has_changed(reader, table)}
+            if changed:
+                fresh = _copy_with_own_towers(self.model, list(changed.values()))
+                loaded = {
+                    table: load_dense(reader, table, fresh.get_submodule(path)) for table, path in changed.items()
+                }
+                # A host that is a little behind may have answered the second time.
+                if all(version >= self.versions.get(table, 0) for table, version in loaded.items()):
+                    self.model, self._refresher.versions = fresh, self.versions | loaded
+            self._refresher.refreshed_at = start
+
+    @untraced
+    def _current(self) -> nn.Module:
+        is_traced = torch.jit.is_tracing() or torch._guards.active_fake_mode()  # type: ignore[attr-defined, no-untyped-call]
+        if is_traced:
+            raise RuntimeError(
+                "an export or a trace of a freshet.torch.Ranker would keep today's dense layers for good: "
+                "export its model, and put the loaded program's module in a Ranker"
+            )
+        if self._is_overdue():
+            with self._refresher.lock:
+                if self._is_overdue():
+                    self.refresh()
+        self._refresher.start(self)
+        return self.model
+
+    def _is_overdue(self) -> bool:
+        return time.monotonic() > self._refresher.refreshed_at + self._every + _GRACE
+
+    def _has_changed(self, reader: Reader, table: str) -> bool:
+        layer = reader.lookup(table, [0])
+        return not layer.found[0] or int(layer.versions[0]) > self.versions.get(table, -1)
+
+
+class _Refresher:
+    """What a Ranker has for one process only. A copy or a pickle gets a new one, and refreshes at its first call."""
+
+    def __init__(self) -> None:
+        self.lock = threading.RLock()
+        self.versions: dict[str, int] = {}
+        self.refreshed_at = -math.inf
+        self.call: Callable[..., Any] = _call
+        self._started = threading.Lock()  # taken once, and never released
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return _Refresher, ()
+
+    def start(self, ranker: Ranker) -> None:
+        if self._started.acquire(blocking=False):
+            arguments = weakref.WeakMethod(ranker.refresh), ranker._every
+            threading.Thread(target=_keep_fresh, args=arguments, name=_THREAD_NAME, daemon=True).start()
+
+
+def _keep_fresh(method: "weakref.WeakMethod[Callable[[], None]]", every: float) -> None:
+    """Ends once nothing else refers to the ranker. Of failures in a row, it logs the first."""
+    is_failing = False
+    while not _exiting.wait(every):
+        refresh = method()
+        if refresh is None:
+            return
+        try:
+            refresh()
+            is_failing = False
+        except Exception as error:
+            if not is_failing:
+                _log.warning("dense layers were not refreshed, and calls will raise if that lasts: %s", error)
+            is_failing = True
+        del refresh
+
+
+@atexit.register
+def _end_threads() -> None:
+    """A thread that is inside PyTorch when the interpreter ends can abort the process."""
+    _exiting.set()
+    for thread in threading.enumerate():
+        if thread.name == _THREAD_NAME:
+            thread.join()
+
+
+def _call(model: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
+    return model(*args, **kwargs)
+
+
+def _copy_with_own_towers(model: nn.Module, paths: list[str]) -> nn.Module:
+    """The copy shares all other tensors with the model."""
+    own = {tensor for path in paths for tensor in Layout(model.get_submodule(path)).tensors}
+    shared = {id(tensor): tensor for tensor in (*model.parameters(), *model.buffers()) if tensor not in own}
+    with torch.inference_mode(False):
+        return copy.deepcopy(model, shared)

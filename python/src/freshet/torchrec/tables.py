@@ -1,0 +1,87 @@
+"""Finds the tables of a sharded TorchRec model, and refuses those whose rows cannot be followed."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+from torch import nn
+from torchrec.distributed import DistributedModelParallel
+from torchrec.distributed.embedding import ShardedEmbeddingCollection
+from torchrec.distributed.embeddingbag import ShardedEmbeddingBagCollection
+from torchrec.distributed.fp_embeddingbag import ShardedFeatureProcessedEmbeddingBagCollection
+from torchrec.distributed.mc_embedding_modules import BaseShardedManagedCollisionEmbeddingCollection
+from torchrec.distributed.types import ShardedModule
+
+from freshet.table import Table
+from freshet.torchrec.collisions import ManagedSlots
+from freshet.torchrec.kernels import Kernel, Shard, kernels_of, moved
+
+#: Other kernels keep a row's newest value in a cache, or have no matrix at all.
+_KERNELS = ("dense", "fused", "fused_uvm")
+
+
+class ShardedTable:
+    """A TorchRec table, of which this rank may hold no part."""
+
+    def __init__(self, model: DistributedModelParallel, name: str) -> None:
+        collections = [(path, part, part.module_sharding_plan) for path, part in sharded_collections(model.module)]
+        self.collection, self._name = find_table(collections, name)
+        self._kernels = list(kernels_of(self.collection))
+        #: The collection around it that manages collisions, if there is one.
+        self._managed: Any = None
+        for module in model.module.modules():
+            is_wrapper = module is not self.collection and isinstance(module, ShardedModule)
+            if not is_wrapper or self.collection not in module.modules():
+                continue
+            if isinstance(module, BaseShardedManagedCollisionEmbeddingCollection):
+                self._managed = module
+            elif not isinstance(module, ShardedFeatureProcessedEmbeddingBagCollection):
+                raise ValueError(
+                    f"table {name!r} is inside a {type(module).__name__}. With pruning its rows are slots, which "
+                    "rankers cannot find by id: mirror a plain EmbeddingBagCollection or EmbeddingCollection"
+                )
+        plan = self._plan = self.collection.module_sharding_plan[self._name]
+        if plan.sharding_type not in ("table_wise", "row_wise", "table_row_wise", "data_parallel"):
+            raise ValueError(
+                f"table {name!r} is {plan.sharding_type}, so no rank has whole rows: shard it by table or row"
+            )
+        if plan.compute_kernel not in _KERNELS:
+            raise ValueError(f"table {name!r} has the kernel {plan.compute_kernel}: constrain it to one of {_KERNELS}")
+
+    def shards(self, table: Table, rank: int, kernel_for: Callable[[Any], Kernel]) -> list[Shard]:
+        """Those that this rank publishes."""
+        is_copied = self._plan.sharding_type == "data_parallel"
+        if is_copied and rank != 0:
+            return []
+        shards = [
+            Shard(table, kernel_for(kernel), index, is_fused=not is_copied and self._plan.compute_kernel != "dense")
+            for kernel in self._kernels
+            for index, config in enumerate(kernel.config.embedding_tables)
+            if config.name == self._name and config.local_rows
+        ]
+        for shard in shards if self._managed else []:
+            shard.slots = ManagedSlots(self._managed._managed_collision_collection, self._name, is_sharded=True)
+            shard.evictions_are_edits = not self._managed._allow_in_place_embed_weight_update
+        return shards
+
+    def check_not_resharded(self) -> None:
+        """The mirror would go on reading the old kernels' weights, which never change again."""
+        if list(kernels_of(self.collection)) != self._kernels:
+            raise moved(self._name)
+
+
+def find_table(collections: Iterable[tuple[str, Any, Iterable[str]]], wanted: str) -> tuple[Any, str]:
+    """Given each collection's path, itself and its tables, returns the one that has a table, and the table's name."""
+    tables = {f"{path}.{name}".lstrip("."): (module, name) for path, module, names in collections for name in names}
+    found = [path for path, (_, name) in tables.items() if wanted in (path, name)]
+    if len({tables[path] for path in found}) != 1:
+        raise ValueError(f"the model has {len(found)} tables named {wanted!r}: give one of {sorted(found or tables)}")
+    return tables[found[0]]
+
+
+def sharded_collections(module: nn.Module, path: str = "") -> Iterator[tuple[str, Any]]:
+    """Not by named_modules, which a sharded module overrides to hide what is inside it."""
+    if isinstance(module, ShardedEmbeddingBagCollection | ShardedEmbeddingCollection):
+        yield path, module
+        return
+    for name, child in module.named_children():
+        yield from sharded_collections(child, f"{path}.{name}")

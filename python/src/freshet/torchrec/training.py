@@ -1,0 +1,227 @@
+"""Attaches Freshet to a sharded TorchRec model.
+
+TorchRec's own delta tracker is not used. It cannot be taken off a model again, it fails the next forward pass of some
+models, and it reports a lookup when it is made. Nor is state_dict, which writes every cached table's cache back.
+"""
+
+import functools
+from collections.abc import Mapping
+from typing import Any
+
+import torch
+from torch import nn
+from torchrec.distributed import DistributedModelParallel
+from torchrec.distributed.model_tracker.delta_store import DeltaStoreTrec
+from torchrec.distributed.types import ShardedModule, ShardingEnv2D
+
+from freshet.mirror import Mirror, RowSource
+from freshet.publisher import Publisher
+from freshet.sender import ExtraRows, OnPublished, Options
+from freshet.table import Table
+from freshet.torch.moments import untraced
+from freshet.torch.sources import Layers, tensors_of, track_layers
+from freshet.torch.streams import Streams
+from freshet.torch.watchdog import Watchdog
+from freshet.torchrec.collisions import ManagedSlots
+from freshet.torchrec.columns import check_column_order
+from freshet.torchrec.kernels import Kernel, Shard, Stack, stack_up
+from freshet.torchrec.tables import ShardedTable, sharded_collections
+from freshet.torchrec.unsharded import mirror_unsharded
+
+
+def attach(
+    publisher: Publisher,
+    model: nn.Module,
+    tables: Mapping[str, str | nn.Module],
+    *,
+    every: float = 1,
+    dense_every: float = 10,
+    initial: bool = True,
+    extra_rows: ExtraRows = "refuse",
+    on_published: OnPublished | None = None,
+    # It lets a planner order the tables freely. It is off because a model that reads .values() would then be served
+    # wrongly. Turn it on if the model reads pooled embeddings only by key. See journal/scoring-as-the-trainer.md.
+    any_column_order: bool = False,
+) -> Mirror:
+    """As freshet.torch.attach, but tables gives the name of a TorchRec table, or the module for a dense table.
+
+    If several collections have a table of one name, put the collection's path before it, as in "deep.user".
+    Call it on every rank, each with a writer of its own. A rank publishes its shards, and rank 0 what all ranks hold.
+    Put each batch's forward pass, backward pass and optimizer step inside `with mirror.step():`.
+    A collection whose columns sharding has reordered is refused, unless any_column_order says that it is read by key.
+    """
+    options = Options(every, dense_every, initial, extra_rows, on_published)
+    if not isinstance(tables, Mapping):
+        raise TypeError(f"tables is a {type(tables).__name__}: give a dict whose keys are the cluster's tables")
+    sources = {publisher.table(name): source for name, source in tables.items()}
+    for table, source in sources.items():
+        if not isinstance(source, nn.Module if table.dense else str):
+            raise TypeError(
+                f"table {table.name!r} was given a {type(source).__name__}: "
+                "give a module for a dense table, and a TorchRec table's name for another"
+            )
+    if isinstance(model, DistributedModelParallel):
+        mirror: Mirror = _mirror_sharded(publisher, model, sources, options, any_column_order=any_column_order)
+        mirror._start()
+        _leave_tracker(model.get_delta_tracker())
+        return mirror
+    if not isinstance(model, nn.Module) or _has_sharded_parts(model):
+        raise TypeError(
+            f"the model is a {type(model).__name__}: give its DistributedModelParallel, or an unsharded module"
+        )
+    mirror = mirror_unsharded(publisher, model, sources, options)
+    mirror._start()
+    return mirror
+
+
+def _mirror_sharded(
+    publisher: Publisher,
+    model: DistributedModelParallel,
+    sources: Mapping[Table, str | nn.Module],
+    options: Options,
+    *,
+    any_column_order: bool,
+) -> "ShardedMirror":
+    if isinstance(model._env, ShardingEnv2D):  # Each replica has a rank 0, and they would overwrite each other.
+        raise ValueError(
+            "the model has replicas, as in a DMPCollection: shard it with a plain DistributedModelParallel"
+        )
+    tables, shards, towers = [], [], []
+    kernel_for = functools.cache(Kernel)
+    for table, source in sources.items():
+        if isinstance(source, str):
+            tables.append(ShardedTable(model, source))
+            shards += tables[-1].shards(table, model._env.rank, kernel_for)
+        elif _has_sharded_parts(source):
+            raise ValueError(
+                f"the module for table {table.name!r} has sharded tables inside it: give only its dense part"
+            )
+        elif model._env.rank == 0:
+            towers.append(track_layers(table, source))
+    if not any_column_order:
+        has_tower = any(table.dense for table in sources)  # It may read any collection.
+        mirrored = [each.collection for each in tables]
+        for _, collection in sharded_collections(model.module):
+            if has_tower or collection in mirrored:
+                check_column_order(model.module, collection)
+    mirror = ShardedMirror(publisher, tables, shards, towers, options)
+    mirror._tables = {table.name: table for table in sources}  # Any rank may mark any of them.
+    return mirror
+
+
+def _has_sharded_parts(module: nn.Module) -> bool:
+    return any(isinstance(part, ShardedModule) for part in module.modules())
+
+
+class ShardedMirror(Mirror):
+    """A mirror that is told of each step, because fused optimizers change rows during the backward pass."""
+
+    def __init__(
+        self,
+        publisher: Publisher,
+        tables: list[ShardedTable],
+        shards: list[Shard],
+        towers: list[Layers],
+        options: Options,
+    ) -> None:
+        tensors = [tensor for shard in shards for tensor in shard.tensors()]
+        tensors += [tensor for tower in towers for tensor in tensors_of(tower.module)]
+        one_on_each_device = list({tensor.device: tensor for tensor in tensors}.values())
+        weights = {shard.table.name: shard.tensors() for shard in shards}
+        weights |= {tower.table.name: list(tower.module.parameters()) for tower in towers}
+        watchdog = Watchdog(lambda: weights, signs_in_an_update=4 + len(shards))
+        super().__init__(publisher, shards, towers, Streams(lambda: one_on_each_device), watchdog, options)
+        self._one_of_each_collection = list({table.collection: table for table in reversed(tables)}.values())
+        self._shards = shards
+        self._stacks = stack_up(shards)
+        self._unfused = [shard for shard in shards if not shard.is_fused]
+
+    def _install_hooks(self) -> None:
+        for kernel in {shard.kernel for shard in self._shards}:
+            hook = _LookupHook(self, [stack for stack in self._stacks if stack.kernel is kernel])
+            self._hooks.enter_context(kernel.module.register_forward_hook(hook, with_kwargs=True))
+
+    def _accept_evictions(self, stacks: list[Stack]) -> None:
+        """An eviction resets its slots by one edit of the buffer. Their new ids mark them, so no other row need be."""
+        shards = [shard for stack in stacks for shard in stack.shards]
+        for shard in shards:
+            if shard.evictions_are_edits and isinstance(shard.slots, ManagedSlots) and shard.slots.has_evicted():
+                for neighbour in filter(shard.shares_buffer_with, shards):
+                    neighbour.accept_one_edit()
+
+    def _before_update(self, looked_up: list[tuple[Stack, torch.Tensor]], _: torch.Tensor) -> None:
+        """Autograd calls this just before the kernel's backward pass, and on its stream."""
+        if self._sender.closed.is_set() or self._device.is_recording():
+            return
+        for stack, rows in looked_up:
+            stack.mark(rows)
+        self._note_change()
+        self._note_training()
+
+    def _end_block(self) -> None:
+        for shard in self._unfused:
+            shard.mark_all()
+
+    def _sources_with_news(self) -> list[RowSource]:
+        edited = [shard for stack in self._stacks if stack.was_edited() for shard in stack.shards]
+        return list(dict.fromkeys([*self._unfused, *edited]))
+
+    def _copy_jointly(self) -> None:
+        for stack in self._stacks:
+            # Rows that have had to wait go first. Otherwise a busy trainer's new rows would take all the room for ever.
+            has_waiting_rows = any(shard.has_deferred_rows() for shard in stack.shards)
+            copies = stack.copy_recent(0 if has_waiting_rows else self._sender.room())
+            queues = [self._embeddings[shard] for shard in stack.shards]
+            self._sender.put_recent(zip(queues, copies, strict=False))
+
+    def _gather_backlog(self) -> None:
+        for stack in self._stacks:
+            stack.hand_back()
+
+    def _marks_since(self) -> list[float | None]:
+        return super()._marks_since() + [stack.deferred_since for stack in self._stacks]
+
+    def _check(self) -> None:
+        super()._check()
+        for table in self._one_of_each_collection:
+            table.check_not_resharded()
+
+    def _flush(self, timeout: float | None, leaving: BaseException | None) -> bool:
+        self._check()
+        for kernel in {shard.kernel for shard in self._shards}:
+            kernel.look()
+        return super()._flush(timeout, leaving)
+
+
+class _LookupHook:
+    """A forward hook on a kernel. In a copy or a pickle of the model it does nothing."""
+
+    def __init__(self, mirror: ShardedMirror | None = None, stacks: list[Stack] | None = None) -> None:
+        self._mirror = mirror
+        self._stacks = stacks or []
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return _LookupHook, ()
+
+    @untraced
+    def __call__(self, _: nn.Module, args: tuple[Any, ...], kwargs: dict[str, Any], result: torch.Tensor) -> None:
+        if self._mirror and result.requires_grad:
+            self._mirror._accept_evictions(self._stacks)
+            features = args[0] if args else kwargs["features"]
+            looked_up = [(stack, stack.rows_in(features)) for stack in self._stacks]
+            result.register_hook(functools.partial(self._mirror._before_update, looked_up))  # type: ignore[no-untyped-call]
+
+
+class _NoStore(DeltaStoreTrec):  # type: ignore[misc]
+    def append(self, *_: object, **__: object) -> None:
+        pass
+
+
+def _leave_tracker(tracker: Any) -> None:
+    """A trainer's own tracker may list "freshet" as a consumer. It would keep every lookup for it, without end."""
+    if tracker is None:
+        return
+    if tracker.per_consumer_batch_idx.keys() == {"freshet"}:
+        tracker.store = _NoStore(tracker.store.updateMode)
+    else:
+        tracker.per_consumer_batch_idx.pop("freshet", None)

@@ -1,0 +1,47 @@
+"""Follows TorchRec collections that are not sharded. Their tables are PyTorch's own modules."""
+
+from collections.abc import Mapping
+
+import torchrec
+from torch import nn
+from torchrec.modules.mc_embedding_modules import BaseManagedCollisionEmbeddingCollection
+
+from freshet.publisher import Publisher
+from freshet.sender import Options
+from freshet.table import Table
+from freshet.torch.sources import EmbeddingRows, Layers, track_embedding, track_layers
+from freshet.torch.training import OptimizerMirror
+from freshet.torchrec.collisions import ManagedSlots
+from freshet.torchrec.tables import find_table
+
+
+def mirror_unsharded(
+    publisher: Publisher, model: nn.Module, sources: Mapping[Table, str | nn.Module], options: Options
+) -> OptimizerMirror:
+    embeddings = [_track(model, table, source) for table, source in sources.items() if isinstance(source, str)]
+    mirrored = [embedding.module for embedding in embeddings]
+    towers: list[Layers] = [
+        track_layers(table, source, mirrored) for table, source in sources.items() if isinstance(source, nn.Module)
+    ]
+    return OptimizerMirror(publisher, [], embeddings, towers, options)
+
+
+def _track(model: nn.Module, table: Table, wanted: str) -> EmbeddingRows:
+    kinds = torchrec.EmbeddingBagCollection | torchrec.EmbeddingCollection
+    collections = [(path, part, _tables_of(part)) for path, part in model.named_modules() if isinstance(part, kinds)]
+    collection, name = find_table(collections, wanted)
+    rows = track_embedding(table, _tables_of(collection)[name])
+    for part in model.modules():
+        if collection not in part.children():
+            continue
+        if isinstance(part, BaseManagedCollisionEmbeddingCollection):
+            rows.slots = ManagedSlots(part._managed_collision_collection, name, is_sharded=False)
+        elif hasattr(part, "_itep_module"):
+            raise ValueError(f"table {wanted!r} is pruned, so rankers cannot find its rows by id: mirror a plain one")
+    return rows
+
+
+def _tables_of(collection: nn.Module) -> nn.ModuleDict:
+    tables = collection.embedding_bags if hasattr(collection, "embedding_bags") else collection.embeddings
+    assert isinstance(tables, nn.ModuleDict)
+    return tables

@@ -1,0 +1,163 @@
+"""A ranker is copied, saved, compiled and exported like any model, and its dense layers refresh themselves."""
+
+import copy
+import gc
+import io
+import subprocess
+import sys
+import threading
+
+import pytest
+import torch
+from torch import nn
+
+import freshet
+import freshet.torch
+
+IDS = torch.tensor([[1, 2, 0], [3, 3, 9]])
+
+
+class Model(nn.Module):
+    def __init__(self, reader=None):
+        super().__init__()
+        self.users, self.items = nn.Embedding(10, 8), nn.EmbeddingBag(10, 8, padding_idx=0)
+        self.tower = nn.Sequential(nn.Linear(8, 4), nn.ReLU(), nn.Linear(4, 1))
+        if reader:
+            self.users = freshet.torch.stand_in(reader, "users", self.users)
+            self.items = freshet.torch.stand_in(reader, "items", self.items)
+
+    def forward(self, ids):
+        constant = self.users(torch.zeros(1, dtype=torch.long))
+        return self.tower(self.users(ids).sum(1) + self.items(ids) + constant)
+
+
+@pytest.fixture
+def retrain(publisher):
+    def retrain():
+        trained = Model()
+        freshet.torch.attach(publisher, [], dict(trained.named_children())).close()
+        return trained
+
+    return retrain
+
+
+def saved_and_loaded(model):
+    file = io.BytesIO()
+    torch.save(model, file)
+    return torch.load(io.BytesIO(file.getvalue()), weights_only=False)
+
+
+def exported(model):
+    return torch.export.export(model, (IDS,), dynamic_shapes=[{0: torch.export.Dim("batch")}])
+
+
+@pytest.fixture
+def ranker_of(reader, eventually):
+    def ranker_of(model):
+        """Waits until a host has the tower."""
+        made = []
+        eventually(lambda: made.append(freshet.torch.Ranker(reader, model, {"tower": model.tower}, every=0.1)))
+        return made.pop()
+
+    return ranker_of
+
+
+@pytest.mark.parametrize("how", ["plain", "copied", "pickled", "exported", "compiled", "one graph"])
+def test_a_ranker_follows_its_trainer(reader, eventually, retrain, ranker_of, how):
+    graphs = []
+
+    def backend(graph, inputs):
+        graphs.append(graph)
+        return torch._dynamo.lookup_backend("aot_eager")(graph, inputs)
+
+    retrain()
+    model = Model(reader).eval()
+    ranker = ranker_of(exported(model).module() if how == "exported" else model)
+    torch.compiler.reset()
+    if how == "compiled":
+        ranker = torch.compile(ranker, backend=backend)
+    elif how == "one graph":
+        ranker.compile(backend=backend, fullgraph=True)
+    ranker = {"copied": copy.deepcopy, "pickled": saved_and_loaded}.get(how, lambda same: same)(ranker)
+    ids = torch.cat([IDS, IDS.flip(1)])
+    for _ in range(3):
+        trained = retrain()
+        with torch.no_grad():
+            eventually(lambda: torch.equal(ranker(ids), trained(ids)))  # noqa: B023
+    assert len(graphs) == (how in ("compiled", "one graph"))
+
+
+def test_another_process_serves_from_a_pickle_and_from_an_export(reader, eventually, retrain, tmp_path):
+    model = Model(reader)
+    torch.save(model.items, tmp_path / "items.pt")
+    torch.export.save(exported(model.items), tmp_path / "items.pt2")
+    trained = retrain()
+    eventually(lambda: torch.equal(model.items(IDS), trained.items(IDS)))
+    torch.save(trained.items(IDS), tmp_path / "want.pt")
+    program = f"""
+import time, torch, freshet.torch
+for items in torch.load("items.pt", weights_only=False), torch.export.load("items.pt2").module():
+    while not torch.equal(items(torch.tensor({IDS.tolist()})), torch.load("want.pt")):
+        time.sleep(0.05)
+"""
+    subprocess.run([sys.executable, "-c", program], cwd=tmp_path, check=True, timeout=150)
+
+
+def test_a_loaded_model_reads_through_the_reader_that_its_process_names(cluster, reader):
+    loaded = saved_and_loaded(Model(reader))
+    with freshet.Reader(cluster.relay_addresses) as other:
+        freshet.torch.serve_from(other)
+    try:
+        with pytest.raises(freshet.FreshetError, match="closed"):
+            loaded(IDS)
+        Model(reader)(IDS)
+    finally:
+        freshet.torch.serve_from(None)
+
+
+class Pausing(Model):
+    def forward(self, meanwhile):
+        before = self.tower[0].weight.clone()
+        meanwhile()
+        return before, self.tower[0].weight
+
+
+def test_a_request_keeps_its_layers_through_a_refresh(reader, eventually, retrain, ranker_of):
+    old = retrain()
+    ranker = ranker_of(Pausing(reader))
+    eventually(lambda: torch.equal(ranker.model.tower[0].weight, old.tower[0].weight))
+
+    def refresh():
+        new = retrain()
+        eventually(lambda: torch.equal(ranker.model.tower[0].weight, new.tower[0].weight))
+
+    assert all(torch.equal(seen, old.tower[0].weight) for seen in ranker(refresh))
+
+
+def test_what_would_freeze_dense_layers_is_refused_and_a_dropped_ranker_stops(reader, eventually, retrain, ranker_of):
+    retrain()
+    model = Model(reader)
+    before = set(threading.enumerate())
+    ranker = ranker_of(model)
+    [thread] = [thread for thread in set(threading.enumerate()) - before if thread.name == "freshet-ranker"]
+    del ranker
+    eventually(lambda: gc.collect() >= 0 and not thread.is_alive())
+    with pytest.raises(RuntimeError, match="export its model"):
+        torch.export.export(ranker_of(model), (IDS,))
+    with pytest.raises(ValueError, match="compile the Ranker"):
+        ranker_of(torch.compile(model))
+    with pytest.raises(ValueError, match="'tower' is no module of the model"):
+        freshet.torch.Ranker(reader, model, {"tower": Model().tower})
+
+
+def test_calls_raise_once_refreshes_have_kept_failing(publisher, reader, eventually, retrain, ranker_of, monkeypatch):
+    trained = retrain()
+    ranker = ranker_of(Model(reader))
+    eventually(lambda: torch.equal(ranker(IDS), trained(IDS)))
+    publisher.publish("tower", [0], [[1.0, 2.0]])
+    monkeypatch.setattr("freshet.torch.ranker._GRACE", 0)
+    with pytest.raises(ValueError, match="'tower' has 2 weights"):
+        eventually(lambda: ranker(IDS) is None)
+    monkeypatch.setattr("freshet.torch.ranker._GRACE", 1e9)
+    trained = retrain()
+    eventually(lambda: torch.equal(ranker(IDS), trained(IDS)))
