@@ -233,7 +233,7 @@ class SlotChanges(Changes):
 
     def extra_among(self, ids: Ids) -> Ids:
         ours, known = ids[self._space.keepers(ids) == self._shard], self._sorted_at_attach
-        return ours[known.take(np.searchsorted(known, ours), mode="clip") != ours]
+        return as_ids(ours[known.take(np.searchsorted(known, ours), mode="clip") != ours])
 
     def describe_extra_rows(self) -> str:
         return f"the cluster has rows of table {self.table.name!r} whose ids have no slot in the model"
