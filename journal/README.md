@@ -47,6 +47,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A member trusts no disk after a start](rejoining-a-group.md)
 - [Moving a seat between healthy nodes](growing-the-origin.md)
 - [A member has named states, and a type for each job](a-members-states.md)
+- [The full shape, idle](the-idle-full-shape.md)
+- [Regions and links change without a restart](regions-without-a-restart.md)
 - [A sick origin node judges itself](a-sick-origin-node.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
 - [Comparing the origin's members](comparing-the-members.md)

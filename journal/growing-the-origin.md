@@ -31,6 +31,8 @@ The leader now swaps only in the call that receives that voter's heartbeat.
 | 292 | A voter came back on an old disk, and answered a heartbeat. Raft's record of its progress still stood, so the leader swapped. Then the voter found its loss, and left the group with one. | The staying voter must say itself that it is warm, which takes a confirmation in this run. |
 | 278 | One voter never became checked again after a cold start. The likely cause is that the incoming member and the other voter kept passing on different runs of the third, each of which looked like news. | An incoming member passes on no restart. |
 
+With both fixes, seeds 250 to 599 pass.
+
 ## What reading found
 
 - **Cold starts.** A learner that had caught up vouched for the log. With three seats that is sound. With four, it and one voter could vouch for two others that had gone back to a backup. An incoming member now has only hearsay.
@@ -71,6 +73,10 @@ The command keeps no state. It plans from where the groups are, and an even plac
 `freshet-lab run grow --size 32MB --regions 2 --shards 1 --speed 15`, on four cores that were 80% busy, passed: no publish or lookup failed, the longest publish took 1.6 s,
 the fullest window had 0.988 of its budget, and the longer change took 29 s. Europe, whose link has room, took 4.4% of the model more than usual, of about twice the model in all.
 That includes the pings of three more nodes and the digests of each new session. Mean staleness rose from 22 s to a worst minute 36 s higher. The warm-up had not ended, so that overstates.
+
+`chaos --size 16MB --regions 2 --shards 1 --measure 35m --warm-up 2m` added a node and drained it among the faults, in at most 25 s, with no wrong answer and no member missing.
+The run failed all the same: with the usual rate of faults on only nine nodes, 38% of lookups were served, and hosts were not ready when it ended.
+cb719857, with the same faults and no growth, failed alike, at 32%. Chaos at its full size has not been run with growth.
 
 ## Tests that changed
 

@@ -223,3 +223,23 @@ func TestAnOverrideCanGoOnFromTheIncomingMember(t *testing.T) {
 		}
 	})
 }
+
+// The history would notice an acknowledged entry that was lost, whether or not the group needs the override.
+func TestADiskThatIsLostWhileThereAreTwoVotersLosesNoRow(t *testing.T) {
+	for victim := range 2 {
+		t.Run(fmt.Sprint("o", victim), func(t *testing.T) {
+			script(t, 4, 1, func(w *world) {
+				w.beginMove()
+				for end := w.now + 20*time.Second; w.machines[0].process.node.PendingVoters(0) != 2; w.run(100 * time.Microsecond) {
+					if w.now > end {
+						w.violate("the seat has not moved: %s", w.excuses(0))
+					}
+				}
+				w.run(w.upTo(4 * time.Millisecond))
+				w.machines[victim].swapDisk(disk.NewMemory())
+				w.run(10 * time.Second)
+				w.override()
+			})
+		})
+	}
+}
