@@ -49,7 +49,7 @@ func listed(t *testing.T, service freshetv1.LookupServiceServer, count int) (ser
 }
 
 func lookUpAmong(t *testing.T, servers []*server) error {
-	reader := &Reader{}
+	reader := &Reader{connections: &connections{}, release: "base"}
 	reader.SetHedge(time.Minute)
 	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{servers}, halvesPartitions)})
 	_, err := reader.Lookup(t.Context(), "items", []uint64{1})
@@ -134,7 +134,7 @@ func TestRefusingHostsDoNotUseUpTheTriesWhileNoneIsWhollyReady(t *testing.T) {
 	for p := range uint32(halvesPartitions) {
 		hosts = append(hosts, listed(t, partlyReadyHost{ready: []uint32{p}}, 1)...)
 	}
-	reader := &Reader{}
+	reader := &Reader{connections: &connections{}, release: "base"}
 	reader.SetHedge(time.Minute)
 	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{notReady(hosts)}, halvesPartitions)})
 	ids := make([]uint64, 100)

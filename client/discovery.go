@@ -38,7 +38,8 @@ const hintRest, hintTimeout = 2 * time.Second, time.Second
 
 // routes is one view of a region. It never changes once made.
 type routes struct {
-	tables []Table
+	tables   []Table
+	releases releases
 	// holders lists each partition's hosts by address, so that the partitions
 	// of one shard have equal lists, and one choice sends them to one host.
 	holders [][]*server
@@ -97,6 +98,8 @@ type discovery struct {
 	region string
 	// last is what a relay said in the last refresh that succeeded.
 	last *freshetv1.DescribeResponse
+	// releases is the newest word of any relay so far.
+	releases releases
 	// given is the addresses of the relays that the caller named. Unlike the others, they are forgotten only if they are of another site.
 	given   []string
 	relays  map[string]*grpc.ClientConn // by address
@@ -255,10 +258,12 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 		if len(description.Tables) > len(view.tables) { // a new table may not have reached every relay
 			view.tables = tablesOf(description)
 		}
+		d.releases = d.releases.updated(description)
 		if err := d.learn(now, description, ready); err != nil {
 			return nil, err
 		}
 	}
+	view.releases = d.releases
 	d.region, d.last = first.Site, first
 	d.hints = slices.DeleteFunc(d.hints, func(address string) bool { return !slices.Contains(descriptions, answers[address]) })
 	d.forgetRemovedRelays(descriptions)

@@ -75,7 +75,7 @@ func readerOfShards(t *testing.T, hosts ...*timedHost) *Reader {
 		t.Cleanup(func() { connection.Close() })
 		shards = append(shards, []*server{{connection: connection}})
 	}
-	reader := &Reader{}
+	reader := &Reader{connections: &connections{}, release: "base"}
 	reader.SetHedge(DefaultHedge)
 	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: shards})
 	return reader
@@ -149,7 +149,7 @@ func TestALookupTakesRenewedRowsWholeAndWaitsForNoRenewal(t *testing.T) {
 	for id := range uint64(20) {
 		ids[partition.Of(halvesTable.id().Key(id), 2)] = id
 	}
-	reader := &Reader{}
+	reader := &Reader{connections: &connections{}, release: "base"}
 	reader.SetHedge(DefaultHedge)
 	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: [][]*server{listed(t, first, 1), listed(t, second, 1)}})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
@@ -180,7 +180,7 @@ func (hostAtTheBound) Lookup(_ context.Context, request *freshetv1.LookupRequest
 }
 
 func TestAPartitionAtTheBoundTakesNoOthersRowsWithIt(t *testing.T) {
-	reader := &Reader{}
+	reader := &Reader{connections: &connections{}, release: "base"}
 	reader.SetHedge(DefaultHedge)
 	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{listed(t, hostAtTheBound{}, 1)}, halvesPartitions)})
 	ids := []uint64{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16}

@@ -63,7 +63,7 @@ func TestALookupGetsEveryRowThatSomeHostCanAnswerFor(t *testing.T) {
 			defer connection.Close()
 			servers = append(servers, &server{connection: connection})
 		}
-		reader := &Reader{}
+		reader := &Reader{connections: &connections{}, release: "base"}
 		reader.SetHedge(DefaultHedge)
 		reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{servers}, halvesPartitions)})
 		var ids []uint64
@@ -90,7 +90,7 @@ func TestDeadHostsDoNotUseUpTheTriesForOneThatIsPartlyReady(t *testing.T) {
 		defer connection.Close()
 		servers = append(servers, &server{connection: connection})
 	}
-	reader := &Reader{}
+	reader := &Reader{connections: &connections{}, release: "base"}
 	reader.SetHedge(DefaultHedge)
 	reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{servers}, halvesPartitions)})
 	answered := false

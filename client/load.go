@@ -84,7 +84,7 @@ func (l *Load) nextPart(ctx context.Context, b Batch, done int) (Batch, error) {
 		if err != nil {
 			return Batch{}, err
 		}
-		count, err := l.reserve(ctx, writes-done, width)
+		count, err := l.reserve(ctx, b.Table, writes-done, width)
 		if err != nil {
 			return Batch{}, err
 		}
@@ -94,7 +94,7 @@ func (l *Load) nextPart(ctx context.Context, b Batch, done int) (Batch, error) {
 		part.Importance = someRows(b.Importance, writes, done, count)
 	} else {
 		deletes := b.Deletes[done-writes:]
-		count, err := l.reserve(ctx, len(deletes), 0)
+		count, err := l.reserve(ctx, b.Table, len(deletes), 0)
 		if err != nil {
 			return Batch{}, err
 		}
@@ -134,7 +134,7 @@ func someRows[T any](column []T, rows, first, count int) []T {
 }
 
 // reserve waits until at least one of the rows may be published, and returns how many may.
-func (l *Load) reserve(ctx context.Context, rows, rowBytes int) (int, error) {
+func (l *Load) reserve(ctx context.Context, table string, rows, rowBytes int) (int, error) {
 	if rows == 0 {
 		return 0, nil
 	}
@@ -148,7 +148,7 @@ func (l *Load) reserve(ctx context.Context, rows, rowBytes int) (int, error) {
 		case <-ctx.Done():
 			return 0, fmt.Errorf("wait for room on the links: %w", ctx.Err())
 		}
-		granted, err := l.call(ctx, &freshetv1.ReserveRequest{Rows: uint32(rows), RowBytes: uint32(rowBytes)})
+		granted, err := l.call(ctx, &freshetv1.ReserveRequest{Table: table, Rows: uint32(rows), RowBytes: uint32(rowBytes)})
 		if err != nil {
 			return 0, err
 		}

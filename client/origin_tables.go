@@ -58,6 +58,13 @@ func (o *Origin) Drop(ctx context.Context, table string) error {
 	if err := o.checkRetired(ctx, table); err != nil {
 		return fmt.Errorf("nothing was dropped: %w", err)
 	}
+	if err := o.dropInEveryGroup(ctx, table); err != nil {
+		return fmt.Errorf("%s may have been dropped in part, so drop it again before it is used: %w", table, err)
+	}
+	return nil
+}
+
+func (o *Origin) dropInEveryGroup(ctx context.Context, table string) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	for group := range o.shape.Groups {
 		calls.Go(func() error {
@@ -65,10 +72,7 @@ func (o *Origin) Drop(ctx context.Context, table string) error {
 			return err
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		return fmt.Errorf("%s may have been dropped in part, so drop it again before it is used: %w", table, err)
-	}
-	return nil
+	return calls.Wait()
 }
 
 func (o *Origin) checkRetired(ctx context.Context, table string) error {

@@ -27,7 +27,17 @@ const (
 //
 // Two copies may differ within the staleness bound, so successive lookups of a
 // row can see its version fall. On any one host it never does.
+//
+// A Reader stays with one release of the model; see [Reader.Live].
 type Reader struct {
+	*connections
+	release string
+	// borrowed says that the connections are another Reader's.
+	borrowed bool
+}
+
+// connections is what the Readers of one region's releases share.
+type connections struct {
 	routes     atomic.Pointer[routes]
 	hedgeDelay hedgeDelay
 
@@ -45,7 +55,8 @@ func NewReader(ctx context.Context, relays []string, options ...grpc.DialOption)
 		d.close()
 		return nil, err
 	}
-	r := &Reader{doubt: make(chan struct{}, 1), stopped: make(chan struct{})}
+	r := &Reader{release: view.releases.live()}
+	r.connections = &connections{doubt: make(chan struct{}, 1), stopped: make(chan struct{})}
 	r.routes.Store(view)
 	r.SetHedge(DefaultHedge)
 	ctx, r.stop = context.WithCancel(context.WithoutCancel(ctx))
@@ -79,7 +90,7 @@ func (r *Reader) follow(ctx context.Context, d *discovery) {
 		case <-ctx.Done():
 			return
 		case <-r.doubt:
-		case <-time.After(refreshEvery):
+		case <-time.After(r.routes.Load().releases.refreshEvery()):
 		}
 		attempt, cancel := context.WithTimeout(ctx, connectTimeout)
 		if view, err := d.refresh(attempt); err == nil {
@@ -102,6 +113,9 @@ func (r *Reader) doubtRoutes() {
 
 // Close ends the Reader's connections.
 func (r *Reader) Close() error {
+	if r.borrowed {
+		return nil
+	}
 	r.stop()
 	<-r.stopped
 	return nil
@@ -132,7 +146,7 @@ func (r *Reader) Lookup(ctx context.Context, table string, ids []uint64) (*Rows,
 // over 65,536 rows or 64 MiB. The dense layers that one host holds must fit in one call.
 func (r *Reader) LookupMany(ctx context.Context, queries []Query) ([]*Rows, error) {
 	view := r.routes.Load()
-	all, err := newResults(queries, func(name string) (Table, error) { return findTable(view.tables, name) })
+	all, err := newResults(queries, func(name string) (Table, error) { return r.findTable(view, name) })
 	if err != nil {
 		r.doubtRoutes()
 		return nil, err

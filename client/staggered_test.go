@@ -57,7 +57,7 @@ func TestPartitionsThatPassTheBoundInTurnTakeNoOthersRows(t *testing.T) {
 			now := time.Now()
 			well := staggeredHost{takes: 60 * ms, until: [halvesPartitions]time.Time{now.Add(first), now.Add(second), now.Add(time.Hour)}}
 			servers := append(listed(t, well, 1), listed(t, staggeredHost{takes: 300 * ms}, 1)...)
-			reader := &Reader{}
+			reader := &Reader{connections: &connections{}, release: "base"}
 			reader.SetHedge(DefaultHedge)
 			reader.routes.Store(&routes{tables: []Table{halvesTable}, holders: slices.Repeat([][]*server{servers}, halvesPartitions)})
 			lookups.Go(func() {

@@ -28,6 +28,8 @@ The rate is the budget of the origin's link, or what the region's links carry to
 ## Wrong guesses
 
 - **That a new leader of group 0 could start with an empty window.** In the unit test's fluid link, a change after 4 minutes put the region 16m23s behind. A leader that meets a load in progress now takes the window to be full, which costs one wait for the rows in flight.
+- **That the window alone would be enough.** A full link leaves cold rows until their deadline, so the age stayed at 9m40s with a backlog of only five minutes. In the lab the import settled at 0.14% of the model a minute, which is 12 hours.
+  So where every partition's sender reports its backlog, a load may also fill that up to five sixths of the limit. It then went at 0.4% a minute. The window still holds whenever a report is missing.
 - **That a link gives rows 80% of its bytes.** At 1 Mbit/s with a target of 7 s, pings and reports take much more than a fifth. A mirror's first window then passed the bound before any feedback came, and the PyTorch test failed.
   The window is now at most half of the limit. That still fills a link, and a link at half the assumed rate stays within 12 minutes.
 

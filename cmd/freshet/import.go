@@ -14,6 +14,7 @@ import (
 type importCommand struct {
 	originFlags
 	Paths      []localPath         `arg:"" name:"path" help:"Safetensors files, their index, a folder of them, or a folder that an export made."`
+	Release    string              `placeholder:"NAME" help:"Import into the tables of this release."`
 	Table      []string            `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
 	Rename     map[string]string   `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
 	Ignore     []string            `placeholder:"TENSOR" help:"Leave out a tensor on which no lookup depends. * stands for any part of its name."`
@@ -58,7 +59,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	defer origin.Close()
 	progress, stop := showProgress()
 	job := snapshot.Import{
-		Origin: origin, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
+		Origin: origin, Release: c.Release, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
 		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), Progress: progress,
 		Open: c.openWriter, DryRun: c.DryRun, Name: c.Writer, Unpaced: c.Unpaced,
 		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout,

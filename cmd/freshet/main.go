@@ -44,6 +44,8 @@ type commandLine struct {
 	Check     checkCommand     `cmd:"" group:"Tools:" help:"Check a configuration file."`
 	Plan      planCommand      `cmd:"" group:"Tools:" help:"Estimate how fresh a budget can keep a model."`
 
+	Release releaseCommand `cmd:"" group:"Releases:" help:"Switch to a retrained model."`
+
 	DemoTrainer demoTrainerCommand `cmd:"" hidden:""`
 	DemoReader  demoReaderCommand  `cmd:"" hidden:""`
 }

@@ -15,6 +15,7 @@ func showProgress() (progress *snapshot.Progress, stop func()) {
 	progress = &snapshot.Progress{}
 	stopping := make(chan struct{})
 	go func() {
+		var shown []sighting
 		// Lines come less often as time passes, so that hours of them still fit a log.
 		for pause := time.Second; ; pause = min(pause+pause/8, 30*time.Second) {
 			select {
@@ -22,20 +23,33 @@ func showProgress() (progress *snapshot.Progress, stop func()) {
 				return
 			case <-time.After(pause):
 			}
-			if stage := progress.Stage(); stage.Name != "" {
-				fmt.Fprintln(os.Stderr, describeStage(stage))
+			stage := progress.Stage()
+			if stage.Name == "" {
+				continue
 			}
+			if len(shown) == 0 || !shown[0].at.Equal(stage.Began) {
+				shown = []sighting{{at: stage.Began}}
+			}
+			// The pace is that of the later lines, since a paced import begins with a burst.
+			fmt.Fprintln(os.Stderr, describeStage(stage, shown[(len(shown)-1)*2/3]))
+			shown = append(shown, sighting{time.Now(), stage.Done - stage.Inherited})
 		}
 	}()
 	return progress, func() { stopping <- struct{}{} }
 }
 
-func describeStage(stage snapshot.Stage) string {
+// sighting is the share of a stage that this run had done at some time.
+type sighting struct {
+	at   time.Time
+	done float64
+}
+
+func describeStage(stage snapshot.Stage, earlier sighting) string {
 	spent := time.Since(stage.Began)
 	text := fmt.Sprintf("%s: %.0f%%, %s rows, %s/s", stage.Name, 100*stage.Done, humanize.Comma(stage.Rows),
 		humanize.Bytes(uint64(float64(stage.Bytes)/spent.Seconds())))
-	if gained := stage.Done - stage.Inherited; gained > 0.001 {
-		text += fmt.Sprintf(", about %s to go", time.Duration(float64(spent)*max(0, 1-stage.Done)/gained).Round(time.Second))
+	if gained := stage.Done - stage.Inherited - earlier.done; gained > 0.001 {
+		text += fmt.Sprintf(", about %s to go", time.Duration(float64(time.Since(earlier.at))*max(0, 1-stage.Done)/gained).Round(time.Second))
 	}
 	if stage.PacedBy != "" {
 		text += ", paced by " + stage.PacedBy

@@ -52,6 +52,9 @@ type Import struct {
 	At Span // from the end of the warm-up
 	// Scale is the table's size, in models.
 	Scale float64
+	// Release puts the table in a new release, which is then promoted. Share, if set, is that release's share of the links.
+	Release bool
+	Share   float64
 }
 
 // Names lists the scenarios that ship with the lab.

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -32,7 +33,7 @@ const (
 // tables returns the workload's tables, and the one to import.
 func (s *stage) tables() []cluster.Table {
 	tables := cluster.Tables(s.laws, s.Precision)
-	if s.Import != nil {
+	if s.Import != nil && !s.Import.Release {
 		tables = append(tables, importedTable)
 	}
 	return tables
@@ -90,23 +91,51 @@ func (s *stage) playImport(ctx context.Context) error {
 		return err
 	}
 	defer log.Close()
-	err = s.cluster.Command(ctx, log, "import", s.importPath())
-	if err == nil {
-		regions, ctx := errgroup.WithContext(ctx)
-		for _, region := range s.RegionNames() {
-			regions.Go(func() error { return s.awaitImported(ctx, region) })
-		}
-		err = regions.Wait()
-	}
+	err = s.runImport(ctx, log)
 	switch {
 	case ctx.Err() != nil:
 		s.note("the import had not reached every region when the run ended: see %s", log.Name())
 	case err != nil:
 		return fmt.Errorf("the import failed (see %s): %w", log.Name(), err)
-	default:
-		s.loadedAt = s.now()
 	}
 	return nil
+}
+
+func (s *stage) runImport(ctx context.Context, log io.Writer) (err error) {
+	readers := map[string]*client.Reader{}
+	for _, region := range s.RegionNames() {
+		readers[region], err = client.NewReader(ctx, s.cluster.Addresses(scenario.Relay, region), cluster.From(s.clients[region]), s.cluster.As.Reader)
+		if err != nil {
+			return err
+		}
+		defer readers[region].Close()
+	}
+	awaitEverywhere := func(release string) error {
+		regions, ctx := errgroup.WithContext(ctx)
+		for region, reader := range readers {
+			regions.Go(func() error { return s.awaitImported(ctx, region, reader.InRelease(release)) })
+		}
+		return regions.Wait()
+	}
+	if !s.Import.Release {
+		if err := s.cluster.Command(ctx, log, "import", s.importPath()); err != nil {
+			return err
+		}
+		if err := awaitEverywhere(baseRelease); err != nil {
+			return err
+		}
+		s.loadedAt = s.now()
+		return nil
+	}
+	if err := s.importRelease(ctx, log); err != nil {
+		return err
+	}
+	s.loadedAt = s.now()
+	if err := awaitEverywhere(retrained); err != nil {
+		return err
+	}
+	s.longestSwitch, err = s.playSwitches(ctx, log, readers)
+	return err
 }
 
 func (s *stage) importBegins() time.Duration {
@@ -114,12 +143,7 @@ func (s *stage) importBegins() time.Duration {
 }
 
 // awaitImported returns once a region has served each imported row, and checks their bytes.
-func (s *stage) awaitImported(ctx context.Context, region string) error {
-	reader, err := client.NewReader(ctx, s.cluster.Addresses(scenario.Relay, region), cluster.From(s.clients[region]), s.cluster.As.Reader)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
+func (s *stage) awaitImported(ctx context.Context, region string, reader *client.Reader) error {
 	for chunk := range s.importedChunks() {
 		want := s.importedValues(chunk)
 		var missing []uint64
@@ -129,6 +153,9 @@ func (s *stage) awaitImported(ctx context.Context, region string) error {
 		for len(missing) > 0 {
 			if rows, err := reader.Lookup(ctx, importedTable.Name, missing); err == nil {
 				missing = s.checkImported(region, rows, want)
+				if len(missing) > 0 && s.Import.Release {
+					s.violate(tally.Fresh, "%s answered from the new release without its row %d", region, missing[0])
+				}
 			}
 			if len(missing) > 0 && !sleep(ctx, 100*time.Millisecond) {
 				return ctx.Err()
@@ -154,6 +181,9 @@ func (s *stage) checkImported(region string, rows *client.Rows, chunk []byte) (m
 func (r *review) reviewImport() {
 	if r.loadedAt == 0 {
 		return
+	}
+	if r.longestSwitch > 0 {
+		r.set("switch_real_s", r.longestSwitch.Seconds())
 	}
 	r.set("loaded_after_s", (r.loadedAt - r.importBegins()).Seconds())
 	r.set("loading_mean_staleness_s", r.result.Numbers(r.importBegins(), r.loadedAt).Figures.MeanStaleness)

@@ -89,6 +89,7 @@ type stage struct {
 	imports       map[*cluster.Node][]importCount // likewise, by watchImports
 	tombstones    report.Figures
 	loadedAt      time.Duration // when every region had the import, or zero; written only by playImport
+	longestSwitch time.Duration // in real time; likewise
 	coresBusy     float64       // the share of their time, or zero if that is unknown
 	harmedFolders sync.Map      // has the name of each node whose folder a fault has destroyed or filled
 	resumes       int           // how often the operator has resumed the origin; written only by monitor

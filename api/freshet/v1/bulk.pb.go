@@ -36,7 +36,11 @@ type ReserveRequest struct {
 	// From 0 to 1: how much of the load is done, if that is known.
 	Progress *float64 `protobuf:"fixed64,5,opt,name=progress,proto3,oneof" json:"progress,omitempty"`
 	// The load is over, and status need no longer show it.
-	Finished      bool `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished bool `protobuf:"varint,6,opt,name=finished,proto3" json:"finished,omitempty"`
+	// The rows' table. A release that is live nowhere is held to its share of the links, and to the nodes' memory.
+	Table string `protobuf:"bytes,7,opt,name=table,proto3" json:"table,omitempty"`
+	// The rows are changes that training has made. Those are paced only while their release is live nowhere.
+	Training      bool `protobuf:"varint,8,opt,name=training,proto3" json:"training,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,13 +117,29 @@ func (x *ReserveRequest) GetFinished() bool {
 	return false
 }
 
+func (x *ReserveRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetTraining() bool {
+	if x != nil {
+		return x.Training
+	}
+	return false
+}
+
 type ReserveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many of the rows may be published now.
 	Rows uint32 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
 	// If that is not all of them: when to ask again, and the region that has no room for more.
-	RetryAfter    *durationpb.Duration `protobuf:"bytes,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
-	PacedBy       string               `protobuf:"bytes,3,opt,name=paced_by,json=pacedBy,proto3" json:"paced_by,omitempty"`
+	RetryAfter *durationpb.Duration `protobuf:"bytes,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	PacedBy    string               `protobuf:"bytes,3,opt,name=paced_by,json=pacedBy,proto3" json:"paced_by,omitempty"`
+	// The table's release is live in some region, so its trainer need not ask again until a publish is refused.
+	Live          bool `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +193,13 @@ func (x *ReserveResponse) GetPacedBy() string {
 		return x.PacedBy
 	}
 	return ""
+}
+
+func (x *ReserveResponse) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
 }
 
 // LoadStatus describes a load that is running.
@@ -270,20 +297,23 @@ var File_freshet_v1_bulk_proto protoreflect.FileDescriptor
 const file_freshet_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x15freshet/v1/bulk.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xb3\x01\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xe5\x01\n" +
 	"\x0eReserveRequest\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\rR\x04rows\x12\x1b\n" +
 	"\trow_bytes\x18\x04 \x01(\rR\browBytes\x12\x1f\n" +
 	"\bprogress\x18\x05 \x01(\x01H\x00R\bprogress\x88\x01\x01\x12\x1a\n" +
-	"\bfinished\x18\x06 \x01(\bR\bfinishedB\v\n" +
-	"\t_progress\"|\n" +
+	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x14\n" +
+	"\x05table\x18\a \x01(\tR\x05table\x12\x1a\n" +
+	"\btraining\x18\b \x01(\bR\btrainingB\v\n" +
+	"\t_progress\"\x90\x01\n" +
 	"\x0fReserveResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12\x19\n" +
-	"\bpaced_by\x18\x03 \x01(\tR\apacedBy\"\xcc\x01\n" +
+	"\bpaced_by\x18\x03 \x01(\tR\apacedBy\x12\x12\n" +
+	"\x04live\x18\x04 \x01(\bR\x04live\"\xcc\x01\n" +
 	"\n" +
 	"LoadStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -22,6 +22,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReleaseState int32
+
+const (
+	ReleaseState_RELEASE_STATE_UNSPECIFIED ReleaseState = 0
+	// It is being filled, and hosts refuse lookups of it.
+	ReleaseState_RELEASE_STATE_LOADING ReleaseState = 1
+	// The origin has all of it. A host answers once it has all of it too.
+	ReleaseState_RELEASE_STATE_COMPLETE ReleaseState = 2
+	// Its rows are being dropped. Lookups fail with NOT_FOUND.
+	ReleaseState_RELEASE_STATE_RETIRING ReleaseState = 3
+	ReleaseState_RELEASE_STATE_RETIRED  ReleaseState = 4
+)
+
+// Enum value maps for ReleaseState.
+var (
+	ReleaseState_name = map[int32]string{
+		0: "RELEASE_STATE_UNSPECIFIED",
+		1: "RELEASE_STATE_LOADING",
+		2: "RELEASE_STATE_COMPLETE",
+		3: "RELEASE_STATE_RETIRING",
+		4: "RELEASE_STATE_RETIRED",
+	}
+	ReleaseState_value = map[string]int32{
+		"RELEASE_STATE_UNSPECIFIED": 0,
+		"RELEASE_STATE_LOADING":     1,
+		"RELEASE_STATE_COMPLETE":    2,
+		"RELEASE_STATE_RETIRING":    3,
+		"RELEASE_STATE_RETIRED":     4,
+	}
+)
+
+func (x ReleaseState) Enum() *ReleaseState {
+	p := new(ReleaseState)
+	*p = x
+	return p
+}
+
+func (x ReleaseState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReleaseState) Descriptor() protoreflect.EnumDescriptor {
+	return file_freshet_v1_directory_proto_enumTypes[0].Descriptor()
+}
+
+func (ReleaseState) Type() protoreflect.EnumType {
+	return &file_freshet_v1_directory_proto_enumTypes[0]
+}
+
+func (x ReleaseState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReleaseState.Descriptor instead.
+func (ReleaseState) EnumDescriptor() ([]byte, []int) {
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{0}
+}
+
 type Role int32
 
 const (
@@ -58,11 +116,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_freshet_v1_directory_proto_enumTypes[0].Descriptor()
+	return file_freshet_v1_directory_proto_enumTypes[1].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_freshet_v1_directory_proto_enumTypes[0]
+	return &file_freshet_v1_directory_proto_enumTypes[1]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -71,7 +129,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{0}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{1}
 }
 
 // Format is how a row's weights are laid out. All formats are little-endian.
@@ -116,11 +174,11 @@ func (x Format) String() string {
 }
 
 func (Format) Descriptor() protoreflect.EnumDescriptor {
-	return file_freshet_v1_directory_proto_enumTypes[1].Descriptor()
+	return file_freshet_v1_directory_proto_enumTypes[2].Descriptor()
 }
 
 func (Format) Type() protoreflect.EnumType {
-	return &file_freshet_v1_directory_proto_enumTypes[1]
+	return &file_freshet_v1_directory_proto_enumTypes[2]
 }
 
 func (x Format) Number() protoreflect.EnumNumber {
@@ -129,7 +187,7 @@ func (x Format) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Format.Descriptor instead.
 func (Format) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{1}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{2}
 }
 
 // Precision is how a table's grid is chosen.
@@ -172,11 +230,11 @@ func (x Precision) String() string {
 }
 
 func (Precision) Descriptor() protoreflect.EnumDescriptor {
-	return file_freshet_v1_directory_proto_enumTypes[2].Descriptor()
+	return file_freshet_v1_directory_proto_enumTypes[3].Descriptor()
 }
 
 func (Precision) Type() protoreflect.EnumType {
-	return &file_freshet_v1_directory_proto_enumTypes[2]
+	return &file_freshet_v1_directory_proto_enumTypes[3]
 }
 
 func (x Precision) Number() protoreflect.EnumNumber {
@@ -185,7 +243,7 @@ func (x Precision) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Precision.Descriptor instead.
 func (Precision) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 type Transition int32
@@ -221,11 +279,11 @@ func (x Transition) String() string {
 }
 
 func (Transition) Descriptor() protoreflect.EnumDescriptor {
-	return file_freshet_v1_directory_proto_enumTypes[3].Descriptor()
+	return file_freshet_v1_directory_proto_enumTypes[4].Descriptor()
 }
 
 func (Transition) Type() protoreflect.EnumType {
-	return &file_freshet_v1_directory_proto_enumTypes[3]
+	return &file_freshet_v1_directory_proto_enumTypes[4]
 }
 
 func (x Transition) Number() protoreflect.EnumNumber {
@@ -234,7 +292,7 @@ func (x Transition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transition.Descriptor instead.
 func (Transition) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 type DescribeRequest struct {
@@ -344,9 +402,12 @@ type DescribeResponse struct {
 	// On a host, the host itself.
 	Hosts []*Host `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// On a relay, if asked for. By these a host refuses the callers that the relay would.
-	Sites         []*Site `protobuf:"bytes,76,rep,name=sites,proto3" json:"sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sites []*Site `protobuf:"bytes,76,rep,name=sites,proto3" json:"sites,omitempty"`
+	// Oldest first, and empty until one is created. Believe the answer with the highest revision that you have seen.
+	Releases         []*Release `protobuf:"bytes,80,rep,name=releases,proto3" json:"releases,omitempty"`
+	ReleasesRevision uint64     `protobuf:"varint,81,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -491,6 +552,83 @@ func (x *DescribeResponse) GetSites() []*Site {
 	return nil
 }
 
+func (x *DescribeResponse) GetReleases() []*Release {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetReleasesRevision() uint64 {
+	if x != nil {
+		return x.ReleasesRevision
+	}
+	return 0
+}
+
+// Release is one training run of the model. Its tables are named like "items@v2", but those of the release "base" have no
+// suffix. To rank a request, choose the release that is live in your region, and look up only its tables.
+type Release struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State ReleaseState           `protobuf:"varint,2,opt,name=state,proto3,enum=freshet.v1.ReleaseState" json:"state,omitempty"`
+	// The regions that serve it.
+	LiveIn        []string `protobuf:"bytes,3,rep,name=live_in,json=liveIn,proto3" json:"live_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_freshet_v1_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Release) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Release) GetState() ReleaseState {
+	if x != nil {
+		return x.State
+	}
+	return ReleaseState_RELEASE_STATE_UNSPECIFIED
+}
+
+func (x *Release) GetLiveIn() []string {
+	if x != nil {
+		return x.LiveIn
+	}
+	return nil
+}
+
 // Site says where a site's machines are, as prefixes such as "10.1.0.0/16".
 type Site struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -505,7 +643,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[2]
+	mi := &file_freshet_v1_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +655,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[2]
+	mi := &file_freshet_v1_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +668,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Site) GetName() string {
@@ -574,7 +712,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[3]
+	mi := &file_freshet_v1_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +724,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[3]
+	mi := &file_freshet_v1_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +737,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Table) GetName() string {
@@ -658,7 +796,7 @@ type Grid struct {
 
 func (x *Grid) Reset() {
 	*x = Grid{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[4]
+	mi := &file_freshet_v1_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +808,7 @@ func (x *Grid) String() string {
 func (*Grid) ProtoMessage() {}
 
 func (x *Grid) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[4]
+	mi := &file_freshet_v1_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +821,7 @@ func (x *Grid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grid.ProtoReflect.Descriptor instead.
 func (*Grid) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grid) GetStep() float64 {
@@ -718,7 +856,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[5]
+	mi := &file_freshet_v1_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +868,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[5]
+	mi := &file_freshet_v1_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +881,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Node) GetName() string {
@@ -807,7 +945,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_freshet_v1_directory_proto_msgTypes[6]
+	mi := &file_freshet_v1_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +957,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_directory_proto_msgTypes[6]
+	mi := &file_freshet_v1_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +970,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Host) GetName() string {
@@ -888,7 +1026,7 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x0ewithout_tables\x18\x1e \x01(\bR\rwithoutTables\x12$\n" +
 	"\x0eonly_own_hosts\x18K \x01(\bR\fonlyOwnHosts\x12\x1d\n" +
 	"\n" +
-	"with_sites\x18L \x01(\bR\twithSites\"\xd2\x04\n" +
+	"with_sites\x18L \x01(\bR\twithSites\"\xb0\x05\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.freshet.v1.RoleR\x04role\x12\x12\n" +
@@ -909,7 +1047,13 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\aorigins\x18\v \x03(\v2\x10.freshet.v1.NodeR\aorigins\x12(\n" +
 	"\x06relays\x18\f \x03(\v2\x10.freshet.v1.NodeR\x06relays\x12&\n" +
 	"\x05hosts\x18\r \x03(\v2\x10.freshet.v1.HostR\x05hosts\x12&\n" +
-	"\x05sites\x18L \x03(\v2\x10.freshet.v1.SiteR\x05sites\"P\n" +
+	"\x05sites\x18L \x03(\v2\x10.freshet.v1.SiteR\x05sites\x12/\n" +
+	"\breleases\x18P \x03(\v2\x13.freshet.v1.ReleaseR\breleases\x12+\n" +
+	"\x11releases_revision\x18Q \x01(\x04R\x10releasesRevision\"f\n" +
+	"\aRelease\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x18.freshet.v1.ReleaseStateR\x05state\x12\x17\n" +
+	"\alive_in\x18\x03 \x03(\tR\x06liveIn\"P\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bnetworks\x18\x02 \x03(\tR\bnetworks\x12\x18\n" +
@@ -944,7 +1088,13 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x12\x14\n" +
 	"\x05ready\x18\x05 \x01(\bR\x05ready\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason*L\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason*\x9b\x01\n" +
+	"\fReleaseState\x12\x1d\n" +
+	"\x19RELEASE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15RELEASE_STATE_LOADING\x10\x01\x12\x1a\n" +
+	"\x16RELEASE_STATE_COMPLETE\x10\x02\x12\x1a\n" +
+	"\x16RELEASE_STATE_RETIRING\x10\x03\x12\x19\n" +
+	"\x15RELEASE_STATE_RETIRED\x10\x04*L\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_ORIGIN\x10\x01\x12\x0e\n" +
@@ -982,42 +1132,46 @@ func file_freshet_v1_directory_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_directory_proto_rawDescData
 }
 
-var file_freshet_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_freshet_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_freshet_v1_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_freshet_v1_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_freshet_v1_directory_proto_goTypes = []any{
-	(Role)(0),                   // 0: freshet.v1.Role
-	(Format)(0),                 // 1: freshet.v1.Format
-	(Precision)(0),              // 2: freshet.v1.Precision
-	(Transition)(0),             // 3: freshet.v1.Transition
-	(*DescribeRequest)(nil),     // 4: freshet.v1.DescribeRequest
-	(*DescribeResponse)(nil),    // 5: freshet.v1.DescribeResponse
-	(*Site)(nil),                // 6: freshet.v1.Site
-	(*Table)(nil),               // 7: freshet.v1.Table
-	(*Grid)(nil),                // 8: freshet.v1.Grid
-	(*Node)(nil),                // 9: freshet.v1.Node
-	(*Host)(nil),                // 10: freshet.v1.Host
-	(*durationpb.Duration)(nil), // 11: google.protobuf.Duration
+	(ReleaseState)(0),           // 0: freshet.v1.ReleaseState
+	(Role)(0),                   // 1: freshet.v1.Role
+	(Format)(0),                 // 2: freshet.v1.Format
+	(Precision)(0),              // 3: freshet.v1.Precision
+	(Transition)(0),             // 4: freshet.v1.Transition
+	(*DescribeRequest)(nil),     // 5: freshet.v1.DescribeRequest
+	(*DescribeResponse)(nil),    // 6: freshet.v1.DescribeResponse
+	(*Release)(nil),             // 7: freshet.v1.Release
+	(*Site)(nil),                // 8: freshet.v1.Site
+	(*Table)(nil),               // 9: freshet.v1.Table
+	(*Grid)(nil),                // 10: freshet.v1.Grid
+	(*Node)(nil),                // 11: freshet.v1.Node
+	(*Host)(nil),                // 12: freshet.v1.Host
+	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
 }
 var file_freshet_v1_directory_proto_depIdxs = []int32{
-	0,  // 0: freshet.v1.DescribeResponse.role:type_name -> freshet.v1.Role
-	11, // 1: freshet.v1.DescribeResponse.target:type_name -> google.protobuf.Duration
-	11, // 2: freshet.v1.DescribeResponse.bound:type_name -> google.protobuf.Duration
-	7,  // 3: freshet.v1.DescribeResponse.tables:type_name -> freshet.v1.Table
-	9,  // 4: freshet.v1.DescribeResponse.origins:type_name -> freshet.v1.Node
-	9,  // 5: freshet.v1.DescribeResponse.relays:type_name -> freshet.v1.Node
-	10, // 6: freshet.v1.DescribeResponse.hosts:type_name -> freshet.v1.Host
-	6,  // 7: freshet.v1.DescribeResponse.sites:type_name -> freshet.v1.Site
-	1,  // 8: freshet.v1.Table.format:type_name -> freshet.v1.Format
-	2,  // 9: freshet.v1.Table.precision:type_name -> freshet.v1.Precision
-	8,  // 10: freshet.v1.Table.grid:type_name -> freshet.v1.Grid
-	3,  // 11: freshet.v1.Node.transition:type_name -> freshet.v1.Transition
-	4,  // 12: freshet.v1.DirectoryService.Describe:input_type -> freshet.v1.DescribeRequest
-	5,  // 13: freshet.v1.DirectoryService.Describe:output_type -> freshet.v1.DescribeResponse
-	13, // [13:14] is the sub-list for method output_type
-	12, // [12:13] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 0: freshet.v1.DescribeResponse.role:type_name -> freshet.v1.Role
+	13, // 1: freshet.v1.DescribeResponse.target:type_name -> google.protobuf.Duration
+	13, // 2: freshet.v1.DescribeResponse.bound:type_name -> google.protobuf.Duration
+	9,  // 3: freshet.v1.DescribeResponse.tables:type_name -> freshet.v1.Table
+	11, // 4: freshet.v1.DescribeResponse.origins:type_name -> freshet.v1.Node
+	11, // 5: freshet.v1.DescribeResponse.relays:type_name -> freshet.v1.Node
+	12, // 6: freshet.v1.DescribeResponse.hosts:type_name -> freshet.v1.Host
+	8,  // 7: freshet.v1.DescribeResponse.sites:type_name -> freshet.v1.Site
+	7,  // 8: freshet.v1.DescribeResponse.releases:type_name -> freshet.v1.Release
+	0,  // 9: freshet.v1.Release.state:type_name -> freshet.v1.ReleaseState
+	2,  // 10: freshet.v1.Table.format:type_name -> freshet.v1.Format
+	3,  // 11: freshet.v1.Table.precision:type_name -> freshet.v1.Precision
+	10, // 12: freshet.v1.Table.grid:type_name -> freshet.v1.Grid
+	4,  // 13: freshet.v1.Node.transition:type_name -> freshet.v1.Transition
+	5,  // 14: freshet.v1.DirectoryService.Describe:input_type -> freshet.v1.DescribeRequest
+	6,  // 15: freshet.v1.DirectoryService.Describe:output_type -> freshet.v1.DescribeResponse
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_directory_proto_init() }
@@ -1030,8 +1184,8 @@ func file_freshet_v1_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_directory_proto_rawDesc), len(file_freshet_v1_directory_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   7,
+			NumEnums:      5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

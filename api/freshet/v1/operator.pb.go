@@ -191,8 +191,10 @@ type StatusResponse struct {
 	Loads []*LoadStatus `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
 	// Present while a load is paced: how long a cut the regions can still outlast, at least.
 	CutMarginWhileLoading *durationpb.Duration `protobuf:"bytes,81,opt,name=cut_margin_while_loading,json=cutMarginWhileLoading,proto3" json:"cut_margin_while_loading,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Those that hold rows, oldest first. Empty until one is created.
+	Releases      []*ReleaseStatus `protobuf:"bytes,82,rep,name=releases,proto3" json:"releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -312,6 +314,13 @@ func (x *StatusResponse) GetLoads() []*LoadStatus {
 func (x *StatusResponse) GetCutMarginWhileLoading() *durationpb.Duration {
 	if x != nil {
 		return x.CutMarginWhileLoading
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetReleases() []*ReleaseStatus {
+	if x != nil {
+		return x.Releases
 	}
 	return nil
 }
@@ -1259,8 +1268,8 @@ var File_freshet_v1_operator_proto protoreflect.FileDescriptor
 const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
-	"freshet.v1\x1a\x15freshet/v1/bulk.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\x88\x05\n" +
+	"freshet.v1\x1a\x15freshet/v1/bulk.proto\x1a\x18freshet/v1/release.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
+	"\rStatusRequest\"\xbf\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1275,7 +1284,8 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\bwarnings\x18\b \x03(\v2\x13.freshet.v1.WarningR\bwarnings\x12/\n" +
 	"\x06tables\x18< \x03(\v2\x17.freshet.v1.TableStatusR\x06tables\x12,\n" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x12R\n" +
-	"\x18cut_margin_while_loading\x18Q \x01(\v2\x19.google.protobuf.DurationR\x15cutMarginWhileLoading\"\xb8\x02\n" +
+	"\x18cut_margin_while_loading\x18Q \x01(\v2\x19.google.protobuf.DurationR\x15cutMarginWhileLoading\x125\n" +
+	"\breleases\x18R \x03(\v2\x19.freshet.v1.ReleaseStatusR\breleases\"\xb8\x02\n" +
 	"\vTableStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x17\n" +
@@ -1399,6 +1409,7 @@ var file_freshet_v1_operator_proto_goTypes = []any{
 	(*Audit)(nil),               // 16: freshet.v1.Audit
 	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
 	(*LoadStatus)(nil),          // 18: freshet.v1.LoadStatus
+	(*ReleaseStatus)(nil),       // 19: freshet.v1.ReleaseStatus
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
 	17, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
@@ -1412,26 +1423,27 @@ var file_freshet_v1_operator_proto_depIdxs = []int32{
 	4,  // 8: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
 	18, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
 	17, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
-	17, // 11: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	10, // 12: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	8,  // 13: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	9,  // 14: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 15: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	17, // 16: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	17, // 17: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	17, // 18: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 19: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	16, // 20: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	15, // 21: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 22: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	13, // 23: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 24: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	14, // 25: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	24, // [24:26] is the sub-list for method output_type
-	22, // [22:24] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	19, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
+	17, // 12: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	10, // 13: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	8,  // 14: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	9,  // 15: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 16: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	17, // 17: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	17, // 18: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	17, // 19: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 20: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	16, // 21: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	15, // 22: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 23: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	13, // 24: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 25: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	14, // 26: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1440,6 +1452,7 @@ func file_freshet_v1_operator_proto_init() {
 		return
 	}
 	file_freshet_v1_bulk_proto_init()
+	file_freshet_v1_release_proto_init()
 	file_freshet_v1_operator_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

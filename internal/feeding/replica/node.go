@@ -67,6 +67,8 @@ type Node struct {
 	canQuarantine atomic.Bool
 	// suspectsLossUntil is a little after some copy last had a sign that the origin has lost its rows.
 	suspectsLossUntil atomic.Int64
+	// releaseReads has, by a release's name, an *atomic.Int64: until when it counts as being read.
+	releaseReads sync.Map
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.

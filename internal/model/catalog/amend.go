@@ -76,6 +76,7 @@ func (c *Catalog) draft() *Catalog {
 		*draft = *c
 	}
 	draft.Tables, draft.Relays, draft.Changes = copyOf(draft.Tables), copyOf(draft.Relays), copyOf(draft.Changes)
+	draft.Releases, draft.Switches = maps.Clone(draft.Releases), maps.Clone(draft.Switches)
 	return draft
 }
 

@@ -37,6 +37,9 @@ type Catalog struct {
 	// Lineage names the newest catalogs that this one descends from, in order, and then itself.
 	Lineage []Stamp `json:",omitempty"`
 	Settings
+	// Releases has each release by name, and Switches each region's live one. Both are empty until a release is created; see releases.go.
+	Releases map[string]Release `json:",omitempty"`
+	Switches map[string]Switch  `json:",omitempty"`
 }
 
 // Settings are the parts of a catalog that can be changed.

@@ -12,7 +12,8 @@ import (
 // Release numbers one training run of a model. Every release has the same partitions, on the same nodes.
 type Release uint32
 
-// FirstRelease is the only release that a cluster holds. Messages, files and texts leave its number out.
+// FirstRelease is that of every copy: the catalog's releases are tables within the same copies.
+// Messages, files and texts leave its number out.
 // Code that relies on there being no other release names this constant, so that a search finds it.
 const FirstRelease Release = 0
 

@@ -46,6 +46,11 @@ var access = map[string]roles{
 
 	"/freshet.v1.BulkService/Reserve": publishers,
 
+	"/freshet.v1.ReleaseService/CreateRelease":   operators,
+	"/freshet.v1.ReleaseService/CompleteRelease": operators,
+	"/freshet.v1.ReleaseService/PromoteRelease":  operators,
+	"/freshet.v1.ReleaseService/RetireRelease":   operators,
+
 	"/freshet.v1.TableService/List":       publishers,
 	"/freshet.v1.TableService/ListTables": publishers,
 	"/freshet.v1.TableService/Drop":       operators,

@@ -21,7 +21,9 @@ func (c *Config) Catalog() *catalog.Catalog {
 		Settings: catalog.Settings{Bound: c.Staleness.Bound, Relays: map[string]placement.List{}},
 	}
 	for _, table := range c.Tables {
-		proposed.Tables[table.Name] = table.ID()
+		if catalog.ReleaseOf(table.Name) == catalog.BaseRelease {
+			proposed.Tables[table.Name] = table.ID()
+		}
 	}
 	for _, region := range c.Regions {
 		proposed.Relays[region.Name] = region.Relays
@@ -41,6 +43,7 @@ func (c *Config) RecordedTable(recorded *catalog.Catalog, name string) (Table, e
 		table = Table{Name: name, Weight: 1}
 	}
 	table.Format, table.Dimension = id.Format(), id.Dimension()
+	table.Retired = table.Retired || recorded.StateOfTable(name).Ended()
 	return table, nil
 }
 
@@ -61,7 +64,7 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 	}
 	inFile := c.tablesByName()
 	for _, name := range recorded.Names() {
-		if inFile[name] == nil {
+		if inFile[name] == nil && catalog.ReleaseOf(name) == catalog.BaseRelease {
 			found = append(found, fmt.Errorf("its file lacks table %q, which the origin recorded with %s: add it to the file", name, shapeInWords(recorded.Tables[name])))
 		}
 	}
@@ -117,6 +120,7 @@ func Overlay(description *freshetv1.DescribeResponse, recorded *catalog.Catalog,
 	if recorded != nil {
 		overlayTables(description, recorded)
 		description.Bound = durationpb.New(recorded.Bound)
+		overlayReleases(description, recorded)
 		if membership, known := recorded.Membership(description.Site); known {
 			description.Relays = describeMembership(membership.WithAddressesOf(DescribedMembership(description).Everyone()))
 		}

@@ -34,8 +34,11 @@ type Watcher struct {
 	seen []byte // the text last acted on; only Run touches it
 
 	mu      sync.Mutex
-	current *Config
+	file    *Config
 	refusal error
+	// current is file with the releases of the catalog extendedBy, or nil if it has yet to be worked out.
+	current    *Config
+	extendedBy *catalog.Catalog
 }
 
 // Watch loads the file at path. Call Run to follow its changes.
@@ -44,13 +47,16 @@ func Watch(path string, log *slog.Logger) (*Watcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Watcher{Recorded: func() *catalog.Catalog { return nil }, path: path, log: log, current: config}, nil
+	return &Watcher{Recorded: func() *catalog.Catalog { return nil }, path: path, log: log, file: config}, nil
 }
 
-// Current returns the newest configuration that was accepted.
+// Current returns the newest configuration that was accepted, with the tables of the releases that the origin has recorded.
 func (w *Watcher) Current() *Config {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if recorded := w.Recorded(); w.current == nil || recorded != w.extendedBy {
+		w.current, w.extendedBy = w.file.withReleases(recorded), recorded
+	}
 	return w.current
 }
 
@@ -109,7 +115,7 @@ func (w *Watcher) follow(ctx context.Context, hangup <-chan os.Signal, apply fun
 func (w *Watcher) reload(text []byte, apply func(*Config)) {
 	next, err := Parse(text)
 	if err == nil {
-		err = w.Current().asRecorded(w.Recorded()).CanBecome(next)
+		err = w.file.asRecorded(w.Recorded()).CanBecome(next)
 	}
 	if err == nil && w.Region != "" && !slices.Contains(next.RegionNames(), w.Region) {
 		err = fmt.Errorf("regions: this node is in %s, which has been removed: stop the node, or undo the change", w.Region)
@@ -118,13 +124,13 @@ func (w *Watcher) reload(text []byte, apply func(*Config)) {
 		w.refuse(fmt.Errorf("%s: %w", w.path, err))
 		return
 	}
-	if !reflect.DeepEqual(next, w.Current()) {
-		apply(next)
+	if !reflect.DeepEqual(next, w.file) {
+		apply(next.withReleases(w.Recorded()))
 		w.log.Info("reloaded the configuration", "path", w.path)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.current, w.refusal = next, nil
+	w.file, w.current, w.refusal = next, nil, nil
 }
 
 func (w *Watcher) refuse(err error) {

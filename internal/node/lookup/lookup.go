@@ -82,6 +82,9 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 		return nil, s.Refuse(err)
 	}
 	response.GoodFor = callClock.goodFor(b.reader.Expiry())
+	if err := held.checkNotRetired(request.Tables...); err != nil {
+		return nil, err
+	}
 	return response, nil
 }
 
@@ -148,16 +151,17 @@ func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table,
 	if err := held.Node.Cluster.Trouble(); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
-	if table, recorded := held.Node.Replica.Catalog().Table(name); recorded {
-		return held, table, nil
+	known := held.Node.Replica.Catalog()
+	if table, recorded := known.Table(name); recorded {
+		return held, table, s.checkArrived(held, known, name)
 	}
 	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
 	if err := cmp.Or(held.Node.Ready(), held.Node.Replica.Ready(callClock.now())); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
-	known := held.Node.Replica.Catalog()
+	known = held.Node.Replica.Catalog()
 	if table, recorded := known.Table(name); recorded {
-		return held, table, nil
+		return held, table, s.checkArrived(held, known, name)
 	}
 	return nil, 0, status.Errorf(codes.NotFound, "table: %q is unknown: use one of %q, or add it to the configuration", name, known.Names())
 }

@@ -87,6 +87,9 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 			page.Values = append(page.Values, r.Value...)
 		}
 	})
+	if err == nil {
+		err = held.checkNotRetired(request.Table)
+	}
 	if err == nil && layers != nil {
 		page.Values, err = joinLayers(ctx, layers)
 	}

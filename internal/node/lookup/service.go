@@ -75,6 +75,8 @@ type shardRows struct {
 	holds   []partition.ID
 	batches sync.Pool
 	region  string
+	// arrived has the releases of which the shard has had every row, by the revision that created each.
+	arrived sync.Map
 }
 
 // Open lets the service answer, whenever the copies are ready.

@@ -13,6 +13,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/pacing"
@@ -50,6 +51,12 @@ func (b *bulkService) Reserve(ctx context.Context, request *freshetv1.ReserveReq
 	if !b.followTerm() {
 		return nil, asStatus(group.ErrNotLeader)
 	}
+	known := b.origin.replica.Catalog()
+	if name := catalog.ReleaseOf(request.Table); known.HasReleases() && !known.IsLive(name) {
+		wanted.Standby, wanted.Share = true, known.Releases[name].Share
+	} else if request.Training {
+		return &freshetv1.ReserveResponse{Rows: request.Rows, Live: true}, nil
+	}
 	if err := b.refresh(ctx); err != nil {
 		return nil, asStatus(err)
 	}
@@ -64,7 +71,7 @@ func (b *bulkService) Reserve(ctx context.Context, request *freshetv1.ReserveReq
 		wanted.ClusterEmpty = len(tables) == 0
 	}
 	rows, pacedBy := b.pacer.Reserve(clock.Now(), wanted)
-	response := &freshetv1.ReserveResponse{Rows: uint32(rows), PacedBy: pacedBy}
+	response := &freshetv1.ReserveResponse{Rows: uint32(rows), PacedBy: pacedBy, Live: !wanted.Standby}
 	if rows < wanted.Rows {
 		response.RetryAfter = durationpb.New(b.pacer.RetryAfter())
 	}
@@ -120,11 +127,12 @@ func (b *bulkService) refresh(ctx context.Context) error {
 }
 
 func (b *bulkService) observe() (any, error) {
-	regions, hasRows := b.monitor.PacingRegions(context.Background())
+	regions, hasRows, room := b.monitor.ForPacing(context.Background())
 	limits := b.origin.watcher.Current().Staleness
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.pacer.Observe(limits.Target, limits.Bound, regions)
+	b.pacer.ObserveMemory(room.Site, float64(room.Bytes))
 	b.observedAt, b.regionsHaveRows = clock.Now(), hasRows
 	return nil, nil
 }

@@ -231,6 +231,9 @@ func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, 
 	if err != nil {
 		return batch.Batch{}, err
 	}
+	if err := o.checkRelease(table.Name, rows.Bulk || len(rows.Ids) == 0); err != nil {
+		return batch.Batch{}, err
+	}
 	if table.Retired {
 		return batch.Batch{}, fmt.Errorf("table: %q is retired: stop publishing to it, or remove `retired` from the configuration", table.Name)
 	}

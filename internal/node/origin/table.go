@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -11,6 +12,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/answer"
@@ -29,7 +31,11 @@ func (o *origin) ListTables(ctx context.Context, _ *freshetv1.ListTablesRequest)
 		return nil, asStatus(err)
 	}
 	description, err := o.Describe(ctx, &freshetv1.DescribeRequest{})
-	return &freshetv1.ListTablesResponse{Tables: description.GetTables()}, err
+	// An export with the tables of retired releases could not be imported into a new cluster.
+	tables := slices.DeleteFunc(description.GetTables(), func(table *freshetv1.Table) bool {
+		return table.Retired && catalog.ReleaseOf(table.Name) != catalog.BaseRelease
+	})
+	return &freshetv1.ListTablesResponse{Tables: tables}, err
 }
 
 // List is part of the TableService.

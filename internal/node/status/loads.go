@@ -18,11 +18,13 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/pacing"
 )
 
-// PacingRegions asks the origin nodes what the relays have told them. It returns
-// the regions that loads must wait for, and whether any region holds rows.
-func (o *Origin) PacingRegions(ctx context.Context) (regions []pacing.Region, hasRows bool) {
-	asked := clock.Now()
-	return pacingRegions(asked, o.options.Config(), o.gather(ctx))
+// ForPacing asks the origin nodes what the relays have told them. It returns the regions
+// that loads must wait for, whether any region holds rows, and the nodes' spare memory.
+func (o *Origin) ForPacing(ctx context.Context) (regions []pacing.Region, hasRows bool, room Room) {
+	asked, cluster := clock.Now(), o.options.Config()
+	reports := o.gather(ctx)
+	regions, hasRows = pacingRegions(asked, cluster, reports)
+	return regions, hasRows, newMerger(cluster, reports).room()
 }
 
 func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.ReportResponse) (regions []pacing.Region, hasRows bool) {
@@ -45,13 +47,18 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 		if age < 0 || hosts.Ready+notReady(hosts).Count == 0 {
 			continue // it answers no lookup, whatever a load does
 		}
-		budget, used := m.inflow(region.Name)
-		bitsPerSecond := max(budget, used)
+		in := m.inflowOf(region.Name)
+		bitsPerSecond := max(in.budget, in.used)
 		if ageHeard > trendSpan {
 			// Rows have waited for as long as use is measured over. So that is all that gets through, whatever the budget.
-			bitsPerSecond = max(used, 1)
+			bitsPerSecond = max(in.used, 1)
 		}
-		regions = append(regions, pacing.Region{Name: region.Name, CompleteAt: now - age, BytesPerSecond: bitsPerSecond / 8})
+		paced := pacing.Region{Name: region.Name, CompleteAt: now - age, BytesPerSecond: bitsPerSecond / 8}
+		if in.partitionsFed >= cluster.Partitions {
+			// A sender's report is made once in that time, and a relay's may wait as long again to be sent.
+			paced.BacklogBytes, paced.BacklogAt = in.backlogBytes, now-2*observeEvery
+		}
+		regions = append(regions, paced)
 	}
 	return regions, hasRows
 }
@@ -70,9 +77,16 @@ func pacingAges(heard, lastHeard holdings, bound time.Duration) (ofHeard, ofAll 
 	return ofHeard, max(ofAll, ofHeard)
 }
 
-// inflow returns the bits a second that a region can count on, and those that come into it now.
-// It counts on one link only, since a mesh's others help only as far as routes use them.
-func (m *merger) inflow(region string) (budget, used float64) {
+// inflow sums up the links into a region.
+type inflow struct {
+	// budget and used are in bits a second. The budget is that of one link only, since a mesh's others help only as far as routes use them.
+	budget, used float64
+	// backlogBytes covers only the partitions that are being fed.
+	backlogBytes  float64
+	partitionsFed int
+}
+
+func (m *merger) inflowOf(region string) (in inflow) {
 	var direct, widest float64
 	for _, link := range m.cluster.Links {
 		if link.To != region {
@@ -83,14 +97,16 @@ func (m *merger) inflow(region string) (budget, used float64) {
 			direct = float64(link.Budget)
 		}
 		for _, part := range m.parts(link.From, link.To) {
-			used += float64(part.UsedBitsPerSecond)
+			in.used += float64(part.UsedBitsPerSecond)
+			in.backlogBytes += float64(part.BacklogBytes)
+			in.partitionsFed += int(part.PartitionsFed)
 		}
 	}
-	budget = cmp.Or(direct, widest)
+	in.budget = cmp.Or(direct, widest)
 	if egress := float64(m.cluster.Origin.Egress); egress > 0 {
-		budget = min(budget, egress)
+		in.budget = min(in.budget, egress)
 	}
-	return budget, used
+	return in
 }
 
 // printLoads writes the loads that are running, and what they cost.

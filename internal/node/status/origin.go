@@ -85,7 +85,9 @@ func (o *Origin) Report(_ context.Context, request *report.ReportRequest) (*repo
 	response.Enrolment = o.options.Enrolment()
 	response.Loads = o.options.Loads()
 	response.Tables, response.WaitingWeight = o.options.Tables(), o.options.Config().Feeds.WaitingWeight
-	o.relays.hear(now, o.node.Replica.Status(now).Peers)
+	state := o.node.Replica.Status(now)
+	response.Releases = o.node.observeReleases(now, state.Copies)
+	o.relays.hear(now, state.Peers)
 	response.Relays, response.SilentRelays = o.relays.reports(now)
 	return response, nil
 }
@@ -118,6 +120,7 @@ func (o *Origin) statusRound() (any, error) {
 	cluster := o.options.Config()
 	status := merge(cluster, reports)
 	warnOfChanges(status, cluster, o.options.Catalog(), reports)
+	status.Releases = describeReleases(cluster, o.options.Catalog(), reports)
 	return statusRound{began, status}, nil
 }
 

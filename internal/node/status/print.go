@@ -35,7 +35,7 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 		return fmt.Sprintf("%s -> %s\t%s\t%.0f%%", l.From, cmp.Or(l.To, "(egress)"), budgetText(l), 100*l.UsedBitsPerSecond/l.BudgetBitsPerSecond)
 	})
 	PrintTables(w, s.Tables)
-	printLoads(w, s)
+	PrintReleases(w, s)
 	printTable(w, "ORIGIN NODE\tADDRESS\tSTATE\tLEADS GROUPS", s.Origins, func(o *freshetv1.OriginStatus) string {
 		state := "down"
 		if len(o.CutOffFrom) > 0 {

@@ -44,6 +44,7 @@ func (r *Relay) Run(ctx context.Context) {
 	r.node.watch(ctx, func(now time.Duration, state replica.Status) {
 		said := r.observe(now, state)
 		said.Sender = r.node.observeSender(now, state, r.links)
+		said.Releases = r.observeReleases(now, state)
 		said.Region = r.node.Self.Site
 		said.Foreign = countForeign(r.node.Exchange.Cluster.Foreign())
 		said.CatalogRevision = r.node.Replica.ConfirmedRevision()

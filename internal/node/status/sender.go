@@ -57,6 +57,7 @@ func (t *linkTrend) observe(now time.Duration, usage link.Usage, feeds []replica
 			part.IdleBacklogRows += uint64(feed.BacklogRows)
 		default:
 			part.BacklogRows += uint64(feed.BacklogRows)
+			part.BacklogBytes += uint64(feed.BacklogBytes)
 			part.OverdueRows += uint64(feed.OverdueRows)
 			if !feed.Comparing {
 				part.PartitionsFed++

@@ -25,6 +25,9 @@ type Request struct {
 	Progress float64
 	// ClusterEmpty says that the cluster has no rows. It counts only in a load's first request.
 	ClusterEmpty bool
+	// Standby says that the rows are of a release that is live nowhere. Share, unless zero, is the most of a link that it may take.
+	Standby bool
+	Share   float64
 }
 
 // Load is an import, or a model's first publish.
@@ -39,30 +42,47 @@ type Load struct {
 	// PacedBy is the region that last held the load back, or "".
 	PacedBy string
 
-	began, heard    time.Duration
-	progressAtFirst float64
+	began, heard time.Duration
+	// The pace is measured from since, which moves on to next whenever the load's age has doubled. That leaves its first burst out.
+	since, next milestone
 	// waiting: its last request was not granted in full.
 	waiting bool
 }
 
-// Remaining estimates how long the load will take from now, at its mean pace so far.
+type milestone struct {
+	at       time.Duration
+	progress float64
+}
+
+func (l *Load) hear(now time.Duration, progress float64) {
+	if l.heard-l.began > 2*(l.next.at-l.began) {
+		l.since = l.next
+		l.next = milestone{l.heard, l.Progress}
+	}
+	l.heard, l.Progress = now, progress
+}
+
+// Remaining estimates how long the load will take from now.
 func (l Load) Remaining() (remaining time.Duration, known bool) {
-	gained := l.Progress - l.progressAtFirst
+	gained := l.Progress - max(0, l.since.progress)
 	if gained < 0.001 {
 		return 0, false
 	}
-	return time.Duration(float64(l.heard-l.began) * (1 - l.Progress) / gained), true
+	return time.Duration(float64(l.heard-l.since.at) * (1 - l.Progress) / gained), true
 }
 
 // Reserve returns how many of the rows may be published now. If that is not all, it names the region that has no room.
 func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy string) {
 	load := p.loadOf(now, request)
-	load.heard, load.Progress = now, request.Progress
+	load.hear(now, request.Progress)
 	rows = request.Rows
 	if !load.First && rows > 0 {
 		load.waiting = true
 		size := float64(request.RowBytes + rowOverhead)
 		room, tightest := p.room(now)
+		if request.Standby {
+			room, tightest = p.standbyRoom(now, request, room, tightest)
+		}
 		// Rounding up lets through a dense layer that is larger than any window.
 		fitting := math.Ceil(max(0, room) / float64(p.waitingLoads(now)) / size)
 		if fitting < float64(rows) {
@@ -72,6 +92,7 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 		load.waiting = rows < request.Rows
 		if rows > 0 {
 			p.recordGrant(now, float64(rows)*size)
+			p.chargeShare(now, request.Share, float64(rows)*size)
 		}
 	}
 	load.Rows += int64(rows)
@@ -106,7 +127,8 @@ func (p *Pacer) loadOf(now time.Duration, request Request) *Load {
 		p.assumeFullWindow(now)
 		p.tookOver = true
 	}
-	load := &Load{Name: request.Name, First: request.ClusterEmpty, began: now, progressAtFirst: max(0, request.Progress)}
+	start := milestone{now, request.Progress}
+	load := &Load{Name: request.Name, First: request.ClusterEmpty, began: now, heard: now, since: start, next: start}
 	if len(p.loads) < mostLoads {
 		p.loads[request.Load] = load
 	}

@@ -9,7 +9,9 @@
 // any other row by at most the time that they take to cross. With the default bound of 15 minutes the limit
 // is 11, which leaves 4 for a cut. So a region that is 7 minutes behind may have 4 minutes' worth in flight.
 //
-// The rule needs no knowledge of backlogs, routes or the order in which feeds send rows.
+// That is safe whatever the backlog, but a full link leaves cold rows until their deadline, and so looks further
+// behind than it must be. Where all senders report their backlogs, the time that those take to cross may stand for the left side.
+//
 // journal/pacing-bulk-work.md has the alternatives.
 package pacing
 
@@ -26,11 +28,16 @@ type Region struct {
 	CompleteAt time.Duration
 	// BytesPerSecond is how fast its links bring rows in.
 	BytesPerSecond float64
+	// BacklogBytes is all that waited for those links at BacklogAt. If BacklogAt is zero, that is unknown.
+	BacklogBytes float64
+	BacklogAt    time.Duration
 }
 
 const (
 	// usableShare of a link's bytes goes to the oldest rows when they need all that they can get. Headers and hot rows take the rest.
 	usableShare = 0.8
+	// backlogShare of the limit may go to the backlog. The rest is for its rows to grow in, as they change again.
+	backlogShare = 5.0 / 6
 	// rowOverhead is what a row's key and version add to it on a link, in bytes.
 	rowOverhead = 8
 	// Grants run at most overdrive times as fast as a link, after a burst of 1/burstsInBound of the bound.
@@ -58,6 +65,7 @@ type Pacer struct {
 	loads     map[uint64]*Load
 	// tookOver: assumeFullWindow has been called.
 	tookOver bool
+	standby  standby
 }
 
 // grant is bytes that have been published by some time.
@@ -100,9 +108,16 @@ func (p *Pacer) room(now time.Duration) (bytes float64, tightest string) {
 // window returns how many more bytes a region may have in flight.
 func (p *Pacer) window(now time.Duration, region Region) float64 {
 	limit := Limit(p.target, p.bound)
+	carriedIn := func(d time.Duration) float64 { return d.Seconds() * usableShare * region.BytesPerSecond }
+	slack, inFlight := limit-(now-region.CompleteAt), p.grantedAfter(region.CompleteAt)
+
+	bytes := carriedIn(slack) - inFlight
+	if region.BacklogAt != 0 && slack > 0 {
+		backlog := region.BacklogBytes + p.grantedAfter(region.BacklogAt)
+		bytes = max(bytes, backlogShare*carriedIn(limit)-backlog)
+	}
 	// Half of the limit keeps any link full. The other half allows for one that carries far less than was thought.
-	slack := min(limit-(now-region.CompleteAt), limit/2)
-	return slack.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region.CompleteAt)
+	return min(bytes, carriedIn(limit/2)-inFlight)
 }
 
 // assumeFullWindow stands in for the grants of an earlier leader, which may have filled the narrowest window just now.
@@ -128,8 +143,9 @@ func (p *Pacer) grantedAfter(moment time.Duration) (bytes float64) {
 
 func (p *Pacer) recordGrant(now time.Duration, bytes float64) {
 	for _, region := range p.regions {
-		crossing := time.Duration(bytes / (overdrive * region.BytesPerSecond) * float64(time.Second))
-		p.paidUntil[region.Name] = max(p.paidUntil[region.Name], now) + crossing
+		// A link that has just stalled shows next to no rate, and one row must not cost hours of it.
+		crossing := min(bytes/(overdrive*region.BytesPerSecond), (p.bound / burstsInBound).Seconds())
+		p.paidUntil[region.Name] = max(p.paidUntil[region.Name], now) + time.Duration(crossing*float64(time.Second))
 	}
 	p.grants = slices.DeleteFunc(p.grants, func(g grant) bool { return g.by < now-p.bound })
 

@@ -11,6 +11,10 @@ const (
 	rowBytes      = 256 - rowOverhead
 )
 
+func regionAt(name string, completeAt time.Duration, bytesPerSecond float64) Region {
+	return Region{Name: name, CompleteAt: completeAt, BytesPerSecond: bytesPerSecond}
+}
+
 // link is a region behind a link that sends its oldest bytes first, in steps of a second.
 type link struct {
 	pacer *Pacer
@@ -20,7 +24,9 @@ type link struct {
 	// usable is the share that carries rows.
 	usable float64
 	cut    bool
-	queue  []grant
+	// lazy has the link look at least 9m42s behind, as one does that leaves cold rows until their deadline. It reports its backlog.
+	lazy  bool
+	queue []grant
 	// worst is the highest age so far.
 	worst time.Duration
 	// loaded is the bytes granted to each load.
@@ -38,7 +44,14 @@ func (l *link) run(length time.Duration) {
 			completeAt = l.queue[0].by
 		}
 		l.worst = max(l.worst, l.now-completeAt)
-		l.pacer.Observe(target, bound, []Region{{Name: "europe", CompleteAt: completeAt, BytesPerSecond: linkRate}})
+		region := regionAt("europe", completeAt, linkRate)
+		if l.lazy {
+			region.CompleteAt, region.BacklogAt = min(completeAt, l.now-target*97/100), l.now
+			for _, waiting := range l.queue {
+				region.BacklogBytes += waiting.bytes
+			}
+		}
+		l.pacer.Observe(target, bound, []Region{region})
 		published := l.live * linkRate
 		for load := range l.loaded {
 			rows, _ := l.pacer.Reserve(l.now, Request{Load: uint64(load), Rows: 1 << 30, RowBytes: rowBytes})
@@ -110,6 +123,15 @@ func TestALinkThatCarriesHalfOfWhatWasThoughtStaysWithinTheBound(t *testing.T) {
 	}
 }
 
+func TestALinkThatLeavesRowsUntilTheirDeadlineStillGivesALoadWhatItCanSpare(t *testing.T) {
+	l := newLink(0.5, 1)
+	l.lazy = true
+	l.run(4 * time.Hour)
+	if spare := (usableShare - l.live) * linkRate * 4 * 3600; l.loaded[0] < 0.97*spare || l.worst > 11*time.Minute {
+		t.Errorf("the load got %.2f of the rest, and the region fell %v behind", l.loaded[0]/spare, l.worst)
+	}
+}
+
 func TestLoadsShareTheRoom(t *testing.T) {
 	l := newLink(0.5, 3)
 	l.run(time.Hour)
@@ -120,7 +142,7 @@ func TestLoadsShareTheRoom(t *testing.T) {
 
 func TestOnlyALoadThatBeganInAnEmptyClusterPassesARegionThatIsBehind(t *testing.T) {
 	p := New()
-	regions := []Region{{"asia", time.Hour, linkRate}, {"europe", time.Hour - 12*time.Minute, linkRate}}
+	regions := []Region{regionAt("asia", time.Hour, linkRate), regionAt("europe", time.Hour-12*time.Minute, linkRate)}
 	p.Observe(target, bound, regions)
 	p.Reserve(time.Hour, Request{Load: 1, ClusterEmpty: true})
 	if rows, _ := p.Reserve(time.Hour, Request{Load: 1, Rows: 1e6, RowBytes: rowBytes}); rows != 1e6 {
@@ -137,7 +159,7 @@ func TestOnlyALoadThatBeganInAnEmptyClusterPassesARegionThatIsBehind(t *testing.
 
 func TestALayerThatIsLargerThanABurstGoesAlone(t *testing.T) {
 	p := New()
-	p.Observe(target, bound, []Region{{"asia", time.Hour, 1e5}})
+	p.Observe(target, bound, []Region{regionAt("asia", time.Hour, 1e5)})
 	for _, want := range []int{1, 0} {
 		if rows, _ := p.Reserve(time.Hour, Request{Load: 1, Rows: 1, RowBytes: 16 << 20}); rows != want {
 			t.Errorf("got %d layers, want %d", rows, want)

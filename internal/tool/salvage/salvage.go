@@ -40,6 +40,8 @@ type Folders struct {
 	id      clusterid.ID
 	log     *slog.Logger
 	locks   []io.Closer
+	// releaseTables has the names that tables outside the configuration may have.
+	releaseTables []string
 	// export is nil unless one of the folders is one; see export.go.
 	export *snapshot.Exported
 	// scratch is a temporary folder, once one has been needed; see origin.go.
@@ -97,10 +99,11 @@ type listing struct {
 func (l listing) copyID() partition.CopyID { return partition.FirstRelease.Copy(l.partition) }
 
 // Open locks the folders, and reads them through to find the copies of each partition.
-// It fails unless they are of one cluster, and have followed one history.
-func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger) (*Folders, error) {
+// It fails unless they are of one cluster, and have followed one history. releases.go explains the last argument.
+func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger, releases ...string) (*Folders, error) {
 	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*mergedPartition{}}
 	f.deletes = map[listing]snapshot.Deletes{}
+	f.releaseTables = releaseTableNames(cluster, releases)
 	var origins []disk.FS
 	for _, folder := range folders {
 		if export, err := snapshot.OpenExported(folder.String()); err != nil || export != nil {
@@ -188,10 +191,12 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 		return err
 	}
 	defer node.Close()
+	f.addReleaseTables(node.Copy(partition.FirstRelease.Copy(p)).Partition.Rows)
 	tables, _ := node.TablesHeld()
 	for _, table := range tables {
 		if !slices.ContainsFunc(f.cluster.Tables, func(listed config.Table) bool { return listed.ID() == table }) {
-			return fmt.Errorf("it has rows of table %s, which the configuration does not list in that shape: give the one that the cluster ran with", table)
+			return fmt.Errorf("it has rows of table %s, which the configuration does not list in that shape: give the one that the cluster ran with, "+
+				"and --release for each of its releases", table)
 		}
 	}
 	found := describe(folder, node.Copy(partition.FirstRelease.Copy(p)).Partition.Rows)

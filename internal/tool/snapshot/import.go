@@ -37,6 +37,8 @@ type Import struct {
 	Redelete bool
 	// Paths are files, or folders of them. Tables is empty for all that they hold.
 	Paths, Tables []string
+	// Release, if set, is the release whose tables the names in the files stand for.
+	Release string
 	// Renames gives tensors other names.
 	Renames map[string]string
 	// Ignore has the names of tensors to leave out, in which * stands for any part.
@@ -61,6 +63,9 @@ type Import struct {
 	// BytesPerSecond limits what is published, unless it is zero.
 	BytesPerSecond float64
 	Progress       *Progress
+
+	// shortNames has those of the tables of Release.
+	shortNames []string
 }
 
 // Outcome counts one table's rows by what became of them.
@@ -106,7 +111,14 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		return nil, err
 	}
 	defer ids.file.Close()
-	files, err := m.survey(m.Origin.Tables())
+	tables, err := m.intoRelease(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was published: %w", err)
+	}
+	files, err := m.survey(tables)
+	if err == nil {
+		err = m.checkReleaseNamed(files)
+	}
 	if err == nil {
 		err = m.checkDeletes(ctx, files)
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 )
 
-func (m Import) nameOf(t *tensor) string { return cmp.Or(m.Renames[t.Name], t.Name) }
+func (m Import) nameOf(t *tensor) string { return m.inRelease(cmp.Or(m.Renames[t.Name], t.Name)) }
 
 func (m Import) chooses(table client.Table) bool {
 	return len(m.Tables) == 0 || slices.Contains(m.Tables, table.Name)
@@ -51,6 +51,11 @@ func (m Import) tablesToRead() []string {
 		return nil
 	}
 	tables := slices.Clone(m.Tables)
+	for _, short := range m.shortNames {
+		if slices.Contains(m.Tables, m.inRelease(short)) {
+			tables = append(tables, short)
+		}
+	}
 	for name := range m.Renames {
 		tables = append(tables, name[:max(strings.LastIndexByte(name, '.'), 0)])
 	}

@@ -5,7 +5,7 @@ import math
 import random
 import time
 from collections.abc import Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -15,6 +15,7 @@ from freshet.credentials import Credentials
 from freshet.errors import FreshetError
 from freshet.interrupts import close_or_abandon
 from freshet.node import ClusterPin, Node, describe
+from freshet.releases import Releases
 from freshet.table import Table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 
@@ -75,6 +76,7 @@ class Routes:
     holders: list[tuple[Host, ...]]
     #: For each partition, its place in holders.
     places: NDArray[np.uint16]
+    releases: Releases = field(default_factory=Releases)
 
     def hosts(self) -> set[Host]:
         return {host for holders in self.holders for host in holders}
@@ -98,6 +100,7 @@ class Discovery:
         self._hinted = -math.inf  # when hosts were last asked
         self._hints: set[str] = set()  # the addresses among the relays that only a host has named since
         self._hosts: dict[str, Host] = {}
+        self._releases = Releases()
 
     def close(self) -> None:
         for node in self._nodes():
@@ -180,6 +183,7 @@ class Discovery:
         self._refreshed = now
         for description in descriptions:
             tables |= tables_of(description)  # a new table may not have reached every relay
+            self._releases = self._releases.updated(description)
             self._learn(description, now)
         if len(self._relays) > known:
             return self._refresh_from_relays(timeout)
@@ -193,7 +197,7 @@ class Discovery:
                 host.is_relay = True
             if now - max(host.listed, self._resumed) > _FORGET_AFTER and not host.is_needed(served):
                 self._hosts.pop(address).node.close()
-        return self._routes(tables, first.partitions)
+        return replace(self._routes(tables, first.partitions), releases=self._releases)
 
     def _is_like_the_last(self, relay: DescribeResponse) -> bool:
         """Keeps a hint from choosing the reader's cluster, or from failing each refresh with a relay that disagrees."""

@@ -8,7 +8,9 @@ import time
 from collections.abc import Iterator
 
 from freshet.batch import Batch
+from freshet.errors import FreshetError
 from freshet.origin import OriginReader
+from freshet.releases import BASE
 from freshet.v1.bulk_pb2 import ReserveRequest
 
 #: The seconds between two lines of progress, while the load is held back.
@@ -28,11 +30,23 @@ class Load:
         self._closed = closed
         self._id = secrets.randbits(64)
         self._granted = 0
+        self._live = {BASE}  # the releases that are believed to be live in some region
         self._began = self._told_at = time.monotonic()
 
     def begin(self) -> None:
         """Call it before publishing anything: a load that begins in an empty cluster is not paced."""
         self._origin.reserve(ReserveRequest(load=self._id, name=self._name))
+
+    def paces(self, batch: Batch) -> bool:
+        """The changes of training are held back only while their release is live nowhere."""
+        return batch.bulk or batch.table.release not in self._live
+
+    def learn_from(self, refusal: FreshetError) -> bool:
+        """Reports whether the origin has just said that a release is no longer live. Its rows are paced from now on."""
+        is_news = bool(self._live) and "live in no region" in str(refusal)
+        if is_news:
+            self._live.clear()
+        return is_news
 
     def parts(self, batch: Batch, model_rows: int) -> Iterator[tuple[Batch, bool]]:
         """Yields each part of a batch once there is room for it, and whether a wait follows.
@@ -43,9 +57,12 @@ class Load:
         done = 0
         while done < len(batch.ids):
             request = ReserveRequest(load=self._id, name=self._name, rows=len(batch.ids) - done, row_bytes=row_bytes)
+            request.table, request.training = batch.table.name, not batch.bulk and batch.values is not None
             if self._granted < model_rows:
                 request.progress = self._granted / model_rows
             answer = self._origin.reserve(request)
+            if answer.live:
+                self._live.add(batch.table.release)
             must_wait = answer.rows < request.rows
             yield _some_rows(batch, slice(done, done + answer.rows)), must_wait
             done += answer.rows
@@ -66,12 +83,13 @@ class Load:
         if progress > 0:
             minutes = (now - self._began) * (1 - progress) / progress / 60
             estimate = f": {progress:.0%} done, about {minutes:.0f} minutes to go"
-        _log.warning("the model is being published as fast as region %s can take it%s", region, estimate)
+        _log.warning("the model is being published at a pace set by %s%s", region, estimate)
 
 
 def _some_rows(batch: Batch, rows: slice) -> Batch:
     return dataclasses.replace(
         batch,
+        bulk=True,
         ids=batch.ids[rows],
         values=None if batch.values is None else batch.values[rows],
         importance=None if batch.importance is None else batch.importance[rows],

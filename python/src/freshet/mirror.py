@@ -33,6 +33,7 @@ from freshet.lag import earliest
 from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
 from freshet.owner import Owner
 from freshet.publisher import Publisher
+from freshet.releases import name_in
 from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
 from freshet.slots import SlotMap
 from freshet.table import Table, find_table
@@ -142,6 +143,7 @@ class Mirror:
     ) -> None:
         """Nothing runs, and the model is not touched, until _start."""
         self._owner = Owner()
+        self._release = publisher.release
         self._device = device
         self._watchdog = watchdog
         self._options = options
@@ -218,6 +220,7 @@ class Mirror:
         In the middle of an update, the table still waits for the next safe moment.
         """
         self._owner.check("mirror")
+        table = name_in(self._release, table)
         known = find_table(self._tables, table)
         embeddings = [source for source in self._embeddings if source.table == known]
         for source in embeddings:

@@ -23,6 +23,7 @@ from freshet.leaders import Leaders
 from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
 from freshet.origin import OriginReader
 from freshet.owner import Owner
+from freshet.releases import BASE, name_in
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows, Stamp
@@ -78,9 +79,17 @@ class Publisher:
     """
 
     def __init__(
-        self, origins: str | Sequence[str], writer: str, *, tls: Folder | None = None, timeout: float | None = 60
+        self,
+        origins: str | Sequence[str],
+        writer: str,
+        *,
+        tls: Folder | None = None,
+        timeout: float | None = 60,
+        release: str = BASE,
     ) -> None:
         self.timeout = timeout
+        #: The release whose tables a name such as "items" stands for.
+        self.release = release
         self._owner = Owner()
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
@@ -128,13 +137,14 @@ class Publisher:
     def table(self, name: str) -> Table:
         """Describes a table. It asks again about a name that it does not know, since tables can be added."""
         self._owner.check("Publisher")
+        name = name_in(self.release, name)
         if name not in self._tables:
             self._describe(self._leaders.addresses(), wanted=name)
         return find_table(self._tables, name)
 
     def grid(self, table: str) -> Grid:
         """The grid to which a batch of the table would be rounded now."""
-        self.table(table)
+        table = self.table(table).name
         # A table that was only just added may be described before the leader of group 0 has listed it.
         return self._leaders.grid(table) or self._described_grids[table]
 

@@ -5,7 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Self
+from typing import Any, Self
 
 from freshet.arrays import Array, as_ids
 from freshet.credentials import Credentials, Folder
@@ -15,11 +15,14 @@ from freshet.interrupts import close_or_abandon
 from freshet.lookup import HedgeDelay, Lookup
 from freshet.node import list_addresses
 from freshet.owner import Owner
+from freshet.releases import name_in, release_of
 from freshet.results import Results
 from freshet.rows import Rows, UnansweredError
 from freshet.table import Table, find_table
 
 _REFRESH_EVERY = 5.0
+#: Takes its place while the region has another release that it could switch to.
+_REFRESH_BEFORE_SWITCH = 2.0
 #: Limits how often failing lookups send a Reader back to the relays.
 _REFRESH_GAP = 0.25
 #: How long a relay may take to answer before it counts as down.
@@ -35,6 +38,8 @@ class Reader:
 
     Two copies may differ within the staleness bound, so successive lookups of a row can see its version fall.
     On any one host it never does.
+
+    It stays with the release that was live when it was made, so no two of its lookups mix training runs. See live.
     """
 
     def __init__(
@@ -58,6 +63,9 @@ class Reader:
         except BaseException:
             self._discovery.close()
             raise
+        self._release = self._routes.releases.live
+        #: Whether the caller has named the release. If not, a Ranker moves on to whichever is live.
+        self._is_named = False
         self._doubt = threading.Event()  # asks for an early refresh
         self._closed = threading.Event()
         self._follower = threading.Thread(target=self._follow, name="freshet-discovery", daemon=True)
@@ -80,12 +88,34 @@ class Reader:
         self._follower.join()
         self._discovery.close()
 
+    @property
+    def release(self) -> str:
+        """The release that this reader reads. It never changes."""
+        return self._release
+
+    def live(self) -> "Reader":
+        """A reader of the release that is live in the region now. Call it once for each request that you rank.
+
+        It makes no call, shares this reader's connections, and need not be closed.
+        """
+        return self._lend(self._routes.releases.live, is_named=False)
+
+    def in_release(self, name: str) -> "Reader":
+        """Like live, for any release that the region has, such as a canary."""
+        return self._lend(name, is_named=True)
+
+    def _lend(self, release: str, *, is_named: bool) -> "Reader":
+        return _ReleaseReader(self, release, is_named)
+
     def table(self, name: str) -> Table:
-        """Describes a table, as last heard."""
-        tables = self._routes.tables
-        if name not in tables:
+        """Describes a table of the reader's release, as last heard. A name such as "items@v2" has its own release."""
+        routes, name = self._routes, name_in(self._release, name)
+        try:
+            routes.releases.check(release_of(name))
+            return find_table(routes.tables, name)
+        except (ValueError, FreshetError):
             self._doubt.set()
-        return find_table(tables, name)
+            raise
 
     def lookup(self, table: str, ids: Array) -> Rows:
         """Returns any number of rows, whose ids may repeat, or one layer of a dense table.
@@ -127,10 +157,13 @@ class Reader:
         for table, each in asked:
             if table.dense and len(each) != 1:
                 raise ValueError(f"got {len(each)} ids for the dense table {table.name!r}: look up one layer at a time")
+        if len({table.name for table, _ in asked}) < len(asked):
+            raise ValueError(f"two of {list(ids)} are the same table in release {self._release}: name each once")
         results = Results(asked)
+        as_named = dict(zip(ids, results.tables.values(), strict=True))
         lookup = Lookup(results, self._routes, self._hedge_delay)
         try:
-            yield lookup, results.tables
+            yield lookup, as_named
         except (KeyboardInterrupt, SystemExit):
             self._discovery.interrupted = True
             self._doubt.set()
@@ -138,14 +171,30 @@ class Reader:
         if len(lookup.failures) > lookup.overloads:
             self._doubt.set()
         if not results.answered.all():
-            raise UnansweredError(results.tables, lookup.failures)
+            raise UnansweredError(as_named, lookup.failures)
 
     def _follow(self) -> None:
         """Keeps the routes current. While no relay answers, the last ones stand."""
         while not self._closed.wait(_REFRESH_GAP):
-            self._doubt.wait(_REFRESH_EVERY)
+            self._doubt.wait(_REFRESH_BEFORE_SWITCH if self._routes.releases.may_switch() else _REFRESH_EVERY)
             self._doubt.clear()
             if self._closed.is_set():
                 return
             with contextlib.suppress(FreshetError):
                 self._routes = self._discovery.refresh(_RELAY_TIMEOUT)
+
+
+class _ReleaseReader(Reader):
+    """Reads one release through another reader, which has all the rest of its state."""
+
+    def __init__(self, lender: Reader, release: str, is_named: bool) -> None:
+        self._lender, self._release, self._is_named = lender, release, is_named
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "_lender"), name)
+
+    def _lend(self, release: str, *, is_named: bool) -> Reader:
+        return self._lender._lend(release, is_named=is_named)
+
+    def close(self) -> None:
+        """Leaves the connections to their owner."""

@@ -418,8 +418,8 @@ class Sender:
             self._changed.notify_all()
 
     def _paced(self, batch: Batch) -> Iterator[tuple[Batch, bool]]:
-        """As Load.parts, but the changes of training are never held back."""
-        if batch.bulk:
+        """As Load.parts, for any batch."""
+        if self.load.paces(batch):
             return self.load.parts(batch, sum(queue.rows for queue in self._embeddings))
         return iter([(batch, False)])
 
@@ -446,6 +446,8 @@ class Sender:
         """Layers cross a link in the order of their publishes, so no other tower may come between these two."""
         assert batch.values is not None
         values = batch.values[0]
+        for _ in self._paced(dataclasses.replace(batch, bulk=False)):
+            pass  # A tower is one row. It waits for room only while its release is live nowhere.
         self._retry(lambda: tower.description.publish(self._publisher, values, self._tower_sizes, self.closed))
         self._send([batch])
 
@@ -453,7 +455,10 @@ class Sender:
         unacknowledged = list(batches)
 
         def send() -> None:
-            withdrawable = [dataclasses.replace(batch, withdrawn=self.closed) for batch in unacknowledged]
+            withdrawable = [
+                dataclasses.replace(batch, withdrawn=self.closed, bulk=self.load.paces(batch))
+                for batch in unacknowledged
+            ]
             for receipt in [self._publisher.submit_batch(batch) for batch in withdrawable]:
                 versions = receipt.wait()
                 self._acknowledge(unacknowledged.pop(0), versions)
@@ -478,6 +483,9 @@ class Sender:
                 return
             except TimeoutError as error:
                 _log.warning("rows will be published again: %s", error)
+            except FreshetError as error:
+                if not self.load.learn_from(error):
+                    raise
 
 
 def _as_failure(error: BaseException) -> Exception:

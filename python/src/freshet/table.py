@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from freshet.arrays import Ids
 from freshet.formats import Format
+from freshet.releases import release_of
 from freshet.v1.directory_pb2 import DescribeResponse
 
 MAX_LAYER_BYTES = 64 << 20
@@ -37,6 +38,11 @@ class Table:
     retired: bool = False
     #: Whether publishers round the table's rows, as last heard. Publisher.grid says to what.
     precision: Precision = field(default=Precision.EXACT, compare=False)
+
+    @property
+    def release(self) -> str:
+        """The release that the table belongs to. That of the configuration's tables is "base"."""
+        return release_of(self.name)
 
     @property
     def dense(self) -> bool:

@@ -464,6 +464,7 @@ type ReportResponse struct {
 	WaitingWeight float64 `protobuf:"fixed64,61,opt,name=waiting_weight,json=waitingWeight,proto3" json:"waiting_weight,omitempty"`
 	// Only the leader of group 0 knows these.
 	Loads         []*v1.LoadStatus `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
+	Releases      *Releases        `protobuf:"bytes,81,opt,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +558,13 @@ func (x *ReportResponse) GetWaitingWeight() float64 {
 func (x *ReportResponse) GetLoads() []*v1.LoadStatus {
 	if x != nil {
 		return x.Loads
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetReleases() *Releases {
+	if x != nil {
+		return x.Releases
 	}
 	return nil
 }
@@ -1242,6 +1250,8 @@ type Link struct {
 	IdleBacklogRows uint64 `protobuf:"varint,8,opt,name=idle_backlog_rows,json=idleBacklogRows,proto3" json:"idle_backlog_rows,omitempty"`
 	// The partitions whose feed has a session, and has found out what the region lacks.
 	PartitionsFed uint32 `protobuf:"varint,9,opt,name=partitions_fed,json=partitionsFed,proto3" json:"partitions_fed,omitempty"`
+	// About what backlog_rows will take on the link.
+	BacklogBytes  uint64 `protobuf:"varint,10,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1349,13 @@ func (x *Link) GetPartitionsFed() uint32 {
 	return 0
 }
 
+func (x *Link) GetBacklogBytes() uint64 {
+	if x != nil {
+		return x.BacklogBytes
+	}
+	return 0
+}
+
 // Relay crosses a budgeted link every second. Its size depends on the number
 // of partitions and links, and not on the number of hosts.
 type Relay struct {
@@ -1357,6 +1374,8 @@ type Relay struct {
 	Eras []uint32 `protobuf:"varint,78,rep,packed,name=eras,proto3" json:"eras,omitempty"`
 	// The highest of its hosts'.
 	Keeping Keeping `protobuf:"varint,79,opt,name=keeping,proto3,enum=freshet.report.v1.Keeping" json:"keeping,omitempty"`
+	// Of itself and its hosts together.
+	Releases *Releases `protobuf:"bytes,10,opt,name=releases,proto3" json:"releases,omitempty"`
 	// The revision of its catalog. A change of relays rests on this; see package placement.
 	CatalogRevision uint64 `protobuf:"varint,76,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	// Its region, which the origin cannot look up once the relay has been removed.
@@ -1457,6 +1476,13 @@ func (x *Relay) GetKeeping() Keeping {
 		return x.Keeping
 	}
 	return Keeping_KEEPING_UNSPECIFIED
+}
+
+func (x *Relay) GetReleases() *Releases {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
 }
 
 func (x *Relay) GetCatalogRevision() uint64 {
@@ -1717,8 +1743,9 @@ type Host struct {
 	Audits    *Audits         `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
 	Cause     v1.UnreadyCause `protobuf:"varint,7,opt,name=cause,proto3,enum=freshet.v1.UnreadyCause" json:"cause,omitempty"`
 	// For each group, how many eras have come to the copy that has seen the fewest. It is 0 if no copy has rows.
-	Eras          []uint32 `protobuf:"varint,8,rep,packed,name=eras,proto3" json:"eras,omitempty"`
-	Keeping       Keeping  `protobuf:"varint,9,opt,name=keeping,proto3,enum=freshet.report.v1.Keeping" json:"keeping,omitempty"`
+	Eras          []uint32  `protobuf:"varint,8,rep,packed,name=eras,proto3" json:"eras,omitempty"`
+	Keeping       Keeping   `protobuf:"varint,9,opt,name=keeping,proto3,enum=freshet.report.v1.Keeping" json:"keeping,omitempty"`
+	Releases      *Releases `protobuf:"bytes,10,opt,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1816,6 +1843,77 @@ func (x *Host) GetKeeping() Keeping {
 	return Keeping_KEEPING_UNSPECIFIED
 }
 
+func (x *Host) GetReleases() *Releases {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+// Releases is what a node, or a relay with its hosts, has of the releases.
+type Releases struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The complete releases of which it has every row. For a relay: of which all its ready hosts do.
+	Held []string `protobuf:"bytes,1,rep,name=held,proto3" json:"held,omitempty"`
+	// Those that have lately had a lookup.
+	Read []string `protobuf:"bytes,2,rep,name=read,proto3" json:"read,omitempty"`
+	// The size of the largest further release for whose part it has memory. Absent if it cannot tell.
+	RoomMib       *uint64 `protobuf:"varint,3,opt,name=room_mib,json=roomMib,proto3,oneof" json:"room_mib,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Releases) Reset() {
+	*x = Releases{}
+	mi := &file_report_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Releases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Releases) ProtoMessage() {}
+
+func (x *Releases) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Releases.ProtoReflect.Descriptor instead.
+func (*Releases) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Releases) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Releases) GetRead() []string {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *Releases) GetRoomMib() uint64 {
+	if x != nil && x.RoomMib != nil {
+		return *x.RoomMib
+	}
+	return 0
+}
+
 var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
@@ -1846,7 +1944,7 @@ const file_report_proto_rawDesc = "" +
 	"\fAuditRequest\"\x0f\n" +
 	"\rAuditResponse\"6\n" +
 	"\rReportRequest\x12%\n" +
-	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\"\xc1\x03\n" +
+	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\"\xfa\x03\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
@@ -1856,7 +1954,8 @@ const file_report_proto_rawDesc = "" +
 	"\tenrolment\x18( \x01(\v2\x1c.freshet.report.v1.EnrolmentR\tenrolment\x120\n" +
 	"\x06tables\x18< \x03(\v2\x18.freshet.report.v1.TableR\x06tables\x12%\n" +
 	"\x0ewaiting_weight\x18= \x01(\x01R\rwaitingWeight\x12,\n" +
-	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\"\x8d\x01\n" +
+	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x127\n" +
+	"\breleases\x18Q \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\"\x8d\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x19\n" +
@@ -1914,7 +2013,7 @@ const file_report_proto_rawDesc = "" +
 	"sicknesses\":\n" +
 	"\bSickness\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
-	"\bevidence\x18\x02 \x01(\tR\bevidence\"\xe9\x02\n" +
+	"\bevidence\x18\x02 \x01(\tR\bevidence\"\x8e\x03\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x123\n" +
 	"\x16budget_bits_per_second\x18\x02 \x01(\x01R\x13budgetBitsPerSecond\x12/\n" +
@@ -1924,7 +2023,9 @@ const file_report_proto_rawDesc = "" +
 	"\foverdue_peak\x18\x06 \x01(\x04R\voverduePeak\x12/\n" +
 	"\x14gain_rows_per_second\x18\a \x01(\x02R\x11gainRowsPerSecond\x12*\n" +
 	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
-	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\"\x95\x04\n" +
+	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\x12#\n" +
+	"\rbacklog_bytes\x18\n" +
+	" \x01(\x04R\fbacklogBytes\"\xce\x04\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -1935,7 +2036,9 @@ const file_report_proto_rawDesc = "" +
 	"\x06served\x18\x05 \x03(\bR\x06served\x12\x14\n" +
 	"\x05ready\x18K \x03(\bR\x05ready\x12\x12\n" +
 	"\x04eras\x18N \x03(\rR\x04eras\x124\n" +
-	"\akeeping\x18O \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x12)\n" +
+	"\akeeping\x18O \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x127\n" +
+	"\breleases\x18\n" +
+	" \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x12)\n" +
 	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x12\x16\n" +
 	"\x06region\x18M \x01(\tR\x06region\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
@@ -1956,7 +2059,7 @@ const file_report_proto_rawDesc = "" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xc8\x02\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\x81\x03\n" +
 	"\x04Host\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
@@ -1969,7 +2072,14 @@ const file_report_proto_rawDesc = "" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x12.\n" +
 	"\x05cause\x18\a \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\x12\x12\n" +
 	"\x04eras\x18\b \x03(\rR\x04eras\x124\n" +
-	"\akeeping\x18\t \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping*L\n" +
+	"\akeeping\x18\t \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x127\n" +
+	"\breleases\x18\n" +
+	" \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\"_\n" +
+	"\bReleases\x12\x12\n" +
+	"\x04held\x18\x01 \x03(\tR\x04held\x12\x12\n" +
+	"\x04read\x18\x02 \x03(\tR\x04read\x12\x1e\n" +
+	"\broom_mib\x18\x03 \x01(\x04H\x00R\aroomMib\x88\x01\x01B\v\n" +
+	"\t_room_mib*L\n" +
 	"\aKeeping\x12\x17\n" +
 	"\x13KEEPING_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKEEPING_DONE\x10\x01\x12\x16\n" +
@@ -1993,7 +2103,7 @@ func file_report_proto_rawDescGZIP() []byte {
 }
 
 var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_report_proto_goTypes = []any{
 	(Keeping)(0),            // 0: freshet.report.v1.Keeping
 	(*CatalogRequest)(nil),  // 1: freshet.report.v1.CatalogRequest
@@ -2017,8 +2127,9 @@ var file_report_proto_goTypes = []any{
 	(*Audits)(nil),          // 19: freshet.report.v1.Audits
 	(*Trouble)(nil),         // 20: freshet.report.v1.Trouble
 	(*Host)(nil),            // 21: freshet.report.v1.Host
-	(*v1.LoadStatus)(nil),   // 22: freshet.v1.LoadStatus
-	(v1.UnreadyCause)(0),    // 23: freshet.v1.UnreadyCause
+	(*Releases)(nil),        // 22: freshet.report.v1.Releases
+	(*v1.LoadStatus)(nil),   // 23: freshet.v1.LoadStatus
+	(v1.UnreadyCause)(0),    // 24: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
@@ -2028,37 +2139,40 @@ var file_report_proto_depIdxs = []int32{
 	17, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
 	11, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
 	8,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	22, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
-	9,  // 8: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	10, // 9: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	10, // 10: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	12, // 11: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	16, // 12: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	15, // 13: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	14, // 14: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	0,  // 15: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	19, // 16: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	18, // 17: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	20, // 18: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	20, // 19: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	20, // 20: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	20, // 21: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	19, // 22: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	23, // 23: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	19, // 24: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	23, // 25: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 26: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	6,  // 27: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 28: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 29: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	7,  // 30: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 31: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 32: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	30, // [30:33] is the sub-list for method output_type
-	27, // [27:30] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	22, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
+	9,  // 9: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	10, // 10: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	10, // 11: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	12, // 12: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	16, // 13: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	15, // 14: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	14, // 15: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	0,  // 16: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	22, // 17: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	19, // 18: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	18, // 19: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	20, // 20: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	20, // 21: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	20, // 22: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	20, // 23: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	19, // 24: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	24, // 25: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	19, // 26: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	24, // 27: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 28: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	22, // 29: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	6,  // 30: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 31: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 32: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	7,  // 33: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 34: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 35: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	33, // [33:36] is the sub-list for method output_type
+	30, // [30:33] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -2066,13 +2180,14 @@ func file_report_proto_init() {
 	if File_report_proto != nil {
 		return
 	}
+	file_report_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

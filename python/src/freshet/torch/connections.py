@@ -1,7 +1,8 @@
 """How a ranker's modules find their Reader, also in a copy, a pickle or an exported graph.
 
 A graph can hold only text. So each Reader gets a name that says how to connect again, and a process that is given a
-name which it does not know opens a Reader of its own.
+name which it does not know opens a Reader of its own. The name has the release too, so a saved model never reads the
+rows of another training run than its towers'.
 """
 
 import itertools
@@ -28,7 +29,8 @@ class Connection:
         self._reader = reader  # keeps the name known
         with _lock:
             if reader not in _names:
-                _names[reader] = f"{json.dumps(reader._settings)}#{next(_serials)}"
+                settings = [reader._settings, reader.release, reader._is_named]
+                _names[reader] = f"{json.dumps(settings)}#{next(_serials)}"
                 _given[_names[reader]] = reader
             self.name = _names[reader]
 
@@ -46,14 +48,19 @@ def serve_from(reader: Reader | None) -> None:
 
 
 def reader_named(name: str) -> Reader:
-    reader = _given.get(name) or _for_loaded_models
+    reader = _given.get(name)
     if reader:
         return reader
-    settings = _settings_in(name)
+    arguments, release, is_named = json.loads(_settings_in(name))
+    reader = _for_loaded_models or _open_once(json.dumps(arguments))
+    return reader._lend(release, is_named=is_named)
+
+
+def _open_once(arguments: str) -> Reader:
     with _lock:
-        if settings not in _opened:
-            _opened[settings] = Reader(**json.loads(settings))
-        return _opened[settings]
+        if arguments not in _opened:
+            _opened[arguments] = Reader(**json.loads(arguments))
+        return _opened[arguments]
 
 
 def _settings_in(name: str) -> str:

@@ -46,6 +46,22 @@ def describe(sources: Sequence[Source]) -> str:
     return json.dumps([dataclasses.asdict(source) for source in sources])
 
 
+def check_fit(reader: Reader, sources: str) -> None:
+    """Raises ValueError unless the reader's release has these tables, with these dimensions."""
+    for source in _parse(sources):
+        Source.find(reader, source.table, source.dimension, source.rows)
+
+
+def exported_release(model: torch.nn.Module) -> str | None:
+    """The release that an exported graph in the model reads, if there is one. It cannot be changed."""
+    for part in model.modules():
+        graph = getattr(part, "graph", None)
+        for node in graph.nodes if isinstance(graph, torch.fx.Graph) else ():
+            if node.target in (torch.ops.freshet.lookup, torch.ops.freshet.lookup.default):
+                return reader_named(str(node.args[2])).release
+    return None
+
+
 def look_up(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.Tensor]:
     """Returns a float32 row for each id, on its device. All inputs go in one lookup. sources is from describe."""
     if torch.jit.is_tracing():  # type: ignore[attr-defined, no-untyped-call]

@@ -17,9 +17,11 @@ from typing import Any
 import torch
 from torch import nn
 
+from freshet.errors import FreshetError
 from freshet.reader import Reader
 from freshet.torch.layout import Layout
 from freshet.torch.moments import untraced
+from freshet.torch.operator import check_fit, exported_release
 from freshet.torch.serving import load_dense
 from freshet.torch.stand_ins import ConnectedModule
 
@@ -37,6 +39,9 @@ class Ranker(ConnectedModule):
     towers gives each dense table's module, which is the model or a part of it. They are loaded now, and again every so
     many seconds. The model that was given is never changed: the attribute `model` is the copy that serves now.
     If refreshes keep failing, calls raise their error.
+
+    When another release becomes live, a refresh moves the towers and all stand-ins to it together. With a reader from
+    in_release, it stays with that release.
     """
 
     def __init__(self, reader: Reader, model: nn.Module, towers: Mapping[str, nn.Module], *, every: float = 2) -> None:
@@ -53,6 +58,7 @@ class Ranker(ConnectedModule):
         self.training = model.training
         self._paths = {table: paths[tower] for table, tower in towers.items()}
         self._every = every
+        self._exported_release = exported_release(model)
         self._refresher = _Refresher()
         self._current()
 
@@ -60,6 +66,11 @@ class Ranker(ConnectedModule):
     def versions(self) -> dict[str, int]:
         """The version of each table that the model has."""
         return self._refresher.versions
+
+    @property
+    def release(self) -> str | None:
+        """The release that the model has. A copy of a Ranker has none until its first call."""
+        return self._refresher.release
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
         return self._refresher.call(self._current(), *args, **kwargs)
@@ -71,17 +82,37 @@ class Ranker(ConnectedModule):
     def refresh(self) -> None:
         """Loads the tables that have changed. If it raises, the model is as it was."""
         with self._refresher.lock:
-            start, reader = time.monotonic(), self.reader
-            changed = {table: path for table, path in self._paths.items() if self._has_changed(reader, table)}
-            if changed:
-                fresh = _copy_with_own_towers(self.model, list(changed.values()))
-                loaded = {
-                    table: load_dense(reader, table, fresh.get_submodule(path)) for table, path in changed.items()
-                }
-                # A host that is a little behind may have answered the second time.
-                if all(version >= self.versions.get(table, 0) for table, version in loaded.items()):
-                    self.model, self._refresher.versions = fresh, self.versions | loaded
+            start, reader = time.monotonic(), self._wanted_reader()
+            serving = self._refresher.release
+            try:
+                self._load(reader)
+            except (ValueError, FreshetError) as error:
+                if serving is None or serving == reader.release:
+                    raise
+                if self._refresher.warned_of != reader.release:
+                    _log.warning("the ranker stays with release %s, and not %s: %s", serving, reader.release, error)
+                    self._refresher.warned_of = reader.release
+                self._load(reader.in_release(serving))
             self._refresher.refreshed_at = start
+
+    def _wanted_reader(self) -> Reader:
+        if self._exported_release:
+            return self.reader.in_release(self._exported_release)
+        return self.reader if self.reader._is_named else self.reader.live()
+
+    def _load(self, reader: Reader) -> None:
+        moves = reader.release != self._refresher.release
+        changed = {table: path for table, path in self._paths.items() if moves or self._has_changed(reader, table)}
+        if not changed and not moves:
+            return
+        fresh = _copy_with_own_towers(self.model, list(changed.values()))
+        if moves:
+            _move_stand_ins(fresh, reader.release)
+        loaded = {table: load_dense(reader, table, fresh.get_submodule(path)) for table, path in changed.items()}
+        # A host that is a little behind may have answered the second time.
+        if moves or all(version >= self.versions[table] for table, version in loaded.items()):
+            self.model, self._refresher.versions = fresh, self.versions | loaded
+            self._refresher.release = reader.release
 
     @untraced
     def _current(self) -> nn.Module:
@@ -112,6 +143,8 @@ class _Refresher:
     def __init__(self) -> None:
         self.lock = threading.RLock()
         self.versions: dict[str, int] = {}
+        self.release: str | None = None
+        self.warned_of: str | None = None  # the last release that could not be moved to
         self.refreshed_at = -math.inf
         self.call: Callable[..., Any] = _call
         self._started = threading.Lock()  # taken once, and never released
@@ -153,6 +186,13 @@ def _end_threads() -> None:
 
 def _call(model: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
     return model(*args, **kwargs)
+
+
+def _move_stand_ins(model: nn.Module, release: str) -> None:
+    for part in model.modules():
+        if isinstance(part, ConnectedModule) and part.reader.release != release:
+            part.reader = part.reader.in_release(release)
+            check_fit(part.reader, getattr(part, "_sources", "[]"))
 
 
 def _copy_with_own_towers(model: nn.Module, paths: list[str]) -> nn.Module:

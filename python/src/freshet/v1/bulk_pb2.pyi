@@ -9,30 +9,36 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ReserveRequest(_message.Message):
-    __slots__ = ("load", "name", "rows", "row_bytes", "progress", "finished")
+    __slots__ = ("load", "name", "rows", "row_bytes", "progress", "finished", "table", "training")
     LOAD_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     ROW_BYTES_FIELD_NUMBER: _ClassVar[int]
     PROGRESS_FIELD_NUMBER: _ClassVar[int]
     FINISHED_FIELD_NUMBER: _ClassVar[int]
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    TRAINING_FIELD_NUMBER: _ClassVar[int]
     load: int
     name: str
     rows: int
     row_bytes: int
     progress: float
     finished: bool
-    def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ...) -> None: ...
+    table: str
+    training: bool
+    def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ..., table: _Optional[str] = ..., training: bool = ...) -> None: ...
 
 class ReserveResponse(_message.Message):
-    __slots__ = ("rows", "retry_after", "paced_by")
+    __slots__ = ("rows", "retry_after", "paced_by", "live")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
     PACED_BY_FIELD_NUMBER: _ClassVar[int]
+    LIVE_FIELD_NUMBER: _ClassVar[int]
     rows: int
     retry_after: _duration_pb2.Duration
     paced_by: str
-    def __init__(self, rows: _Optional[int] = ..., retry_after: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ...) -> None: ...
+    live: bool
+    def __init__(self, rows: _Optional[int] = ..., retry_after: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., live: bool = ...) -> None: ...
 
 class LoadStatus(_message.Message):
     __slots__ = ("name", "rows", "progress", "remaining", "paced_by", "first")

@@ -10,6 +10,14 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class ReleaseState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    RELEASE_STATE_UNSPECIFIED: _ClassVar[ReleaseState]
+    RELEASE_STATE_LOADING: _ClassVar[ReleaseState]
+    RELEASE_STATE_COMPLETE: _ClassVar[ReleaseState]
+    RELEASE_STATE_RETIRING: _ClassVar[ReleaseState]
+    RELEASE_STATE_RETIRED: _ClassVar[ReleaseState]
+
 class Role(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     ROLE_UNSPECIFIED: _ClassVar[Role]
@@ -37,6 +45,11 @@ class Transition(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     TRANSITION_UNSPECIFIED: _ClassVar[Transition]
     TRANSITION_JOINING: _ClassVar[Transition]
     TRANSITION_LEAVING: _ClassVar[Transition]
+RELEASE_STATE_UNSPECIFIED: ReleaseState
+RELEASE_STATE_LOADING: ReleaseState
+RELEASE_STATE_COMPLETE: ReleaseState
+RELEASE_STATE_RETIRING: ReleaseState
+RELEASE_STATE_RETIRED: ReleaseState
 ROLE_UNSPECIFIED: Role
 ROLE_ORIGIN: Role
 ROLE_RELAY: Role
@@ -67,7 +80,7 @@ class DescribeRequest(_message.Message):
     def __init__(self, without_hosts: bool = ..., without_tables: bool = ..., only_own_hosts: bool = ..., with_sites: bool = ...) -> None: ...
 
 class DescribeResponse(_message.Message):
-    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "cluster_id", "cluster_id_doubt", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts", "sites")
+    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "cluster_id", "cluster_id_doubt", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts", "sites", "releases", "releases_revision")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     SITE_FIELD_NUMBER: _ClassVar[int]
@@ -84,6 +97,8 @@ class DescribeResponse(_message.Message):
     RELAYS_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     SITES_FIELD_NUMBER: _ClassVar[int]
+    RELEASES_FIELD_NUMBER: _ClassVar[int]
+    RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
     node: str
     role: Role
     site: str
@@ -100,7 +115,19 @@ class DescribeResponse(_message.Message):
     relays: _containers.RepeatedCompositeFieldContainer[Node]
     hosts: _containers.RepeatedCompositeFieldContainer[Host]
     sites: _containers.RepeatedCompositeFieldContainer[Site]
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ..., sites: _Optional[_Iterable[_Union[Site, _Mapping]]] = ...) -> None: ...
+    releases: _containers.RepeatedCompositeFieldContainer[Release]
+    releases_revision: int
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ..., sites: _Optional[_Iterable[_Union[Site, _Mapping]]] = ..., releases: _Optional[_Iterable[_Union[Release, _Mapping]]] = ..., releases_revision: _Optional[int] = ...) -> None: ...
+
+class Release(_message.Message):
+    __slots__ = ("name", "state", "live_in")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    LIVE_IN_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    state: ReleaseState
+    live_in: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., state: _Optional[_Union[ReleaseState, str]] = ..., live_in: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Site(_message.Message):
     __slots__ = ("name", "networks", "subnets")

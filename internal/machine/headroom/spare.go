@@ -1,0 +1,38 @@
+package headroom
+
+import (
+	"sync"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
+)
+
+// reservedShare of a machine's or a container's memory does not count as spare.
+const reservedShare = 0.1
+
+var containerLimit = sync.OnceValues(memlimit.FromCgroup)
+
+// SpareBytes returns how much more memory the process can safely take. That is known only on Linux.
+func SpareBytes() (bytes float64, known bool) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, false
+	}
+	machine, err := proc.Meminfo()
+	if err != nil || machine.MemAvailableBytes == nil || machine.MemTotalBytes == nil {
+		return 0, false
+	}
+	bytes = float64(*machine.MemAvailableBytes) - reservedShare*float64(*machine.MemTotalBytes)
+	if limit, err := containerLimit(); err == nil {
+		self, err := proc.Self()
+		if err != nil {
+			return 0, false
+		}
+		usage, err := self.Stat()
+		if err != nil {
+			return 0, false
+		}
+		bytes = min(bytes, (1-reservedShare)*float64(limit)-float64(usage.ResidentMemory()))
+	}
+	return max(bytes, 0), true
+}

@@ -1,0 +1,211 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+const (
+	// MaxReleases is how many releases may hold rows at a time.
+	MaxReleases  = 8
+	maxTableName = 128
+)
+
+var (
+	// A release's name has no dot, since in a tensor's name a dot ends the table's.
+	releaseName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,31}$`)
+	tableName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+)
+
+// Edit is an operator's change to the releases. Making a change a second time does nothing.
+type Edit struct {
+	draft    *Catalog
+	revision uint64
+}
+
+// Edit returns the catalog after a change, or c itself if that changes nothing. leastRevision is as in a Poll.
+func (c *Catalog) Edit(leastRevision uint64, change func(Edit) error) (*Catalog, error) {
+	before := c.draft()
+	before.Releases, before.Switches = copyOf(c.Releases), copyOf(c.Switches)
+	// What was implied is spelt out, so that a switch of one region moves no other.
+	before.Releases[BaseRelease], _ = c.Release(BaseRelease)
+	for _, region := range c.Regions() {
+		if _, recorded := c.Switches[region]; !recorded {
+			before.Switches[region] = Switch{Live: c.Live(region)}
+		}
+	}
+	e := Edit{draft: before.draft(), revision: max(c.Revision+1, leastRevision)}
+	if err := change(e); err != nil {
+		return nil, err
+	}
+	if reflect.DeepEqual(e.draft, before) {
+		return c, nil
+	}
+	e.draft.stamp(e.revision, []*Catalog{c})
+	return e.draft, nil
+}
+
+// Shape is that of a table's rows. Dimension zero stands for dense layers.
+type Shape struct {
+	Format    row.Format
+	Dimension int
+}
+
+// Create adds a release that is Loading, given its tables by their short names.
+func (e Edit) Create(name string, shapes map[string]Shape, share float64) error {
+	if !releaseName.MatchString(name) {
+		return fmt.Errorf("%q cannot name a release: use up to 32 letters, digits, hyphens and underscores", name)
+	}
+	if inRange := share >= 0 && share <= 1; !inRange {
+		return fmt.Errorf("a share of %v is no part of a link: give one such as 0.1", share)
+	}
+	tables, err := tablesIn(name, shapes)
+	if err != nil {
+		return err
+	}
+	release, exists := e.draft.Releases[name]
+	switch {
+	case exists && release.State != Loading:
+		return fmt.Errorf("there has been a release %s already: choose another name", name)
+	case exists && !maps.Equal(tables, e.draft.TablesOf(name)):
+		return fmt.Errorf("release %s exists, with other tables: choose another name", name)
+	case exists:
+		release.Share = share
+		e.draft.Releases[name] = release
+		return nil
+	case len(e.holdingRows()) >= MaxReleases:
+		return fmt.Errorf("there are %d releases already: retire one first", MaxReleases)
+	case len(e.draft.Tables)+len(tables) > MaxTables:
+		return fmt.Errorf("a cluster can have had at most %d tables, in all its releases", MaxTables)
+	}
+	for short, id := range tables {
+		e.draft.Tables[NameIn(name, short)] = id
+	}
+	e.draft.Releases[name] = Release{State: Loading, Created: e.revision, Share: share}
+	return nil
+}
+
+func tablesIn(release string, shapes map[string]Shape) (map[string]row.Table, error) {
+	if len(shapes) == 0 {
+		return nil, errors.New("the release would have no tables: give it at least one")
+	}
+	tables := map[string]row.Table{}
+	for short, shape := range shapes {
+		name := NameIn(release, short)
+		switch {
+		case !tableName.MatchString(short) || len(name) > maxTableName:
+			return nil, fmt.Errorf("%q cannot name a table: use letters, digits, dots, hyphens and underscores, at most %d with the release's name", short, maxTableName-1)
+		case shape.Format < row.FP32 || shape.Format > row.Int8:
+			return nil, fmt.Errorf("table %s has no format: use fp32, fp16, bf16 or int8", short)
+		case shape.Dimension < 0 || shape.Dimension > row.MaxDimension:
+			return nil, fmt.Errorf("table %s has dimension %d: use at most %d", short, shape.Dimension, row.MaxDimension)
+		}
+		tables[short] = row.NewTable(name, shape.Format, shape.Dimension)
+	}
+	return tables, nil
+}
+
+// Complete records that the origin has all of a release. Each group's version must have been taken since.
+func (e Edit) Complete(name string, versions []row.Version) error {
+	release, err := e.inUse(name)
+	if err == nil && release.State == Loading {
+		release.State = Complete
+		release.Versions = versions
+		e.draft.Releases[name] = release
+	}
+	return err
+}
+
+// Promote makes a release live in a region. ready says whether the region's hosts have all of it.
+// If they do not, it fails, unless orLater lets the switch be recorded for when they do.
+func (e Edit) Promote(name, region string, ready, orLater bool) error {
+	release, err := e.inUse(name)
+	if err != nil {
+		return err
+	}
+	present, isRegion := e.draft.Switches[region]
+	wanted := present
+	switch {
+	case !isRegion:
+		return fmt.Errorf("there is no region %q: use one of %s", region, strings.Join(e.draft.Regions(), ", "))
+	case present.Live == name, ready && release.State == Complete:
+		wanted.Live, wanted.Next = name, ""
+	case orLater:
+		wanted.Next = name
+	case release.State == Loading:
+		return fmt.Errorf("release %s is still loading: once all its rows are published, run `freshet release complete %[1]s`", name)
+	default:
+		return fmt.Errorf("release %s is not ready in %s: see `freshet release list`, and wait, add --when-ready, or choose regions with --region", name, region)
+	}
+	if wanted != present {
+		wanted.Revision = e.revision
+		e.draft.Switches[region] = wanted
+	}
+	return nil
+}
+
+// Retire ends a release that no region serves. Its tables may then be dropped.
+func (e Edit) Retire(name string) error {
+	release, err := e.find(name)
+	if err != nil || release.State.Ended() {
+		return err
+	}
+	if regions := e.draft.LiveIn(name); len(regions) > 0 {
+		return fmt.Errorf("release %s is live in %s: promote another one there first", name, strings.Join(regions, ", "))
+	}
+	e.draft.Releases[name] = Release{State: Retiring, Created: release.Created}
+	for region, present := range e.draft.Switches {
+		if present.Next == name {
+			e.draft.Switches[region] = Switch{Live: present.Live, Revision: e.revision}
+		}
+	}
+	return nil
+}
+
+// Abort is Retire for a release that was never complete.
+func (e Edit) Abort(name string) error {
+	if e.draft.Releases[name].State == Complete {
+		return fmt.Errorf("release %s is complete, and rankers may be reading it: use `freshet release retire`", name)
+	}
+	return e.Retire(name)
+}
+
+// Dropped records that every group has dropped the tables of a release that was Retiring.
+func (e Edit) Dropped(name string) error {
+	release, err := e.find(name)
+	if err != nil {
+		return err
+	}
+	if !release.State.Ended() {
+		return fmt.Errorf("release %s is in use: retire it first", name)
+	}
+	e.draft.Releases[name] = Release{State: Retired, Created: release.Created}
+	return nil
+}
+
+func (e Edit) find(name string) (Release, error) {
+	release, recorded := e.draft.Releases[name]
+	if !recorded {
+		return release, fmt.Errorf("there is no release %q: use one of %s", name, strings.Join(e.holdingRows(), ", "))
+	}
+	return release, nil
+}
+
+func (e Edit) inUse(name string) (Release, error) {
+	release, err := e.find(name)
+	if release.State.Ended() {
+		return release, fmt.Errorf("release %s was retired, and its rows are gone", name)
+	}
+	return release, err
+}
+
+func (e Edit) holdingRows() []string {
+	return slices.DeleteFunc(e.draft.ReleaseNames(), func(name string) bool { return e.draft.Releases[name].State == Retired })
+}

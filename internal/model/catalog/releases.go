@@ -1,0 +1,183 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// A release is one training run of the model. It has tables of its own, named like "items@v2", so whatever
+// tells tables apart tells releases apart too. Each region has one live release, which its rankers should read.
+//
+//	Loading ──► Complete ──► Retiring ──► Retired
+//	   └────────────────────────┘
+//
+// A state never goes back, and a name is never used again. journal/releases.md has the reasons.
+
+// BaseRelease is the release of the tables that the configuration names. It is Complete from the start.
+const BaseRelease = "base"
+
+const releaseSeparator = "@"
+
+// ReleaseState is stored in catalogs, and equals the API's enum of that name.
+type ReleaseState uint8
+
+// The states of a release, in order.
+const (
+	// Loading is a release that is being filled. No host answers from it.
+	Loading ReleaseState = iota + 1
+	// Complete is one whose rows the origin has. A host answers from it once it has them too.
+	Complete
+	// Retiring is one whose tables are being dropped. It takes no publishes, and no host answers from it.
+	Retiring
+	// Retired is one whose rows are gone.
+	Retired
+)
+
+// Ended reports whether the release's rows are gone, or about to go.
+func (s ReleaseState) Ended() bool { return s >= Retiring }
+
+// Release is what is recorded of one.
+type Release struct {
+	State ReleaseState
+	// Created is the revision that first had it.
+	Created uint64 `json:",omitzero"`
+	// Share is the most of a link that loading it may take, or zero for all that can be spared.
+	Share float64 `json:",omitzero"`
+	// Versions has, while it is Complete, each group's version at the time when it became so.
+	Versions []row.Version `json:",omitempty"`
+}
+
+// HeldAt reports whether a copy of some group's rows has all of the release, going by its frontier.
+func (r Release) HeldAt(group int, frontier row.Version) bool {
+	return r.State == Complete && (group >= len(r.Versions) || frontier >= r.Versions[group])
+}
+
+// Switch says which release a region serves.
+type Switch struct {
+	Live string
+	// Next, if set, is to become live once the region has all of it.
+	Next string `json:",omitzero"`
+	// Revision is the one that last changed either.
+	Revision uint64 `json:",omitzero"`
+}
+
+// SplitName takes a table's full name apart.
+func SplitName(name string) (table, release string) {
+	table, release, found := strings.Cut(name, releaseSeparator)
+	if !found {
+		release = BaseRelease
+	}
+	return table, release
+}
+
+// ReleaseOf returns the release in a table's full name.
+func ReleaseOf(name string) string {
+	_, release := SplitName(name)
+	return release
+}
+
+// NameIn returns the full name of a table in a release. A name that has a release keeps it, and "items@base" is "items".
+func NameIn(release, name string) string {
+	switch {
+	case strings.Contains(name, releaseSeparator):
+		return strings.TrimSuffix(name, releaseSeparator+BaseRelease)
+	case release == BaseRelease:
+		return name
+	}
+	return name + releaseSeparator + release
+}
+
+// HasReleases reports whether a release was ever created.
+func (c *Catalog) HasReleases() bool { return c != nil && len(c.Releases) > 0 }
+
+// Release returns what is recorded under a name.
+func (c *Catalog) Release(name string) (release Release, recorded bool) {
+	if !c.HasReleases() && name == BaseRelease {
+		return Release{State: Complete}, true
+	}
+	if c != nil {
+		release, recorded = c.Releases[name]
+	}
+	return release, recorded
+}
+
+// StateOfTable returns the state of the release that a table belongs to, or zero.
+func (c *Catalog) StateOfTable(name string) ReleaseState {
+	release, _ := c.Release(ReleaseOf(name))
+	return release.State
+}
+
+// ReleaseNames lists the releases, oldest first. It is empty until one is created.
+func (c *Catalog) ReleaseNames() []string {
+	if !c.HasReleases() {
+		return nil
+	}
+	return slices.SortedFunc(maps.Keys(c.Releases), func(a, b string) int {
+		return cmp.Or(cmp.Compare(c.Releases[a].Created, c.Releases[b].Created), cmp.Compare(a, b))
+	})
+}
+
+// TablesOf returns a release's tables, by their short names.
+func (c *Catalog) TablesOf(release string) map[string]row.Table {
+	tables := map[string]row.Table{}
+	for name, id := range c.Tables {
+		if short, of := SplitName(name); of == release {
+			tables[short] = id
+		}
+	}
+	return tables
+}
+
+// Regions lists the regions in alphabetical order.
+func (c *Catalog) Regions() []string { return slices.Sorted(maps.Keys(c.Relays)) }
+
+// Live returns the release that a region serves. One that was added since the last switch begins like the first of the others.
+func (c *Catalog) Live(region string) string {
+	if recorded, found := c.Switches[region]; found {
+		return recorded.Live
+	}
+	if others := slices.Sorted(maps.Keys(c.Switches)); len(others) > 0 {
+		return c.Switches[others[0]].Live
+	}
+	return BaseRelease
+}
+
+// IsLive reports whether some region serves a release.
+func (c *Catalog) IsLive(release string) bool {
+	for _, recorded := range c.Switches {
+		if recorded.Live == release {
+			return true
+		}
+	}
+	return len(c.Switches) == 0 && release == BaseRelease
+}
+
+// LiveIn lists the regions that serve a release.
+func (c *Catalog) LiveIn(release string) []string {
+	return slices.DeleteFunc(c.Regions(), func(region string) bool { return c.Live(region) != release })
+}
+
+// absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
+func (c *Catalog) absorbReleases(lost *Catalog) {
+	if !lost.HasReleases() {
+		return
+	}
+	c.Releases, c.Switches = copyOf(c.Releases), copyOf(c.Switches)
+	for name, theirs := range lost.Releases {
+		if theirs.State > c.Releases[name].State {
+			c.Releases[name] = theirs
+		}
+	}
+	ended := func(s Switch) bool { return c.Releases[s.Live].State.Ended() }
+	for region, theirs := range lost.Switches {
+		ours, recorded := c.Switches[region]
+		theirsIsBetter := theirs.Revision > ours.Revision && !ended(theirs)
+		if !recorded || ended(ours) || theirsIsBetter {
+			c.Switches[region] = theirs
+		}
+	}
+}

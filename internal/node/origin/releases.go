@@ -1,0 +1,356 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/status"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/pacing"
+)
+
+// promoteEvery is how often the leader of group 0 looks whether a region is ready for its next release.
+const promoteEvery = 500 * time.Millisecond
+
+// releaseService changes the releases while this node leads group 0. Package catalog has the rules. This adds the evidence that they need.
+type releaseService struct {
+	freshetv1.UnimplementedReleaseServiceServer
+	origin  *origin
+	monitor *status.Origin
+	others  *siblings
+}
+
+// CreateRelease is part of the ReleaseService.
+func (s *releaseService) CreateRelease(ctx context.Context, request *freshetv1.CreateReleaseRequest) (*freshetv1.CreateReleaseResponse, error) {
+	response := &freshetv1.CreateReleaseResponse{}
+	room := s.monitor.Room(ctx)
+	if room.Site != "" {
+		response.RoomBytes, response.TightestSite = &room.Bytes, room.Site
+	}
+	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
+		live := s.liveTables(known)
+		shapes, err := shapesOf(request, live)
+		if err != nil {
+			return err
+		}
+		if err := edit.Create(request.Name, shapes, request.Share); err != nil {
+			return err
+		}
+		response.ExpectedBytes = s.expectedBytes(shapes, live)
+		_, exists := known.Release(request.Name)
+		fits := room.Site == "" || response.ExpectedBytes <= room.Bytes
+		if fits || exists || request.Force {
+			return nil
+		}
+		return fmt.Errorf("with as many rows as the live release it takes %s, and a node of %s has memory for its part of only %s: "+
+			"retire a release, add memory or shards, or add --force if it has fewer rows", humanize.Bytes(response.ExpectedBytes), room.Site, humanize.Bytes(room.Bytes))
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.Tables = fullNames(recorded, request.Name)
+	return response, nil
+}
+
+// liveTables returns the tables of the newest release that is live somewhere, by their short names.
+func (s *releaseService) liveTables(known *catalog.Catalog) map[string]row.Table {
+	newest := catalog.BaseRelease
+	for _, name := range known.ReleaseNames() {
+		if len(known.LiveIn(name)) > 0 {
+			newest = name
+		}
+	}
+	tables := known.TablesOf(newest)
+	for _, table := range s.origin.watcher.Current().Tables {
+		if short, release := catalog.SplitName(table.Name); release == newest && table.Retired {
+			delete(tables, short)
+		}
+	}
+	return tables
+}
+
+func shapesOf(request *freshetv1.CreateReleaseRequest, live map[string]row.Table) (map[string]catalog.Shape, error) {
+	shapes := map[string]catalog.Shape{}
+	for name, id := range live {
+		shapes[name] = catalog.Shape{Format: id.Format(), Dimension: id.Dimension()}
+	}
+	for _, name := range request.Without {
+		if _, found := live[name]; !found {
+			return nil, fmt.Errorf("the live release has no table %q to leave out: it has %q", name, slices.Sorted(maps.Keys(live)))
+		}
+		delete(shapes, name)
+	}
+	for _, table := range request.Tables {
+		shapes[table.Name] = catalog.Shape{Format: row.Format(table.Format), Dimension: int(table.Dimension)}
+	}
+	return shapes, nil
+}
+
+// expectedBytes gives each table as many rows as its live namesake, going by this node's partitions. Dense layers count for next to nothing.
+func (s *releaseService) expectedBytes(shapes map[string]catalog.Shape, live map[string]row.Table) uint64 {
+	var bytes, partitions int
+	for c := range s.origin.replica.Copies {
+		partitions++
+		c.RLock()
+		for name, shape := range shapes {
+			if table := c.Partition.Rows.Existing(live[name]); table != nil {
+				bytes += (table.Len() - table.Tombstones()) * (shape.Format.Bytes(shape.Dimension) + pacing.RowMemoryOverhead)
+			}
+		}
+		c.RUnlock()
+	}
+	return uint64(bytes * s.origin.shape.Partitions / max(partitions, 1))
+}
+
+// CompleteRelease is part of the ReleaseService.
+func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1.CompleteReleaseRequest) (*freshetv1.CompleteReleaseResponse, error) {
+	versions, err := s.takeVersions(ctx)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	poll, _ := s.origin.poll(ctx, s.others, true)
+	_, err = s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
+		if release, _ := known.Release(request.Name); release.State == catalog.Loading && !request.Force {
+			for _, name := range fullNames(known, request.Name) {
+				if !slices.Contains(poll.Held, known.Tables[name]) {
+					return fmt.Errorf("table %s has no rows: publish them first, or add --force if it is meant to be empty", name)
+				}
+			}
+		}
+		return edit.Complete(request.Name, versions)
+	})
+	return &freshetv1.CompleteReleaseResponse{}, err
+}
+
+// takeVersions returns, for each group, a version above all that it has acknowledged.
+func (s *releaseService) takeVersions(ctx context.Context) ([]row.Version, error) {
+	versions := make([]row.Version, s.origin.shape.Groups)
+	calls, ctx := errgroup.WithContext(ctx)
+	for number := range versions {
+		calls.Go(func() error {
+			taken, err := s.origin.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{Group: uint32(number)})
+			versions[number] = row.Version(taken.GetVersion())
+			return err
+		})
+	}
+	return versions, calls.Wait()
+}
+
+// PromoteRelease is part of the ReleaseService.
+func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.PromoteReleaseRequest) (*freshetv1.PromoteReleaseResponse, error) {
+	state, err := s.monitor.Status(ctx, nil)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
+		regions := request.Regions
+		if len(regions) == 0 {
+			regions = s.origin.watcher.Current().RegionNames()
+		}
+		for _, region := range regions {
+			if err := edit.Promote(request.Name, region, isReady(state, request.Name, region), request.WhenReady); err != nil {
+				return err
+			}
+		}
+		if len(request.Regions) == 0 {
+			return s.promoteRemovedRegions(known, edit, request.Name)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &freshetv1.PromoteReleaseResponse{}
+	for _, region := range s.origin.watcher.Current().RegionNames() {
+		if recorded.Live(region) == request.Name {
+			response.LiveIn = append(response.LiveIn, region)
+		} else if recorded.Switches[region].Next == request.Name {
+			response.Waiting = append(response.Waiting, region)
+		}
+	}
+	return response, nil
+}
+
+// promoteRemovedRegions moves on the regions that only the catalog still has. They would keep their release from ever being retired.
+func (s *releaseService) promoteRemovedRegions(known *catalog.Catalog, edit catalog.Edit, name string) error {
+	for _, region := range known.Regions() {
+		if !s.isRemoved(region) {
+			continue
+		}
+		if err := edit.Promote(name, region, true, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *releaseService) isRemoved(region string) bool {
+	return !slices.Contains(s.origin.watcher.Current().RegionNames(), region)
+}
+
+// promoteWhenReady makes the switches that were recorded for later, until ctx ends.
+func (s *releaseService) promoteWhenReady(ctx context.Context) {
+	for range clock.Ticks(ctx, promoteEvery) {
+		if !awaitsRegion(s.origin.replica.Catalog()) || !s.origin.leads(0) {
+			continue
+		}
+		state, err := s.monitor.Status(ctx, nil)
+		if err != nil {
+			continue
+		}
+		attempt, cancel := context.WithTimeout(ctx, recordTimeout)
+		_, _ = s.record(attempt, func(known *catalog.Catalog, edit catalog.Edit) error { // the next tick tries again
+			for region, present := range known.Switches {
+				if present.Next == "" {
+					continue
+				}
+				ready := isReady(state, present.Next, region) || s.isRemoved(region)
+				if err := edit.Promote(present.Next, region, ready, true); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		cancel()
+	}
+}
+
+// awaitsRegion reports whether some region is to switch to a complete release as soon as it has it.
+func awaitsRegion(known *catalog.Catalog) bool {
+	if !known.HasReleases() {
+		return false
+	}
+	for _, present := range known.Switches {
+		if known.Releases[present.Next].State == catalog.Complete {
+			return true
+		}
+	}
+	return false
+}
+
+// RetireRelease is part of the ReleaseService.
+func (s *releaseService) RetireRelease(ctx context.Context, request *freshetv1.RetireReleaseRequest) (*freshetv1.RetireReleaseResponse, error) {
+	state, err := s.monitor.Status(ctx, nil)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
+		switch {
+		case request.Dropped:
+			return edit.Dropped(request.Name)
+		case request.OnlyIfLoading:
+			return edit.Abort(request.Name)
+		}
+		if err := edit.Retire(request.Name); err != nil {
+			return err
+		}
+		if release, _ := known.Release(request.Name); release.State == catalog.Complete && !request.Force {
+			return checkUnread(state, request.Name)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &freshetv1.RetireReleaseResponse{}
+	if !request.Dropped { // even if it is Retired, since an origin on a backup may have its rows again
+		response.Tables = fullNames(recorded, request.Name)
+	}
+	return response, nil
+}
+
+func checkUnread(state *freshetv1.StatusResponse, release string) error {
+	for _, there := range regionsOf(state, release) {
+		if there.Read {
+			return fmt.Errorf("rankers in %s have read release %s in the last ten seconds: move them to the live release, or add --force to fail their lookups", there.Region, release)
+		}
+		if there.Silent {
+			return fmt.Errorf("%s is not reporting, and its rankers may be reading release %s: wait for it, or add --force", there.Region, release)
+		}
+	}
+	return nil
+}
+
+func regionsOf(state *freshetv1.StatusResponse, release string) []*freshetv1.RegionRelease {
+	for _, listed := range state.Releases {
+		if listed.Name == release {
+			return listed.Regions
+		}
+	}
+	return nil
+}
+
+func isReady(state *freshetv1.StatusResponse, release, region string) bool {
+	return slices.ContainsFunc(regionsOf(state, release), func(there *freshetv1.RegionRelease) bool { return there.Region == region && there.Ready })
+}
+
+func fullNames(known *catalog.Catalog, release string) []string {
+	return slices.DeleteFunc(known.Names(), func(name string) bool { return catalog.ReleaseOf(name) != release })
+}
+
+// record makes a change to group 0's catalog, again if another change came first. It returns once every group
+// has logged the result. From then on whoever feeds any row passes the change on first, whatever restarts.
+func (s *releaseService) record(ctx context.Context, change func(known *catalog.Catalog, edit catalog.Edit) error) (*catalog.Catalog, error) {
+	o := s.origin
+	for {
+		if err := o.groups.barrier(ctx, 0); err != nil {
+			return nil, asStatus(err)
+		}
+		known := o.ledgers[0].Catalog()
+		if known == nil {
+			return nil, errNoCatalog
+		}
+		edited, err := known.Edit(uint64(max(0, time.Now().Unix())), func(edit catalog.Edit) error { return change(known, edit) })
+		if err != nil {
+			return nil, grpcstatus.Error(codes.FailedPrecondition, "nothing was changed: "+err.Error())
+		}
+		if edited != known {
+			if _, err := o.proposeAndWait(ctx, 0, ledger.CatalogEntry(edited)); err != nil {
+				return nil, asStatus(err)
+			}
+		}
+		if o.ledgers[0].Catalog().Includes(edited) {
+			return edited, s.awaitAllLogged(ctx, edited.Revision)
+		}
+	}
+}
+
+func (s *releaseService) awaitAllLogged(ctx context.Context, revision uint64) error {
+	for {
+		if poll, _ := s.origin.poll(ctx, s.others, false); poll.Evidence.AllLogged(revision) {
+			return nil
+		}
+		if !clock.Sleep(ctx, pollSoon) {
+			return asStatus(ctx.Err())
+		}
+	}
+}
+
+// checkRelease refuses rows for a release that has ended, and ordinary writes to one that is live nowhere.
+// Nothing would pace those, so they could push the live release past the bound. The PyTorch mirror looks for the words "live in no region".
+func (o *origin) checkRelease(name string, pacedOrEmpty bool) error {
+	known := o.replica.Catalog()
+	if !known.HasReleases() {
+		return nil
+	}
+	switch state := known.StateOfTable(name); {
+	case state.Ended():
+		return fmt.Errorf("table: %q is of release %s, which was retired: publish to the live release, as in TABLE@RELEASE", name, catalog.ReleaseOf(name))
+	case !pacedOrEmpty && !known.IsLive(catalog.ReleaseOf(name)):
+		return fmt.Errorf("table: %q is of release %s, which is live in no region, so its rows must be paced: "+
+			"use `freshet import`, a PyTorch mirror or Origin.BeginLoad, or stop this trainer", name, catalog.ReleaseOf(name))
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+# Releases
+
+## The problem
+
+A team retrains from scratch every few weeks. Importing the new run over the old one mixed the two in 86 of 175 lookups. Putting it in new tables took an edit of every file,
+a deployment of the rankers and a hand-paced import, and a mirror on those tables made the live table refuse for the equal of 21 minutes.
+
+## Where a release's rows live
+
+| option | for | against |
+|---|---|---|
+| Copies of its own, on the same groups ([the id exists](a-copys-id.md)) | Its own frontier, so no backlog of one release can age another. The origin takes an import at full speed, and each region loads at its own pace. | Offers, notes, images, digests, claims, doubts, quarantines and salvages all assume one copy of a partition. The mux needs classes. Each entry advances every copy. |
+| A sub-cluster | Isolation. | Founding, seals and overrides for each, and a log above them for the switch. |
+| **Tables of its own, in the same copies, filled through [the pacer](pacing-bulk-work.md)** | The ledger, feeds, checkpoints and rescues do not change, so the four promises hold as they did. Nothing is added to a row's path. | One frontier and one bound for all releases. An import runs for as long as the slowest link takes. |
+
+Only the last was built. It became possible once loads were paced: the reason for a frontier of its own had been that a loading release ages the live one.
+
+## The rest of the design
+
+- **Names.** `items@v2`, and bare names for `base`. A slash would not do in an export's file names, nor a dot in a tensor's.
+- **Complete is a command.** Neither the origin nor one import can know that there are no more files or ranks. It records each group's version, and a host answers from the release only once its frontiers have passed those.
+  A time would have needed a clock, and a relay's word would not have covered a host that lags.
+- **A retired release refuses.** A dropped table answers "not found", which a ranker takes for zeros. The catalog travels ahead of the drop, so a host looks at it again after it has read the rows.
+- **A reader never changes release.** Following the switch at each lookup would mix a request's calls, and a tower that is loaded once a minute with the new embeddings. So an unchanged ranker switches at its next start, and others call `live()`.
+  The price is that retiring a release would fail such rankers, so hosts report which releases are read, and the command refuses.
+- **A release that is live nowhere takes only paced rows.** Refusing them only once a region is late was considered, but the age shows an overload minutes after it is too late.
+  So the old trainer gets errors after a switch, unless it is a mirror, which goes over to asking for room.
+- **A change is a compare-and-swap** of group 0's catalog, and returns once every group has logged it. A restored origin takes the later state and the later switch back from the regions.
+- **Memory.** Each node reports its spare memory over its share of the partitions. Loading pauses when that is used up. Aborting by itself was rejected: another process's memory could then delete hours of work.
+
+## Several models
+
+An A/B test can be two complete releases, read with `in_release`. But they share the bound, so an arm that overloads the link stops both.
+A model with its own target, bound and readiness needs its own frontier, which is the first option above. Its copies would then hold that model's releases as tables,
+so `CopyID` would name the model, and copies would come and go with models and not with every retraining. The commands, the catalog's records and the readers would stay as they are.
