@@ -23,3 +23,9 @@ An eviction resets its slots with an edit that PyTorch counts, and all of a kern
 The mirror accepts one edit for each eviction that it sees. Any other edit, such as `load_state_dict`, still marks everything.
 
 `HashZchManagedCollisionModule` is refused: there an id with no slot reads the row of whichever id its hash meets.
+
+## Imports
+
+`freshet import` refused such a checkpoint, and the manual gave three lines that saved ids and rows instead. Those left the shared row out.
+It now reads TorchRec's map, and publishes what a mirror would. It holds the map in memory, at up to about 50 bytes a slot.
+Two tests changed with that: the Go case `managed collisions` is refused only when part of the map is missing, and the Python test imports the model's own state dict.

@@ -38,7 +38,7 @@ func (m Import) findBlocks(sources []*source, tables map[string]client.Table) ([
 			a.add(t, m.nameOf(t), tables, m.chooses)
 		}
 	}
-	if err := cmp.Or(m.checkTies(a.blocks), a.pairIDs(), a.checkCompanions(), m.checkForeign(a.foreign, tables)); err != nil {
+	if err := cmp.Or(m.checkTies(a.blocks), a.pairIDs(), a.resolveSlots(), a.checkCompanions(), m.checkForeign(a.foreign, tables)); err != nil {
 		return nil, err
 	}
 	for _, b := range a.blocks {

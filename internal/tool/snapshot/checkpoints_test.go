@@ -255,6 +255,7 @@ func TestAModelGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 
 func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.T) {
 	slotsAsIDs := Import{Tables: []string{"shops"}, Renames: map[string]string{managedBag: "shops", sortedIDs: "shops.ids"}}
+	halfAMap := Import{Tables: []string{"shops"}, Renames: map[string]string{managedBag: "shops"}, Ignore: []string{"*_mapping"}}
 	twoTablesOfKeys := Import{Renames: map[string]string{"users-values": "users", "users-keys": "users.ids", "users-context": "shops"}}
 	secondMatrix := func(job Import) attempt {
 		return attempt{folder: "hash-table", change: beside("users-context", "F32", 0, 10, 8), job: job}
@@ -316,7 +317,7 @@ func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.
 		"scales under any name":    {besideUsers(beside("row_scales", "F32", 0, 10)), "row_scales", "as F32"},
 		"an adapter's matrix":      {besideUsers(beside("users.lora.A", "F32", 0, 2, 10)), "users.lora.A", "as F32"},
 		"pruning":                  {besideUsers(beside("_itep_module.users_itp_address_lookup", "I64", 5, 99)), "a row for each slot", "users.ids"},
-		"managed collisions":       {attempt{folder: "torchrec-mch", job: only(managedBag, "shops")}, sortedIDs, "shops.ids"},
+		"half a map of slots":      {attempt{folder: "torchrec-mch", job: halfAMap}, sortedIDs, "shops.ids"},
 		"sorted ids taken for ids": {attempt{folder: "torchrec-mch", job: slotsAsIDs}, "a row for each slot", "shops.ids"},
 		"hashed collisions":        {attempt{folder: "torchrec-hash-zch", job: only(managedBag, "shops")}, "_hash_zch_identities", "shops.ids"},
 

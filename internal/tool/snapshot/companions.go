@@ -78,14 +78,14 @@ func (a *assignment) checkUnwrapped(b *block) error {
 			"save the model after merge_and_unload, remove_parametrizations or prune.remove")
 	}
 	suspects := a.around(b)
-	if b.ids != nil {
+	if b.ids != nil && b.ids.derive == nil {
 		suspects = append(suspects, b.ids) // The sorted ids are not in the order of the rows.
 	}
 	for _, t := range suspects {
 		match := slotMap.FindStringSubmatch(t.Name)
 		if match != nil && match[1]+match[2] == lastPart(stemOf(b.weights)) {
 			return b.errorf("has a row for each slot, and TorchRec maps ids to slots with %s, which rankers lack: "+
-				"save the ids as %s.ids and their rows as %[2]s.weight, as docs/snapshots.md shows for managed collisions", t.Name, b.table.Name)
+				"save the ids as %s.ids and their rows as %[2]s.weight, or give the whole state of an MCHManagedCollisionModule", t.Name, b.table.Name)
 		}
 	}
 	return nil

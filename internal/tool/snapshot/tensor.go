@@ -17,6 +17,8 @@ type tensor struct {
 	shards []shard
 	// tiedTo is set if the files have this tensor's values only under another name.
 	tiedTo *tensor
+	// derive is set if its rows are worked out from other tensors.
+	derive func(first, count int64) ([]byte, error)
 }
 
 // shard is a box of a tensor's elements, as one file has it.
@@ -112,7 +114,7 @@ func (s *source) metadataKeysByValue() map[string][]string {
 
 // readAll returns the tensor's bytes, in row-major order.
 func (t *tensor) readAll() ([]byte, error) {
-	if len(t.shards) == 1 {
+	if len(t.shards) == 1 && t.derive == nil {
 		return t.shards[0].read(0, t.Bytes)
 	}
 	return t.readRows(0, t.Shape[0])
@@ -120,6 +122,9 @@ func (t *tensor) readAll() ([]byte, error) {
 
 // readRows returns the bytes of t[first:first+count].
 func (t *tensor) readRows(first, count int64) ([]byte, error) {
+	if t.derive != nil {
+		return t.derive(first, count)
+	}
 	if t.Bytes == 0 {
 		return nil, nil
 	}

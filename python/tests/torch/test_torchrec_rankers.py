@@ -98,7 +98,7 @@ def test_each_remedy_gives_the_trainers_scores(publisher, reader, eventually, na
         eventually(check)
 
 
-def test_managed_collisions_are_imported_as_the_manual_says(cluster, reader, eventually, tmp_path):
+def test_managed_collisions_are_imported_under_their_raw_ids(cluster, reader, eventually, tmp_path):
     configs = [torchrec.EmbeddingBagConfig(100, 8, name="shops", feature_names=["shop"])]
     slots = mc_modules.MCHManagedCollisionModule(100, torch.device("cpu"), mc_modules.LFU_EvictionPolicy(), 2)
     bags = torchrec.EmbeddingBagCollection(configs)
@@ -110,12 +110,11 @@ def test_managed_collisions_are_imported_as_the_manual_says(cluster, reader, eve
     for _ in range(6):
         model(batch)
 
-    used = slots._mch_sorted_raw_ids != torch.iinfo(torch.int64).max
-    used[-1] = True
-    rows = bags.embedding_bags["shops"].weight.detach()[slots._mch_remapped_ids_mapping[used]]
-    save_file({"shops.ids": slots._mch_sorted_raw_ids[used], "shops.weight": rows}, tmp_path / "shops.safetensors")
-
-    subprocess.run(["freshet", "import", tmp_path / "shops.safetensors", "--config", cluster.config], check=True)
+    save_file(model.state_dict(), tmp_path / "shops.safetensors")
+    rename = "--rename=_embedding_module.embedding_bags.shops.weight=shops"
+    subprocess.run(
+        ["freshet", "import", tmp_path / "shops.safetensors", rename, "--config", cluster.config], check=True
+    )
     eventually(lambda: torch.equal(freshet.torch.Embedding(reader, "shops")(seen), model.eval()(batch)[0].values()))
     served = freshet.torchrec.stand_in(reader, model)
     unseen = torchrec.KeyedJaggedTensor(["shop"], seen + 1, lengths=batch.lengths())
