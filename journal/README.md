@@ -97,6 +97,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)
 - [Receiving a row was mostly waiting for the index](receiving-a-row.md)
 - [A tenth of a row's CPU was Go's monitor thread](waking-up.md)
+- [A quiet node pays for waking up](the-fixed-cost-of-a-node.md)
+- [What a row costs in the log and in checkpoints](what-the-log-costs.md)
+- [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)
 - [A row's CPU is mostly waiting for memory](waiting-for-memory.md)
