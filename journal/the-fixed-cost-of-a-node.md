@@ -16,7 +16,7 @@ A quarter of all samples were in the kernel's switch from one thread to another.
 |---|---|
 | **An origin node's sleeps may end 1 ms late** (38cb02bd). The monitor thread sleeps 20 µs at a time, and the kernel's timer slack stretches that. | 140.8 to 134.6 µs in one run each, while the lab's own CPU, which did not change, rose by 13%. The thread's share fell from 13% to 8%. |
 | **Loops tick together** (2306750d). Each of twenty had its own phase. | 134.6 to 128.7 µs, while the lab's fell by 8%. So it is **not shown**. It was kept because it adds no wake-up and little code. |
-| **The collector runs every 4 s,** where the limit on garbage allows (4cc29716). A node got only what it made in half a second, so even an idle one collected twice a second. | From 7% of an origin's profile to under 4%. It is most of the gain on hosts, which have no timer slack. |
+| **The collector runs every 4 s,** where the limit on garbage allows (4cc29716). A node got only what it made in half a second, so even an idle one collected twice a second. | From 7% of an origin's profile to under 4%. Hosts got only this change and the last. |
 
 Together with [the changes to the log](what-the-log-costs.md), on 16 quiet cores, old and new in turn. The runs had `--warm-up 10m --measure 6m`, and the machine's host was busy during the first pair.
 

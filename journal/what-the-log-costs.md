@@ -15,7 +15,7 @@
 | **No hashing under the node's lock** (2a61287e). An entry carries the log's CRC from its proposer on, so the sums need not read it. A receiver checks it as it decodes, and a sender only when it sends an entry again. | Not timed alone. It takes four passes over each entry out of a leader's lock, and two out of a follower's. A follower also allocates and copies each entry once, and not twice. |
 | **One system call for an append** (524723c1). TLS made one for each 16 KB. | Not timed alone. |
 | **Segments are reused, and synced with `fdatasync`** (39045ce4). | `BenchmarkAppend`, CPU for each 256 bytes, two runs: 290 and 330 ns to 150 and 145 in memory; 780 and 510 to 340 and 315 on a disk, where 256 KB took 1.95 and 1.04 ms, and now 0.77 and 0.67. |
-| **Every other round saves nothing** (3e7c17b2). | By count, half of the checkpoints' 1.5 µs, and a quarter of the bytes written. |
+| **Every other round saves nothing** (3e7c17b2). | By count, half of the checkpoints' 1.5 µs, and 0.7 of the 2.5 bytes written for each byte published. Not measured alone. |
 | **Scans prefetch in batches** (5b817197). | `BenchmarkScan`: 203, 252 and 206 ns a row to 150, 156 and 127. |
 | **Frames are checked with XXH3** (2c8a05d2). | 13.4 ns a row to 3.6, at four ends. |
 | **One search for a row that may be unchanged** (c6a0d412). | With the last: 13.5 µs before and after, in one run each on busy cores. **Not shown.** |
