@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -23,9 +24,39 @@ func (l *lane) beginCopy(p *part) time.Duration {
 		life = min(life, time.Until(deadline))
 	}
 	p.sentAt = now
+	if p.isProbe {
+		return now + life // it changes no row, however late it lands
+	}
 	p.earlierCopiesExpire = p.inDoubtUntil
 	p.inDoubtUntil = max(p.inDoubtUntil, now+life)
 	return now + life
+}
+
+// probe queues a publish of no rows behind the parts that were given up while in doubt, as when a change of leader lost
+// their answers. No publish lands after a later one of its writer, so the probe's answer ends the wait. The lock is held.
+func (l *lane) probe(table string) {
+	left := l.doubtAbout(l.lastFailed, l.failedInDoubtUntil) - leader.Now()
+	isLaterProbe := func(p *part) bool { return p.isProbe && p.sequence > l.lastFailed }
+	if left <= 0 || l.fenced || slices.ContainsFunc(l.parts, isLaterProbe) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), left)
+	release := func() bool {
+		cancel()
+		return true
+	}
+	l.sequence++
+	l.parts = append(l.parts, &part{
+		ctx: ctx, release: release, rows: &freshetv1.Rows{Table: table}, sequence: l.sequence, lane: l, isProbe: true, done: make(chan struct{}),
+	})
+}
+
+// doubtAbout returns until when copies of a sequence may land, given when they expire. The lock is held.
+func (l *lane) doubtAbout(sequence uint64, expiry time.Duration) time.Duration {
+	if l.lastAcknowledged >= sequence {
+		return 0
+	}
+	return expiry
 }
 
 // lastCopyRefused notes that the newest copy of a part cannot land. The lane's lock is held.
@@ -43,7 +74,7 @@ func (p *part) wait() (*freshetv1.PublishToGroupResponse, error) {
 	l := p.lane
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.awaitTime(func() time.Duration { return p.inDoubtUntil })
+	l.awaitTime(func() time.Duration { return l.doubtAbout(p.sequence, p.inDoubtUntil) })
 	if p.answer == nil && p.err == nil {
 		return nil, p.abandoned()
 	}
@@ -60,7 +91,7 @@ func (l *lane) settle() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.awaitTime(func() time.Duration {
-		latest := l.failedInDoubtUntil
+		latest := l.doubtAbout(l.lastFailed, l.failedInDoubtUntil)
 		for _, p := range l.parts {
 			latest = max(latest, p.inDoubtUntil)
 		}

@@ -43,6 +43,8 @@ type part struct {
 	sequence uint64
 	release  func() bool // stops watching ctx
 	lane     *lane
+	// isProbe marks a part with no rows, which the lane made itself; see in_doubt.go.
+	isProbe bool
 
 	// These are times on leader.Now, under the lane's lock. Until inDoubtUntil, a copy that was sent may join
 	// a log; see in_doubt.go. earlierCopiesExpire is the same without the newest copy, which went at sentAt.
@@ -69,13 +71,15 @@ func (p *part) abandoned() error {
 }
 
 // lane carries one writer's parts to one group, in order and many at a time.
+// Its stream is a leader.Call, so the lanes to one node share a gRPC stream.
 type lane struct {
 	group  int
 	writer string
 	epoch  uint64
 	// stampSum is the checksum of a stamp with no sequence.
 	stampSum uint64
-	// leaderClock is set by run.
+	// leaders and leaderClock are set by run.
+	leaders     *leader.Finder
 	leaderClock *leader.Clock
 	// unavailable is why the origin last was, unless it has acknowledged a part since.
 	unavailable atomic.Pointer[string]
@@ -97,6 +101,8 @@ type lane struct {
 	roundTrip time.Duration
 	// failedInDoubtUntil is the latest inDoubtUntil of the parts that have left with an error.
 	failedInDoubtUntil time.Duration
+	// lastFailed is the highest sequence among those, and lastAcknowledged the highest that the group has published.
+	lastFailed, lastAcknowledged uint64
 	// fenced says that the group has refused this epoch. No copy of any part can land from then on, so none is in doubt.
 	fenced bool
 }
@@ -153,16 +159,24 @@ func (l *lane) change(edit func()) {
 
 // dropUnwanted leaves the parts on the current stream, whose answers are still to come. It reports whether it dropped any.
 func (l *lane) dropUnwanted() bool {
-	before := len(l.parts)
-	for i := before - 1; i >= l.sent; i-- {
+	dropped := false
+	for i := len(l.parts) - 1; i >= l.sent; i-- {
 		p := l.parts[i]
-		if p.ctx.Err() != nil {
+		table := p.rows.Table
+		switch {
+		case p.ctx.Err() != nil:
 			l.remove(i, nil, p.abandoned())
-		} else if l.closed {
+		case l.closed && !p.isProbe:
 			l.remove(i, nil, errClosed)
+		default:
+			continue
+		}
+		dropped = true
+		if !p.isProbe {
+			l.probe(table)
 		}
 	}
-	return len(l.parts) < before
+	return dropped
 }
 
 func (l *lane) announce() {
@@ -174,6 +188,9 @@ func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error
 	p := l.parts[i]
 	if err == nil {
 		p.inDoubtUntil = 0 // any other copy is a repeat
+		l.lastAcknowledged = p.sequence
+	} else if p.inDoubtUntil > 0 {
+		l.lastFailed = max(l.lastFailed, p.sequence)
 	}
 	if errors.Is(err, ErrFenced) {
 		l.fenced = true
@@ -188,6 +205,7 @@ func (l *lane) remove(i int, answer *freshetv1.PublishToGroupResponse, err error
 
 // run sends parts until ctx ends.
 func (l *lane) run(ctx context.Context, leaders *leader.Finder) {
+	l.leaders = leaders
 	l.leaderClock = leaders.Clock(l.group)
 	for ctx.Err() == nil {
 		if err := leaders.DoPublish(ctx, l.group, l.stream); err != nil && ctx.Err() == nil {
@@ -217,9 +235,9 @@ func (l *lane) failAll(err error) {
 func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := freshetv1.NewPublishServiceClient(node).PublishToGroup(ctx)
+	stream, err := l.leaders.Call(ctx, l.group, node)
 	if err != nil {
-		return retryIfBroken(err)
+		return leader.RetryIfBroken(err)
 	}
 	var sender sync.WaitGroup
 	sender.Go(func() {
@@ -229,6 +247,9 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	})
 	sender.Go(func() {
 		l.awaitStall(ctx)
+		if ctx.Err() == nil {
+			l.leaders.EndIfSilent(node, laneTimeout)
+		}
 		cancel()
 	})
 	for err == nil {
@@ -236,7 +257,12 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 	}
 	cancel()
 	sender.Wait()
-	l.change(func() { l.sent = 0 })
+	l.change(func() {
+		if l.sent > 0 && errors.Is(err, leader.ErrStalled) { // perhaps by another lane, on a path that is slow for all
+			l.timeout = max(l.timeout, 2*time.Since(l.owedSince))
+		}
+		l.sent = 0
+	})
 	return err
 }
 
@@ -302,7 +328,7 @@ func (l *lane) stamp(p *part) *freshetv1.Stamp {
 }
 
 // receive takes one answer, and gives it to the oldest part if it is that part's.
-func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) error {
+func (l *lane) receive(stream leader.Call) error {
 	answer, err := stream.Recv()
 	if status.Code(err) == codes.Unavailable {
 		l.unavailable.Store(new(status.Convert(err).Message()))
@@ -315,7 +341,7 @@ func (l *lane) receive(stream freshetv1.PublishService_PublishToGroupClient) err
 	sequence := answer.GetSequence()
 	if err != nil {
 		l.hearExpiry(stream.Trailer())
-		err = retryIfBroken(err)
+		err = leader.RetryIfBroken(err)
 		if leader.Transient(err) {
 			return err
 		}
@@ -357,12 +383,4 @@ func (l *lane) hearExpiry(trailer metadata.MD) {
 	if tooSlow {
 		l.change(func() { l.timeout = max(l.timeout, 2*time.Since(l.owedSince)) })
 	}
-}
-
-// retryIfBroken makes transient the codes with which gRPC reports a damaged stream. A stamped retry is always safe.
-func retryIfBroken(err error) error {
-	if code := status.Code(err); code == codes.Unknown || code == codes.Internal {
-		return status.Error(codes.Unavailable, err.Error())
-	}
-	return err
 }

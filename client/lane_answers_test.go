@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"net"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -38,32 +36,35 @@ func (o *faultyOrigin) WatchLeaders(_ *freshetv1.WatchLeadersRequest, stream fre
 	return nil
 }
 
-func (o *faultyOrigin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupServer) error {
-	first := o.streams.Add(1) == 1
+func (o *faultyOrigin) PublishToNode(stream freshetv1.PublishService_PublishToNodeServer) error {
+	firstStream := o.streams.Add(1) == 1
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
+		first := firstStream && request.Call == 1
+		response := &freshetv1.PublishToNodeResponse{}
 		switch sequence := request.Stamp.Sequence; {
 		case first && o.breakWith != nil:
 			return o.breakWith
 		case first && o.loseFirst && sequence == 1:
 		case first && o.loseLast && sequence == 3:
 		case sequence == o.refuse:
-			stream.SetTrailer(metadata.Pairs(leader.SequenceTrailer, strconv.FormatUint(sequence, 10)))
-			return status.Error(codes.InvalidArgument, "refused")
+			refusal := &freshetv1.CallRefusal{Code: uint32(codes.InvalidArgument), Message: "refused", Sequence: sequence}
+			response.Answers = []*freshetv1.CallAnswer{{Call: request.Call, Refusal: refusal}}
 		default:
 			answer := &freshetv1.PublishToGroupResponse{Version: 100 + sequence, Sequence: sequence}
 			if !first || !o.unsummed {
-				answer.Checksum = batch.AcknowledgementChecksum(answer)
+				answer.Checksum = batch.AcknowledgementChecksum(answer) + request.Call
 			}
 			if first {
 				answer.Version ^= o.flip
 			}
-			if err := stream.Send(answer); err != nil {
-				return err
-			}
+			response.Answers = []*freshetv1.CallAnswer{{Call: request.Call, Published: answer}}
+		}
+		if err := stream.Send(response); err != nil {
+			return err
 		}
 	}
 }

@@ -79,6 +79,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.PublishService/OpenWriter", "trainer operator"},
 			{origin, "v1.PublishService/Publish", "trainer operator"},
 			{origin, "v1.PublishService/PublishToGroup", "trainer operator origin"},
+			{origin, "v1.PublishService/PublishToNode", "trainer operator origin"},
 			{origin, "v1.PublishService/Read", "trainer operator origin"},
 			{origin, "v1.OperatorService/Status", "monitor operator"},
 			{origin, "v1.OperatorService/Verify", "operator"},

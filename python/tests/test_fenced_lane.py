@@ -40,7 +40,7 @@ def test_closing_a_fenced_lane_waits_for_no_request_to_expire():
         closed.wait()
         return None
 
-    lane = Lane(0, SimpleNamespace(wait_for=wait_for))
+    lane = Lane(0, SimpleNamespace(wait_for=wait_for, is_detoured=lambda _: False))
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(lane.close)
         cleanup.callback(closed.set)

@@ -442,7 +442,9 @@ type PublishToGroupRequest struct {
 	Expires *ClockReading `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	// On a stream's first request: if the node does not lead the group but reaches
 	// its leader, it passes the whole stream on. See WatchLeadersResponse.reached.
-	PassOn        bool `protobuf:"varint,30,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
+	PassOn bool `protobuf:"varint,30,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
+	// For PublishToNode: any number, which the answer repeats.
+	Call          uint64 `protobuf:"varint,6,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +521,190 @@ func (x *PublishToGroupRequest) GetPassOn() bool {
 	return false
 }
 
+func (x *PublishToGroupRequest) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+type PublishToNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*CallAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishToNodeResponse) Reset() {
+	*x = PublishToNodeResponse{}
+	mi := &file_freshet_v1_publish_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishToNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishToNodeResponse) ProtoMessage() {}
+
+func (x *PublishToNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_publish_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishToNodeResponse.ProtoReflect.Descriptor instead.
+func (*PublishToNodeResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PublishToNodeResponse) GetAnswers() []*CallAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// CallAnswer answers the oldest unanswered request of a call. It has either published or refusal.
+type CallAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Call  uint64                 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
+	// Its checksum has `call` added, modulo 2^64, so that it fails in any other call.
+	Published     *PublishToGroupResponse `protobuf:"bytes,2,opt,name=published,proto3" json:"published,omitempty"`
+	Refusal       *CallRefusal            `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallAnswer) Reset() {
+	*x = CallAnswer{}
+	mi := &file_freshet_v1_publish_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallAnswer) ProtoMessage() {}
+
+func (x *CallAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_publish_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallAnswer.ProtoReflect.Descriptor instead.
+func (*CallAnswer) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CallAnswer) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *CallAnswer) GetPublished() *PublishToGroupResponse {
+	if x != nil {
+		return x.Published
+	}
+	return nil
+}
+
+func (x *CallAnswer) GetRefusal() *CallRefusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+// CallRefusal is the status and the trailers with which PublishToGroup would have failed.
+type CallRefusal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A gRPC status code.
+	Code     uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message  string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The node's clock, if the request had expired.
+	Now           *ClockReading `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallRefusal) Reset() {
+	*x = CallRefusal{}
+	mi := &file_freshet_v1_publish_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallRefusal) ProtoMessage() {}
+
+func (x *CallRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_publish_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallRefusal.ProtoReflect.Descriptor instead.
+func (*CallRefusal) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CallRefusal) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *CallRefusal) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CallRefusal) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *CallRefusal) GetNow() *ClockReading {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
 type PublishToGroupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of all the request's rows, apart from those in unchanged.
@@ -541,7 +727,7 @@ type PublishToGroupResponse struct {
 
 func (x *PublishToGroupResponse) Reset() {
 	*x = PublishToGroupResponse{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[7]
+	mi := &file_freshet_v1_publish_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +739,7 @@ func (x *PublishToGroupResponse) String() string {
 func (*PublishToGroupResponse) ProtoMessage() {}
 
 func (x *PublishToGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[7]
+	mi := &file_freshet_v1_publish_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +752,7 @@ func (x *PublishToGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishToGroupResponse.ProtoReflect.Descriptor instead.
 func (*PublishToGroupResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PublishToGroupResponse) GetVersion() uint64 {
@@ -623,7 +809,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[8]
+	mi := &file_freshet_v1_publish_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +821,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[8]
+	mi := &file_freshet_v1_publish_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +834,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClockReading) GetClock() uint64 {
@@ -669,14 +855,16 @@ type WatchLeadersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random number, the same on all of one client's watches. With it a node
 	// that is watched under two addresses counts the client once.
-	Client        uint64 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	Client uint64 `protobuf:"fixed64,1,opt,name=client,proto3" json:"client,omitempty"`
+	// Asks for `unchanged` in place of a repeat, which grows with the groups and tables.
+	OnlyChanges   bool `protobuf:"varint,2,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchLeadersRequest) Reset() {
 	*x = WatchLeadersRequest{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[9]
+	mi := &file_freshet_v1_publish_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +876,7 @@ func (x *WatchLeadersRequest) String() string {
 func (*WatchLeadersRequest) ProtoMessage() {}
 
 func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[9]
+	mi := &file_freshet_v1_publish_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +889,7 @@ func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchLeadersRequest) GetClient() uint64 {
@@ -709,6 +897,13 @@ func (x *WatchLeadersRequest) GetClient() uint64 {
 		return x.Client
 	}
 	return 0
+}
+
+func (x *WatchLeadersRequest) GetOnlyChanges() bool {
+	if x != nil {
+		return x.OnlyChanges
+	}
+	return false
 }
 
 type WatchLeadersResponse struct {
@@ -724,14 +919,16 @@ type WatchLeadersResponse struct {
 	// some seconds heard of a higher term here than from any leader can publish with pass_on.
 	Reached map[uint32]uint64 `protobuf:"bytes,30,rep,name=reached,proto3" json:"reached,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The grids that the node has from the leader of group 0, for such a client.
-	ReachedGrids  map[string]*Grid `protobuf:"bytes,31,rep,name=reached_grids,json=reachedGrids,proto3" json:"reached_grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	ReachedGrids map[string]*Grid `protobuf:"bytes,31,rep,name=reached_grids,json=reachedGrids,proto3" json:"reached_grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The last answer still holds, and no other field is set.
+	Unchanged     bool `protobuf:"varint,32,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchLeadersResponse) Reset() {
 	*x = WatchLeadersResponse{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[10]
+	mi := &file_freshet_v1_publish_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +940,7 @@ func (x *WatchLeadersResponse) String() string {
 func (*WatchLeadersResponse) ProtoMessage() {}
 
 func (x *WatchLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[10]
+	mi := &file_freshet_v1_publish_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +953,7 @@ func (x *WatchLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchLeadersResponse) GetTerms() map[uint32]uint64 {
@@ -794,6 +991,13 @@ func (x *WatchLeadersResponse) GetReachedGrids() map[string]*Grid {
 	return nil
 }
 
+func (x *WatchLeadersResponse) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -807,7 +1011,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[11]
+	mi := &file_freshet_v1_publish_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1023,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[11]
+	mi := &file_freshet_v1_publish_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1036,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadRequest) GetTable() string {
@@ -870,7 +1074,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[12]
+	mi := &file_freshet_v1_publish_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1086,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[12]
+	mi := &file_freshet_v1_publish_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1099,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadResponse) GetVersions() []uint64 {
@@ -952,14 +1156,27 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12*\n" +
-	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xdf\x01\n" +
+	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xf3\x01\n" +
 	"\x15PublishToGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x122\n" +
 	"\aexpires\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x17\n" +
-	"\apass_on\x18\x1e \x01(\bR\x06passOn\"\xe3\x01\n" +
+	"\apass_on\x18\x1e \x01(\bR\x06passOn\x12\x12\n" +
+	"\x04call\x18\x06 \x01(\x04R\x04call\"I\n" +
+	"\x15PublishToNodeResponse\x120\n" +
+	"\aanswers\x18\x01 \x03(\v2\x16.freshet.v1.CallAnswerR\aanswers\"\x95\x01\n" +
+	"\n" +
+	"CallAnswer\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x04R\x04call\x12@\n" +
+	"\tpublished\x18\x02 \x01(\v2\".freshet.v1.PublishToGroupResponseR\tpublished\x121\n" +
+	"\arefusal\x18\x03 \x01(\v2\x17.freshet.v1.CallRefusalR\arefusal\"\x83\x01\n" +
+	"\vCallRefusal\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12*\n" +
+	"\x03now\x18\x04 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xe3\x01\n" +
 	"\x16PublishToGroupResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1c\n" +
 	"\tunchanged\x18\x02 \x03(\rR\tunchanged\x12-\n" +
@@ -969,15 +1186,17 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\"H\n" +
 	"\fClockReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\"\n" +
-	"\fmilliseconds\x18\x02 \x01(\x04R\fmilliseconds\"-\n" +
+	"\fmilliseconds\x18\x02 \x01(\x04R\fmilliseconds\"P\n" +
 	"\x13WatchLeadersRequest\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\x06R\x06client\"\xed\x04\n" +
+	"\x06client\x18\x01 \x01(\x06R\x06client\x12!\n" +
+	"\fonly_changes\x18\x02 \x01(\bR\vonlyChanges\"\x8b\x05\n" +
 	"\x14WatchLeadersResponse\x12A\n" +
 	"\x05terms\x18\x01 \x03(\v2+.freshet.v1.WatchLeadersResponse.TermsEntryR\x05terms\x12\x18\n" +
 	"\aorigins\x18\x02 \x03(\tR\aorigins\x12A\n" +
 	"\x05grids\x18\x03 \x03(\v2+.freshet.v1.WatchLeadersResponse.GridsEntryR\x05grids\x12G\n" +
 	"\areached\x18\x1e \x03(\v2-.freshet.v1.WatchLeadersResponse.ReachedEntryR\areached\x12W\n" +
-	"\rreached_grids\x18\x1f \x03(\v22.freshet.v1.WatchLeadersResponse.ReachedGridsEntryR\freachedGrids\x1a8\n" +
+	"\rreached_grids\x18\x1f \x03(\v22.freshet.v1.WatchLeadersResponse.ReachedGridsEntryR\freachedGrids\x12\x1c\n" +
+	"\tunchanged\x18  \x01(\bR\tunchanged\x1a8\n" +
 	"\n" +
 	"TermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -1000,12 +1219,13 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum2\x8e\x03\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum2\xe9\x03\n" +
 	"\x0ePublishService\x12K\n" +
 	"\n" +
 	"OpenWriter\x12\x1d.freshet.v1.OpenWriterRequest\x1a\x1e.freshet.v1.OpenWriterResponse\x12B\n" +
 	"\aPublish\x12\x1a.freshet.v1.PublishRequest\x1a\x1b.freshet.v1.PublishResponse\x12[\n" +
-	"\x0ePublishToGroup\x12!.freshet.v1.PublishToGroupRequest\x1a\".freshet.v1.PublishToGroupResponse(\x010\x01\x12S\n" +
+	"\x0ePublishToGroup\x12!.freshet.v1.PublishToGroupRequest\x1a\".freshet.v1.PublishToGroupResponse(\x010\x01\x12Y\n" +
+	"\rPublishToNode\x12!.freshet.v1.PublishToGroupRequest\x1a!.freshet.v1.PublishToNodeResponse(\x010\x01\x12S\n" +
 	"\fWatchLeaders\x12\x1f.freshet.v1.WatchLeadersRequest\x1a .freshet.v1.WatchLeadersResponse0\x01\x129\n" +
 	"\x04Read\x12\x17.freshet.v1.ReadRequest\x1a\x18.freshet.v1.ReadResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
@@ -1021,7 +1241,7 @@ func file_freshet_v1_publish_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_publish_proto_rawDescData
 }
 
-var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_freshet_v1_publish_proto_goTypes = []any{
 	(*OpenWriterRequest)(nil),      // 0: freshet.v1.OpenWriterRequest
 	(*OpenWriterResponse)(nil),     // 1: freshet.v1.OpenWriterResponse
@@ -1030,49 +1250,58 @@ var file_freshet_v1_publish_proto_goTypes = []any{
 	(*PublishRequest)(nil),         // 4: freshet.v1.PublishRequest
 	(*PublishResponse)(nil),        // 5: freshet.v1.PublishResponse
 	(*PublishToGroupRequest)(nil),  // 6: freshet.v1.PublishToGroupRequest
-	(*PublishToGroupResponse)(nil), // 7: freshet.v1.PublishToGroupResponse
-	(*ClockReading)(nil),           // 8: freshet.v1.ClockReading
-	(*WatchLeadersRequest)(nil),    // 9: freshet.v1.WatchLeadersRequest
-	(*WatchLeadersResponse)(nil),   // 10: freshet.v1.WatchLeadersResponse
-	(*ReadRequest)(nil),            // 11: freshet.v1.ReadRequest
-	(*ReadResponse)(nil),           // 12: freshet.v1.ReadResponse
-	nil,                            // 13: freshet.v1.WatchLeadersResponse.TermsEntry
-	nil,                            // 14: freshet.v1.WatchLeadersResponse.GridsEntry
-	nil,                            // 15: freshet.v1.WatchLeadersResponse.ReachedEntry
-	nil,                            // 16: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	(*Grid)(nil),                   // 17: freshet.v1.Grid
+	(*PublishToNodeResponse)(nil),  // 7: freshet.v1.PublishToNodeResponse
+	(*CallAnswer)(nil),             // 8: freshet.v1.CallAnswer
+	(*CallRefusal)(nil),            // 9: freshet.v1.CallRefusal
+	(*PublishToGroupResponse)(nil), // 10: freshet.v1.PublishToGroupResponse
+	(*ClockReading)(nil),           // 11: freshet.v1.ClockReading
+	(*WatchLeadersRequest)(nil),    // 12: freshet.v1.WatchLeadersRequest
+	(*WatchLeadersResponse)(nil),   // 13: freshet.v1.WatchLeadersResponse
+	(*ReadRequest)(nil),            // 14: freshet.v1.ReadRequest
+	(*ReadResponse)(nil),           // 15: freshet.v1.ReadResponse
+	nil,                            // 16: freshet.v1.WatchLeadersResponse.TermsEntry
+	nil,                            // 17: freshet.v1.WatchLeadersResponse.GridsEntry
+	nil,                            // 18: freshet.v1.WatchLeadersResponse.ReachedEntry
+	nil,                            // 19: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	(*Grid)(nil),                   // 20: freshet.v1.Grid
 }
 var file_freshet_v1_publish_proto_depIdxs = []int32{
-	8,  // 0: freshet.v1.OpenWriterResponse.now:type_name -> freshet.v1.ClockReading
+	11, // 0: freshet.v1.OpenWriterResponse.now:type_name -> freshet.v1.ClockReading
 	3,  // 1: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
 	2,  // 2: freshet.v1.PublishRequest.stamp:type_name -> freshet.v1.Stamp
-	8,  // 3: freshet.v1.PublishRequest.expires:type_name -> freshet.v1.ClockReading
-	8,  // 4: freshet.v1.PublishResponse.now:type_name -> freshet.v1.ClockReading
+	11, // 3: freshet.v1.PublishRequest.expires:type_name -> freshet.v1.ClockReading
+	11, // 4: freshet.v1.PublishResponse.now:type_name -> freshet.v1.ClockReading
 	3,  // 5: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
 	2,  // 6: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
-	8,  // 7: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
-	8,  // 8: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
-	13, // 9: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
-	14, // 10: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
-	15, // 11: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
-	16, // 12: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	17, // 13: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
-	17, // 14: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
-	0,  // 15: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
-	4,  // 16: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
-	6,  // 17: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
-	9,  // 18: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
-	11, // 19: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
-	1,  // 20: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
-	5,  // 21: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
-	7,  // 22: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
-	10, // 23: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
-	12, // 24: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 7: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
+	8,  // 8: freshet.v1.PublishToNodeResponse.answers:type_name -> freshet.v1.CallAnswer
+	10, // 9: freshet.v1.CallAnswer.published:type_name -> freshet.v1.PublishToGroupResponse
+	9,  // 10: freshet.v1.CallAnswer.refusal:type_name -> freshet.v1.CallRefusal
+	11, // 11: freshet.v1.CallRefusal.now:type_name -> freshet.v1.ClockReading
+	11, // 12: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
+	16, // 13: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
+	17, // 14: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
+	18, // 15: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
+	19, // 16: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	20, // 17: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
+	20, // 18: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
+	0,  // 19: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
+	4,  // 20: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
+	6,  // 21: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
+	6,  // 22: freshet.v1.PublishService.PublishToNode:input_type -> freshet.v1.PublishToGroupRequest
+	12, // 23: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
+	14, // 24: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
+	1,  // 25: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
+	5,  // 26: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
+	10, // 27: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
+	7,  // 28: freshet.v1.PublishService.PublishToNode:output_type -> freshet.v1.PublishToNodeResponse
+	13, // 29: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
+	15, // 30: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
+	25, // [25:31] is the sub-list for method output_type
+	19, // [19:25] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_publish_proto_init() }
@@ -1087,7 +1316,7 @@ func file_freshet_v1_publish_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_publish_proto_rawDesc), len(file_freshet_v1_publish_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	PublishService_OpenWriter_FullMethodName     = "/freshet.v1.PublishService/OpenWriter"
 	PublishService_Publish_FullMethodName        = "/freshet.v1.PublishService/Publish"
 	PublishService_PublishToGroup_FullMethodName = "/freshet.v1.PublishService/PublishToGroup"
+	PublishService_PublishToNode_FullMethodName  = "/freshet.v1.PublishService/PublishToNode"
 	PublishService_WatchLeaders_FullMethodName   = "/freshet.v1.PublishService/WatchLeaders"
 	PublishService_Read_FullMethodName           = "/freshet.v1.PublishService/Read"
 )
@@ -53,7 +54,16 @@ type PublishServiceClient interface {
 	// Each answer has its request's sequence, and an error has it in the trailer
 	// freshet-sequence. If that is not the oldest unanswered request's, send all
 	// of those again on a new stream.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	PublishToGroup(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PublishToGroupRequest, PublishToGroupResponse], error)
+	// PublishToNode carries any number of PublishToGroup calls on one stream, so that a client
+	// needs one for each node. Requests with the same `call` are taken and answered in order.
+	// A refusal ends only its call: send what is unanswered again, under a new number. Requests
+	// behind a refused one may still be taken, so set `after`. Nothing is passed on.
+	// Small requests share an entry of the log. An overloaded node reads the stream more slowly.
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	PublishToNode(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PublishToGroupRequest, PublishToNodeResponse], error)
 	// WatchLeaders says which groups the node leads, and the tables' grids: at once,
 	// on every change, and each second. Watch every origin node, and believe the highest term.
 	WatchLeaders(ctx context.Context, in *WatchLeadersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchLeadersResponse], error)
@@ -103,9 +113,22 @@ func (c *publishServiceClient) PublishToGroup(ctx context.Context, opts ...grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type PublishService_PublishToGroupClient = grpc.BidiStreamingClient[PublishToGroupRequest, PublishToGroupResponse]
 
+func (c *publishServiceClient) PublishToNode(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PublishToGroupRequest, PublishToNodeResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &PublishService_ServiceDesc.Streams[1], PublishService_PublishToNode_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PublishToGroupRequest, PublishToNodeResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type PublishService_PublishToNodeClient = grpc.BidiStreamingClient[PublishToGroupRequest, PublishToNodeResponse]
+
 func (c *publishServiceClient) WatchLeaders(ctx context.Context, in *WatchLeadersRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchLeadersResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &PublishService_ServiceDesc.Streams[1], PublishService_WatchLeaders_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &PublishService_ServiceDesc.Streams[2], PublishService_WatchLeaders_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +182,16 @@ type PublishServiceServer interface {
 	// Each answer has its request's sequence, and an error has it in the trailer
 	// freshet-sequence. If that is not the oldest unanswered request's, send all
 	// of those again on a new stream.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	PublishToGroup(grpc.BidiStreamingServer[PublishToGroupRequest, PublishToGroupResponse]) error
+	// PublishToNode carries any number of PublishToGroup calls on one stream, so that a client
+	// needs one for each node. Requests with the same `call` are taken and answered in order.
+	// A refusal ends only its call: send what is unanswered again, under a new number. Requests
+	// behind a refused one may still be taken, so set `after`. Nothing is passed on.
+	// Small requests share an entry of the log. An overloaded node reads the stream more slowly.
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	PublishToNode(grpc.BidiStreamingServer[PublishToGroupRequest, PublishToNodeResponse]) error
 	// WatchLeaders says which groups the node leads, and the tables' grids: at once,
 	// on every change, and each second. Watch every origin node, and believe the highest term.
 	WatchLeaders(*WatchLeadersRequest, grpc.ServerStreamingServer[WatchLeadersResponse]) error
@@ -184,6 +216,9 @@ func (UnimplementedPublishServiceServer) Publish(context.Context, *PublishReques
 }
 func (UnimplementedPublishServiceServer) PublishToGroup(grpc.BidiStreamingServer[PublishToGroupRequest, PublishToGroupResponse]) error {
 	return status.Error(codes.Unimplemented, "method PublishToGroup not implemented")
+}
+func (UnimplementedPublishServiceServer) PublishToNode(grpc.BidiStreamingServer[PublishToGroupRequest, PublishToNodeResponse]) error {
+	return status.Error(codes.Unimplemented, "method PublishToNode not implemented")
 }
 func (UnimplementedPublishServiceServer) WatchLeaders(*WatchLeadersRequest, grpc.ServerStreamingServer[WatchLeadersResponse]) error {
 	return status.Error(codes.Unimplemented, "method WatchLeaders not implemented")
@@ -255,6 +290,13 @@ func _PublishService_PublishToGroup_Handler(srv interface{}, stream grpc.ServerS
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type PublishService_PublishToGroupServer = grpc.BidiStreamingServer[PublishToGroupRequest, PublishToGroupResponse]
 
+func _PublishService_PublishToNode_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(PublishServiceServer).PublishToNode(&grpc.GenericServerStream[PublishToGroupRequest, PublishToNodeResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type PublishService_PublishToNodeServer = grpc.BidiStreamingServer[PublishToGroupRequest, PublishToNodeResponse]
+
 func _PublishService_WatchLeaders_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(WatchLeadersRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -308,6 +350,12 @@ var PublishService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "PublishToGroup",
 			Handler:       _PublishService_PublishToGroup_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "PublishToNode",
+			Handler:       _PublishService_PublishToNode_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

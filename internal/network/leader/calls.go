@@ -32,9 +32,9 @@ func (f *Finder) PublishBefore(ctx context.Context, deadline time.Duration, requ
 	request.PassOn = true
 	var acknowledgement *freshetv1.PublishToGroupResponse
 	err := f.DoPublish(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) error {
-		stream, err := freshetv1.NewPublishServiceClient(leader).PublishToGroup(ctx)
+		stream, err := f.Call(ctx, int(request.Group), leader)
 		if err != nil {
-			return err
+			return RetryIfBroken(err)
 		}
 		if request.Rows != nil {
 			request.Expires = leaderClock.Before(deadline)
@@ -45,7 +45,7 @@ func (f *Finder) PublishBefore(ctx context.Context, deadline time.Duration, requ
 		received, err := stream.Recv()
 		if err != nil {
 			leaderClock.HearRefusal(stream.Trailer())
-			return err
+			return RetryIfBroken(err)
 		}
 		if !batch.AcknowledgementIntact(received) {
 			return answer.ErrDamaged

@@ -28,7 +28,6 @@ const (
 	// After a cut, TCP can take far longer than that to try again.
 	silence     = 4 * time.Second
 	redialPause = 100 * time.Millisecond
-	retryPause  = 25 * time.Millisecond
 	// detourAfter is how long a leader must be known of only through other nodes before publishes go
 	// through one. It is above silence, after which those nodes forget a leader that has died.
 	detourAfter = silence + 2*time.Second
@@ -52,6 +51,8 @@ type Finder struct {
 	terms map[route]*term
 	// hiddenSince says for each group since when other nodes have reached a later leader than the Finder has.
 	hiddenSince map[int]time.Time
+	// streams carry the publishes to each node.
+	streams map[*grpc.ClientConn]*nodeStream
 	// lost is why a watch last ended.
 	lost error
 	// grids are the last that came from the leader of group 0.
@@ -84,6 +85,7 @@ type term struct {
 // NewFinder starts to watch the given origin nodes, and any that they name.
 func NewFinder(addresses []string, dial func(address string) (*grpc.ClientConn, error)) *Finder {
 	f := &Finder{dial: dial, client: rand.Uint64(), nodes: map[string]*announcement{}, terms: map[route]*term{}, hiddenSince: map[int]time.Time{}}
+	f.streams = map[*grpc.ClientConn]*nodeStream{}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -110,6 +112,7 @@ func (f *Finder) DoPublish(ctx context.Context, group int, call func(context.Con
 
 func (f *Finder) do(ctx context.Context, to route, call func(context.Context, *grpc.ClientConn) error) error {
 	group := to.group
+	var retries backoff
 	var refusal error // the last that a node gave, since ctx may end in the middle of an attempt, which then says nothing
 	for {
 		term := f.current(to)
@@ -135,7 +138,7 @@ func (f *Finder) do(ctx context.Context, to route, call func(context.Context, *g
 			} else if refusal != nil {
 				err = fmt.Errorf("%v; before that: %v", err, refusal)
 			}
-			pause = time.After(retryPause)
+			pause = time.After(retries.pause(Now(), err))
 		}
 		select {
 		case <-ctx.Done():
@@ -285,12 +288,17 @@ func (f *Finder) watch(address string) {
 	defer silent.Stop()
 
 	client := freshetv1.NewPublishServiceClient(connection)
-	stream, err := client.WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{Client: f.client})
+	stream, err := client.WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{Client: f.client, OnlyChanges: true})
 	for err == nil {
 		var news *freshetv1.WatchLeadersResponse
 		news, err = stream.Recv()
-		if err == nil {
-			silent.Reset(silence)
+		if err != nil {
+			break
+		}
+		silent.Reset(silence)
+		if news.Unchanged {
+			f.reviewDetours()
+		} else {
 			f.record(address, &announcement{connection, news.Terms, news.Grids, news.Reached, news.ReachedGrids}, news.Origins)
 		}
 	}
@@ -304,7 +312,25 @@ func (f *Finder) record(address string, node *announcement, origins []string) {
 	defer f.mu.Unlock()
 	f.nodes[address] = node
 	f.watchAll(origins)
-	if node != nil && node.connection == f.choose(route{group: 0, mayDetour: true}) {
+	f.reroute()
+}
+
+// reviewDetours lets time pass. It alone can change a route only while some leader is hidden.
+func (f *Finder) reviewDetours() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.hiddenSince) > 0 {
+		f.reroute()
+	}
+}
+
+// reroute takes the grids from the way to group 0, and ends the calls whose way has changed. The lock is held.
+func (f *Finder) reroute() {
+	toFirstGroup := f.choose(route{group: 0, mayDetour: true})
+	for _, node := range f.nodes {
+		if node == nil || node.connection != toFirstGroup {
+			continue
+		}
 		f.grids = node.grids
 		if node.reached[0] > node.terms[0] {
 			f.grids = node.reachedGrids

@@ -42,6 +42,7 @@ var access = map[string]roles{
 	"/freshet.v1.PublishService/Publish":        publishers,
 	"/freshet.v1.PublishService/Read":           forwarders,
 	"/freshet.v1.PublishService/PublishToGroup": forwarders,
+	"/freshet.v1.PublishService/PublishToNode":  forwarders,
 	"/freshet.v1.PublishService/WatchLeaders":   slices.Concat(forwarders, roles{trust.Monitor}),
 
 	"/freshet.v1.BulkService/Reserve": publishers,

@@ -35,6 +35,7 @@ const (
 var trafficOf = map[string]traffic{
 	freshetv1.PublishService_Publish_FullMethodName:        publishes,
 	freshetv1.PublishService_PublishToGroup_FullMethodName: publishes,
+	freshetv1.PublishService_PublishToNode_FullMethodName:  publishes,
 	freshetv1.TableService_Rescue_FullMethodName:           publishes,
 	freshetv1.PublishService_Read_FullMethodName:           reads,
 	freshetv1.TableService_List_FullMethodName:             reads,

@@ -32,6 +32,7 @@ func Dial(role Role, address string, timeout time.Duration, options ...grpc.Dial
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		Expect(role),
+		grpc.WithNoProxy(), // nodes place a caller by its address, and https_proxy is meant for the internet
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: timeout}),
 		grpc.WithStaticStreamWindowSize(answerWindow),
 		grpc.WithStaticConnWindowSize(answerWindow),

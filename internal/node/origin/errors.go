@@ -26,7 +26,7 @@ func asStatus(err error) error {
 		code = codes.ResourceExhausted
 	case errors.Is(err, ledger.ErrFenced):
 		code = codes.FailedPrecondition
-	case errors.Is(err, ledger.ErrEarly), errors.Is(err, errExpired):
+	case errors.Is(err, ledger.ErrEarly), errors.Is(err, errExpired), errors.Is(err, errCallEnded):
 		code = codes.Aborted
 	case errors.Is(err, ledger.ErrLate):
 		code = codes.OutOfRange

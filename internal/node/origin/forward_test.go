@@ -29,7 +29,7 @@ type lossyStream struct {
 
 func (s lossyStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
-	if _, acknowledged := message.(*freshetv1.PublishToGroupResponse); acknowledged && err == nil {
+	if response, ok := message.(*freshetv1.PublishToNodeResponse); ok && err == nil && response.Answers[0].Published != nil {
 		s.once.Do(func() { s.meanwhile(); err = status.Error(codes.Unavailable, "the connection broke") })
 	}
 	return err

@@ -16,9 +16,15 @@ const (
 	proposedBytes  = 128 << 20
 	heldBytes      = 512 << 20
 	forwardedBytes = 256 << 20
+	// receivedBytes is for the requests of PublishToNode, until they are admitted. Openings that wait for
+	// group 0 may take only openingBytes of it, or they would leave no room for the questions to that group.
+	receivedBytes = 256 << 20
+	openingBytes  = receivedBytes / 4
+	// stalledBytes is for the one request with which each such stream waits for room.
+	stalledBytes = 1 << 30
 	// readBytes is for the reads that this node answers, and again for those that it passes on.
 	readBytes = 256 << 20
-	// callsPerConnection is far above a host's, since a publisher has a stream for each group,
+	// callsPerConnection is far above a host's, since a caller of PublishToGroup has a stream for each group,
 	// and one connection carries all that a node passes on to another.
 	callsPerConnection = 8192
 	// requestOverhead keeps tiny requests from being free.
@@ -34,12 +40,14 @@ const (
 // Publishes that are passed on to leaders have limits of their own. Their parts
 // come back to this node, and would otherwise find the room taken by those that wait for them.
 type intake struct {
-	held, proposed, forwarded *semaphore.Weighted
-	read, readForwarded       *semaphore.Weighted
+	stalled, received, opening *semaphore.Weighted
+	held, proposed, forwarded  *semaphore.Weighted
+	read, readForwarded        *semaphore.Weighted
 }
 
 func newIntake() *intake {
 	return &intake{
+		stalled: semaphore.NewWeighted(stalledBytes), received: semaphore.NewWeighted(receivedBytes), opening: semaphore.NewWeighted(openingBytes),
 		held: semaphore.NewWeighted(heldBytes), proposed: semaphore.NewWeighted(proposedBytes), forwarded: semaphore.NewWeighted(forwardedBytes),
 		read: semaphore.NewWeighted(readBytes), readForwarded: semaphore.NewWeighted(readBytes),
 	}
@@ -65,6 +73,21 @@ func (in *intake) reading(local bool, bytes int) (release func(), err error) {
 	return hold(in.readForwarded, bytes)
 }
 
+// receive waits until a request's stream has room for it, and then the node. Streams are served in the order in which they came to wait.
+func (in *intake) receive(ctx context.Context, streamRoom *semaphore.Weighted, r *nodeRequest, bytes int) error {
+	unhold, err := hold(in.stalled, bytes)
+	if err != nil {
+		return err
+	}
+	defer unhold()
+	if err := streamRoom.Acquire(ctx, r.bytes); err != nil {
+		return err
+	}
+	weight := int64(bytes + requestOverhead)
+	r.release = func() { in.received.Release(weight) }
+	return in.received.Acquire(ctx, weight)
+}
+
 // admit is hold for an entry that is about to be proposed.
 func (in *intake) admit(ctx context.Context, bytes int) (release func(), err error) {
 	unhold, err := hold(in.held, bytes)
@@ -81,28 +104,32 @@ func (in *intake) admit(ctx context.Context, bytes int) (release func(), err err
 
 // propose puts an entry into a group that this node leads. Unless it fails, done is called once.
 func (o *origin) propose(ctx context.Context, number int, entry []byte, done func(version uint64, err error)) error {
-	return o.proposeBefore(ctx, nil, number, entry, done)
-}
-
-// proposeBefore is propose for an entry that may expire.
-func (o *origin) proposeBefore(ctx context.Context, expires *freshetv1.ClockReading, number int, entry []byte, done func(version uint64, err error)) error {
 	release, err := o.intake.admit(ctx, len(entry))
 	if err != nil {
 		return err
 	}
-	for waited := time.Duration(0); ; waited += busyPause {
-		o.groups.do(func(node *group.Node, now time.Duration) {
-			if err = checkExpiry(expires, now); err == nil {
-				err = node.Propose(now, number, entry, func(version uint64, err error) { release(); done(version, err) })
-			}
-		})
-		if !errors.Is(err, group.ErrBusy) || waited >= busyTimeout || ctx.Err() != nil {
-			break
-		}
-		time.Sleep(busyPause)
-	}
+	err = o.proposeBefore(ctx, nil, number, entry, func(version uint64, err error) {
+		release()
+		done(version, err)
+	})
 	if err != nil {
 		release()
 	}
 	return err
+}
+
+// proposeBefore is propose for an entry that has been admitted, and may expire.
+func (o *origin) proposeBefore(ctx context.Context, expires *freshetv1.ClockReading, number int, entry []byte, done func(version uint64, err error)) (err error) {
+	for waited := time.Duration(0); ; waited += busyPause {
+		o.groups.do(func(node *group.Node, now time.Duration) {
+			err = checkExpiry(expires, now)
+			if err == nil {
+				err = node.Propose(now, number, entry, done)
+			}
+		})
+		if !errors.Is(err, group.ErrBusy) || waited >= busyTimeout || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(busyPause)
+	}
 }

@@ -68,14 +68,18 @@ func (o *origin) PublishToGroup(stream freshetv1.PublishService_PublishToGroupSe
 			}
 			return err
 		}
-		answer := result.answer
-		answer.Now = readingAt(clock.Now())
-		answer.Checksum += answer.Now.Clock + answer.Now.Milliseconds
-		if err := stream.Send(answer); err != nil {
+		if err := stream.Send(dated(result.answer)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// dated adds the time to an answer, and to its checksum.
+func dated(answer *freshetv1.PublishToGroupResponse) *freshetv1.PublishToGroupResponse {
+	answer.Now = readingAt(clock.Now())
+	answer.Checksum += answer.Now.Clock + answer.Now.Milliseconds
+	return answer
 }
 
 // takeRequests proposes a stream's requests in order, and stops at the first that it cannot.
@@ -90,7 +94,7 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 			return
 		}
 		if err == nil {
-			err = o.takeRequest(ctx, request, result)
+			err = o.takeRequest(ctx, request, o.proposeAlone, func(done published) { result <- done })
 		}
 		if err != nil {
 			result <- published{err: err, sequence: request.GetStamp().GetSequence()}
@@ -99,7 +103,8 @@ func (o *origin) takeRequests(stream freshetv1.PublishService_PublishToGroupServ
 	}
 }
 
-func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGroupRequest, result chan<- published) error {
+// takeRequest checks and proposes a request. Unless it fails, it calls answer once, which must not block.
+func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGroupRequest, propose proposer, answer func(published)) error {
 	began := clock.Now()
 	entry, err := o.entry(ctx, request)
 	// The entry has its own checksum by now, so the client's can be let go. Damage also explains any other error.
@@ -118,36 +123,45 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 		}
 	}
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
-	o.rescuing[request.Group].RLock()
-	defer o.rescuing[request.Group].RUnlock()
 	sequence := request.Stamp.GetSequence()
-	return o.proposeBefore(ctx, request.Expires, int(request.Group), entry, func(version uint64, err error) {
+	finish := func(applied ledger.Outcome) {
+		err := applied.Err
 		done := published{err: err, sequence: sequence}
 		if err == nil {
-			unchanged := o.ledgers[request.Group].Unchanged()
+			unchanged := applied.Unchanged
 			done.answer = &freshetv1.PublishToGroupResponse{
-				Version: version, Unchanged: unchanged.Positions, UnchangedVersions: unchanged.Versions, Sequence: sequence,
+				Version: applied.Version, Unchanged: unchanged.Positions, UnchangedVersions: unchanged.Versions, Sequence: sequence,
 			}
 			done.answer.Checksum = batch.AcknowledgementChecksum(done.answer)
 			o.metrics.rows.Add(float64(rows))
 			o.metrics.latency.Observe((clock.Now() - began).Seconds())
 		}
-		result <- done
-	})
+		answer(done)
+	}
+	return propose(ctx, proposal{group: int(request.Group), entry: entry, expires: request.Expires, done: finish})
 }
 
 // checkOpening has group 0 take every opening before any other group does. Another group may have been overridden
 // by itself, and have lost the opening of this writer's successor. Group 0 has that, unless it has begun a new era.
 func (o *origin) checkOpening(ctx context.Context, number uint32, stamp *freshetv1.Stamp) error {
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
-	defer cancel()
-	return o.withinOneTerm(number, func() error {
+	if number != 0 {
+		release, err := hold(o.intake.opening, 0)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	ask := func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forwardTimeout) // other callers may wait for it
+		defer cancel()
 		if number == 0 {
 			return o.checkEpoch(ctx, stamp.Epoch)
 		}
 		_, err := o.leaders.Publish(ctx, &freshetv1.PublishToGroupRequest{Group: 0, Stamp: stamp})
 		return err
-	})
+	}
+	key := opening{writer: stamp.Writer, epoch: stamp.Epoch, inGroupZero: number == 0}
+	return o.withinOneTerm(number, func() error { return o.openings.check(ctx, key, number, *o.terms.Load(), ask) })
 }
 
 // withinOneTerm passes a check only if this node has led a group in one term throughout, so that no override came between.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/grid"
@@ -19,12 +21,15 @@ const announceEvery = time.Second
 // WatchLeaders is part of the PublishService.
 func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
 	o.checkup.countPublisher(stream.Context(), request.Client)
+	var sent *freshetv1.WatchLeadersResponse
 	for {
 		changed := o.leadershipChanged.next() // before the leadership is read, so that no change is missed
-		terms, grids := o.leadership()
-		origins := config.Addresses(o.watcher.Current().Origin.Nodes)
-		news := &freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}
-		news.Reached, news.ReachedGrids = o.leaders.Reached()
+		news := o.announcement.current(changed, o.announce)
+		if request.OnlyChanges && news == sent {
+			news = &freshetv1.WatchLeadersResponse{Unchanged: true}
+		} else {
+			sent = news
+		}
 		if err := stream.Send(news); err != nil {
 			return err
 		}
@@ -35,6 +40,37 @@ func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream fre
 		case <-time.After(announceEvery):
 		}
 	}
+}
+
+func (o *origin) announce() *freshetv1.WatchLeadersResponse {
+	terms, grids := o.leadership()
+	origins := config.Addresses(o.watcher.Current().Origin.Nodes)
+	news := &freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}
+	news.Reached, news.ReachedGrids = o.leaders.Reached()
+	return news
+}
+
+// announcement is the answer that all watchers share, so that a thousand of them do not each work it out.
+type announcement struct {
+	mu     sync.Mutex
+	news   *freshetv1.WatchLeadersResponse
+	madeAt time.Duration
+	// until is the ring of the bell that outdates news.
+	until <-chan struct{}
+}
+
+// current returns the same pointer for as long as nothing has changed.
+func (a *announcement) current(until <-chan struct{}, announce func() *freshetv1.WatchLeadersResponse) *freshetv1.WatchLeadersResponse {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if until == a.until && clock.Now()-a.madeAt < group.TickEvery {
+		return a.news
+	}
+	if news := announce(); !proto.Equal(news, a.news) {
+		a.news = news
+	}
+	a.madeAt, a.until = clock.Now(), until
+	return a.news
 }
 
 // leadership returns the terms of the groups that this node leads, and the grids if it leads group 0.

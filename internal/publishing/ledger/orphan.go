@@ -46,7 +46,7 @@ func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, err
 	l.Reset(now)
 	from := Provenance{Orphan: orphan.Terms}
 	writers := guessedWriters{map[string]uint64{}, map[guessedEpoch]uint64{}, map[guessedPublish]bool{}}
-	for entry, err := range orphan.Entries {
+	for entry, err := range unmerged(orphan.Entries) {
 		if err != nil {
 			return from, err
 		}

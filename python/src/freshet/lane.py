@@ -8,6 +8,7 @@ it is in the leader's log or never will be. No copy outlives the part's deadline
 import contextlib
 import math
 import queue
+import random
 import threading
 import time
 from collections.abc import Iterator
@@ -25,7 +26,12 @@ from freshet.v1.publish_pb2 import ClockReading, PublishToGroupRequest, PublishT
 #: Below the 64 that the origin remembers, so a retry is always recognised.
 _SEQUENCES = 32
 _BYTES = 16 << 20
-_RETRY_PAUSE = 0.025
+_FIRST_PAUSE = 0.025
+#: Most failures end with an election, so the pause stays short unless the node says that it is overloaded.
+_LONGEST_PAUSE = 0.2
+_LONGEST_OVERLOADED_PAUSE = 2.0
+#: How long after a failure the next one counts as the first.
+_CALM_AFTER = 5.0
 #: How long a stream may owe an answer before its parts go again on a new one. An answer can be lost on a connection
 #: that lives on. The wait doubles each time that it runs out, so a large part on a slow path gets through in the end.
 _STALL_TIMEOUT = 10.0
@@ -129,6 +135,23 @@ class _Cancellation(Part):
 
 def seconds_until(deadline: float) -> float | None:
     return None if deadline == math.inf else max(deadline - time.monotonic(), 0)
+
+
+class _Backoff:
+    """Exponential, with jitter, so that publishers which failed together do not come back together."""
+
+    def __init__(self) -> None:
+        self._ceiling = 0.0
+        self._failed_at = -math.inf
+
+    def pause(self, now: float, overloaded: bool) -> float:
+        if now - self._failed_at > _CALM_AFTER:
+            self._ceiling = 0.0
+        self._failed_at = now
+        longest = _LONGEST_OVERLOADED_PAUSE if overloaded else _LONGEST_PAUSE
+        self._ceiling = min(max(2 * self._ceiling, _FIRST_PAUSE), longest)
+        # Not the module's generator: trainers seed that alike, and count on what it draws.
+        return random.SystemRandom().uniform(self._ceiling / 2, self._ceiling)
 
 
 class Lane:
@@ -242,7 +265,9 @@ class Lane:
         part.answer.set_exception(error, part.expired_at)
 
     def _run(self) -> None:
+        backoff = _Backoff()
         while True:
+            overloaded = False
             with self._changed:
                 self._changed.wait_for(lambda: self._parts or self._closed)
             try:
@@ -252,6 +277,7 @@ class Lane:
                 self._publish(leader)
             except grpc.RpcError as error:
                 self._note_expiry(error)
+                overloaded = error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
                 if error.code() == grpc.StatusCode.UNAVAILABLE:
                     self.unavailable = error.details()
                 if not transient(error):
@@ -262,18 +288,26 @@ class Lane:
                 self._sent, self._stream, self._owed_since = 0, self._stream + 1, math.inf
                 self._drop_expired()
                 self._changed.notify_all()
-            time.sleep(_RETRY_PAUSE)
+            time.sleep(backoff.pause(time.monotonic(), overloaded))
 
     def _publish(self, leader: Node) -> None:
         """Sends all unacknowledged parts, and then new ones, until something fails."""
+        call = leader.pass_on if self._leaders.is_detoured(self._group) else leader.publish_to_group
         try:
-            answers = leader.publish_to_group(self._requests(self._stream))
+            answers = call(self._requests(self._stream))
         except ValueError:  # its connection has just been closed
             return
-        with self._leaders.while_leading(self._group, leader, answers, self._stalled):
-            for answer in answers:
-                if not acknowledgement_intact(answer) or not self._acknowledge(answer):
-                    return
+        shared = leader.publishes
+        try:
+            with self._leaders.while_leading(self._group, leader, answers, self._stalled):
+                for answer in answers:
+                    if not acknowledgement_intact(answer) or not self._acknowledge(answer):
+                        return
+        finally:
+            if shared and self._stalled():
+                shared.end_if_silent(_STALL_TIMEOUT)
+            elif shared and shared.stalled:  # Another lane found that, on a path that is slow for all.
+                self._stall_timeout = max(self._stall_timeout, 2 * (time.monotonic() - self._owed_since))
 
     def _stalled(self) -> bool:
         """Takes no lock, since it is called under that of the leaders."""

@@ -81,6 +81,11 @@ class Leaders:
         with self._changed:
             return self._grids.get(table)
 
+    def is_detoured(self, group: int) -> bool:
+        """Whether wait_for gives a node that only reaches the group's leader."""
+        with self._changed:
+            return group in self._detoured
+
     def wait_for(self, group: int) -> Node | None:
         """Returns the group's leader once it has one, or None once closed. Raises if every node refuses to say."""
         with self._changed:

@@ -2,6 +2,7 @@
 
 import hashlib
 import queue
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
@@ -10,12 +11,14 @@ import grpc
 
 from freshet import forks
 from freshet.errors import FreshetError, distrust, explain, other_site, transient
+from freshet.node_stream import NodeStream
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
 from freshet.v1.publish_pb2 import (
     PublishToGroupRequest,
     PublishToGroupResponse,
+    PublishToNodeResponse,
     ReadRequest,
     ReadResponse,
     WatchLeadersRequest,
@@ -27,6 +30,8 @@ NodeRole: TypeAlias = Literal["origin", "relay", "host"]
 Answer_co = TypeVar("Answer_co", covariant=True)
 
 _OPTIONS = [
+    # Nodes place a caller by its address, and https_proxy is meant for the internet.
+    ("grpc.enable_http_proxy", 0),
     ("grpc.max_receive_message_length", 96 << 20),
     # gRPC's own backoff grows to two minutes, which would hide a restarted node for that long.
     ("grpc.initial_reconnect_backoff_ms", 100),
@@ -84,6 +89,9 @@ class Node:
         self.hung_up = False
         #: Whether it has answered a request for its description by placing the caller in another site.
         self.refused = False
+        #: The stream that carries its publishes.
+        self.publishes: NodeStream | None = None
+        self._publishing = threading.Lock()
         if reason := forks.why_unusable():
             raise FreshetError(reason)
         with forks.fork_lock():
@@ -140,6 +148,19 @@ class Node:
             return cast(Stream[WatchLeadersResponse], call(request, metadata=self._pin.header()))
 
     def publish_to_group(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
+        """For a group that the node leads. All such calls share one stream."""
+        with self._publishing:
+            if self.publishes is None or self.publishes.ended:
+                self.publishes = NodeStream(self._publish_to_node)
+            return self.publishes.call(requests)
+
+    def _publish_to_node(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToNodeResponse]:
+        with forks.fork_lock():
+            call = self._channel.stream_stream(*_method("PublishService/PublishToNode", PublishToNodeResponse))
+            return cast(Stream[PublishToNodeResponse], call(requests, metadata=self._pin.header()))
+
+    def pass_on(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
+        """For a group whose leader only the node reaches."""
         with forks.fork_lock():
             call = self._channel.stream_stream(*_method("PublishService/PublishToGroup", PublishToGroupResponse))
             return cast(Stream[PublishToGroupResponse], call(requests, metadata=self._pin.header()))

@@ -17,7 +17,13 @@ from freshet.batch import Batch, intact
 from freshet.credentials import Credentials
 from freshet.lane import Lane, Part
 from freshet.leaders import Leaders
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, WatchLeadersResponse
+from freshet.v1.publish_pb2 import (
+    CallAnswer,
+    PublishToGroupRequest,
+    PublishToGroupResponse,
+    PublishToNodeResponse,
+    WatchLeadersResponse,
+)
 
 
 @contextlib.contextmanager
@@ -38,11 +44,12 @@ def lane_to_origin():
                 context.abort(grpc.StatusCode.DATA_LOSS, "damaged")
             version, sequence = request.rows.ids[0], request.stamp.sequence
             checksum = xxhash.xxh3_64_intdigest(struct.pack("<2Q", version, sequence))
-            yield PublishToGroupResponse(version=version, sequence=sequence, checksum=checksum).SerializeToString()
+            answer = PublishToGroupResponse(version=version, sequence=sequence, checksum=checksum + request.call)
+            yield PublishToNodeResponse(answers=[CallAnswer(call=request.call, published=answer)]).SerializeToString()
 
     methods = {
         "WatchLeaders": grpc.unary_stream_rpc_method_handler(watch),
-        "PublishToGroup": grpc.stream_stream_rpc_method_handler(publish),
+        "PublishToNode": grpc.stream_stream_rpc_method_handler(publish),
     }
     handler = grpc.method_handlers_generic_handler("freshet.v1.PublishService", methods)
     server = grpc.server(ThreadPoolExecutor(8), [handler])

@@ -15,7 +15,15 @@ import freshet.lane
 from freshet.credentials import Credentials
 from freshet.lane import Lane, Part
 from freshet.leaders import Leaders
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows, WatchLeadersResponse
+from freshet.v1.publish_pb2 import (
+    CallAnswer,
+    CallRefusal,
+    PublishToGroupRequest,
+    PublishToGroupResponse,
+    PublishToNodeResponse,
+    Rows,
+    WatchLeadersResponse,
+)
 
 
 @contextlib.contextmanager
@@ -29,23 +37,31 @@ def lane_to_origin(lost, refused=None, flip=0, unsummed=False):
             time.sleep(0.1)
 
     def publish(requests, context):
-        first = next(streams) == 0
-        for request in requests:
-            sequence = PublishToGroupRequest.FromString(request).stamp.sequence
+        first_stream = next(streams) == 0
+        for request in map(PublishToGroupRequest.FromString, requests):
+            first = first_stream and request.call == 1
+            sequence = request.stamp.sequence
             if sequence == refused:
-                context.set_trailing_metadata([("freshet-sequence", str(sequence))])
-                context.abort(grpc.StatusCode.INVALID_ARGUMENT, "refused")
+                refusal = CallRefusal(
+                    code=grpc.StatusCode.INVALID_ARGUMENT.value[0], message="refused", sequence=sequence
+                )
+                yield PublishToNodeResponse(
+                    answers=[CallAnswer(call=request.call, refusal=refusal)]
+                ).SerializeToString()
+                continue
             answer = PublishToGroupResponse(version=100 + sequence, sequence=sequence)
             if not (first and unsummed):
-                answer.checksum = xxhash.xxh3_64_intdigest(struct.pack("<2Q", answer.version, sequence))
+                answer.checksum = xxhash.xxh3_64_intdigest(struct.pack("<2Q", answer.version, sequence)) + request.call
             if first:
                 answer.version ^= flip
             if not (first and sequence == lost):
-                yield answer.SerializeToString()
+                yield PublishToNodeResponse(
+                    answers=[CallAnswer(call=request.call, published=answer)]
+                ).SerializeToString()
 
     methods = {
         "WatchLeaders": grpc.unary_stream_rpc_method_handler(watch),
-        "PublishToGroup": grpc.stream_stream_rpc_method_handler(publish),
+        "PublishToNode": grpc.stream_stream_rpc_method_handler(publish),
     }
     handler = grpc.method_handlers_generic_handler("freshet.v1.PublishService", methods)
     server = grpc.server(ThreadPoolExecutor(8), [handler])

@@ -72,20 +72,50 @@ class PublishResponse(_message.Message):
     def __init__(self, versions: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class PublishToGroupRequest(_message.Message):
-    __slots__ = ("group", "rows", "stamp", "after", "expires", "pass_on")
+    __slots__ = ("group", "rows", "stamp", "after", "expires", "pass_on", "call")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_FIELD_NUMBER: _ClassVar[int]
     PASS_ON_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
     group: int
     rows: Rows
     stamp: Stamp
     after: int
     expires: ClockReading
     pass_on: bool
-    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., pass_on: bool = ...) -> None: ...
+    call: int
+    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., pass_on: bool = ..., call: _Optional[int] = ...) -> None: ...
+
+class PublishToNodeResponse(_message.Message):
+    __slots__ = ("answers",)
+    ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    answers: _containers.RepeatedCompositeFieldContainer[CallAnswer]
+    def __init__(self, answers: _Optional[_Iterable[_Union[CallAnswer, _Mapping]]] = ...) -> None: ...
+
+class CallAnswer(_message.Message):
+    __slots__ = ("call", "published", "refusal")
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    PUBLISHED_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    call: int
+    published: PublishToGroupResponse
+    refusal: CallRefusal
+    def __init__(self, call: _Optional[int] = ..., published: _Optional[_Union[PublishToGroupResponse, _Mapping]] = ..., refusal: _Optional[_Union[CallRefusal, _Mapping]] = ...) -> None: ...
+
+class CallRefusal(_message.Message):
+    __slots__ = ("code", "message", "sequence", "now")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    NOW_FIELD_NUMBER: _ClassVar[int]
+    code: int
+    message: str
+    sequence: int
+    now: ClockReading
+    def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ..., sequence: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class PublishToGroupResponse(_message.Message):
     __slots__ = ("version", "unchanged", "unchanged_versions", "sequence", "now", "checksum")
@@ -112,13 +142,15 @@ class ClockReading(_message.Message):
     def __init__(self, clock: _Optional[int] = ..., milliseconds: _Optional[int] = ...) -> None: ...
 
 class WatchLeadersRequest(_message.Message):
-    __slots__ = ("client",)
+    __slots__ = ("client", "only_changes")
     CLIENT_FIELD_NUMBER: _ClassVar[int]
+    ONLY_CHANGES_FIELD_NUMBER: _ClassVar[int]
     client: int
-    def __init__(self, client: _Optional[int] = ...) -> None: ...
+    only_changes: bool
+    def __init__(self, client: _Optional[int] = ..., only_changes: bool = ...) -> None: ...
 
 class WatchLeadersResponse(_message.Message):
-    __slots__ = ("terms", "origins", "grids", "reached", "reached_grids")
+    __slots__ = ("terms", "origins", "grids", "reached", "reached_grids", "unchanged")
     class TermsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -152,12 +184,14 @@ class WatchLeadersResponse(_message.Message):
     GRIDS_FIELD_NUMBER: _ClassVar[int]
     REACHED_FIELD_NUMBER: _ClassVar[int]
     REACHED_GRIDS_FIELD_NUMBER: _ClassVar[int]
+    UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     terms: _containers.ScalarMap[int, int]
     origins: _containers.RepeatedScalarFieldContainer[str]
     grids: _containers.MessageMap[str, _directory_pb2.Grid]
     reached: _containers.ScalarMap[int, int]
     reached_grids: _containers.MessageMap[str, _directory_pb2.Grid]
-    def __init__(self, terms: _Optional[_Mapping[int, int]] = ..., origins: _Optional[_Iterable[str]] = ..., grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ..., reached: _Optional[_Mapping[int, int]] = ..., reached_grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ...) -> None: ...
+    unchanged: bool
+    def __init__(self, terms: _Optional[_Mapping[int, int]] = ..., origins: _Optional[_Iterable[str]] = ..., grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ..., reached: _Optional[_Mapping[int, int]] = ..., reached_grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ..., unchanged: bool = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("table", "ids", "local_only")

@@ -1,0 +1,37 @@
+package leader
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	firstPause = 25 * time.Millisecond
+	// Most failures end with an election, so the pause stays short unless the node says that it is overloaded.
+	longestPause           = 200 * time.Millisecond
+	longestOverloadedPause = 2 * time.Second
+	// calmAfter is how long after a failure the next one counts as the first.
+	calmAfter = 5 * time.Second
+)
+
+// backoff is exponential, with jitter, so that callers which failed together do not come back together.
+type backoff struct {
+	ceiling, failedAt time.Duration
+}
+
+// pause returns how long to wait after a failure.
+func (b *backoff) pause(now time.Duration, err error) time.Duration {
+	if now-b.failedAt > calmAfter {
+		b.ceiling = 0
+	}
+	longest := longestPause
+	if status.Code(err) == codes.ResourceExhausted {
+		longest = longestOverloadedPause
+	}
+	b.failedAt = now
+	b.ceiling = min(max(2*b.ceiling, firstPause), longest)
+	return b.ceiling/2 + rand.N(b.ceiling/2)
+}

@@ -1,0 +1,191 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// This is group commit. While a small entry is on its way to two disks, the publishes that arrive for its group
+// gather, and then share one entry. A publish to an idle group does not wait, and a large one is not copied.
+
+const (
+	// mergedBytes is enough to hide the fixed cost of an entry.
+	mergedBytes = 128 << 10
+	// longestGathering bounds what merging adds to a publish's latency when commits are slow.
+	longestGathering = 50 * time.Millisecond
+)
+
+// proposal is a publish or an open that has passed its checks. Its entry has a checksum.
+type proposal struct {
+	group   int
+	entry   []byte
+	expires *freshetv1.ClockReading
+	done    func(ledger.Outcome)
+}
+
+// mergeQueue holds one group's proposals in the order of their arrival. One goroutine at a time drains it.
+type mergeQueue struct {
+	mu       sync.Mutex
+	waiting  []proposal
+	draining bool
+}
+
+// add reports whether the caller must start to drain the queue.
+func (q *mergeQueue) add(p proposal) (wasIdle bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, p)
+	wasIdle = !q.draining
+	q.draining = true
+	return wasIdle
+}
+
+// take returns the proposals of the next entry. If there are none, the draining has ended.
+// It refuses those that have expired, so that they cannot take the others with them.
+func (q *mergeQueue) take(now time.Duration) (taken []proposal, isFull bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	size := 0
+	for len(q.waiting) > 0 {
+		next := q.waiting[0]
+		if size > 0 && size+len(next.entry) > mergedBytes {
+			return taken, true
+		}
+		q.waiting[0] = proposal{}
+		q.waiting = q.waiting[1:]
+		if err := checkExpiry(next.expires, now); err != nil {
+			next.done(ledger.Outcome{Err: err})
+			continue
+		}
+		taken = append(taken, next)
+		size += len(next.entry)
+	}
+	q.draining = len(taken) > 0
+	return taken, size > mergedBytes/2
+}
+
+// refuseAll empties the queue of a group that is stuck, so that it does not keep the room which other groups need.
+func (q *mergeQueue) refuseAll(err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, p := range q.waiting {
+		p.done(ledger.Outcome{Err: err})
+	}
+	q.waiting = nil
+}
+
+// A proposer takes a proposal once the intake has room. Unless it fails, the proposal is done once.
+type proposer func(context.Context, proposal) error
+
+// proposeAlone is a proposer that returns once p has joined the log.
+func (o *origin) proposeAlone(ctx context.Context, p proposal) error {
+	release, err := o.intake.admit(ctx, len(p.entry))
+	if err != nil {
+		return err
+	}
+	err = o.proposeTogether(ctx, []proposal{p}, release)
+	if err != nil {
+		release()
+	}
+	return err
+}
+
+// proposeMerged is a proposer that returns once p has its place in its group's queue.
+func (o *origin) proposeMerged(ctx context.Context, p proposal) error {
+	release, err := o.intake.admit(ctx, len(p.entry))
+	if err != nil {
+		return err
+	}
+	done := p.done
+	p.done = func(outcome ledger.Outcome) {
+		release()
+		done(outcome)
+	}
+	if queue := &o.merging[p.group]; queue.add(p) {
+		go o.drainMergeQueue(queue)
+	}
+	return nil
+}
+
+func (o *origin) drainMergeQueue(queue *mergeQueue) {
+	for {
+		taken, isFull := queue.take(clock.Now())
+		if len(taken) == 0 {
+			return
+		}
+		answered := make(chan struct{})
+		err := o.proposeTogether(context.Background(), taken, func() { close(answered) })
+		if err != nil {
+			for _, p := range taken {
+				p.done(ledger.Outcome{Err: err})
+			}
+			if errors.Is(err, group.ErrBusy) {
+				queue.refuseAll(err)
+			}
+		} else if !isFull {
+			select {
+			case <-answered:
+			case <-time.After(longestGathering):
+			}
+		}
+	}
+}
+
+// proposeTogether puts proposals of one group into one entry. Unless it fails, each is done once, and then answered is called.
+func (o *origin) proposeTogether(ctx context.Context, proposals []proposal, answered func()) error {
+	entry, expires, err := merge(proposals)
+	if err != nil {
+		return err
+	}
+	number := proposals[0].group
+	o.rescuing[number].RLock()
+	defer o.rescuing[number].RUnlock()
+	return o.proposeBefore(ctx, expires, number, entry, func(result uint64, err error) {
+		defer answered()
+		for i, p := range proposals {
+			switch {
+			case result == 0: // nothing was applied, so this may not be the ledger's goroutine
+				p.done(ledger.Outcome{Err: err})
+			case len(proposals) == 1:
+				p.done(ledger.Outcome{Version: result, Unchanged: o.ledgers[number].Unchanged(), Err: err})
+			default:
+				p.done(o.ledgers[number].Outcomes()[i])
+			}
+		}
+	})
+}
+
+// merge returns one entry for all the proposals, which expires with the first of them.
+// It makes the new checksum before it lets go of theirs.
+func merge(proposals []proposal) (entry []byte, expires *freshetv1.ClockReading, err error) {
+	if len(proposals) == 1 {
+		return proposals[0].entry, proposals[0].expires, nil
+	}
+	parts := make([][]byte, len(proposals))
+	for i, p := range proposals {
+		parts[i] = p.entry[group.ChecksumBytes:]
+		if p.expires != nil && (expires == nil || p.expires.Milliseconds < expires.Milliseconds) {
+			expires = p.expires
+		}
+	}
+	entry = ledger.MergedEntry(group.ChecksumBytes, parts)
+	group.PutChecksum(entry)
+	isCopyOf := func(part []byte, p proposal) bool {
+		original, intact := group.VerifyChecksum(p.entry)
+		return intact && bytes.Equal(part, original)
+	}
+	if !slices.EqualFunc(ledger.Parts(entry[group.ChecksumBytes:]), proposals, isCopyOf) {
+		return nil, nil, batch.ErrDamaged
+	}
+	return entry, expires, nil
+}

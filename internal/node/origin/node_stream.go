@@ -1,0 +1,179 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+// nodeStreamBytes of a stream's requests may be unanswered before it is no longer read.
+// A client sends one group at most a quarter of that, so a group that is stuck does not hold up the others.
+const nodeStreamBytes = 64 << 20
+
+var errCallEnded = errors.New("an earlier request of the call was refused: send this one again, in a new call")
+
+// nodeStream is the server's side of PublishToNode. A call has state only while it has unanswered requests,
+// and a goroutine only while it has some to check. So an idle trainer costs the same for any number of groups.
+type nodeStream struct {
+	origin *origin
+	ctx    context.Context
+	room   *semaphore.Weighted
+	// hasAnswers wakes the sender.
+	hasAnswers chan struct{}
+
+	mu    sync.Mutex
+	calls map[uint64]*nodeCall
+	// answers are ready to be sent, which frees answeredBytes of room.
+	answers       []*freshetv1.CallAnswer
+	answeredBytes int64
+}
+
+// nodeCall is one call's requests, oldest first. They are proposed in that order, and answered in that order.
+type nodeCall struct {
+	id                    uint64
+	unchecked, unanswered []*nodeRequest
+	checking, refused     bool
+}
+
+type nodeRequest struct {
+	request *freshetv1.PublishToGroupRequest
+	bytes   int64
+	// release gives back its room in the intake.
+	release func()
+	answer  *freshetv1.CallAnswer
+}
+
+// PublishToNode is part of the PublishService.
+func (o *origin) PublishToNode(stream freshetv1.PublishService_PublishToNodeServer) error {
+	s := &nodeStream{
+		origin: o, ctx: stream.Context(), room: semaphore.NewWeighted(nodeStreamBytes),
+		hasAnswers: make(chan struct{}, 1), calls: map[uint64]*nodeCall{},
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- s.read(stream) }()
+	for {
+		select {
+		case err := <-ended:
+			return asStatus(err)
+		case <-s.hasAnswers:
+		}
+		s.mu.Lock()
+		answers, bytes := s.answers, s.answeredBytes
+		s.answers, s.answeredBytes = nil, 0
+		s.mu.Unlock()
+		if len(answers) == 0 {
+			continue
+		}
+		if err := stream.Send(&freshetv1.PublishToNodeResponse{Answers: answers}); err != nil {
+			return err
+		}
+		s.room.Release(bytes)
+	}
+}
+
+// read takes requests for as long as there is room. After the last, it waits until all have been answered.
+func (s *nodeStream) read(stream freshetv1.PublishService_PublishToNodeServer) error {
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return s.room.Acquire(s.ctx, nodeStreamBytes)
+		}
+		if err != nil {
+			return err
+		}
+		size := proto.Size(request)
+		r := &nodeRequest{request: request, bytes: min(int64(size+requestOverhead), nodeStreamBytes)}
+		if err := s.origin.intake.receive(s.ctx, s.room, r, size); err != nil {
+			return err
+		}
+		s.enqueue(r)
+	}
+}
+
+func (s *nodeStream) enqueue(r *nodeRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	call := s.calls[r.request.Call]
+	if call == nil {
+		call = &nodeCall{id: r.request.Call}
+		s.calls[call.id] = call
+	}
+	call.unchecked = append(call.unchecked, r)
+	call.unanswered = append(call.unanswered, r)
+	if !call.checking {
+		call.checking = true
+		go s.check(call)
+	}
+}
+
+// check proposes a call's requests until none is left.
+func (s *nodeStream) check(call *nodeCall) {
+	for {
+		s.mu.Lock()
+		if len(call.unchecked) == 0 {
+			call.checking = false
+			s.mu.Unlock()
+			return
+		}
+		r, refused := call.unchecked[0], call.refused
+		call.unchecked = call.unchecked[1:]
+		s.mu.Unlock()
+
+		request := r.request
+		r.request = nil // the entry has a copy of the rows
+		err := errCallEnded
+		if !refused {
+			err = s.origin.takeRequest(s.ctx, request, s.origin.proposeMerged, func(result published) { s.answer(call, r, result) })
+		}
+		r.release()
+		if err != nil {
+			s.answer(call, r, published{err: err, sequence: request.Stamp.GetSequence()})
+		}
+	}
+}
+
+// answer does not block. An answer is held back until the call's earlier requests have theirs.
+func (s *nodeStream) answer(call *nodeCall, r *nodeRequest, result published) {
+	answer := &freshetv1.CallAnswer{Call: call.id}
+	if result.err == nil {
+		answer.Published = dated(result.answer)
+		answer.Published.Checksum += call.id
+	} else {
+		answer.Refusal = s.origin.refusalOf(result)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.answer = answer
+	call.refused = call.refused || result.err != nil
+	for len(call.unanswered) > 0 && call.unanswered[0].answer != nil {
+		s.answers = append(s.answers, call.unanswered[0].answer)
+		s.answeredBytes += call.unanswered[0].bytes
+		call.unanswered = call.unanswered[1:]
+	}
+	if len(call.unanswered) == 0 {
+		delete(s.calls, call.id)
+	}
+	select {
+	case s.hasAnswers <- struct{}{}:
+	default:
+	}
+}
+
+func (o *origin) refusalOf(result published) *freshetv1.CallRefusal {
+	why := status.Convert(asStatus(result.err))
+	o.metrics.refused.WithLabelValues(why.Code().String()).Inc()
+	refusal := &freshetv1.CallRefusal{Code: uint32(why.Code()), Message: strings.ToValidUTF8(why.Message(), "?"), Sequence: result.sequence}
+	if errors.Is(result.err, errExpired) {
+		refusal.Now = readingAt(clock.Now())
+	}
+	return refusal
+}
