@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from freshet import NotReadyError, Publisher, Reader, UnansweredError
-from freshet.local import _REGION, Cluster
+from freshet.local import Cluster
 
 IDS = np.arange(500)
 
@@ -130,7 +130,7 @@ class ServingRelays(Cluster):
 
     def _configure(self, settings, budget, shards):
         relays = [{"name": relay.name, "address": relay.address, "shard": "0/1"} for relay in self.relays]
-        super()._configure({**settings, "regions": [{"name": _REGION, "relays": relays}]}, budget, shards)
+        super()._configure({**settings, "regions": [{"name": "region", "relays": relays}]}, budget, shards)
 
     def _ready_hosts(self, process, role):
         ready = super()._ready_hosts(process, role)
