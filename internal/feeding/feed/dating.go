@@ -3,7 +3,6 @@ package feed
 import (
 	"time"
 
-	"github.com/larkfeed/freshet/internal/feeding/backlog"
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -54,49 +53,15 @@ func hintsOf(now time.Duration, request *wire.Subscribe) (hints frontier.Timelin
 	return hints
 }
 
+// PendingSince returns when the deadlines of the oldest waiting row began, or frontier.Never.
+func (f *Feed) PendingSince() time.Duration { return f.order.oldestBirth() }
+
+func (o *order) oldestBirth() time.Duration { return o.born(o.backlog.Lowest(^row.Version(0))) }
+
 // born returns when a receiver at a floor began to lack changes, or frontier.Never.
-func (f *Feed) born(floor row.Version) time.Duration {
-	if proved := f.partition.Timeline.AsOf(floor); proved != frontier.Never {
+func (o *order) born(floor row.Version) time.Duration {
+	if proved := o.partition.Timeline.AsOf(floor); proved != frontier.Never {
 		return proved
 	}
-	return f.hints.AsOf(floor)
-}
-
-// PendingSince returns when the deadlines of the oldest waiting row began, or frontier.Never.
-func (f *Feed) PendingSince() time.Duration { return f.born(f.backlog.Lowest(^row.Version(0))) }
-
-// requeue ends a standby, and begins to queue the backlog. A feed that was not on standby goes through its rows again only if
-// the new session's hints are the first to date them. wasDated says that our marks or the last hints dated the oldest.
-func (f *Feed) requeue(now time.Duration, wasDated bool) {
-	if f.standby || !wasDated && f.PendingSince() != frontier.Never {
-		f.queuesAll = f.standby || f.queuesAll && f.walks.queuing.Running()
-		f.walks.queuing.Begin(f.backlog)
-	}
-	f.standby = false
-	left := f.partition.step
-	f.continueQueuing(now, &left)
-}
-
-func (f *Feed) needsQueuing(floor row.Version) bool {
-	return f.queuesAll || f.partition.Timeline.AsOf(floor) == frontier.Never
-}
-
-func (f *Feed) continueQueuing(now time.Duration, left *backlog.Work) {
-	for ticket := range f.walks.queuing.Tickets(f.backlog, left) {
-		*left -= backlog.ChangeWork // for the search among the marks
-		if !f.backlog.IsOrphan(ticket) && f.needsQueuing(f.backlog.At(ticket).Floor) {
-			*left -= queueWork - backlog.ChangeWork
-			f.queue.Remove(ticket)
-			f.reschedule(now, ticket)
-		}
-	}
-}
-
-// reschedule queues a row of the backlog from what the backlog knows of it.
-func (f *Feed) reschedule(now time.Duration, ticket backlog.Ticket) {
-	p, entry := f.partition, f.backlog.At(ticket)
-	current := p.row(entry.Ref)
-	arrival := Arrival{Born: f.born(entry.Floor), Importance: f.backlog.Importance(ticket)}
-	item := f.measure(&change{Arrival: arrival, table: p.table(entry.Ref).ID(), ref: entry.Ref, old: current, new: current}, entry)
-	f.schedule(now, ticket, item)
+	return o.hints.AsOf(floor)
 }

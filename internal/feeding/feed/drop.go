@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"github.com/larkfeed/freshet/internal/feeding/backlog"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
@@ -21,7 +20,7 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 	for _, feed := range p.feeds {
 		feed.ahead = nil
 		if table.Newest() <= version {
-			feed.beginSweeping()
+			feed.walks.beginSweeping()
 		} else {
 			feed.forgetUpTo(table, version)
 		}
@@ -30,25 +29,6 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 	table.SetDropped(version)
 	if table.RemoveUpTo(version) {
 		p.planner.Forget(table.Number)
-	}
-}
-
-// beginSweeping begins to forget a dropped table's rows. The other tables keep their places in the queue.
-func (f *Feed) beginSweeping() {
-	f.walks.sweeping.Begin(f.backlog)
-	left := f.partition.step
-	f.continueSweeping(&left)
-}
-
-func (f *Feed) continueSweeping(left *backlog.Work) {
-	if f.backlog.Orphans() == 0 {
-		f.walks.sweeping.Stop()
-	}
-	for ticket := range f.walks.sweeping.Tickets(f.backlog, left) {
-		*left -= backlog.ChangeWork
-		if f.backlog.IsOrphan(ticket) {
-			f.remove(ticket)
-		}
 	}
 }
 

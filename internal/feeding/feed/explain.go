@@ -17,8 +17,8 @@ func (f *Feed) IsPending(id row.Table, key row.Key) (since time.Duration, pendin
 		return 0, false
 	}
 	if floor := f.sharedFloor(); f.hasUnsentShared() && !id.Dense() && table.Row(slot).Version > floor {
-		return f.born(floor), true
+		return f.order.born(floor), true
 	}
 	entry, pending := f.backlog.Get(refOf(table, slot))
-	return f.born(entry.Floor), pending
+	return f.order.born(entry.Floor), pending
 }

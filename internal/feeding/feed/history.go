@@ -56,7 +56,7 @@ func (r *Receiver) History(now time.Duration, prefixBits func(row.Table) int) []
 
 // HandleHistory takes in part of the receiver's history.
 func (s *Sender) HandleHistory(now time.Duration, report *wire.Reads) {
-	listener, listens := s.feed.queue.(priority.Listener)
+	listener, listens := s.feed.order.queue.(priority.Listener)
 	if !listens {
 		return
 	}
@@ -65,9 +65,4 @@ func (s *Sender) HandleHistory(now time.Duration, report *wire.Reads) {
 			listener.Recall(now, ref, ticket, count, report.Span)
 		})
 	}
-}
-
-func (f *Feed) wantsHistory() bool {
-	listener, listens := f.queue.(priority.Listener)
-	return listens && !listener.Heard()
 }

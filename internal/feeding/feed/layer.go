@@ -102,7 +102,7 @@ func newTransfer(table row.Table, layer row.Row, repair *wire.Repair) transfer {
 
 // HasLayer reports whether NextPiece has something to send.
 func (s *Sender) HasLayer() bool {
-	return len(s.transfers)+s.feed.layers.len() > 0 && !s.holdsBack() && len(s.outbox) == 0
+	return len(s.transfers)+s.feed.order.layers.len() > 0 && !s.holdsBack() && len(s.outbox) == 0
 }
 
 // LayerDemand returns what the waiting layers need of the link. All count as being as old as the oldest. HasLayer must be true.
@@ -111,10 +111,10 @@ func (s *Sender) HasLayer() bool {
 // receiver will have lacked the next version since about that beginning, and may need it at once.
 func (s *Sender) LayerDemand() priority.Demand {
 	f := s.feed
-	if f.layers.len() == 0 {
+	if f.order.layers.len() == 0 {
 		return priority.Demand{}
 	}
-	bytes := f.layers.bytes
+	bytes := f.order.layers.bytes
 	if len(s.transfers) > 0 {
 		t := &s.transfers[0]
 		bytes += int64(len(t.Value) - t.offset)
@@ -123,31 +123,31 @@ func (s *Sender) LayerDemand() priority.Demand {
 			bytes -= int64(len(t.Value))
 		}
 	}
-	return f.partition.planner.Demand(f.born(f.layers.first().floor), max(bytes, 1))
+	return f.partition.planner.Demand(f.order.born(f.order.layers.first().floor), max(bytes, 1))
 }
 
 // RowDemand returns what the other waiting rows need of the link.
 func (s *Sender) RowDemand(now time.Duration) priority.Demand {
 	f := s.feed
-	pacer, paces := f.queue.(priority.Pacer)
+	pacer, paces := f.order.queue.(priority.Pacer)
 	switch {
 	case f.hasUnsentShared():
 		_, bytes := f.partition.shared.Backlog(f.shared.cursor)
 		return f.partition.planner.Demand(f.partition.shared.Oldest(f.shared.cursor).Born, max(bytes, 1))
-	case !f.hasPendingRows() || f.policy == priority.TopK: // which has no deadlines
+	case !f.hasPendingRows() || f.order.policy == priority.TopK: // which has no deadlines
 		return priority.Demand{}
 	case paces:
 		return pacer.Demand(now)
 	}
 	_, bytes := f.Backlog()
-	return f.partition.planner.Demand(f.PendingSince(), max(bytes-f.layers.bytes, 1))
+	return f.partition.planner.Demand(f.PendingSince(), max(bytes-f.order.layers.bytes, 1))
 }
 
 // NextPiece returns the next piece of a dense layer. HasLayer must be true.
 func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 	partition := s.feed.partition
 	if len(s.transfers) == 0 {
-		ref := s.feed.backlog.At(s.feed.layers.first().ticket).Ref
+		ref := s.feed.backlog.At(s.feed.order.layers.first().ticket).Ref
 		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
 		partition.Rows.CheckLeaving(partition.table(ref), s.transfers[0].Row)
 	}

@@ -83,7 +83,7 @@ func (p *Partition) Settle(overdue row.Version) {
 	others, bases := p.backlogs.Trim()
 	others += p.log.bytes + p.shared.Shrink() + p.borrowed
 	for _, f := range p.feeds {
-		others += f.queue.Trim() + int64(len(f.ahead))*goMapBytes
+		others += f.order.queue.Trim() + int64(len(f.ahead))*goMapBytes
 		f.backlog.Connected = f.sender != nil
 	}
 	rows, _, bytes := p.Rows.Size()

@@ -44,6 +44,24 @@ func BenchmarkOrigin(b *testing.B) {
 	}
 }
 
+// BenchmarkOriginMemory reports what a leader's and a follower's feeds are charged for each row of the model:
+// in the steady state, and at most while one region is cut off for 30 minutes and recovers. Run it with -benchtime 1x.
+func BenchmarkOriginMemory(b *testing.B) {
+	const rows = 100_000
+	o := newBenchOrigin(b, rows, 1)
+	o.run(30 * time.Minute)
+	leader, follower := o.leader.account.used, o.follower.account.used
+	b.ReportMetric(float64(leader)/rows, "steady-leader-B/row")
+	b.ReportMetric(float64(follower)/rows, "steady-follower-B/row")
+	for minute := range 40 {
+		o.firstIsCut = minute < 30
+		o.run(time.Minute)
+		leader, follower = max(leader, o.leader.account.used), max(follower, o.follower.account.used)
+	}
+	b.ReportMetric(float64(leader)/rows, "storm-leader-B/row")
+	b.ReportMetric(float64(follower)/rows, "storm-follower-B/row")
+}
+
 const (
 	benchRegions = 4
 	benchStep    = 200 * time.Millisecond
@@ -55,6 +73,7 @@ type benchOrigin struct {
 	leader, follower, bare *Partition
 	senders                []*Sender
 	credits                [benchRegions]float64
+	firstIsCut             bool
 	scratch                Scratch
 	tables                 []row.Table
 	values                 [][]byte
@@ -74,6 +93,7 @@ func newBenchOrigin(b *testing.B, rows, tables int) *benchOrigin {
 		*p = NewPartition(rowset.New(), frontier.NewTimeline(time.Second), priority.NewPlanner(benchTarget, 15*time.Minute), new(Memory))
 		b.Cleanup((*p).Close)
 	}
+	o.leader.planner.SetCut(8 * time.Minute)
 	for number := range tables {
 		o.tables = append(o.tables, row.NewTable(fmt.Sprint("table", number), row.FP16, 128))
 	}
@@ -168,6 +188,9 @@ func (o *benchOrigin) run(length time.Duration) {
 		o.now += benchStep
 		o.publish(slices.Compact(o.draw(benchStep.Seconds())))
 		for region, sender := range o.senders {
+			if region == 0 && o.firstIsCut {
+				continue
+			}
 			o.send(region)
 			if step%stepsInReport != region {
 				continue

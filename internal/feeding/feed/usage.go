@@ -35,7 +35,7 @@ func (p *Partition) Usage(now time.Duration, id row.Table, key row.Key) (value [
 	}
 	var regions, rowReads, tableReads float64
 	for _, feed := range p.feeds {
-		if listener, listens := feed.queue.(priority.Listener); listens {
+		if listener, listens := feed.order.queue.(priority.Listener); listens {
 			if ofRow, ofTable, known := listener.Shares(ref); known {
 				regions++
 				rowReads += ofRow

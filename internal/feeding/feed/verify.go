@@ -96,7 +96,7 @@ func (s *Sender) continueVerification(pace Pace) *wire.Message {
 
 // hasSentLayers reports whether every repair of a layer has been sent, and every waiting layer whose floor was below awaited.
 func (s *Sender) hasSentLayers(awaited row.Version) bool {
-	layers := &s.feed.layers
+	layers := &s.feed.order.layers
 	repairing := slices.ContainsFunc(s.transfers, func(t transfer) bool { return t.repair != nil })
 	return !repairing && !s.lostTombstone && (layers.len() == 0 || layers.first().floor >= awaited)
 }

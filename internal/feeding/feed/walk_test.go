@@ -58,8 +58,8 @@ func (q *countedQueue) Put(now time.Duration, ticket priority.Ticket, item prior
 }
 
 func (p deltaPair) countPuts() func() int {
-	counted := &countedQueue{Queue: p.feed.queue}
-	p.feed.queue = counted
+	counted := &countedQueue{Queue: p.feed.order.queue}
+	p.feed.order.queue = counted
 	return func() int { return counted.puts }
 }
 
@@ -111,7 +111,7 @@ func TestSessionsThatKeepBreakingStillQueueEveryRow(t *testing.T) {
 		p.feed.Open(0, &wire.Subscribe{Frontier: 1}).Close()
 	}
 	for popped := range longBacklog {
-		if _, found := p.feed.queue.Pop(0, math.Inf(1)); !found {
+		if _, found := p.feed.order.queue.Pop(0, math.Inf(1)); !found {
 			t.Fatalf("only %d rows were queued", popped)
 		}
 	}
@@ -163,9 +163,9 @@ func TestADropLeavesOtherTablesRowsInTheQueue(t *testing.T) {
 	p := newLongBacklog(t)
 	p.from.Timeline.Add(frontier.Mark{Version: 1})
 	p.inSteps("queued", p.countPuts(), longBacklog, mostQueued, func() { p.feed.Open(0, &wire.Subscribe{Frontier: 1}).Close() })
-	queue := p.feed.queue
+	queue := p.feed.order.queue
 	p.from.DropTable(p.from.Rows.Table(row.NewTable("old", row.FP16, 128)), 3)
-	if sender := p.feed.Open(0, &wire.Subscribe{Frontier: 1}); sender.Walking() || p.feed.queue != queue {
+	if sender := p.feed.Open(0, &wire.Subscribe{Frontier: 1}); sender.Walking() || p.feed.order.queue != queue {
 		t.Error("the drop of an empty table has the backlog queued again")
 	}
 }
