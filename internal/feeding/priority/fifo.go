@@ -3,7 +3,11 @@ package priority
 import "unsafe"
 
 // fifo is a first-in, first-out queue of rows, in chunks. The zero value is empty.
-type fifo struct{ head, tail *chunk }
+type fifo struct {
+	head, tail *chunk
+	// filled is a copy of tail.to, so that a push only writes to its chunk and need not wait for it.
+	filled uint8
+}
 
 // chunk holds tickets[from:to], which is never empty. The state of tickets[from:asked] has been prefetched.
 type chunk struct {
@@ -48,13 +52,14 @@ func (q *fifo) push(ticket Ticket, supply *chunks) {
 	switch {
 	case q.empty():
 		q.head = supply.take()
-		q.tail = q.head
-	case int(q.tail.to) == len(q.tail.tickets):
+		q.tail, q.filled = q.head, 0
+	case int(q.filled) == len(q.tail.tickets):
 		q.tail.next = supply.take()
-		q.tail = q.tail.next
+		q.tail, q.filled = q.tail.next, 0
 	}
-	q.tail.tickets[q.tail.to] = ticket
-	q.tail.to++
+	q.filled++
+	q.tail.to = q.filled
+	q.tail.tickets[q.filled-1] = ticket
 }
 
 // pop removes and returns the first row. The queue must not be empty.
@@ -80,7 +85,7 @@ func (q *fifo) takeAll(other *fifo) {
 		*q = *other
 	default:
 		q.tail.next = other.head
-		q.tail = other.tail
+		q.tail, q.filled = other.tail, other.filled
 	}
 	*other = fifo{}
 }
