@@ -7,15 +7,11 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/node/config"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // One layer is published once, and nothing else. The link could carry it in three fifths of the bound.
 // But the origin node that sends it keeps to its third of the link, though the other two are idle.
 func TestALayerThatAnIdleLinkCouldCarryInTimeMeetsTheBound(t *testing.T) {
-	if knownbug.StillFails(t, `with no fault, and an idle link, the region refused`) {
-		return
-	}
 	const budget, bound = 2e6, 20 * time.Second
 	plan := smallest()
 	plan.Binary, plan.TLS, plan.Copies, plan.Budget = plainBinary, false, 0, config.Rate(budget)

@@ -45,6 +45,7 @@ type account struct {
 	nextAt time.Duration
 
 	own           float64 // the part of next that no lease moves between nodes
+	unborrowed    float64 // next, less what Share.Borrowed adds
 	formerHolders int     // as in Share
 	gains         []gain  // at least those of the last Window
 	inFlight      float64 // wire bytes that were given a turn and are not known to have arrived

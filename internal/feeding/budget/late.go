@@ -60,7 +60,7 @@ func (a *account) earning() float64 {
 // mayFly reports whether the flow's accounts allow it more bytes in flight.
 func (f *Flow) mayFly() bool {
 	return !slices.ContainsFunc(f.limits(), func(l *limit) bool {
-		return f.inFlight >= flightPart*(l.rate*maxFlight.Seconds()-l.inFlight)
+		return f.inFlight >= flightPart*(min(l.rate, l.unborrowed)*maxFlight.Seconds()-l.inFlight)
 	})
 }
 

@@ -108,15 +108,20 @@ func (lim *Limiter) SetShare(now time.Duration, share Share) {
 }
 
 func (lim *Limiter) applyShare() {
-	own := Share{Senders: lim.share.Senders, Kept: lim.share.Kept}
 	for site, link := range lim.links {
-		link.formerHolders = lim.share.formerHolders()
-		link.setRate(lim.share.On(site).of(link.budget), own.of(link.budget))
+		link.setShare(lim.share, site)
 	}
 	if lim.egress != nil {
-		lim.egress.formerHolders = lim.share.formerHolders()
-		lim.egress.setRate(lim.share.of(lim.egress.budget), own.of(lim.egress.budget))
+		lim.egress.setShare(lim.share, Egress)
 	}
+}
+
+func (l *limit) setShare(share Share, site string) {
+	own := Share{Senders: share.Senders, Kept: share.Kept}
+	l.formerHolders = share.formerHolders()
+	l.setRate(share.On(site).of(l.budget), own.of(l.budget))
+	share.Borrowed = nil
+	l.unborrowed = share.On(site).of(l.budget)
 }
 
 func (lim *Limiter) eachLimit(visit func(*limit)) {

@@ -36,9 +36,15 @@ type Share struct {
 	// Kept is a further fraction, which never lapses.
 	Kept float64
 	// Subleased is added to the Fraction on the link to each site, and lapses with it. It is negative where
-	// the node has granted some of its Fraction to another. A site that has an egress budget must not use it.
+	// the node has granted some of its Fraction to another.
 	Subleased map[string]float64
+	// Borrowed is added in the same way, but lets the node have no more bytes in flight. So whoever takes over
+	// from the node that lent it need not leave room for this node's late bytes, nor know of it.
+	Borrowed map[string]float64
 }
+
+// Egress stands for the egress budget where a [Share] names sites.
+const Egress = ""
 
 func (s Share) formerHolders() int {
 	if s.SoleHolder {
@@ -50,9 +56,9 @@ func (s Share) formerHolders() int {
 // On returns the share of the link to one site.
 func (s Share) On(site string) Share {
 	if s.Fraction > 0 {
-		s.Fraction = max(0, s.Fraction+s.Subleased[site])
+		s.Fraction = max(0, s.Fraction+s.Subleased[site]) + s.Borrowed[site]
 	}
-	s.Subleased = nil
+	s.Subleased, s.Borrowed = nil, nil
 	return s
 }
 

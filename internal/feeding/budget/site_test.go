@@ -24,6 +24,8 @@ type site struct {
 	former  int                  // how many nodes have held a group just before its holder
 	sole    bool                 // none has
 	wire    map[string][]float64 // each step's bytes by link; under "", on all links
+	// setShare, if it is not nil, stands between a node's leases and its limiter.
+	setShare func(node int, share budget.Share)
 }
 
 type node struct {
@@ -92,10 +94,15 @@ func (s *site) run(span time.Duration) {
 					c.counters.Unacked = 0
 				}
 			}
-			if !n.paused {
-				n.limiter.SetShare(s.now, s.shareOf(i))
-				s.step(n)
+			if n.paused {
+				continue
 			}
+			if s.setShare != nil {
+				s.setShare(i, s.shareOf(i))
+			} else {
+				n.limiter.SetShare(s.now, s.shareOf(i))
+			}
+			s.step(n)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package mux
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -52,6 +53,9 @@ type Stream struct {
 	late       int
 	onlyWayOut bool
 	standing   Standing
+	// promisedAsOf dates the frontier in the session's last Progress, if it has sent one.
+	hasPromised  bool
+	promisedAsOf time.Duration
 }
 
 // Attach adds a copy's session, which gets a turn after every ping, and whenever it asks for one.

@@ -2,6 +2,7 @@
 //
 // [Senders] counts the nodes that divide the budgets. [Loans] and [Witness] let a relay spend
 // the share of one that cannot. Each speaks in the headers of the frames that a node sends anyway.
+// A [Pool] lets an origin node spend what the others can spare.
 package share
 
 import (

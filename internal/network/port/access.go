@@ -71,6 +71,7 @@ var access = map[string]roles{
 	"/freshet.v1.MembershipService/PlanOverride": operators,
 
 	"/freshet.report.v1.CatalogService/Catalog": origins,
+	"/freshet.report.v1.PoolService/Borrow":     origins,
 
 	"/freshet.report.v1.ReportService/Report": origins,
 	"/freshet.report.v1.ReportService/Audit":  origins,

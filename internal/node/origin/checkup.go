@@ -54,6 +54,12 @@ func (c *checkup) tick(now time.Duration, node *group.Node) {
 	}
 	cluster, exchange := c.origin.watcher.Current(), c.origin.exchange
 	vitals := c.recorder.Take(exchange.TakeProgress(), cluster.Budgets(cluster.Origin.Site), float64(cluster.Origin.Egress))
+	for region, link := range vitals.Links {
+		if c.origin.pool.SlowedByLending(now, region) {
+			link.Backlogged = false // or it would seem to deliver too little
+			vitals.Links[region] = link
+		}
+	}
 	vitals.Ages = c.groupAges(now)
 	vitals.Holders = holdersIn(cluster.WithImporters(c.origin.replica.Catalog()))
 	ran, waited := c.cpuMeter.Take()

@@ -1,0 +1,39 @@
+package mux
+
+import (
+	"math"
+	"time"
+)
+
+// Pressure says how badly some connections need their budget.
+type Pressure struct {
+	// Age is that of the stalest frontier that their receivers have been promised. It is at least the target while one has been promised none.
+	Age time.Duration
+	// LayerBytes of dense layers are waiting. They need LayerRate bytes a second to meet the target, which is +Inf once they cannot.
+	LayerBytes int64
+	LayerRate  float64
+}
+
+// Plus returns the pressure of two sets of connections together.
+func (p Pressure) Plus(other Pressure) Pressure {
+	return Pressure{Age: max(p.Age, other.Age), LayerBytes: p.LayerBytes + other.LayerBytes, LayerRate: p.LayerRate + other.LayerRate}
+}
+
+// Pressure returns the connection's.
+func (c *Conn) Pressure(now time.Duration) (pressure Pressure) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, stream := range c.streams {
+		age := c.options.Target
+		if stream.hasPromised {
+			age = now - stream.promisedAsOf
+		}
+		pressure.Age = max(pressure.Age, age)
+	}
+	for _, stream := range c.queues[LayerLane] {
+		due := stream.demand[LayerLane].Target
+		pressure.LayerBytes += due.Bytes
+		pressure.LayerRate += due.Rate(now, math.Inf(1))
+	}
+	return pressure
+}
