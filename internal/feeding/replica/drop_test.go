@@ -8,14 +8,10 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The relay has heard of a drop from another sender, and so ignores the rows of that table which this one still has.
 func TestASenderThatIsBehindADropCodesAgainstNoRowThatItsReceiverIgnored(t *testing.T) {
-	if knownbug.StillFails(t, "with a drop at 100, .*a block does not match the rows held") {
-		return
-	}
 	for _, dropped := range []row.Version{0, 100} {
 		p := newPair(t)
 		var log strings.Builder
@@ -31,5 +27,20 @@ func TestASenderThatIsBehindADropCodesAgainstNoRowThatItsReceiverIgnored(t *test
 		if strings.Contains(log.String(), coding.ErrBase.Error()) {
 			t.Fatalf("with a drop at %d, the relay logged %q", dropped, log.String())
 		}
+	}
+}
+
+// No sender should pass a drop without ending its session. If one does, the rows that were skipped must come again.
+func TestRowsThatAreNewerThanADropArriveThoughTheirSenderNeverTellsOfIt(t *testing.T) {
+	p := newPair(t)
+	relay := p.relay.Copy(partition.FirstRelease.Copy(0))
+	relay.DropTable(items, 100)
+	for _, version := range []row.Version{5, 101} {
+		p.publish(version)
+		p.run(t, 30, untouched)
+	}
+	rows := relay.Partition.Rows
+	if _, present := rows.Table(items).Find(1); !present || rows.Frontier != 101 {
+		t.Errorf("the relay's frontier is %d, and that it has the row of version 101 is %v", rows.Frontier, present)
 	}
 }
