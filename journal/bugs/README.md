@@ -254,7 +254,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [Overrides that were refused used up the folders for setting rows aside](refused-overrides-use-up-folders.md)
 - [A Reader that was refused redialled for ever, over the budget](refused-reader-redials.md)
 - [On a thin way back, a relay never got through its checks after an override](relay-stuck-after-an-override.md)
-- [While a region catches up, its relays are found sick in turn](relays-blamed-in-turn.md) (open)
+- [While a region catches up, its relays are found sick in turn](relays-blamed-in-turn.md)
 - [A certificate that was being copied aborted a Python client](renewal-aborts-python.md)
 - [A rescued row came back over a later publish that had left the row unchanged](rescue-over-unchanged-row.md)
 - [A row that a restored origin had rescued overwrote a newer one, with nothing in doubt](rescued-row-passes-for-a-later-write.md)

@@ -1,6 +1,6 @@
 # While a region catches up, its relays are found sick in turn
 
-**Open.** It is mended in part. It costs time and no right answer, and has been seen only on cores with no idle time.
+**Fixed,** in three steps. It cost time and no right answer, and was seen only on cores with no idle time.
 
 **How it showed.** After a mass delete behind a cut, a region refused for 215 s with its link idle. Its relays were found sick six times, by turns, 19 to 37 s apart, because their rows did not get to the host.
 
@@ -41,8 +41,23 @@ Doubling probably failed because each sender counts only its own verdicts, and a
 **Cost.** On busy cores, a relay that really fails while it and its sibling are already not ready keeps the work for 10 minutes, where it was 2 for a stall and less for a cut.
 A relay sends a report whenever its readiness changes. At first [each gap in a cut began that wait again](cut-with-gaps-never-judged.md).
 
-## What is left
-
 Every run above still failed with `hang`, the control too: two cores do not get every relay ready within the audit's 2 minutes. The scenario is meant for four.
-Relays can still be found sick in turn if only the one with the work is short of CPU, if one is ready for a moment, or if a stall outlasts the longer wait.
-`TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime` shows turns that never end, and is expected to fail. To try next: send fewer digests ahead where echoes are late.
+
+## A third fix, so that the turns always end
+
+Relays could still be found sick in turn for ever: if only the one with the work was short of CPU, if one was ready for a moment, or if a stall outlasted the longer wait.
+The second fix guessed at the cause of a stall from the relays' reports. The third goes by what the sender has seen: **the stall followed the work.**
+If rows stop getting to a relay as soon as it has taken over from a sibling to which they did not get, the next relay [keeps the work](../../internal/feeding/health/tenure.go) for twice as long.
+
+Doubling had been tried, and had failed; see the table. Two things differ now.
+
+- The sibling gets no trial meanwhile. A preferred relay takes its work back as soon as its verdict ends, so its back-off used to cut every turn short.
+- The protection ends once the relay has been well, so it needs no condition on readiness or CPU. A later fault is found as quickly as any.
+  At first it was not: the padding sent to the idle sibling during the stall had backed off. None is sent now while no verdict could follow.
+
+Also considered: no verdict on a relay whose comparison advances. A relay behind a card that trickles would then keep the work for as long as its comparison crawled.
+
+**Tests.** `TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime`, and `TestAStalledRelayKeepsTheWorkUntilItIsDoneAndNoLonger`, in which the work ends within four times its own length.
+This step was not measured with `bulk-delete`.
+
+**Cost.** The turns end, but the first few are still wasted. After two moves for stalls, a relay that really fails before it has once been well keeps the work for twice the last turn, unless it falls silent.

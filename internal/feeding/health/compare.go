@@ -120,7 +120,7 @@ func (r *record) mayAccuse(now time.Duration, suspect *record) bool {
 
 // shortfall returns the evidence that rows do not get from this sender to a relay, though they get to its sibling.
 func (j *Judge) shortfall(now time.Duration, r *record) (Evidence, bool) {
-	if !r.failing.Lasts() || !r.connection.failing() || r.connection.Reading.Silent {
+	if !r.failing.Lasts() || !r.connection.failing() || r.connection.Reading.Silent || j.keepsStalledWork(now, r) {
 		return Evidence{}, false
 	}
 	for _, witness := range j.siblings(r) {
@@ -165,7 +165,7 @@ func (j *Judge) hasSymptoms(now time.Duration, r *record) bool {
 // compareWithIdleSiblings has padding sent to the siblings of a failing relay, if they have no load that could show them to do better.
 // Without it, a slow link would look sound from every relay that is idle, and the work would go back and forth.
 func (j *Judge) compareWithIdleSiblings(now time.Duration, r *record) {
-	suspected := r.failing.Level() > noticeable && !r.state.verdictInForce()
+	suspected := r.failing.Level() > noticeable && !r.state.verdictInForce() && !j.keepsStalledWork(now, r)
 	for _, other := range j.siblings(r) {
 		switch comparing := other.comparedWith == r.name; {
 		case comparing && !suspected:

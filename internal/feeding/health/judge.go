@@ -75,6 +75,8 @@ type record struct {
 
 	// tenure is from when it last took over a sibling's work while it was not ready; see tenure.go.
 	tenure tenure
+	// stallTenure is from when it last took over because rows did not get to a sibling.
+	stallTenure tenure
 
 	// failing and carrying follow the connection, and accused follows the reports.
 	failing, carrying, accused Symptom
@@ -286,6 +288,8 @@ func (j *Judge) stepRecovering(now time.Duration, r *record) {
 	case j.hasSymptoms(now, r):
 		j.move(r, Sick)
 	case now < r.until:
+	case slices.ContainsFunc(j.siblings(r), func(sibling *record) bool { return j.keepsStalledWork(now, sibling) }):
+		// A trial would move the work as a verdict does.
 	case r.failedToReceive:
 		r.until = now + j.probeLength()
 		j.move(r, Probing)
@@ -334,6 +338,9 @@ func (j *Judge) condemn(now time.Duration, r *record, evidence Evidence) {
 	witness := j.relays[evidence.Witness]
 	if evidence.Cause == CutFromRegion && !witness.connection.Report.Ready {
 		witness.tenure = r.tenure.next(now, j.trialLength())
+	}
+	if evidence.Cause == SlowToReceive {
+		j.passStallTenure(now, r, witness)
 	}
 	if witness.state.verdictInForce() {
 		j.beginTrial(now, witness)

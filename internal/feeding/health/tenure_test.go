@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // catchUp has a region that is not ready complain of whichever relay has the work, until one has kept it for so long.
@@ -61,9 +59,6 @@ func TestARelayThatIsReadyDoesNotWaitForItsSiblingsTenure(t *testing.T) {
 
 // A relay that is short of CPU falls seconds behind on the digests that wait for it, and its idle sibling takes padding well.
 func TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime(t *testing.T) {
-	if knownbug.StillFails(t, "and has not ended") {
-		return
-	}
 	const takes = 2 * target
 	c := newCourt(t)
 	c.run(target)
@@ -76,6 +71,32 @@ func TestRelaysThatStallInTurnOnAComparisonGetLongerEachTime(t *testing.T) {
 			working, idle, since = idle, working, c.now
 		}
 		working.Reading = stalled
+	}
+}
+
+// The first relay is preferred, and so takes the work back as soon as its verdict ends.
+func TestAStalledRelayKeepsTheWorkUntilItIsDoneAndNoLonger(t *testing.T) {
+	for _, takes := range []time.Duration{target, 2 * target, 4 * target} {
+		c := newCourt(t)
+		c.run(target)
+		working, idle, since := &c.a, &c.b, c.now
+		for deadline := c.now + 4*takes; c.now-since < takes; c.run(tick, c.loaded(idle, never, full)) {
+			if c.now > deadline {
+				t.Fatalf("work that takes %v has been begun %d times, and has not ended", takes, c.changes)
+			}
+			if slices.Contains(c.sick(), "a") == (working == &c.a) {
+				working, idle, since = idle, working, c.now
+			}
+			working.Reading = stalled
+		}
+		working.Reading = full
+		c.run(15*time.Second, c.loaded(idle, never, full))
+		working.Reading = stalled
+		for began := c.now; !slices.Contains(c.sick(), working.Name); c.run(tick, c.loaded(idle, never, full)) {
+			if c.now-began > 10*time.Second {
+				t.Fatalf("after work of %v, %s has a fault of its own, and the verdicts are %v", takes, working.Name, c.judge.Verdicts())
+			}
+		}
 	}
 }
 
