@@ -201,7 +201,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A model with `max_norm` was served rows that were not renormalised](max-norm.md)
 - [A member that returned after an override undid a rollback](merge-undoes-a-rollback.md)
 - [A salvage that had lost a file left deleted rows in a new cluster](missing-list-of-outlived-rows.md)
-- [A relay that was down through a change says that it keeps lost rows, though none is lost](needless-set-aside.md) (open)
+- [A relay that was down through a change says that it keeps lost rows, though none is lost](needless-set-aside.md)
 - [An error that was raised out of its group left a mirror running](error-out-of-its-group.md)
 - [`sys.exit` in `on_published` ended a mirror in silence](exit-in-on-published.md)
 - [Retiring a table that no longer changed ended its mirror](flush-names-a-retired-table.md)

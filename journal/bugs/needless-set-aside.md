@@ -1,6 +1,6 @@
 # A relay that was down through a change says that it keeps lost rows, though none is lost
 
-**Open,** if the group has elected a leader since the relay's last row. Otherwise it is fixed. No row is lost, and no answer is wrong.
+**Fixed,** in two steps. No row was lost, and no answer was wrong.
 
 **How it showed.** One of two dedicated relays was down while four more were added. It came back with no partition left of two groups, set theirs aside after 5 s, and status said that it "keeps rows that the origin lost".
 
@@ -11,9 +11,17 @@
 **Fix.** Each leader sends every relay a seal of its newest version. If that is of the copy's own term, and no lower, the copy is let go ([`replica/leaving.go`](../../internal/feeding/replica/leaving.go)). A seal from the disk or from another relay does not count.
 
 **Tests.** `TestARelayThatLeavesAWholeGroupTakesItsLeadersWordThatNothingIsLost`. The case was run on real processes, before and after.
-`TestARelayThatLeavesAWholeGroupAfterAnElectionQuarantinesNothing` is expected to fail.
 
 **Cost.** None on the wire.
 
-**What is left.** A seal of a later term does not say where the earlier one ended, so an election looks like a restore. A leader that is not heard within 5 s says nothing either. The relay then keeps the rows, which is the safe mistake.
-If the origin has been neither restored nor overridden, delete the folder. A fix needs a new answer from the leader, that its log has a given claim. That was not built.
+## After an election
+
+A seal of a later term does not say where the earlier one ended, so an election looked like a restore. The relay now lists such a copy among its claims as one that it is leaving.
+Any origin node that has made a mark since, and whose log has that version in that term, [sends the claim back](../../internal/feeding/exporter/leaving.go). It is the test that the relay applies to the marks of its own copies.
+
+Two options were not built. Status could say "could not confirm" instead of "lost", which still leaves a folder for an operator to judge. A seal could name the term before its own, which covers one election and not two.
+
+**Test.** `TestARelayThatLeavesAWholeGroupAfterAnElectionQuarantinesNothing` was replaced under the same name. The old one could not be met: it gave the relay only a seal of term 2 at version 200 and expected the rows to be let go,
+while its neighbour gives it one of term 3 at version 200 and expects them to be kept. Terms' ids are random, so those are one input. The new one connects the relay to an origin node, and also checks that the rows are kept after a restore, after an override, and if that node is out of touch.
+
+**Cost.** One claim each way for each group that a relay leaves. If no member of the group answers within 5 s, the relay still keeps the rows, since it cannot know that they are safe.

@@ -121,7 +121,7 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	// A relay names a few terms for each group. Judging more would only cost the groups time.
 	const mostPerGroup = 64
 	relay := &testifier{byGroup: make([][]history.Thrice[Testimony], n.options.Shape().Groups), firstHeard: now}
-	for _, claim := range slices.Concat(frame.Claims.Seals, frame.Claims.Claims) {
+	for _, claim := range slices.DeleteFunc(slices.Concat(frame.Claims.Seals, frame.Claims.Claims), isLeaving) {
 		if group := int(claim.Group); group < n.options.Shape().Groups && len(relay.byGroup[group]) < mostPerGroup {
 			relay.byGroup[group] = append(relay.byGroup[group], history.Keep(Testimony{
 				Relay: peer.Remote.Name, Region: peer.Remote.Site, Kind: claim.Kind, Claim: replica.DecodeClaim(claim), MAC: claim.Mac,

@@ -51,7 +51,7 @@ func New(options Options) *Node {
 	n.Node = replica.New(options.Options, replica.Hooks{
 		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newCopy(now, n, base) },
 		Direction:      func(replica.Identity) replica.Direction { return replica.Downstream },
-		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks(), n.claimHooks()},
+		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks(), n.claimHooks(), n.departureHooks()},
 		NoteDeliveries: true,
 		SharesBlocks:   true,
 		MakesMarks:     true,

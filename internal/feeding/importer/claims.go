@@ -183,8 +183,12 @@ func (n *Node) claimHooks() replica.PeerHooks {
 				if frame.AsksForClaims {
 					c.hearQuestion(now, peer)
 				}
-				for _, lost := range frame.Claims.GetClaims() {
-					n.quarantine(lost)
+				for _, claim := range frame.Claims.GetClaims() {
+					if claim.Kind == wire.Claim_KIND_LEAVING {
+						n.ConfirmLeaving(int(claim.Group), replica.DecodeClaim(claim))
+					} else {
+						n.quarantine(claim)
+					}
 				}
 			}
 		},

@@ -309,6 +309,10 @@ func (c *Copy) Claims(now time.Duration) (claims []*wire.Claim, routine bool) {
 	} else {
 		add(wire.Claim_KIND_HELD, c.heldClaim())
 	}
+	if c.leaving.claim.Version != 0 {
+		add(wire.Claim_KIND_LEAVING, c.leaving.claim)
+		routine = false
+	}
 	for _, d := range c.doubting.doubts {
 		if d.source == fromSubscriber && d.proved && d.peer.Remote.Role == Host {
 			add(wire.Claim_KIND_HOSTS, d.Claim)

@@ -11,7 +11,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 type restoredOrNot struct {
@@ -105,15 +104,5 @@ func TestARelayThatLeavesAWholeGroupTakesItsLeadersWordThatNothingIsLost(t *test
 		if got := leaveWholeGroup(t, c.from, c.heard); got != c.quarantined {
 			t.Errorf("%s: that the rows were set aside is %v", name, got)
 		}
-	}
-}
-
-// Term 2 began after version 150, but a seal does not tell that.
-func TestARelayThatLeavesAWholeGroupAfterAnElectionQuarantinesNothing(t *testing.T) {
-	if knownbug.StillFails(t, "rows that the origin has were set aside") {
-		return
-	}
-	if leaveWholeGroup(t, Origin, history.Claim{Term: 2, Version: 200}) {
-		t.Error("rows that the origin has were set aside")
 	}
 }

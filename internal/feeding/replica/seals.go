@@ -229,11 +229,12 @@ func (p *Peer) writeSeal(frame *wire.Frame, group int, seal history.Seal) {
 	if sent.byGroup == nil {
 		sent.byGroup = map[int]history.Seal{}
 	}
-	claims := claimsOf(frame)
+	claims := ClaimsOf(frame)
 	sent.byGroup[group], claims.Seals = seal, append(claims.Seals, EncodeSeal(group, seal))
 }
 
-func claimsOf(frame *wire.Frame) *wire.Claims {
+// ClaimsOf returns the claims of a frame that is being written, for the caller to add to.
+func ClaimsOf(frame *wire.Frame) *wire.Claims {
 	if frame.Claims == nil {
 		frame.Claims = &wire.Claims{}
 	}

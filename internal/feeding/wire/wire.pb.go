@@ -40,6 +40,8 @@ const (
 	// A seal that it has straight from an origin node, and one that another relay has passed on.
 	Claim_KIND_SEALED    Claim_Kind = 5
 	Claim_KIND_PASSED_ON Claim_Kind = 6
+	// The highest version of a copy that it is about to give up. An origin node whose log has that version sends the claim back.
+	Claim_KIND_LEAVING Claim_Kind = 7
 )
 
 // Enum value maps for Claim_Kind.
@@ -52,6 +54,7 @@ var (
 		4: "KIND_HOSTS",
 		5: "KIND_SEALED",
 		6: "KIND_PASSED_ON",
+		7: "KIND_LEAVING",
 	}
 	Claim_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -61,6 +64,7 @@ var (
 		"KIND_HOSTS":       4,
 		"KIND_SEALED":      5,
 		"KIND_PASSED_ON":   6,
+		"KIND_LEAVING":     7,
 	}
 )
 
@@ -3738,14 +3742,14 @@ const file_wire_proto_rawDesc = "" +
 	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\":\n" +
 	"\x06Clocks\x12\x17\n" +
 	"\aboot_us\x18\x01 \x01(\x03R\x06bootUs\x12\x17\n" +
-	"\awall_us\x18\x02 \x01(\x03R\x06wallUs\"\xac\x02\n" +
+	"\awall_us\x18\x02 \x01(\x03R\x06wallUs\"\xbe\x02\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12,\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x18.freshet.wire.Claim.KindR\x04kind\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\tR\x06region\x12\x10\n" +
-	"\x03mac\x18\x06 \x01(\x06R\x03mac\"\x86\x01\n" +
+	"\x03mac\x18\x06 \x01(\x06R\x03mac\"\x98\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3755,7 +3759,8 @@ const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"KIND_HOSTS\x10\x04\x12\x0f\n" +
 	"\vKIND_SEALED\x10\x05\x12\x12\n" +
-	"\x0eKIND_PASSED_ON\x10\x06\"\x9d\x01\n" +
+	"\x0eKIND_PASSED_ON\x10\x06\x12\x10\n" +
+	"\fKIND_LEAVING\x10\a\"\x9d\x01\n" +
 	"\x06Claims\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06claims\x12)\n" +
 	"\x05seals\x18\x02 \x03(\v2\x13.freshet.wire.ClaimR\x05seals\x12\x1f\n" +
