@@ -123,6 +123,21 @@ func TestAPartitionDoesNotGoBackToALinkThatKeepsBreaking(t *testing.T) {
 	}
 }
 
+// That is how every sender looks to a relay that has been paused a few times.
+func TestARouteComesToRestThoughEverySenderFlaps(t *testing.T) {
+	plan := NewPlan(mesh(3, 0, even))
+	p, standIns := through(plan)
+	view := View{Source: "r0", Congested: true, Offers: []Offer{
+		{Site: origin, Flapping: true}, {Site: "r0", Hops: 1, Flapping: true}, {Site: standIns[0], Hops: 1, Flapping: true},
+	}}
+	for step := range 2 {
+		view.Source = plan.Choose(standIns[1], p, view).Site
+		if view.Source != origin {
+			t.Fatalf("at step %d it chose %q, want the origin", step, view.Source)
+		}
+	}
+}
+
 func TestANeighbourWhoseConnectionsKeepStallingIsLeft(t *testing.T) {
 	plan := NewPlan(mesh(2, 0, even))
 	p, _ := through(plan)

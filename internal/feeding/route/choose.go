@@ -108,8 +108,16 @@ func (c *chooser) passOverSilent() {
 // passOverFlapping keeps a partition from going back to a link that is so slow that it breaks under load,
 // and seems sound once it is idle. A source in use is never passed over: if the origin itself were
 // flapping, regions would then leave it for each other. Nor is a shared egress asked for a second copy.
+//
+// The origin counts as sound while it is in use. Otherwise a partition that has just left a broken neighbour
+// for a flapping origin would go straight back, and leave again, and no session would last for two seconds.
 func (c *chooser) passOverFlapping() {
-	sound := func(o Offer) bool { return !o.Flapping && (o.Site == c.Origin || c.firstHand(o)) }
+	sound := func(o Offer) bool {
+		if o.Site == c.Origin {
+			return !o.Flapping || c.Source == c.Origin
+		}
+		return !o.Flapping && c.firstHand(o)
+	}
 	avoided := func(o Offer) bool { return o.Flapping && o.Site != c.Source && o.Site != c.Diverted }
 	if c.Egress == 0 && slices.ContainsFunc(c.Offers, avoided) && slices.ContainsFunc(c.Offers, sound) {
 		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), avoided)
@@ -125,7 +133,9 @@ func (c *chooser) passOverBrokenNeighbour() {
 	}
 	broken := func(o Offer) bool { return o.Flapping && o.Site == c.Source }
 	if slices.ContainsFunc(c.Offers, broken) {
-		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), broken)
+		// Another neighbour that flaps would be left at the next step, for this one.
+		flaps := func(o Offer) bool { return o.Flapping && o.Site != c.Origin }
+		c.Offers = slices.DeleteFunc(slices.Clone(c.Offers), flaps)
 	}
 }
 
