@@ -5,6 +5,7 @@
 //   - source.go decides which of a partition's relays imports it, and from which node of which site;
 //   - membership.go keeps it from importing while it joins or leaves;
 //   - diversion.go goes round a slow link;
+//   - load.go measures what it sends on to other regions, so that it and its sibling can divide those links;
 //   - refill.go takes lost rows back from a host, if the sender vouches for them;
 //   - claims.go tells the origin how far the relay has got, in case the origin has lost some of that;
 //   - reads.go passes the region's lookups on to the sender.
@@ -48,6 +49,8 @@ type Node struct {
 	traffic  traffic
 	flaps    flaps
 	claimant claimant
+	// outLinks is by site. Only Tick uses it.
+	outLinks map[string]*outLink
 }
 
 // ticksPerPing makes a tick 50 ms at the default target. Rows do not wait for one, and waking is most of an idle relay's work.
@@ -56,11 +59,12 @@ const ticksPerPing = 10
 // New returns a relay that holds no partition yet.
 func New(options Options) *Node {
 	n := &Node{
-		Senders: share.NewSenders(options.Self.Site),
-		Loans:   share.NewLoans(options.Self.Name, options.Lenders),
-		options: options,
-		traffic: traffic{slowUntil: map[string]time.Duration{}},
-		flaps:   flaps{target: options.Target, byNode: map[string]breaks{}},
+		Senders:  share.NewSenders(options.Self.Site),
+		Loans:    share.NewLoans(options.Self.Name, options.Lenders),
+		options:  options,
+		outLinks: map[string]*outLink{},
+		traffic:  traffic{slowUntil: map[string]time.Duration{}},
+		flaps:    flaps{target: options.Target, byNode: map[string]breaks{}},
 	}
 	n.Node = serving.NewNode(options.Options, replica.Hooks{
 		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newRelayCopy(now, n, base) },
@@ -91,20 +95,5 @@ func (n *Node) afterTick(now time.Duration) {
 	for base := range n.Copies {
 		base.Policy.(*relayCopy).countOwnLookups(now)
 	}
-	n.Loans.SetLoad(n.forwarded())
-}
-
-// forwarded counts the partitions that the relay feeds to each other site.
-func (n *Node) forwarded() map[string]uint32 {
-	counts := map[string]uint32{}
-	for base := range n.Copies {
-		base.RLock()
-		for _, out := range base.Outbound {
-			if !out.Peer.Local() {
-				counts[out.Peer.Remote.Site]++
-			}
-		}
-		base.RUnlock()
-	}
-	return counts
+	n.Loans.SetLoad(n.measureLoad(now))
 }

@@ -115,8 +115,7 @@ type Loans struct {
 	// informedAt is when the relay sent the last ping that one of them has answered.
 	informedAt time.Duration
 
-	// load is how many partitions the relay feeds to each other site.
-	load map[string]uint32
+	load Load
 	// sublessor has what the relay grants to its borrower, and rented what its lender has granted to it.
 	sublessor sublessor
 	rented    grant
@@ -143,11 +142,11 @@ func (l *Loans) SetDivision(present, coming Division) {
 	l.present, l.coming = present, coming
 }
 
-// SetLoad says how many partitions the relay feeds to each other site. The caller must not change the map afterward.
-func (l *Loans) SetLoad(partitions map[string]uint32) {
+// SetLoad says what the relay has to send to other sites.
+func (l *Loans) SetLoad(load Load) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.load = partitions
+	l.load = load
 }
 
 // mayBack reports whether a borrower's word is enough for the owner of a share. It is
@@ -229,7 +228,7 @@ func (l *Loans) writeSublease(peer *replica.Peer, turn mux.Turn, frame *wire.Fra
 		return
 	}
 	if l.present.Lenders[l.self] == peer.Remote.Name {
-		frame.Forwarding = &wire.Forwarding{Partitions: l.load}
+		frame.Forwarding = &wire.Forwarding{Partitions: l.load.Partitions, LateLayers: l.load.LateLayers}
 	}
 	if l.present.Lenders[peer.Remote.Name] == l.self && turn.Ping != 0 {
 		frame.Sublease = l.sublessor.grant(turn.Ping, turn.PingArrived, l.ownUntil, l.present.List)
@@ -242,7 +241,8 @@ func (l *Loans) readSublease(now time.Duration, peer *replica.Peer, frame *wire.
 		return
 	}
 	if frame.Forwarding != nil && l.present.Lenders[peer.Remote.Name] == l.self {
-		l.sublessor.tenantLoad, l.sublessor.heardAt = frame.Forwarding.Partitions, now
+		l.sublessor.tenantLoad = Load{Partitions: frame.Forwarding.Partitions, LateLayers: frame.Forwarding.LateLayers}
+		l.sublessor.heardAt = now
 	}
 	sublease := frame.Sublease
 	if sublease.GetPing() != 0 && sublease.List == l.present.List && l.present.Lenders[l.self] == peer.Remote.Name {

@@ -31,12 +31,18 @@ const (
 	keptFor = budget.Window / 2
 
 	// worthBorrowing is about how long a grant takes to be of use. Layers that cross sooner on the node's own share do without.
-	// A node that has sent its layers goes on borrowing for as long, since a layer that is trained soon changes again.
 	worthBorrowing = 2 * time.Second
+	// BorrowFor is how long a node goes on borrowing once its layers are no longer late. A layer that is trained soon changes again.
+	BorrowFor = budget.Window / 2
 
 	// AskEvery is how often a borrower renews a grant, and RetryEvery how often it asks a node that had nothing to spare.
 	AskEvery, RetryEvery = 100 * time.Millisecond, 500 * time.Millisecond
 )
+
+// LayersAreLate reports whether the waiting layers would miss the target on half of so many bytes a second. Rows may need the other half.
+func LayersAreLate(pressure mux.Pressure, rate float64) bool {
+	return float64(pressure.LayerBytes) > rate*worthBorrowing.Seconds() && pressure.LayerRate > rate/2
+}
 
 // Link is how a node is doing under one budget: that of a link, or the egress.
 type Link struct {
@@ -132,13 +138,13 @@ func (p *Pool) Observe(now time.Duration, links map[string]Link) {
 		p.links[site].keep(now, int(min(keptSteps, link.Age/max(p.target/2/keptSteps, 1))))
 	}
 	// Layers need both their link and the egress, whichever of the two is short.
-	pressed := false
+	late := false
 	for _, link := range links {
-		pressed = pressed || p.isPressed(link)
+		late = late || LayersAreLate(link.Pressure, p.ownRate(link))
 	}
 	for site, link := range links {
-		if link.LayerBytes > 0 && (pressed || now < p.links[site].wantedUntil && p.isWorthBorrowing(link)) {
-			p.links[site].wantedUntil = now + worthBorrowing
+		if late && link.LayerBytes > 0 {
+			p.links[site].wantedUntil = now + BorrowFor
 		}
 	}
 }
@@ -154,15 +160,6 @@ func (l *pooledLink) keep(now time.Duration, needed int) {
 
 // ownRate is about the bytes a second that the node's leases are worth.
 func (p *Pool) ownRate(link Link) float64 { return p.own.Fraction * link.Budget / 8 }
-
-func (p *Pool) isWorthBorrowing(link Link) bool {
-	return float64(link.LayerBytes) > p.ownRate(link)*worthBorrowing.Seconds()
-}
-
-// isPressed reports whether the waiting layers would miss the target on half of the node's share. Its rows may need the other half.
-func (p *Pool) isPressed(link Link) bool {
-	return p.isWorthBorrowing(link) && link.LayerRate > p.ownRate(link)/2
-}
 
 // Request returns what to ask of each other node. It has no links while the node borrows nothing.
 func (p *Pool) Request(now time.Duration) Request {

@@ -11,6 +11,7 @@ import (
 
 // A shard's relays own equal shares, but a partition travels whole. If the shard forwards three partitions
 // on a link, one relay has two of them. So an owner subleases what it can spare of each link to its borrower.
+// A dense layer travels whole too. While the borrower's would be late, an owner that is not busy itself grants all that it may.
 //
 // A sublease is carved out of the owner's own lease, and needs no agreement on routes or budgets:
 //
@@ -37,10 +38,18 @@ type grant struct {
 	until time.Duration
 }
 
+// Load is what a relay has to send on the links out of its region. It is never changed once made.
+type Load struct {
+	// Partitions is how many it feeds to each site.
+	Partitions map[string]uint32
+	// LateLayers lists the sites to which its dense layers would be late, and Busy those to which it has a long backlog of any kind.
+	LateLayers, Busy []string
+}
+
 // sublessor is the owner's side.
 type sublessor struct {
-	// tenantLoad is how many partitions the borrower last said that it feeds to each site, at heardAt.
-	tenantLoad map[string]uint32
+	// tenantLoad is what the borrower last said of its load, at heardAt.
+	tenantLoad Load
 	heardAt    time.Duration
 
 	// spare is what the latest call of reserve found to spare, and grantable is what the call before did.
@@ -50,17 +59,20 @@ type sublessor struct {
 }
 
 // reserve returns the parts of its lease that the owner must not spend. It is given the
-// partitions that the owner feeds to each site, and its own and its borrower's parts of the links.
-func (s *sublessor) reserve(now time.Duration, load map[string]uint32, ownPart, tenantPart float64) linkParts {
+// owner's load, and its own and its borrower's parts of the links.
+func (s *sublessor) reserve(now time.Duration, load Load, ownPart, tenantPart float64) linkParts {
 	if now > s.heardAt+loan.Term {
-		s.tenantLoad = nil
+		s.tenantLoad = Load{}
 	}
 	s.grantable, s.spare = s.spare, linkParts{}
-	for site, theirs := range s.tenantLoad {
+	for site, theirs := range s.tenantLoad.Partitions {
 		if theirs == 0 {
 			continue
 		}
-		ours := float64(load[site])
+		ours := float64(load.Partitions[site])
+		if slices.Contains(s.tenantLoad.LateLayers, site) && !slices.Contains(load.Busy, site) {
+			ours = 0
+		}
 		needed := (ownPart + tenantPart) * ours / (ours + float64(theirs))
 		if needed < ownPart {
 			s.spare[site] = min(ownPart-needed, mostSubleased*(1-loan.Kept)*ownPart)

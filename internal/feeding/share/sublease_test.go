@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/importer"
 	"github.com/larkfeed/freshet/internal/feeding/loan"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/feeding/share"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/placement"
 )
@@ -24,7 +25,7 @@ type owner struct {
 func startOwner(t *testing.T, list placement.List) owner {
 	relay := importer.New(importer.Options{Options: replica.Options{Self: relayOfEast("a"), Partitions: 1, Target: time.Minute}})
 	relay.Loans.SetDivision(divide(placement.Settled, list, nil))
-	relay.Loans.SetLoad(map[string]uint32{"west": 1})
+	relay.Loans.SetLoad(share.Load{Partitions: map[string]uint32{"west": 1}})
 	relay.Loans.Share(0, 2)
 	return owner{relay, t, relay.Connect(0, witness, func() {}), relay.Connect(0, relayOfEast("b"), func() {})}
 }
@@ -85,6 +86,18 @@ func TestARestartedOwnerWaitsOutWhatItMayHaveSubleased(t *testing.T) {
 	o.isBacked(loan.Term / 2)
 	o.expectToSpend("just after its start", loan.Term/2, 0.05+0.45/4)
 	o.expectToSpend("later", loan.Bond, 0.5)
+}
+
+func TestLateLayersGetAllThatAnOwnerMayGrantUnlessItIsBusy(t *testing.T) {
+	const now = 2 * loan.Term
+	oneToTheWest := map[string]uint32{"west": 1}
+	for busyWith, want := range map[string]float64{"north": 0.05 + 0.45/4, "west": 0.5} {
+		o := startOwner(t, pair)
+		o.Loans.SetLoad(share.Load{Partitions: oneToTheWest, Busy: []string{busyWith}})
+		o.isBacked(now)
+		receive(t, o.tenant, now, &wire.Frame{Ping: 1, Forwarding: &wire.Forwarding{Partitions: oneToTheWest, LateLayers: []string{"west"}}})
+		o.expectToSpend("busy with the "+busyWith, now, want)
+	}
 }
 
 func TestDedicatedRelaysSubleaseToo(t *testing.T) {

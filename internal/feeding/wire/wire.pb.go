@@ -627,7 +627,9 @@ func (x *SignedCatalog) GetSignature() []byte {
 type Forwarding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many partitions it feeds to each site.
-	Partitions    map[string]uint32 `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Partitions map[string]uint32 `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The sites to which its dense layers would be late on its own share.
+	LateLayers    []string `protobuf:"bytes,2,rep,name=late_layers,json=lateLayers,proto3" json:"late_layers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (*Forwarding) Descriptor() ([]byte, []int) {
 func (x *Forwarding) GetPartitions() map[string]uint32 {
 	if x != nil {
 		return x.Partitions
+	}
+	return nil
+}
+
+func (x *Forwarding) GetLateLayers() []string {
+	if x != nil {
+		return x.LateLayers
 	}
 	return nil
 }
@@ -3769,12 +3778,14 @@ const file_wire_proto_rawDesc = "" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"G\n" +
 	"\rSignedCatalog\x12\x18\n" +
 	"\acatalog\x18\x01 \x01(\fR\acatalog\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x95\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb6\x01\n" +
 	"\n" +
 	"Forwarding\x12H\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2(.freshet.wire.Forwarding.PartitionsEntryR\n" +
-	"partitions\x1a=\n" +
+	"partitions\x12\x1f\n" +
+	"\vlate_layers\x18\x02 \x03(\tR\n" +
+	"lateLayers\x1a=\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc0\x01\n" +
