@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -61,6 +62,11 @@ const sweptRows = 8 << 10
 // that still lacks one is then long past serving, and can afford to compare all its rows.
 func (c *Copy) sweepTombstones(now time.Duration) {
 	if now < c.upkeep.nextSweep {
+		return
+	}
+	// A verification counts only if the horizon has not passed the frontier that its sender had when it began.
+	// On a thin link it may take over two bounds, and would then be thrown away each time.
+	if slices.ContainsFunc(c.Inbound, func(in *Inbound) bool { return in.AwaitsVerification() && in.Receiver.Verifying() }) {
 		return
 	}
 	upTo := min(c.upkeep.durable, c.versionOlderThan(now, 2*c.Bound()))
