@@ -27,7 +27,9 @@ type sources struct {
 	route     debounce.Value[string]
 	diversion route.Diversion
 	leaving   leaving
-	idlers    idlers
+	// uncongestedAt is when the partition's path was last seen to carry its budget.
+	uncongestedAt time.Duration
+	idlers        idlers
 	// hears is whether the origin offers this relay the partition.
 	hears bool
 	// choice decides whether this relay imports, and action is what it last decided.
@@ -134,6 +136,9 @@ type leaving struct {
 // The frontier stands still while a large layer crosses, so the source looks slow, and so will the next. Each
 // move would throw away the part that has come, and no layer that outlasts the route's timeout would ever arrive.
 func (c *relayCopy) awaitsLayer(now time.Duration, current *replica.Inbound, wouldLeave bool) bool {
+	if !c.diversion.Congested(now) {
+		c.uncongestedAt = now
+	}
 	if !wouldLeave {
 		c.leaving = leaving{}
 		return false
@@ -142,7 +147,8 @@ func (c *relayCopy) awaitsLayer(now time.Duration, current *replica.Inbound, wou
 	if c.leaving.session != current {
 		c.leaving = leaving{session: current, layer: layer, since: now}
 	}
-	works := !c.diversion.Congested(now) && current.Peer.Silence(now) < time.Second
+	// A sender that has just borrowed more of the link looks congested until TCP has sped up.
+	works := now-c.uncongestedAt < route.SlowPathTimeout(c.Options.Target) && current.Peer.Silence(now) < time.Second
 	return works && layer != 0 && layer == c.leaving.layer && now-c.leaving.since < c.Bound()
 }
 

@@ -123,3 +123,24 @@ func TestAnOverdueLayerLeavesRowsTheirPartOfAConnectionThatCarriesLessThanItsRat
 		}
 	}
 }
+
+func TestANewSessionGetsATurnBesideAnOverdueLayerAndLateRows(t *testing.T) {
+	const rate = 20e3
+	c, _ := open(0)
+	attachLane(c, LayerLane, 1<<30, false)
+	late := attachLane(c, RowLane, 6<<10, true)
+	late.stream.SetLateness(LateSteps, false)
+	var frame []byte
+	now := 2 * testBound
+	runFor := func(length time.Duration) {
+		for end := now + length; now < end; now += time.Duration(float64(len(frame)) / rate * 1e9) {
+			frame = c.Next(now, frame[:0], rate)
+		}
+	}
+	runFor(time.Minute)
+	opened := attachLane(c, RowLane, 100, false)
+	runFor(time.Minute / 4)
+	if opened.sent == 0 {
+		t.Error("it has had no turn by the time at which its receiver gives it up")
+	}
+}

@@ -48,7 +48,9 @@ type Stream struct {
 	// waiting says whether the stream is in each lane's queue, and round when its turn there comes.
 	waiting [lanes]bool
 	round   [lanes]uint64
-	demand  [lanes]priority.Demand
+	// queuedAt is about when it joined the queue for rows.
+	queuedAt time.Duration
+	demand   [lanes]priority.Demand
 	// late and onlyWayOut are as SetLateness left them.
 	late       int
 	onlyWayOut bool
@@ -133,6 +135,9 @@ func (c *Conn) enqueue(stream *Stream, lane Lane) {
 		return
 	}
 	stream.waiting[lane] = true
+	if lane == RowLane {
+		stream.queuedAt = c.framedAt
+	}
 	stream.round[lane] = c.round[lane] + stream.wait()
 	queue := c.queues[lane]
 	place := sort.Search(len(queue), func(i int) bool { return queue[i].round[lane] > stream.round[lane] })
@@ -159,12 +164,10 @@ func (c *Conn) dequeue(turn *Turn, bytesPerSecond float64) *Stream {
 	}
 	queue := c.queues[turn.Lane]
 	if turn.Lane == LayerLane {
-		// It takes the first place and that place's round, so the queue stays in order.
-		place := c.neediestLayers(turn.Now)
-		neediest := queue[place]
-		neediest.round[LayerLane] = queue[0].round[LayerLane]
-		copy(queue[1:], queue[:place])
-		queue[0], c.lastLayers = neediest, neediest
+		c.moveToFront(LayerLane, c.neediestLayers(turn.Now))
+		c.lastLayers = queue[0]
+	} else if layers > 0 {
+		c.moveToFront(RowLane, c.starvedRows(turn.Now))
 	}
 	stream := queue[0]
 	queue[0] = nil
@@ -172,4 +175,27 @@ func (c *Conn) dequeue(turn *Turn, bytesPerSecond float64) *Stream {
 	stream.waiting[turn.Lane] = false
 	c.round[turn.Lane] = stream.round[turn.Lane]
 	return stream
+}
+
+// moveToFront gives a stream the first place and that place's round, so the queue stays in order. The connection's lock is held.
+func (c *Conn) moveToFront(lane Lane, place int) {
+	queue := c.queues[lane]
+	stream := queue[place]
+	stream.round[lane] = queue[0].round[lane]
+	copy(queue[1:], queue[:place])
+	queue[0] = stream
+}
+
+// starvedRows returns the place of the stream that has waited longest for a turn for rows, if that is too long, and otherwise zero.
+//
+// Layers that are due may leave rows a turn a second, and late streams take dozens of those for each that another gets.
+// A session that has just opened is not known to be late. Its receiver would give it up before it had sent its Start. The connection's lock is held.
+func (c *Conn) starvedRows(now time.Duration) (place int) {
+	earliest := now - c.options.Target/10
+	for i, stream := range c.queues[RowLane] {
+		if stream.queuedAt < earliest {
+			place, earliest = i, stream.queuedAt
+		}
+	}
+	return place
 }
