@@ -8,14 +8,10 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Only links count on which the west refuses nothing without the change.
 func TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays(t *testing.T) {
-	if knownbug.StillFails(t, "the west refused for .* as the east replaced its relays") {
-		return
-	}
 	for _, rate := range []float64{3000, 2900, 3100, 2800, 3200, 3400} {
 		if refusalInAFullMesh(t, rate, false) > 0 {
 			continue

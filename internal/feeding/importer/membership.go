@@ -35,13 +35,13 @@ func (c *relayCopy) mayExportTo(region string) bool {
 	return known
 }
 
-// followCatalog runs before the relay takes in the rows that came with a new catalog. One that is leaving must stop
-// importing there and then, and not on its next tick. See rule 1 in model/placement/change.go.
+// followCatalog runs before the relay takes in the rows that came with a new catalog. One that is misplaced must stop
+// importing there and then, and not on its next tick. For one that is leaving, see handover.go.
 func (n *Node) followCatalog(recorded *catalog.Catalog) {
 	for base := range n.Copies {
 		base.Lock()
 		c := base.Policy.(*relayCopy)
-		if in := c.RemoteInbound(); in != nil && (!c.mayImport() || !c.mayImportFrom(in.Peer)) {
+		if in := c.RemoteInbound(); in != nil && (n.Misplaced(n.options.Self) || !c.mayImportFrom(in.Peer)) {
 			in.Unsubscribe()
 		}
 		base.Unlock()

@@ -3,7 +3,7 @@
 // Its copies are those of package serving, so a relay can answer lookups like any host. What it adds:
 //
 //   - source.go decides which of a partition's relays imports it, and from which node of which site;
-//   - membership.go keeps it from importing while it joins or leaves;
+//   - membership.go keeps it from importing while it joins or leaves, and handover.go passes the job on without losing the rows in flight;
 //   - diversion.go goes round a slow link;
 //   - load.go measures what it sends on to other regions, so that it and its sibling can divide those links;
 //   - refill.go takes lost rows back from a host, if the sender vouches for them;
@@ -69,7 +69,7 @@ func New(options Options) *Node {
 	n.Node = serving.NewNode(options.Options, replica.Hooks{
 		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newRelayCopy(now, n, base) },
 		Direction:      direction,
-		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}, n.claimHooks()},
+		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Loans.Hooks(), {Disconnected: n.flaps.noteBreak}, n.claimHooks(), {ReadHeader: n.endDrained}},
 		TickEvery:      mux.PingEvery(options.Target) / ticksPerPing,
 		AfterTick:      n.afterTick,
 		CatalogChanged: n.followCatalog,

@@ -29,6 +29,7 @@ type sources struct {
 	leaving   leaving
 	// uncongestedAt is when the partition's path was last seen to carry its budget.
 	uncongestedAt time.Duration
+	handover      handover
 	idlers        idlers
 	// hears is whether the origin offers this relay the partition.
 	hears bool
@@ -75,6 +76,9 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 		return !peer.Local() && peer.Offered().Feeds.Has(c.ID) && c.mayImportFrom(peer) && !c.passesOver(now, peer)
 	}
 	current := c.RemoteInbound()
+	if c.drains(now, current) {
+		return
+	}
 	view := route.View{
 		Age: c.roughAge(now), Source: c.route.Current(),
 		Stalling: c.diversion.Stalling(), Congested: c.diversion.Congested(now), Diverted: c.diversion.Site(),
@@ -165,6 +169,7 @@ func (c *relayCopy) stepChoice(now time.Duration, peers []*replica.Peer, site st
 	view.Starting = view.Starting || current == nil && slices.ContainsFunc(c.Inbound, func(in *replica.Inbound) bool {
 		return in.AwaitsVerification() && in.Peer.Offered().Imports(c.ID)
 	})
+	view.Starting = view.Starting || current == nil && c.awaitsPredecessor(now, peers)
 	for _, name := range c.Holders().Importers {
 		relay := failover.Relay{Name: name, Suspicion: c.Node.Suspicion(name, source)}
 		isIt := func(peer *replica.Peer) bool {

@@ -95,6 +95,7 @@ func (n *Node) learnLocked(news *signedCatalog) {
 	if n.hooks.CatalogChanged != nil {
 		n.hooks.CatalogChanged(merged)
 	}
+	n.endFeedsToLeavingRelays(merged)
 	n.options.Log.Info("learned the catalog", "tables", len(merged.Tables), "bound", merged.Bound, "revision", merged.Revision)
 	n.prepareTables()
 	n.wakePeers()
