@@ -174,10 +174,14 @@ func (p *Peer) writeCatalog(frame *wire.Frame) {
 	}
 	p.catalogSent = own
 	frame.Catalog, frame.CatalogSignature = own.message.Catalog, own.message.Signature
+	p.deflateCatalog(frame)
 }
 
 // readCatalog hears only a peer that is upstream, a relay of the same region, or one to which this node has subscribed.
 func (p *Peer) readCatalog(frame *wire.Frame) error {
+	if err := p.inflateCatalog(frame); err != nil {
+		return err
+	}
 	p.receiveReturned(frame.ReturnedCatalog)
 	sibling := p.Local() && p.Remote.Role == Relay
 	upstream := p.direction == Upstream || p.direction == Alongside && (p.subscribed.Load() || sibling)

@@ -37,6 +37,7 @@ type Peer struct {
 	direction Direction
 	closed    atomic.Bool
 	clocks    peerClocks
+	catalogs  catalogChanges
 	offer     atomic.Pointer[Offer]         // the remote's
 	health    atomic.Pointer[health.Report] // the remote's, or nil
 	// catalog is the last that the remote has sent down, or nil.

@@ -116,6 +116,8 @@ type Frame struct {
 	Catalog []byte `protobuf:"bytes,30,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// Set with `catalog`, under TLS: an origin node's signature of those bytes.
 	CatalogSignature []byte `protobuf:"bytes,31,opt,name=catalog_signature,json=catalogSignature,proto3" json:"catalog_signature,omitempty"`
+	// In place of `catalog`: its DEFLATE stream, with the last catalog on this connection as the dictionary.
+	CatalogChange []byte `protobuf:"bytes,241,opt,name=catalog_change,json=catalogChange,proto3" json:"catalog_change,omitempty"`
 	// A catalog that the receiver's does not include, on its way back to the origin.
 	ReturnedCatalog *SignedCatalog `protobuf:"bytes,32,opt,name=returned_catalog,json=returnedCatalog,proto3" json:"returned_catalog,omitempty"`
 	// Replaces the last one. A node that sends it also sets `echo` with every ping.
@@ -249,6 +251,13 @@ func (x *Frame) GetCatalog() []byte {
 func (x *Frame) GetCatalogSignature() []byte {
 	if x != nil {
 		return x.CatalogSignature
+	}
+	return nil
+}
+
+func (x *Frame) GetCatalogChange() []byte {
+	if x != nil {
+		return x.CatalogChange
 	}
 	return nil
 }
@@ -3718,7 +3727,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\xbe\a\n" +
+	"wire.proto\x12\ffreshet.wire\"\xe6\a\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -3729,7 +3738,8 @@ const file_wire_proto_rawDesc = "" +
 	"\abacking\x18\a \x01(\v2\x15.freshet.wire.BackingR\abacking\x12\x18\n" +
 	"\asenders\x18\b \x01(\rR\asenders\x12\x18\n" +
 	"\acatalog\x18\x1e \x01(\fR\acatalog\x12+\n" +
-	"\x11catalog_signature\x18\x1f \x01(\fR\x10catalogSignature\x12F\n" +
+	"\x11catalog_signature\x18\x1f \x01(\fR\x10catalogSignature\x12&\n" +
+	"\x0ecatalog_change\x18\xf1\x01 \x01(\fR\rcatalogChange\x12F\n" +
 	"\x10returned_catalog\x18  \x01(\v2\x1b.freshet.wire.SignedCatalogR\x0freturnedCatalog\x12,\n" +
 	"\x06health\x18x \x01(\v2\x14.freshet.wire.HealthR\x06health\x12\x1e\n" +
 	"\n" +
