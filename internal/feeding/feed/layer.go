@@ -150,6 +150,7 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 		ref := s.feed.backlog.At(s.feed.order.layers.first().ticket).Ref
 		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
 		partition.Rows.CheckLeaving(partition.table(ref), s.transfers[0].Row)
+		s.resume(&s.transfers[0])
 	}
 	t := &s.transfers[0]
 	end := min(t.offset+pace.Bytes, len(t.Value))
@@ -187,6 +188,7 @@ type assembly []byte
 func (a *assembly) add(piece *wire.Piece) (layer row.Row, complete bool, err error) {
 	size := int(piece.Size)
 	if int(piece.Offset) != len(*a) || size > row.MaxDenseBytes || len(*a)+len(piece.Data) > size {
+		*a = nil // or the next session would inherit it
 		return layer, false, errors.New("a piece of a dense layer is out of place")
 	}
 	*a = append(*a, piece.Data...)

@@ -52,6 +52,8 @@ type Copy struct {
 	leaving    leaving
 	lastCopy   lastCopy
 	upkeep     upkeep
+	// partialLayer is what the last session with another site left for the next.
+	partialLayer feed.PartialLayer
 }
 
 func newCopy(now time.Duration, node *Node, id partition.CopyID) *Copy {

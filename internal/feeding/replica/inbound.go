@@ -71,6 +71,8 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 		request.TakesUnverified = !c.Policy.Restored()
 	} else {
 		c.Partition.AddHints(now, request)
+		receiver.Inherit(c.partialLayer, request)
+		c.partialLayer = feed.PartialLayer{}
 	}
 	// A copy that is not restored may lack much. Only one sender is asked to stream that, or it would come twice.
 	if peer.Local() && !c.Policy.Restored() && len(c.Inbound) == 0 {
@@ -108,6 +110,9 @@ func (in *Inbound) close() {
 	c := in.copy
 	if in.Refill != nil {
 		in.Refill.Close()
+	}
+	if !in.Peer.Local() {
+		c.partialLayer = in.Receiver.Partial()
 	}
 	c.Inbound = without(c.Inbound, in)
 }

@@ -1648,8 +1648,10 @@ type Subscribe struct {
 	Known *Claim `protobuf:"bytes,160,opt,name=known,proto3" json:"known,omitempty"`
 	// The receiver serves nothing for now, and will have what it takes from an unverified sender verified.
 	TakesUnverified bool `protobuf:"varint,65,opt,name=takes_unverified,json=takesUnverified,proto3" json:"takes_unverified,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The receiver has the first `offset` bytes of this version of a dense layer. It has no data.
+	PartialLayer  *Piece `protobuf:"bytes,242,opt,name=partial_layer,json=partialLayer,proto3" json:"partial_layer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subscribe) Reset() {
@@ -1778,6 +1780,13 @@ func (x *Subscribe) GetTakesUnverified() bool {
 		return x.TakesUnverified
 	}
 	return false
+}
+
+func (x *Subscribe) GetPartialLayer() *Piece {
+	if x != nil {
+		return x.PartialLayer
+	}
+	return nil
 }
 
 type Fill struct {
@@ -3875,7 +3884,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xec\x03\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xa7\x04\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -3892,7 +3901,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x0ftakes_forwarded\x18U \x01(\bR\x0etakesForwarded\x12&\n" +
 	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fill\x12*\n" +
 	"\x05known\x18\xa0\x01 \x01(\v2\x13.freshet.wire.ClaimR\x05known\x12)\n" +
-	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverifiedJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"\x1c\n" +
+	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverified\x129\n" +
+	"\rpartial_layer\x18\xf2\x01 \x01(\v2\x13.freshet.wire.PieceR\fpartialLayerJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"\x1c\n" +
 	"\x04Fill\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
@@ -4137,22 +4147,23 @@ var file_wire_proto_depIdxs = []int32{
 	39, // 36: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
 	15, // 37: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
 	3,  // 38: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
-	22, // 39: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	19, // 40: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	25, // 41: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	24, // 42: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
-	26, // 43: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
-	27, // 44: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
-	28, // 45: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	27, // 46: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
-	3,  // 47: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	40, // 48: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	42, // 49: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	31, // 39: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
+	22, // 40: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	19, // 41: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	25, // 42: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	24, // 43: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
+	26, // 44: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
+	27, // 45: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
+	28, // 46: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	27, // 47: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
+	3,  // 48: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	40, // 49: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	42, // 50: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
