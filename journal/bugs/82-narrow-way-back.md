@@ -51,4 +51,4 @@ On a thin way back, status is a second older, and the origin may hear 10 s later
 
 **Tried first.** Parts and fewer reports alone, and then with fewer claims, did not help: the first missed the 120 s, and the second was still refusing when it was stopped at 105 s.
 
-**Left.** The scenario [still fails on another seed](narrow-way-back-again.md).
+**Later.** The scenario [failed again on another seed](narrow-way-back-again.md).
