@@ -41,7 +41,7 @@ Europe gained a relay, lost one, had a dead one replaced, and went from 2 shards
 | a mesh at 0.6, full | 175,160 | 0.978 | Asia refused one shard twice, for some minutes each, as Europe changed its shards |
 | a mesh at 0.8 | 0 | 0.982 | the worst row was 739 s old, and 9% more bytes crossed |
 
-No answer was wrong, but the refusals are [an open bug](bugs/full-mesh-changes-relays.md). A full mesh loses on three counts: a new importer has none of the other region's bases, the links pause for 2 real seconds at each change of list,
+No answer was wrong, but the refusals were [a bug](bugs/full-mesh-changes-relays.md). A full mesh loses on three counts: a new importer has none of the other region's bases, the links pause for 2 real seconds at each change of list,
 and on links as thin as these (0.64 Mbit/s) the floors of ten relays take a quarter. We did not find out how much of it would remain at full size.
 
 2,000 seeds of random changes among the other faults pass. Scripted stories in `internal/simulation` catch each weakened rule. Random faults are much less likely to: in 100 seeds they caught a host that ignores joining relays twice,

@@ -1,6 +1,6 @@
 # A full mesh can pass the bound while a region changes its relays
 
-**Open.** No fix has been tried. `TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays` shows it.
+**Fixed,** as far as `TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays` shows it. The lab's run was not repeated.
 
 **How it shows.** A region that feeds another replaces its relays, or changes its shards, while the links have no room to spare. The other region falls past the bound, and refuses until it has caught up.
 No answer is wrong. In the lab, a mesh at 0.6 refused one shard twice, for some minutes each, and one at 0.8 did not.
@@ -10,10 +10,28 @@ At 2,800 the host refuses without the change too, and from 3,200 not at all.
 
 **Found by** the author of [changes of relays](../changing-relays.md#what-was-tried), in that run.
 
-**Cause.** A change costs the links time, and a full mesh has none to give. That entry names three costs: a new importer lacks the other region's bases, the links pause for 2 seconds, and each listed relay has a floor.
-The simulated links have neither the pause nor the floors, so removing those two would not be enough. Nobody has measured how much each cost adds.
+**A wrong guess.** We blamed the bases that a new importer lacks for the other region, and meant to hand them over. A trace of each feed's backlog showed that the link
+between the regions was nearly idle in the test. It was the link *from the origin* whose backlog jumped, from 6 KB to 11.
 
-**What might fix it.** An old relay could hand its bases and its backlog to the new one, or go on feeding other regions until their backlog is short.
-Either changes the stages on which [never going backward](../../internal/model/placement/change.go) rests.
+**Causes.**
 
-**Until then.** Change a few relays at a time, and change the shards when training is light.
+1. **The rows in flight were lost.** The old relay heard of the change from an idle origin node, ended its session at once, and discarded what was on its way. The sender had dropped those rows' bases.
+   So they crossed again at five times the size, and already overdue.
+2. **Four whole catalogs crossed every connection,** one for each stage, ahead of the rows. That delayed even a partition that the changing region never carried.
+
+**Fix.** The old relay [drains its session](../../internal/feeding/importer/handover.go) until the sender ends it, and the new one waits for that.
+Between sites, a catalog is [deflated against the one before](../../internal/feeding/replica/catalog_change.go).
+
+| at 3,000 bytes a second | the host refused for |
+|---|---|
+| before | 1.16 s |
+| tried: draining until *any* catalog comes from the sender. That of the stage before was still on its way. | 1.44 s |
+| draining | 0.24 s |
+| and deflating | 0, and so at the test's other rates |
+
+The first line is from before the backlog was rewritten. Keeping each base until its row is acknowledged would cover failures too, but would cost every row a second visit. It was not built.
+
+**Cost.** A new importer waits up to 2 s for an old one that is slow to hear of the change. Each connection between sites keeps the last catalog that it received.
+
+**What a change still costs.** [That entry](../changing-relays.md#what-was-tried) names three things that the test does not have: a new importer sends its neighbours' backlog without bases,
+the links out of the region pause for 2 seconds, and each listed relay has a floor. The first is what the loss of a relay costs too, and links between regions need slack for it.
