@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -13,12 +14,15 @@ import (
 // Only links count on which the west refuses nothing without the change.
 func TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays(t *testing.T) {
 	for _, rate := range []float64{3000, 2900, 3100, 2800, 3200, 3400} {
-		if refusalInAFullMesh(t, rate, false) > 0 {
-			continue
-		}
-		if refused := refusalInAFullMesh(t, rate, true); refused > 0 {
-			t.Fatalf("at %v bytes a second, the west refused for %v as the east replaced its relays", rate, refused)
-		}
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			t.Parallel()
+			if refusalInAFullMesh(t, rate, false) > 0 {
+				return
+			}
+			if refused := refusalInAFullMesh(t, rate, true); refused > 0 {
+				t.Fatalf("at %v bytes a second, the west refused for %v as the east replaced its relays", rate, refused)
+			}
+		})
 	}
 }
 

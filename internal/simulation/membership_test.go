@@ -33,6 +33,8 @@ type membership struct {
 	restored map[[2]uint64]bool
 	// described says that hosts have been told of every relay.
 	described bool
+	// drainedFor has each session across sites that began while its relay was an importer, and for how long that has run on without being one.
+	drainedFor map[*replica.Inbound]time.Duration
 }
 
 type relayReport struct {
@@ -195,18 +197,34 @@ func (w *world) hostDials(host, relay *node) bool {
 	return slices.Contains(host.serving.Copy(partition.FirstRelease.Copy(0)).Holders().All, relay.Name) || w.chance(0.1) || w.membership.described
 }
 
-// checkImports fails if a relay takes rows from another site though its own catalog does not let it.
+// checkImports fails if a relay takes rows from another site though its own catalog does not let it. The one exception is
+// rows that were in flight: for a second, in a session that it had before, and ahead of the sender's own word of the change.
 func (w *world) checkImports() {
+	drainedFor := map[*replica.Inbound]time.Duration{}
 	for _, n := range w.withRole(replica.Relay) {
-		if !n.running() {
+		if n.replica == nil {
 			continue
 		}
 		for held := range n.replica.Copies {
-			if holders, known := n.replica.Holders(held.ID.Partition); known && held.RemoteInbound() != nil && !slices.Contains(holders.Importers, n.Name) {
+			in := held.RemoteInbound()
+			holders, known := n.replica.Holders(held.ID.Partition)
+			if in == nil || !known || slices.Contains(holders.Importers, n.Name) {
+				drainedFor[in] = 0
+				continue
+			}
+			lasted, hadIt := w.membership.drainedFor[in]
+			if n.running() {
+				lasted += step
+			}
+			drainedFor[in] = lasted
+			senders, _ := in.Peer.Catalog().Membership(n.Site)
+			inFlight := senders.Relays.Holders(held.Options.Shape())[held.ID.Partition].Has(n.Name)
+			if !hadIt || !inFlight || lasted > time.Second+2*step {
 				w.fatalf("%s imports partition %d, whose importers are %v", n.Name, held.ID, holders.Importers)
 			}
 		}
 	}
+	w.membership.drainedFor = drainedFor
 }
 
 // checkRestored looks for a step backward before a lookup can show it: as soon as

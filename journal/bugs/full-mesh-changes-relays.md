@@ -31,6 +31,10 @@ Between sites, a catalog is [deflated against the one before](../../internal/fee
 
 The first line is from before the backlog was rewritten. Keeping each base until its row is acknowledged would cover failures too, but would cost every row a second visit. It was not built.
 
+**A check that was replaced.** The simulation's `checkImports` failed as soon as a relay had a session that its own catalog did not allow, and a drain is just that.
+What the stages need is that it takes no row from after its *sender* heard of the change. The check now allows only a session that began while the relay was an importer,
+whose sender has sent no such catalog yet, and for a second. `TestARemovedRelayTakesNoRowThatFollowsTheNews` is unchanged.
+
 **Cost.** A new importer waits up to 2 s for an old one that is slow to hear of the change. Each connection between sites keeps the last catalog that it received.
 
 **What a change still costs.** [That entry](../changing-relays.md#what-was-tried) names three things that the test does not have: a new importer sends its neighbours' backlog without bases,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/failover"
+	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
@@ -46,22 +47,17 @@ func (c *relayCopy) awaitsPredecessor(now time.Duration, peers []*replica.Peer) 
 	})
 }
 
+// mayDrain reports whether the last catalog that a session's sender has sent still lists the relay as an importer.
+func (c *relayCopy) mayDrain(in *replica.Inbound) bool {
+	self := c.Options.Self
+	membership, _ := in.Peer.Catalog().Membership(self.Site)
+	importers := membership.Relays.Holders(c.Options.Shape())[c.ID.Partition]
+	return in.Receiver.State() != feed.Opening && importers.Has(self.Name) && !c.Node.Misplaced(self)
+}
+
 // endDrained runs after the relay has learned a frame's catalog, and before it takes in that frame's rows.
 func (n *Node) endDrained(_ time.Duration, sender *replica.Peer, frame *wire.Frame) {
-	if len(frame.Catalog) == 0 || sender.Local() {
-		return
-	}
-	ours, _ := n.Catalog().Membership(n.options.Self.Site)
-	theirs, known := sender.Catalog().Membership(n.options.Self.Site)
-	if known && theirs.TookOver < ours.TookOver && slices.Equal(theirs.Relays, ours.Outset()) {
-		return // this catalog is of an earlier stage
-	}
-	for base := range n.Copies {
-		base.Lock()
-		c := base.Policy.(*relayCopy)
-		if in := c.InboundFrom(sender); in != nil && !c.mayImport() {
-			in.Unsubscribe()
-		}
-		base.Unlock()
+	if len(frame.Catalog) > 0 && !sender.Local() {
+		n.endForbiddenImports()
 	}
 }

@@ -35,19 +35,26 @@ func (c *relayCopy) mayExportTo(region string) bool {
 	return known
 }
 
-// followCatalog runs before the relay takes in the rows that came with a new catalog. One that is misplaced must stop
-// importing there and then, and not on its next tick. For one that is leaving, see handover.go.
+// followCatalog runs before the relay takes in the rows that came with a new catalog.
 func (n *Node) followCatalog(recorded *catalog.Catalog) {
-	for base := range n.Copies {
-		base.Lock()
-		c := base.Policy.(*relayCopy)
-		if in := c.RemoteInbound(); in != nil && (n.Misplaced(n.options.Self) || !c.mayImportFrom(in.Peer)) {
-			in.Unsubscribe()
-		}
-		base.Unlock()
-	}
+	n.endForbiddenImports()
 	region := n.options.Self.Site
 	if membership, known := recorded.Membership(region); known {
 		n.Loans.SetDivision(share.Divide(membership, n.options.Shape()))
+	}
+}
+
+// endForbiddenImports stops a relay that is leaving there and then, and not on its next tick. See rule 1 in model/placement/change.go.
+func (n *Node) endForbiddenImports() {
+	for base := range n.Copies {
+		base.Lock()
+		c := base.Policy.(*relayCopy)
+		if in := c.RemoteInbound(); in != nil {
+			hasTheJob := c.mayImport() || c.mayDrain(in)
+			if !hasTheJob || !c.mayImportFrom(in.Peer) {
+				in.Unsubscribe()
+			}
+		}
+		base.Unlock()
 	}
 }

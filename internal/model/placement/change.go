@@ -14,7 +14,7 @@ import (
 //
 // The catalog travels ahead of the rows, from the log of the rows' own Raft group. The rules rest on that:
 //
-//  1. A relay imports a partition only while its catalog lists it among the Importers. So once a group has
+//  1. A relay imports a partition only while its sender's catalog lists it among the Importers. So once a group has
 //     logged that a relay is leaving, the relay imports none of that group's later versions.
 //  2. A new relay becomes an importer only once an old importer of the same partition has confirmed that it knows
 //     of it. Say that C and D replace A and B, and the origin is then restored from a backup that lists only A and B.
