@@ -1,18 +1,6 @@
 # With large dense layers, a region refuses though its link has room
 
-**Open.** It is mended in part, and costs availability, not a right answer. With the fix below, `large-layers --seed 4242` passed, but `--seed 77101` failed in three runs of three:
-all regions refused for about four minutes, nearly as long as the writers ran. The third run had [the fix for an overdue layer](overdue-layer-takes-every-turn.md).
-
-## What is left
-
-1. **An origin node keeps to its share of a link, though the others are idle.** On that seed's 1.8 Mbit/s, a layer of 3 MB takes 40 s and not 13, and the bound is 30.
-   In the first two runs the frontier stood still from the 15th second, before any fault, with the links about a third full.
-   `TestALayerThatAnIdleLinkCouldCarryInTimeMeetsTheBound` shows it with one layer. With `groups: 1`, which gives one node the whole link, it passes.
-2. A small layer that changes often is sent far more often than the bound needs.
-
-To try next: let origin nodes sublease their shares, as relays do. That changes the leases on which the budget rests, and has not been tried.
-By reading, [the relays' subleases](../../internal/feeding/share/sublease.go) would not do as they are. They follow the number of partitions fed, which is equal in the test, and not the bytes that wait.
-And a tenant has one lender, which grants at most 67.5% of its share. That makes 56% of the link, and the test's layer needs over 60%.
+**Fixed,** in two rounds. It cost availability, and no right answer.
 
 ## How it showed
 
@@ -25,7 +13,7 @@ In the audit's `large-layers --seed 4242`, layers of up to 3 MB cross a mesh of 
 3. Layers went in the order in which they entered the backlog, which in a new session is that of their keys. So sessions that each last for one layer all send the same one. This was found by reading, and is shown by its test.
 4. Layers of several partitions that were all due crossed side by side, so each arrived as late as the last. Mixes that could cross twice within the bound refused for up to 24 s in 200.
 
-## The fix
+## The first fix
 
 A relay does not leave a source that works until the layer under way has arrived, for at most the bound. The layer with the lowest floor goes first.
 Once any is pressed, a connection sends its partitions' layers one after another, by deadline. One with under a quarter of the bytes goes ahead when the bound needs that.
@@ -42,4 +30,39 @@ In the second, a region that had not restarted refused twice meanwhile, for 9 s 
 Beside a layer that cannot meet the bound at all, others of over a quarter of its size miss it more often: 45 refusals in 158 lookups, against 12 in 154.
 A change of route may wait for one layer. A session that ends for a fault still loses its part of a layer.
 
-**Found by** the audit, for the list of known bugs. What is left was found by two testers, one of whom ran the audit on a new seed.
+**Found by** the audit, for the list of known bugs. What was left was found by two testers, one of whom ran the audit on a new seed.
+
+## The second round
+
+`large-layers --seed 77101` still failed in three runs of three: all regions refused for about four minutes, with the links a third full.
+An origin node kept to its share of a link, though the others were idle. On that seed's 1.8 Mbit/s a layer of 3 MB took 40 s and not 13, and the bound is 30.
+
+| option | why not |
+|---|---|
+| Refuse a layer that cannot cross one share in time | The link could carry it. |
+| The relays' subleases, as they were | They follow the number of partitions, and a tenant has one lender. That reaches 56% of the link, and the test needs 60. |
+| Lend what a node has not lately used | A sender with a backlog always uses all that it has, whether or not a deadline needs it. |
+| **Lend by how fresh the lender's receivers are** | Built: [`share.Pool`](../../internal/feeding/share/pool.go). |
+
+A grant is carved out of the lender's Raft leases, so the next leader need not know of it. The hard part was [late resends](late-resends.md): that leader leaves room for what its predecessor's kernel
+may still send, but cannot know of a borrower's. So borrowing raises a node's rate and not its bytes in flight, for which its own successor leaves room. That caps the gain at 400 ms over the round trip.
+
+We expected that to be all. It fixed the test, but the audit showed that most of the time was being thrown away. One run each, with each change added to those above:
+
+| | every node ready after | cores |
+|---|---|---|
+| origin nodes lend | over 120 s | two, shared with tests |
+| relays sublease for late layers too | over 120 s | the same |
+| no route swings between senders that all flap; a new session gets a turn beside an overdue layer; a moment's congestion discards no layer | over 120 s | the same |
+| **a layer [resumes](../../internal/feeding/feed/resume.go) in the next session** | 15 s | three of its own |
+
+The first three runs lacked cores, so the table does not show what each change gains alone. Their logs showed each fault, though: a partition that changed its route every 20 ms,
+sessions that had no turn in 20 s, and partitions that moved every 10 to 60 s while one layer took a minute.
+
+**Tests.** `TestALayerThatAnIdleLinkCouldCarryInTimeMeetsTheBound`, `TestALargeLayerGetsWhatTheOtherNodesCanSpare`, `TestLendingKeepsTheBudgetThroughFaults`, `TestABorrowerHasNoMoreInFlightThanItsOwnShareAllows`,
+`TestLateLayersGetAllThatAnOwnerMayGrantUnlessItIsBusy`, `TestARouteComesToRestThoughEverySenderFlaps`, `TestANewSessionGetsATurnBesideAnOverdueLayerAndLateRows` and `TestANewSessionGoesOnWithThePartOfALayerThatHasArrived`.
+
+**Cost.** While a layer is late, the lenders' rows wait for up to about half the target, and the borrower calls each other origin node ten times a second. A relay keeps part of one layer for each partition.
+
+**Limits.** That seed's layers do not always fit its links: one of 3 MB needs 27 s for two hops with both links to itself. After the run had passed its check, new layers made two regions refuse for 25 and 29 s.
+Two leaders that both have late layers send them side by side. A layer that is published again starts from its beginning in a new session, and so does one whose import moves to the sibling.

@@ -85,7 +85,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - 80: [Siblings that were cut only from each other both refused](80-siblings-cut-apart.md)
 - 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](81-narrow-rows-recover-slowly.md)
 - 82: [With a narrow way back, a region took minutes to catch up](82-narrow-way-back.md)
-- 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md) (open)
+- 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [A relay that offered partitions and fed nothing took a linked region past its bound](an-offer-and-no-rows.md)
