@@ -46,6 +46,7 @@ The whole margin is a worst row of 291 s.
 
 **That the bound less the cut was enough.** Rows first left at 366 s, which is the last call (846 s) less 8 minutes. In the lab, at 24 MB, the worst row was 384 to 406 s old before the cut and 889 s after it,
 and 40,286 lookups were refused. That run was void for lack of cores, but the cause was plain: after a cut nothing leaves until connections are back and sessions have compared. A twelfth of the bound is now set aside for that.
+`cut8 --size 32MB --speed 15 --regions 1` then passed: the worst row was 308 s old before the cut and 846 s after it, and no lookup was refused.
 
 **That the estimate of the loss would hold by itself.** On `ekko`, whose link is thin, a margin that moves fast sends a wave of cold rows each time that it grows, and hot rows wait behind the wave. Without a margin its mean is 17.0 s.
 

@@ -13,8 +13,8 @@ The order was measured by `BenchmarkFreshness`, as in [priority-index.md](priori
 
 Both share one record and base among the regions that hold the same version, and file rows in append-only queues whose stale entries are skipped.
 
-- **By slot**. Each region has 4 bytes a row for its record, and each queue 12 bytes a row for its order. There are no tickets in `priority`.
-- **By ticket** (chosen). All regions together have 4 bytes a row, which lead to a short chain of records. A queue keeps 32 bytes for each waiting row. Prefetches go out in batches, and most rewrites skip the queue.
+- **By slot** (5992917f, as a diff). Each region has 4 bytes a row for its record, and each queue 12 bytes a row for its order. There are no tickets in `priority`.
+- **By ticket** (chosen, 2a37d744). All regions together have 4 bytes a row, which lead to a short chain of records. A queue keeps 32 bytes for each waiting row. Prefetches go out in batches, and most rewrites skip the queue.
 
 | ns for a published row | old | by slot | old, beside the next | by ticket |
 |---|---|---|---|---|
@@ -28,6 +28,22 @@ Both share one record and base among the regions that hold the same version, and
 
 The first pair ran in turn and had small pages, and the second ran together with the heap in huge ones, as an origin's is. The old design charged a follower for a queue that it did not have, about 18 of those bytes.
 The two designs gain about as much CPU. Memory decided: **only 8.5% of the rows are pending,** and we had guessed 20. So state for every row costs more than the maps that it replaced.
+
+## In a whole cluster
+
+a6874baf and the new code ran in turn on a machine of 32 cores, each scenario on 16 of them. Both scenarios were shortened, and a third run of the old code timed out.
+
+| | old | new |
+|---|---|---|
+| `cost --size 512MB --speed 30 --warm-up 15m --measure 9m --real-read-rate 25000`: origin µs a row | 36.5, 31.3 | 31.6, 29.0, 27.7 |
+| its memory over the model, all three members | 5.42, 5.47 | 5.34, 5.31, 5.35 |
+| `direct --size 128MB --speed 20 --warm-up 12m --measure 7m`: mean s. The new code keeps a margin for a cut | 22.7, 21.7 | 22.3, 21.9, 21.8 |
+
+**The aims for CPU were missed.** By the benchmark, all that three members' feeds add to a row, but for coding, went from 12.4 to 8.4 µs, and not to 3. The origin as a whole gained about an eighth, and not a half.
+Backlogs and queues are still about a quarter of an origin's profile, which is flat: no function of theirs has 2%. Our guess is that a partition is visited for a few rows at a time, so that even its cohorts, floors and queue ends are cold.
+
+`BenchmarkOriginMemory` has a member charged 49 bytes a row in the steady state, and at most 266 through a cut of 30 minutes. With the rows, the meters and 110 MB that works out at 1.4 and 2.25 times a model of 2 GB.
+That was not measured, and the same sum gives 1.55 at 512 MB, where 1.78 was. `storm` at 32 MB with two regions and `feeds.memory: proportional` passed, and was ready after 21.2 minutes. `BenchmarkRecovery` is within 0.7 minutes of the old code on all six cases.
 
 ## The order
 
