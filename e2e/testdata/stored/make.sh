@@ -6,6 +6,7 @@
 #   ./make.sh a173961  a173961          -port 9961
 #   ./make.sh 8be687e0 8be687e0         -port 9971
 #   ./make.sh 8be687e0 8be687e0-rescued -port 9981 -rescues
+#   ./make.sh cb719857 cb719857         -port 9991
 set -eu
 commit=$1 name=$2
 shift 2
