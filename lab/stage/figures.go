@@ -188,8 +188,11 @@ func (r *review) reviewPublishes() {
 	if stall, resumed := longestStall(measured); resumed {
 		r.set("publish_stall_real_s", stall.Seconds())
 	}
-	failed := slices.DeleteFunc(slices.Clone(measured), func(c Call) bool { return c.Acknowledged == c.Rows })
+	failed := slices.DeleteFunc(slices.Clone(measured), func(c Call) bool { return c.Failure == "" })
 	r.set("publishes_failed", float64(len(failed)))
+	if len(failed) > 0 {
+		r.note("the first publish to fail ended at %v: %s", r.Model(failed[0].Ended.Sub(r.start)).Round(time.Second), failed[0].Failure)
+	}
 	origins, unlisted := r.originsEver()
 	for _, c := range acknowledgedAlone(r.calls.Since(r.start), slices.Concat(r.absences, unlisted), origins) {
 		r.result.Violate(tally.Durable, r.Model(c.Ended.Sub(r.start)), fmt.Sprintf("%d rows were acknowledged with fewer than two origin nodes up", c.Acknowledged))

@@ -16,6 +16,8 @@ type Call struct {
 	Rows, Acknowledged int
 	// Waited is for how long its oldest row had been due to be sent when it began.
 	Waited time.Duration
+	// Failure is the call's error, if it had one. The lab's own cancelling of the last calls is none, but a timeout is.
+	Failure string `json:",omitempty"`
 }
 
 // PublishLog records every publish.
@@ -38,6 +40,9 @@ func (w watchedClient) PublishWeights(ctx context.Context, b traffic.Batch, roun
 	c := Call{Began: time.Now(), Rows: len(b.Changes), Waited: b.Waited}
 	versions, err := w.Client.PublishWeights(ctx, b, rounded)
 	c.Ended = time.Now()
+	if err != nil && ctx.Err() != context.Canceled {
+		c.Failure = err.Error()
+	}
 	for _, version := range versions {
 		if version != 0 {
 			c.Acknowledged++
