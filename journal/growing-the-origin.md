@@ -70,9 +70,19 @@ The command keeps no state. It plans from where the groups are, and an even plac
 
 ## Runs
 
-`freshet-lab run grow --size 32MB --regions 2 --shards 1 --speed 15`, on four cores that were 80% busy, passed: no publish or lookup failed, the longest publish took 1.6 s,
-the fullest window had 0.988 of its budget, and the longer change took 29 s. Europe, whose link has room, took 4.4% of the model more than usual, of about twice the model in all.
-That includes the pings of three more nodes and the digests of each new session. Mean staleness rose from 22 s to a worst minute 36 s higher. The warm-up had not ended, so that overstates.
+These are all the runs of `freshet-lab run grow --regions 2 --shards 1 --speed 15`, on four cores. No lookup failed in any, and no promise was broken.
+
+| size | cores busy | failed publishes | longest publish | longer change | extra bytes, of the model | |
+|---|---|---|---|---|---|---|
+| 32 MB | 80% | 0 | 1.6 s | 29 s | 4.4% | passed |
+| 64 MB | 84% | 1 | 2.8 s | 40 s | -2.0% | void |
+| 64 MB, shortened | 67% | 1 | 1.2 s | 25 s | -0.3% | failed |
+| 64 MB, at b2c1e2d7 | 68% | 0 | 1.3 s | 25 s | -0.5% | passed |
+
+The third run was made to find the failure, and recorded its error. It was the last call of the run, which the lab itself cancels. The figure now leaves such calls out, and still counts timeouts.
+The second run's error was not recorded.
+
+Extra bytes only bound the rows that cross twice, since a pause also merges changes. In the last run mean staleness rose from 21 s to 42, and was back at 30 after ten model minutes. The warm-up had not quite ended.
 
 `chaos --size 16MB --regions 2 --shards 1 --measure 35m --warm-up 2m` added a node and drained it among the faults, in at most 25 s, with no wrong answer and no member missing.
 The run failed all the same: with the usual rate of faults on only nine nodes, 38% of lookups were served, and hosts were not ready when it ended.
