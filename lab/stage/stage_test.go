@@ -132,7 +132,7 @@ func TestMeterCatchesOverspending(t *testing.T) {
 func second(n int64) time.Time { return time.Unix(n, 0) }
 
 func TestStallLastsThroughFailedPublishes(t *testing.T) {
-	calls := []Call{{second(0), second(1), 5, 5, 0}, {second(2), second(3), 5, 4, 0}, {second(4), second(5), 5, 0, 0}, {second(8), second(9), 5, 5, 0}}
+	calls := []Call{{second(0), second(1), 5, 5, 0, ""}, {second(2), second(3), 5, 4, 0, ""}, {second(4), second(5), 5, 0, 0, ""}, {second(8), second(9), 5, 5, 0, ""}}
 	if stall, resumed := longestStall(calls); !resumed || stall != 7*time.Second {
 		t.Errorf("got a stall of %v, want 7s", stall)
 	}
@@ -143,8 +143,8 @@ func TestStallLastsThroughFailedPublishes(t *testing.T) {
 
 func TestAcknowledgementByOneNodeIsCaught(t *testing.T) {
 	absences := []absence{{"origin-1", second(10), second(20)}, {"origin-2", second(14), second(30)}}
-	alone := Call{second(15), second(16), 5, 1, 0}
-	innocent := []Call{{second(11), second(12), 5, 5, 0}, {second(15), second(16), 5, 0, 0}, {second(15), second(21), 5, 5, 0}}
+	alone := Call{second(15), second(16), 5, 1, 0, ""}
+	innocent := []Call{{second(11), second(12), 5, 5, 0, ""}, {second(15), second(16), 5, 0, 0, ""}, {second(15), second(21), 5, 5, 0, ""}}
 	if got := acknowledgedAlone(append(innocent, alone), absences, 3); len(got) != 1 || got[0] != alone {
 		t.Errorf("got %v, want only %v", got, alone)
 	}
