@@ -59,7 +59,7 @@ In 24 simulated restarts, the host met both conditions in every partition only o
 
 ## Outcome
 
-[The new backlog](../a-smaller-backlog.md) keeps an entry for every waiting row. That alone did not help: the host still refused for 1.56 s, since the test's feed sends raw rows and kept nothing of their values.
+[The new backlog](../a-smaller-backlog.md) keeps an entry for every waiting row. That alone did not help: the host still refused, since the test's feed sends raw rows and kept nothing of their values.
 Now a feed to another site keeps a hash wherever it keeps no base, and the test passes with and without delta coding. It costs 8 bytes and one hash for each such row.
 The real runs above were not repeated.
 
