@@ -217,11 +217,12 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 	if err := o.awaitLogged(ctx, int(request.Group), request.Rows.Table); err != nil {
 		return nil, asStatus(err)
 	}
-	entry, err := ledger.PublishEntry(time.Now(), stampOf(request), b, o.shape, int(request.Group))
+	data, err := ledger.PublishEntryAfter(group.ChecksumBytes, time.Now(), stampOf(request), b, o.shape, int(request.Group))
 	if err != nil {
 		return nil, err
 	}
-	return checksumIf(o.withFlags(entry, request.Rows), func(inside []byte) bool {
+	flagged := o.withFlags(data[group.ChecksumBytes:], request.Rows) // in place
+	return putChecksumIf(data[:group.ChecksumBytes+len(flagged)], func(inside []byte) bool {
 		return ledger.Publishes(inside, b) && ledger.HasStamp(inside, stampOf(request))
 	})
 }
@@ -233,7 +234,12 @@ func stampOf(request *freshetv1.PublishToGroupRequest) ledger.Stamp {
 
 // checksumIf adds a checksum to an entry, and only then asks whether what is under the checksum is right.
 func checksumIf(entry []byte, isRight func(inside []byte) bool) ([]byte, error) {
-	checksummed := group.WithChecksum(entry)
+	return putChecksumIf(append(make([]byte, group.ChecksumBytes), entry...), isRight)
+}
+
+// putChecksumIf is checksumIf for an entry that has room for its checksum.
+func putChecksumIf(checksummed []byte, isRight func(inside []byte) bool) ([]byte, error) {
+	group.PutChecksum(checksummed)
 	if inside, intact := group.VerifyChecksum(checksummed); !intact || !isRight(inside) {
 		return nil, asStatus(batch.ErrDamaged)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -74,7 +75,8 @@ func (b Batch) Within(whole Batch) bool {
 }
 
 func hashWords(words []uint64) uint64 {
-	encoded := make([]byte, 0, 8*len(words))
+	var onStack [512]byte
+	encoded := slices.Grow(onStack[:0], 8*len(words))
 	for _, word := range words {
 		encoded = binary.LittleEndian.AppendUint64(encoded, word)
 	}

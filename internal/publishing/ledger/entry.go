@@ -64,7 +64,30 @@ type head struct {
 	WriterBytes                  uint8
 }
 
-var headBytes = binary.Size(head{})
+const headBytes = 6*8 + 3*4 + 1
+
+// append and decodeHead are written out, since encoding/binary's reflection would cost as much as several rows.
+func (h head) append(entry []byte) []byte {
+	for _, word := range [...]uint64{uint64(h.Second), h.Epoch, h.Sequence, h.After, h.Fingerprint, uint64(h.Table)} {
+		entry = binary.LittleEndian.AppendUint64(entry, word)
+	}
+	for _, count := range [...]uint32{h.Writes, h.Deletes, h.Importances} {
+		entry = binary.LittleEndian.AppendUint32(entry, count)
+	}
+	return append(entry, h.WriterBytes)
+}
+
+func decodeHead(body []byte) (head, error) {
+	if len(body) < headBytes {
+		return head{}, errMalformed
+	}
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(body[8*i:]) }
+	count := func(i int) uint32 { return binary.LittleEndian.Uint32(body[6*8+4*i:]) }
+	return head{
+		Second: int64(word(0)), Epoch: word(1), Sequence: word(2), After: word(3), Fingerprint: word(4), Table: row.Table(word(5)),
+		Writes: count(0), Deletes: count(1), Importances: count(2), WriterBytes: body[headBytes-1],
+	}, nil
+}
 
 // publish is a parsed entry. Its slices alias the entry.
 type publish struct {
@@ -76,7 +99,7 @@ type publish struct {
 	skipUnchanged, bulk, rescue bool
 }
 
-func (s Stamp) begin(kind byte, wall time.Time, h head, room int) ([]byte, error) {
+func (s Stamp) begin(kind byte, wall time.Time, h head) ([]byte, error) {
 	switch {
 	case s == Stamp{}:
 	case s.Writer == "" || len(s.Writer) > MaxWriterBytes:
@@ -87,22 +110,27 @@ func (s Stamp) begin(kind byte, wall time.Time, h head, room int) ([]byte, error
 		return nil, errors.New("stamp.sequence: it is zero: count a writer's publishes from 1")
 	}
 	h.Second, h.Epoch, h.Sequence, h.After, h.WriterBytes = wall.Unix(), s.Epoch, s.Sequence, s.After, uint8(len(s.Writer))
-	entry, err := binary.Append(append(make([]byte, 0, 1+headBytes+len(s.Writer)+room), kind), binary.LittleEndian, h)
-	return append(entry, s.Writer...), err
+	entry := append(make([]byte, 0, 1+headBytes+len(s.Writer)), kind)
+	return append(h.append(entry), s.Writer...), nil
 }
 
 // OpenEntry returns the entry that moves a writer to an epoch. With a zero stamp it only takes a version.
 func OpenEntry(wall time.Time, stamp Stamp) ([]byte, error) {
-	return stamp.begin(kindOpen, wall, head{}, 0)
+	return stamp.begin(kindOpen, wall, head{})
 }
 
 // DropEntry returns the entry that deletes all of a table's rows in a group.
 func DropEntry(wall time.Time, table row.Table) ([]byte, error) {
-	return Stamp{}.begin(kindDrop, wall, head{Table: table}, 0)
+	return Stamp{}.begin(kindDrop, wall, head{Table: table})
 }
 
 // PublishEntry checks a batch, and returns the entry that publishes it in a group.
 func PublishEntry(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
+	return PublishEntryAfter(0, wall, stamp, b, shape, group)
+}
+
+// PublishEntryAfter is PublishEntry, with room empty bytes ahead of the entry for its checksum.
+func PublishEntryAfter(room int, wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
 	if err := b.CheckSize(); err != nil {
 		return nil, err
 	}
@@ -111,10 +139,12 @@ func PublishEntry(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Sh
 	}
 	h := head{Table: b.Table, Writes: uint32(len(b.IDs)), Deletes: uint32(len(b.Deletes)), Importances: uint32(len(b.Importance))}
 	const flagsBytes = 1 // so that WithFlags need not copy the entry
-	entry, err := stamp.begin(kindPublish, wall, h, 8*b.Len()+4*len(b.Importance)+len(b.Values)+flagsBytes)
+	start, err := stamp.begin(kindPublish, wall, h)
 	if err != nil {
 		return nil, err
 	}
+	size := room + len(start) + 8*b.Len() + 4*len(b.Importance) + len(b.Values) + flagsBytes
+	entry := append(make([]byte, room, size), start...)
 	rowsAt := len(entry)
 	for i := range b.Len() {
 		key := b.Table.Key(b.ID(i))
@@ -127,7 +157,7 @@ func PublishEntry(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Sh
 		entry = binary.LittleEndian.AppendUint32(entry, math.Float32bits(importance))
 	}
 	entry = append(entry, b.Values...)
-	binary.LittleEndian.PutUint64(entry[fingerprintAt:], xxh3.Hash(entry[rowsAt:]))
+	binary.LittleEndian.PutUint64(entry[room+fingerprintAt:], xxh3.Hash(entry[rowsAt:]))
 	return entry, nil
 }
 
@@ -153,8 +183,8 @@ func Publishes(entry []byte, b batch.Batch) bool {
 
 // HasStamp reports whether an entry from PublishEntry or OpenEntry still has a stamp.
 func HasStamp(entry []byte, stamp Stamp) bool {
-	var h head
-	if _, err := binary.Decode(entry[1:], binary.LittleEndian, &h); err != nil {
+	h, err := decodeHead(entry[1:])
+	if err != nil {
 		return false
 	}
 	rest := entry[1+headBytes:]
@@ -165,8 +195,9 @@ func HasStamp(entry []byte, stamp Stamp) bool {
 const fingerprintAt = 1 + 4*8
 
 func parsePublish(body []byte) (p publish, err error) {
-	if _, err := binary.Decode(body, binary.LittleEndian, &p.head); err != nil {
-		return p, errMalformed
+	p.head, err = decodeHead(body)
+	if err != nil {
+		return p, err
 	}
 	body = body[headBytes:]
 	keyBytes, importanceBytes := 8*(int(p.Writes)+int(p.Deletes)), 4*int(p.Importances)
