@@ -33,6 +33,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Changing a region's relays while it serves](changing-relays.md)
 - [One version at a time, and stored data of every version](one-version-at-a-time.md)
 - [Every publish has a stamp and an expiry](every-publish-expires.md)
+- [A trainer keeps one stream to each node](one-stream-to-each-node.md)
 - [Restarting every node in turn](restarting-in-turn.md)
 - [Where the time goes in `chaos`, and a host that hurries its frontier](hurrying-a-frontier.md)
 - [A restarted relay need not wait for its frontier](restoring-a-relay.md)

@@ -57,6 +57,7 @@ Three scenarios are new. Nothing had checked that an origin waits for a missing 
   and the publisher waited for them to expire, though none could land. 7808f588 fixes that in Go and in Python's `close`. `TestAFencedPublisherWaitsForNoRequestToExpire` and `test_fenced_lane.py` took 10 s without it.
 - **`rolling` 3801016 failed again with that fix, and that is open.** The waits came at one moment, where there had been four: a trainer was replaced about a second after an origin node's restart, and nine of its publishes took 10 s to return.
   The likely cause, from the code and not traced: a change of leader broke one group's stream, and cancelled requests are not sent again, so that lane hears neither an answer nor the fence.
+  Such a lane now [sends a probe](one-stream-to-each-node.md). This seed has not been run since.
   The wait is safe, and [api.md](../docs/api.md#publish-safely) allows it, but the scenario allows 5 s. An empty request under the same sequence, as Python sends for withdrawn rows, could settle it in a round trip.
 - **`failing-disks` 3801015 at 5ef1f7b6 broke `failover` and `partial` (P23), and that is [an open bug](bugs/late-lookup-looks-like-a-jump.md).** After a pause and a cut, a relay refused one `Reader` a few seconds before the bound, for a jump that no clock had made.
 - **`cold-starts` 3801101 at 712b9ddc broke `hang` (P28), and the record points to a lack of cores.** Its 15 nodes shared two cores with a run of `e2e`, and one origin node ran for 44% of the time.
