@@ -65,6 +65,47 @@ At 20,000 rows a second most of what is left is the fixed cost of entries, frame
 
 A wrong guess: that `auto` would have to leave more of the link spare. At 93 to 95% of the budget it shares 99.8% of rows, so it is unchanged.
 
+`BenchmarkFollower` in `exporter` puts a follower's whole commit at 0.66 to 0.75 µs a row, of which the log is under a tenth.
+Recording rows and applying notes alone used to take 2.6 µs on each.
+
+## Work that it was not tuned on
+
+`auto`, 32 MB at speed 20, two regions, 6 partitions, one run each on 4 cores. The first two rows ran beside an idle-priority job,
+so their times are rough. "Before" is `82c9e8b3`. No run had a violation.
+
+| workload | rows shared | mean s: before, after | `total_error`, 1e-6 | origin µs a row |
+|---|---|---|---|---|
+| 26 tables of 16, 64 and 128 weights | 96.6% | 1.91, 1.47 | 32.6, 34.6 | 69, 59 |
+| `mixed`: every format, deletes, layers | 90.9% | 0.48, 0.52 | 5,941, 6,040 | 192, 176 |
+| `trending` | 96.5% | not compared | | |
+| `no-skew` | 100% | not compared | | |
+| a mesh, in 12 partitions; the origin's rows only | 100% | 0.40, 0.40 | 2.72, 2.75 | 127, 127 |
+| `quickupdate` | 73% | **1.41, 1.76** | 75.3, 76.4 | 60, 59 |
+
+The last four rows also have the new backlog. `quickupdate` fills 98% of its link, so the age limit was suspected of its higher mean.
+But a third of that limit shared only 22% of rows, and gave 1.82 s. So the limit stays, and the cause is not known.
+
+`cost-faults` with every time cut to a third, 64 MB, two regions and 30,000 rows a second: no other host dropped out. Europe was ready 11 s
+after its cut, and on shared blocks after 22 s, which is 1.1 bounds. It was not run at full size.
+
+`TestFaultsWhileRegionsShareBlocks` passed 2,000 seeds at `6e3fabbc`.
+
+## What is left, and what was not worth changing
+
+`cost --precision auto --size 1GB --speed 70` at `6e3fabbc`, for 40 s on 32 cores, was **void**: the cores were 89% busy, and took 402,000 of 540,000 rows a second.
+Even so 84% of rows were shared. The origin took 21.9 µs a row, each relay 3.6, each host 2.9 and the lab 7.7. So the twelve regional nodes
+take over half of that machine, and a million rows a second would need about 70 cores. Five other runs were cut short by a time limit that was set too low.
+
+Profiles at 49,000 and 99,000 rows a second, with one region, show nothing large in `exporter` or `replica`:
+
+| | decoding or coding | applying | the rest |
+|---|---|---|---|
+| origin | 7 to 10% | 11% | system calls 31%, mostly Raft's and gRPC's; the scheduler and monitor thread 13% |
+| relay | 23% | 7% | system calls 35%; saving seals 6%; ticks 5%; allocation 3% |
+| host | 46% | 10% | system calls 21%; allocation 3% |
+
+`replica`'s own part of receiving is about 1%. Letting shared blocks gather for a few milliseconds was not built: a batch already has 300 to 400 rows at that rate.
+
 ## Tests replaced
 
 - `TestOneWitnessStopsItsOwnRegionAndNoOther` now waits until the witness is in the log, and fails if that takes over 3 s. It ran for 2 s and did not look.
