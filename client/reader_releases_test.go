@@ -1,0 +1,22 @@
+package client
+
+import (
+	"testing"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+func TestARelayOnAnOldDiskTakesNoReaderBackToAnEarlierRelease(t *testing.T) {
+	liveAt := func(revision uint64, name string) *freshetv1.DescribeResponse {
+		return &freshetv1.DescribeResponse{Site: "europe", ReleasesRevision: revision, Releases: []*freshetv1.Release{
+			{Name: "elsewhere", LiveIn: []string{"asia"}}, {Name: name, LiveIn: []string{"europe"}},
+		}}
+	}
+	heard := releases{}.updated(liveAt(9, "v2")).updated(liveAt(8, "base")).updated(&freshetv1.DescribeResponse{})
+	if heard.live() != "v2" {
+		t.Errorf("older descriptions made %s live", heard.live())
+	}
+	if live := heard.updated(liveAt(10, "base")).live(); live != "base" {
+		t.Errorf("after going back, %s is live", live)
+	}
+}
