@@ -40,3 +40,16 @@ The rate is the budget of the origin's link, or what the region's links carry to
 - A region of a mesh that the origin cannot hear counts as cut off, even if its neighbours feed it.
 - A load that begins in an empty cluster is not paced. Its hosts could only answer "not found", and the rows arrive no later.
 - A mirror holds back only batches of rows that have not moved. They go in the same rounds as trained rows, which may therefore wait for one round: at most 64 Mi weights.
+
+## Runs
+
+All are `--size 16MB --speed 30 --regions 1 --shards 1 --partitions 6`, two at a time on three cores that were 86 to 94% busy. Before the import the live mean was 27 s. No row failed, and no promise was broken.
+
+| scenario | feeds | in every region after | live mean meanwhile | stalest row | longest switch |
+|---|---|---|---|---|---|
+| `bulk` | before the margin for a cut | 3h25m | 70 s | 825 s | |
+| `retrain` | the same | 3h33m | 77 s | 798 s | 2.3 real s |
+| `bulk` | 9d5353a5 | 3h06m | 69 s | 815 s | |
+| `retrain` | 9d5353a5 | 3h12m | 71 s | 823 s | 2.3 real s |
+
+A run with four regions on those cores was void.
