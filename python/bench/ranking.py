@@ -1,0 +1,73 @@
+"""The Python half of BenchmarkRanking in bench/, which starts the servers and runs it. It needs redis and hiredis."""
+
+import argparse
+import functools
+import time
+from collections.abc import Callable
+from typing import Any, TypeAlias
+
+import hiredis  # type: ignore[import-not-found, unused-ignore]  # noqa: F401  # Without it, redis is far slower.
+import numpy as np
+import redis  # type: ignore[import-not-found, import-untyped, unused-ignore]
+from numpy.typing import NDArray
+
+from freshet import Reader
+
+TURN_SECONDS = 0.3
+#: A row of ids for each table.
+Request: TypeAlias = NDArray[np.int64]
+#: A matrix of bytes for each table.
+Answer: TypeAlias = list[NDArray[np.uint8]]
+
+
+def row_names(request: Request) -> NDArray[np.uint32]:
+    return np.asarray(np.arange(len(request))[:, None] << 16 | request, np.uint32)
+
+
+def ask_freshet(reader: Reader, request: Request) -> Answer:
+    return [rows.values for rows in reader.lookup_many({f"t{t}": ids for t, ids in enumerate(request)}).values()]
+
+
+def ask_peer(peer: Any, request: Request) -> Answer:
+    pipeline = peer.pipeline(transaction=False)
+    for keys in row_names(request).view("V4").tolist():
+        pipeline.mget(keys)
+    return [np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), -1) for rows in pipeline.execute()]
+
+
+def milliseconds(ask: Callable[[Request], Answer], request: Request) -> float:
+    start = time.perf_counter()
+    answer = ask(request)
+    took = time.perf_counter() - start
+    for values, names in zip(answer, row_names(request), strict=True):
+        if not (values.view(np.uint32)[:, ::2] == names[:, None]).all():
+            raise SystemExit("a lookup returned other rows than were published")
+    return 1000 * took
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--relay", required=True)
+    parser.add_argument("--tls")
+    parser.add_argument("--peer", nargs=2, action="append", default=[], metavar=("NAME", "ADDRESS"))
+    for number in ("--tables", "--ids", "--rows", "--turns"):
+        parser.add_argument(number, type=int, required=True)
+    options = parser.parse_args()
+    random, shape = np.random.default_rng(), (options.tables, options.ids)
+    with Reader(options.relay, tls=options.tls) as reader:
+        servers = {"freshet": functools.partial(ask_freshet, reader)}
+        for name, address in options.peer:
+            servers[name] = functools.partial(ask_peer, redis.Redis.from_url(f"redis://{address}"))
+        took: dict[str, list[float]] = {name: [] for name in servers}
+        for _ in range(options.turns):
+            for name, ask in servers.items():
+                end = time.monotonic() + TURN_SECONDS
+                while time.monotonic() < end:
+                    took[name].append(milliseconds(ask, random.integers(options.rows, size=shape)))
+    for name, times in took.items():
+        median, tail = np.quantile(times, [0.5, 0.99])
+        print(f"Python {options.tables}x{options.ids} {name}: p50 {median:.3f}, p99 {tail:.3f} ms of {len(times)}")
+
+
+if __name__ == "__main__":
+    main()
