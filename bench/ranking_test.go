@@ -28,6 +28,7 @@ import (
 var (
 	peerPrograms = flag.String("peers", "redis-server", "for BenchmarkRanking: redis-server and valkey-server programs, with commas between")
 	python       = flag.String("python", "", "for BenchmarkRanking: a Python that has freshet, redis and hiredis")
+	writes       = flag.Int("writes", 20_000, "for BenchmarkRanking: the rows that every server is given in a second")
 	turns        = flag.Int("turns", 10, "for BenchmarkRanking: how many turns of 0.3 s each server gets at each request")
 )
 
@@ -35,10 +36,8 @@ const (
 	rankingTables   = 100
 	rankingRows     = 10_000 // in each table
 	rankingRowBytes = 256
-	// Every server takes rankingBatch rows each writeEvery, which is 20,000 a second.
-	rankingBatch = 1000
-	writeEvery   = 50 * time.Millisecond
-	turnLength   = 300 * time.Millisecond
+	rankingBatch    = 1000
+	turnLength      = 300 * time.Millisecond
 )
 
 // rankingShapes are the requests that are timed: so many tables, with so many ids in each.
@@ -170,7 +169,7 @@ func (r *ranking) write(ctx context.Context, number int) error {
 }
 
 func (r *ranking) keepWriting(ctx context.Context) error {
-	tick := time.Tick(writeEvery)
+	tick := time.Tick(rankingBatch * time.Second / time.Duration(*writes))
 	for number := rankingTables * rankingRows / rankingBatch; ctx.Err() == nil; number++ {
 		if err := r.write(context.WithoutCancel(ctx), number); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/larkfeed/freshet/internal/network/direct"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -30,6 +31,20 @@ func TLS(folder string) (grpc.DialOption, error) {
 
 func dial(role trust.Role, address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 	return trust.Dial(role, address, connectTimeout, append(slices.Clip(options), grpc.WithChainUnaryInterceptor(printableAnswers))...)
+}
+
+// directPool returns the pool for lookups that bypass gRPC. That would bypass a caller's
+// own dialer or interceptor too, so it is nil if there is any option but that of [TLS].
+func directPool(address, region string, clusterID func() string, options []grpc.DialOption) *direct.Pool {
+	target := direct.Target{Address: address, Region: region, ClusterID: clusterID}
+	for _, option := range options {
+		own, isOwn := option.(trust.Option)
+		if !isOwn {
+			return nil
+		}
+		target.Credentials = own.Credentials
+	}
+	return direct.NewPool(target)
 }
 
 func addressOf(connection *grpc.ClientConn) string {

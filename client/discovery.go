@@ -16,6 +16,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/network/direct"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -48,6 +49,7 @@ type routes struct {
 // server is a host as a Reader knows it.
 type server struct {
 	connection *grpc.ClientConn
+	direct     *direct.Pool
 	options    []grpc.DialOption
 	region     string                    // of the relay that first listed it
 	ready      atomic.Bool               // by a relay's latest word
@@ -69,6 +71,11 @@ type refusal struct {
 	ready []uint32
 	// silent says that it was out of reach or stalled, which counts as refusing all until it answers.
 	silent bool
+}
+
+func (s *server) close() {
+	s.direct.Close()
+	s.connection.Close()
 }
 
 func (s *server) isSilent() bool {
@@ -282,7 +289,7 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 	for _, address := range slices.Sorted(maps.Keys(d.servers)) {
 		server := d.servers[address]
 		if min(now.Sub(server.listed), now.Sub(d.resumed)) > forgetAfter && !server.isNeeded(served) {
-			server.connection.Close()
+			server.close()
 			delete(d.servers, address)
 			continue
 		}
@@ -377,7 +384,10 @@ func (d *discovery) learn(now time.Time, description *freshetv1.DescribeResponse
 			if err != nil {
 				continue // a host chooses its own address, and a bad one must not hide the other hosts
 			}
-			d.servers[host.Address] = &server{connection: connection, options: d.hostOptions(), region: description.Site}
+			d.servers[host.Address] = &server{
+				connection: connection, options: d.hostOptions(), region: description.Site,
+				direct: directPool(host.Address, description.Site, d.clusterID, d.options),
+			}
 		}
 		server := d.servers[host.Address]
 		if !server.listed.Equal(now) {
@@ -449,6 +459,6 @@ func (d *discovery) close() {
 		connection.Close()
 	}
 	for _, server := range d.servers {
-		server.connection.Close()
+		server.close()
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/answer"
+	"github.com/larkfeed/freshet/internal/network/direct"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -40,6 +42,7 @@ func (e *NotReadyError) Error() string {
 // checks; rankers use a [Reader]. It is safe for concurrent use.
 type Host struct {
 	connection *grpc.ClientConn
+	direct     *direct.Pool
 	view       atomic.Pointer[hostView]
 }
 
@@ -65,6 +68,7 @@ func DialHost(ctx context.Context, address string, options ...grpc.DialOption) (
 		connection.Close()
 		return nil, err
 	}
+	h.direct = directPool(address, h.view.Load().region, h.clusterID, options)
 	return h, nil
 }
 
@@ -77,7 +81,10 @@ func (h *Host) clusterID() string {
 }
 
 // Close ends the connection.
-func (h *Host) Close() error { return h.connection.Close() }
+func (h *Host) Close() error {
+	h.direct.Close()
+	return h.connection.Close()
+}
 
 // Name returns the host's name.
 func (h *Host) Name() string { return h.view.Load().name }
@@ -114,11 +121,12 @@ func (h *Host) LookupMany(ctx context.Context, queries []Query) ([]*Rows, error)
 		return all, err
 	}
 	positions := all.positions()
-	answered, err := lookUp(ctx, h.connection, h.view.Load().region, all.question(positions))
+	answered, err := lookUp(ctx, h.direct, h.connection, h.view.Load().region, all.question(positions))
 	if err != nil {
 		return nil, err
 	}
 	all.take(positions, answered, func(int) bool { return true })
+	answered.recycle()
 	return all, nil
 }
 
@@ -199,7 +207,30 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 	return self, nil
 }
 
-func lookUp(ctx context.Context, connection *grpc.ClientConn, region string, q question) (hostAnswer, error) {
+// lookUp uses a direct connection if one is idle. Otherwise it uses gRPC, and has one made for later calls.
+func lookUp(ctx context.Context, pool *direct.Pool, connection *grpc.ClientConn, region string, q question) (hostAnswer, error) {
+	sent := time.Now()
+	q.CallerTimeUs = sent.UnixMicro()
+	response, err := pool.LookupMany(ctx, q.LookupManyRequest)
+	if errors.Is(err, direct.ErrNoConnection) {
+		checked, err := lookUpByGRPC(ctx, connection, region, q)
+		if err == nil {
+			pool.Grow(q.Tables[0])
+		}
+		return checked, err
+	}
+	if err != nil {
+		return hostAnswer{}, hostError(connection, printableStatus(status.Convert(err)))
+	}
+	if err := checkRegion(new(peer.Peer), response.Region, region); err != nil { // the pool has checked the certificate
+		return hostAnswer{}, hostError(connection, err)
+	}
+	response.Host = printable(response.Host)
+	checked, err := q.check(sent, response)
+	return checked, hostError(connection, err)
+}
+
+func lookUpByGRPC(ctx context.Context, connection *grpc.ClientConn, region string, q question) (hostAnswer, error) {
 	sent := time.Now()
 	q.CallerTimeUs = sent.UnixMicro()
 	var answered peer.Peer

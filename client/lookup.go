@@ -296,7 +296,7 @@ func (l *lookup) call(ctx context.Context, r *request) {
 	q, finished := l.rows.question(r.positions), l.finished
 	go func() {
 		if firstTry := slices.Index(r.asked, r.host()) == len(r.asked)-1; firstTry {
-			r.answer, r.err = lookUp(ctx, r.host().connection, r.host().region, q)
+			r.answer, r.err = lookUp(ctx, r.host().direct, r.host().connection, r.host().region, q)
 		} else {
 			r.answer, r.err = r.host().lookUpAfresh(ctx, q)
 		}
@@ -315,7 +315,7 @@ func (s *server) lookUpAfresh(ctx context.Context, q question) (hostAnswer, erro
 		return hostAnswer{}, err
 	}
 	defer connection.Close()
-	rows, err := lookUp(ctx, connection, s.region, q)
+	rows, err := lookUpByGRPC(ctx, connection, s.region, q)
 	if err == nil {
 		s.connection.ResetConnectBackoff()
 	}
@@ -359,6 +359,7 @@ func (l *lookup) finish(ctx context.Context, r *request) {
 		r.taken = append(r.taken, i)
 		return true
 	})
+	r.answer.recycle()
 	l.answered = append(l.answered, r)
 }
 

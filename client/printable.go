@@ -28,13 +28,7 @@ func printable(text string) string {
 func printableAnswers(ctx context.Context, method string, request, answer any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	err := invoke(ctx, method, request, answer, connection, options...)
 	if failure, isStatus := status.FromError(err); err != nil && isStatus {
-		lines := strings.Split(failure.Message(), "\n")
-		for i := range lines {
-			lines[i] = printable(lines[i])
-		}
-		cleaned := failure.Proto()
-		cleaned.Message = strings.Join(lines, "\n")
-		return status.ErrorProto(cleaned)
+		return printableStatus(failure)
 	}
 	switch answer := answer.(type) {
 	case *freshetv1.LookupManyResponse: // spared the reflection
@@ -73,4 +67,14 @@ func printableValue(kind protoreflect.Kind, value protoreflect.Value) protorefle
 		makePrintable(value.Message())
 	}
 	return value
+}
+
+func printableStatus(failure *status.Status) error {
+	lines := strings.Split(failure.Message(), "\n")
+	for i := range lines {
+		lines[i] = printable(lines[i])
+	}
+	cleaned := failure.Proto()
+	cleaned.Message = strings.Join(lines, "\n")
+	return status.ErrorProto(cleaned)
 }

@@ -10,6 +10,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/answer"
+	"github.com/larkfeed/freshet/internal/network/direct"
 )
 
 // Query names some rows of one table. The ids may repeat.
@@ -119,6 +120,14 @@ type question struct {
 type hostAnswer struct {
 	*freshetv1.LookupManyResponse
 	expiry expiry
+}
+
+// recycle gives up the values once they have been taken. Dense layers are not copied, so their memory stays in use.
+func (a hostAnswer) recycle() {
+	if len(a.Lengths) == 0 {
+		direct.Recycle(a.Values)
+		a.Values = nil
+	}
 }
 
 func (all results) question(positions []int) question {

@@ -36,9 +36,12 @@ type connection struct {
 	closed bool
 }
 
-// CallerClock returns what the node remembers of the clock of a gRPC call's caller. That lasts as long as the connection.
+// CallerClock returns what the node remembers of the clock of a call's caller. That lasts as long as the connection.
 func CallerClock(call context.Context) *freeze.Clock {
 	from, _ := peer.FromContext(call)
+	if client, isDirect := from.AuthInfo.(directCaller); isDirect {
+		return &client.clock
+	}
 	return &from.AuthInfo.(caller).connection.clock
 }
 

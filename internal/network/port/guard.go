@@ -89,7 +89,7 @@ func (g *guard) refused(from string, reason error) {
 func (p *Port) enter(ctx context.Context, call *tap.Info) (context.Context, error) {
 	from, _ := peer.FromContext(ctx)
 	client := from.AuthInfo.(caller)
-	if err := p.admit(client, call); err != nil {
+	if err := p.admit(client.Identity, client.RemoteAddr(), call.FullMethodName, call.Header[freshetv1.ClusterIDHeader]); err != nil {
 		client.refuseLatest(call, err)
 		return nil, err
 	}
@@ -100,19 +100,19 @@ func (p *Port) enter(ctx context.Context, call *tap.Info) (context.Context, erro
 	return p.calls.begin(ctx, client.metered, call), nil
 }
 
-// admit returns the status with which a call must fail, or nil.
-func (p *Port) admit(client caller, call *tap.Info) error {
-	if err := p.guard.check(client.Identity, call.FullMethodName); err != nil {
-		p.guard.refused(client.RemoteAddr().String(), err)
+// admit returns the status with which a call must fail, or nil. named has the cluster id that it gives, if any.
+func (p *Port) admit(holder trust.Identity, from net.Addr, method string, named []string) error {
+	if err := p.guard.check(holder, method); err != nil {
+		p.guard.refused(from.String(), err)
 		return err
 	}
-	if named := call.Header[freshetv1.ClusterIDHeader]; len(named) > 0 && p.CheckCluster != nil {
+	if len(named) > 0 && p.CheckCluster != nil {
 		if err := p.CheckCluster(clusterid.ID(named[0])); err != nil {
 			return status.Error(codes.Unavailable, err.Error()) // another node may be the right one
 		}
 	}
 	if p.Refuse != nil {
-		return p.Refuse(call.FullMethodName)
+		return p.Refuse(method)
 	}
 	return nil
 }
@@ -156,11 +156,16 @@ type handshaken struct {
 }
 
 func (h handshaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	var holder trust.Identity
-	if secured, ok := conn.(gathering); ok {
-		state := secured.ConnectionState()
-		holder = trust.Caller(&state)
-	}
+	holder := holderOf(conn)
 	counted := h.port.meter(conn, h.port.guard.Credentials != nil && holder.Role == anyone)
 	return counted, caller{holder, counted}, nil
+}
+
+// holderOf returns who is at the other end of a connection for gRPC or direct lookups. It is zero without TLS.
+func holderOf(conn net.Conn) trust.Identity {
+	secured, ok := conn.(gathering)
+	if !ok {
+		return trust.Identity{}
+	}
+	return trust.Caller(new(secured.ConnectionState()))
 }

@@ -1,7 +1,7 @@
 // Package port gives a node one TCP port for everything it serves.
 //
 // A connection's first bytes say what it is: the HTTP/2 preface starts gRPC
-// (with health and reflection), [FeedByte] starts a feed, and anything else is
+// (with health and reflection), [FeedByte] starts a feed, [direct.Preface] lookups without gRPC, and anything else is
 // HTTP: metrics, health, profiles, and the upgrades that carry Raft. Under TLS, the protocol
 // that the handshake settles on tells gRPC from HTTP. A feed makes its own handshake, within its budget.
 //
@@ -77,6 +77,8 @@ type Port struct {
 	Refuse func(method string) error
 	// Enter, if set, may add to the context of a permitted gRPC call, before its request is read.
 	Enter func(ctx context.Context, method string) context.Context
+	// Direct, if set, answers the lookups that come without gRPC.
+	Direct DirectHandler
 	// Sites, if set, places callers. A client that is not of this site is refused.
 	// Charge, if set, is told the size of each refusal that goes to another site.
 	Sites  *sites.Map
@@ -89,6 +91,7 @@ type Port struct {
 	calls       *calls
 	memory      *memory
 	evictions   *evictions
+	direct      *directLookups
 	listener    *net.TCPListener
 	// probes is the HTTP of callers without a certificate, on a node that has one.
 	rpc, web, probes, feeds *branch
@@ -130,6 +133,7 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 		web:      newBranch(listener.Addr()),
 		probes:   newBranch(listener.Addr()),
 		feeds:    newBranch(listener.Addr()),
+		direct:   newDirectLookups(listener.Addr()),
 		health:   health.NewServer(),
 
 		healthWatched: make(chan struct{}, 1),
@@ -193,6 +197,7 @@ func (p *Port) Serve(ctx context.Context) error {
 	tasks.Go(func() error { return unless(web.Serve(p.web), http.ErrServerClosed) })
 	tasks.Go(func() error { return unless(probes.Serve(p.probes), http.ErrServerClosed) })
 	tasks.Go(func() error { return p.accept(ctx) })
+	tasks.Go(func() error { p.acceptDirect(ctx); return nil })
 	tasks.Go(func() error { p.keepHealthPublished(ctx); return nil })
 	if p.Sites != nil {
 		tasks.Go(func() error { p.Sites.Run(ctx, p.placeAgain); return nil })
@@ -201,6 +206,7 @@ func (p *Port) Serve(ctx context.Context) error {
 	tasks.Go(func() error {
 		<-ctx.Done()
 		closed := errors.Join(p.listener.Close(), p.feeds.Close(), web.Close(), probes.Close())
+		p.StopDirect()
 		p.GRPC.Stop()
 		return unless(closed, net.ErrClosed)
 	})

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/larkfeed/freshet/internal/network/cork"
+	"github.com/larkfeed/freshet/internal/network/direct"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -85,6 +86,8 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection
 		return p.secure(ctx, accepted)
 	case string(first[:]) == grpcPreface:
 		return p.rpc, deadlineConn{accepted, stallTimeout}, nil
+	case string(first[:]) == direct.Preface && p.Direct != nil:
+		return p.direct.branch, deadlineConn{accepted, stallTimeout}, nil
 	case p.guard.Credentials != nil:
 		return p.probes, &terse{Conn: accepted}, nil
 	}
@@ -98,6 +101,9 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 	config.ClientAuth = tls.VerifyClientCertIfGiven
 	// Whoever can do with HTTP/1.1 gets it, which leaves HTTP/2 to gRPC.
 	config.NextProtos = []string{"http/1.1", "h2"}
+	if p.Direct != nil {
+		config.NextProtos = append(config.NextProtos, direct.Protocol)
+	}
 	below := &cork.Conn{Conn: conn}
 	secured := tls.Server(below, config)
 	conn.ration = new(trust.Ration)
@@ -114,6 +120,9 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 	case secured.ConnectionState().NegotiatedProtocol == "h2":
 		below.Conn = deadlineConn{conn, stallTimeout}
 		return p.rpc, gathering{served, below}, nil
+	case secured.ConnectionState().NegotiatedProtocol == direct.Protocol:
+		below.Conn = deadlineConn{conn, stallTimeout}
+		return p.direct.branch, gathering{served, below}, nil
 	case holder.Role == trust.Origin: // Raft takes the connection over, and needs TLS itself
 		conn.ration = nil
 		return p.web, secured, nil

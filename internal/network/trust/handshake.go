@@ -103,9 +103,15 @@ func explain(err error) error {
 // DialOption has a gRPC client use the credentials. It needs [Expect] beside it.
 func (c *Credentials) DialOption() grpc.DialOption {
 	if c == nil {
-		return grpc.WithTransportCredentials(insecure.NewCredentials())
+		return Option{DialOption: grpc.WithTransportCredentials(insecure.NewCredentials())}
 	}
-	return grpc.WithTransportCredentials(calling{credentials.NewTLS(nil), c})
+	return Option{grpc.WithTransportCredentials(calling{credentials.NewTLS(nil), c}), c}
+}
+
+// Option is what [Credentials.DialOption] returns. It shows its credentials, for connections that are not gRPC's.
+type Option struct {
+	grpc.DialOption
+	Credentials *Credentials
 }
 
 // Expect has a gRPC client that uses TLS accept only a node of the role.

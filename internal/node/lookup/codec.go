@@ -12,6 +12,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/direct"
 )
 
 // Besides its values, an answer takes at most so much for each row, and so much once.
@@ -21,16 +22,17 @@ const (
 )
 
 // answerBuffer returns room for an answer's values, with capacity for its other fields.
+// It leaves room before them for the header of a direct answer.
 func answerBuffer(ctx context.Context, rows, valueBytes int) ([]byte, error) {
 	// A wide row or a layer is as much work as a row for each kilobyte.
-	buffer, err := admission.From(ctx).Begin(max(rows, valueBytes>>10), valueBytes+rows*rowOverhead+answerOverhead)
+	buffer, err := admission.From(ctx).Begin(max(rows, valueBytes>>10), direct.HeaderBytes+valueBytes+rows*rowOverhead+answerOverhead)
 	if err != nil {
 		return nil, err
 	}
-	return buffer[:valueBytes], nil
+	return buffer[direct.HeaderBytes:][:valueBytes], nil
 }
 
-// buffered is an answer whose values lie at the start of its call's buffer.
+// buffered is an answer whose values lie in its call's buffer.
 type buffered struct {
 	message any
 	buffer  *admission.Buffer

@@ -55,6 +55,7 @@ func New(shard partition.Shard, waiting func() error) *Service {
 func (s *Service) Register(listener *port.Port, name string) {
 	s.name, s.port, s.metrics = name, listener, newMetrics(listener.Metrics, s.controller)
 	listener.Ready, listener.Enter = s.Ready, s.admit
+	listener.Direct = s.answerDirectly
 	freshetv1.RegisterLookupServiceServer(listener.GRPC, s)
 }
 
@@ -111,6 +112,7 @@ func (s *Service) Drain(log *slog.Logger) {
 	if wasReady {
 		time.Sleep(lameDuck)
 	}
+	s.port.StopDirect()
 	defer time.AfterFunc(drainTimeout, s.port.GRPC.Stop).Stop()
 	s.port.GRPC.GracefulStop()
 }

@@ -1,0 +1,245 @@
+package direct
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/trust"
+)
+
+const (
+	// mostConnections is for one client and one host.
+	mostConnections = 16
+	// timeout bounds a dial or a call. After a cut, TCP would not try again for up to two minutes.
+	timeout = 5 * time.Second
+	// dialRest follows a dial that failed.
+	dialRest = 5 * time.Second
+	// readAhead lets one system call take many TLS records.
+	readAhead = 64 << 10
+)
+
+// ErrNoConnection says that no connection was idle, or that it broke. The call should go by gRPC.
+var ErrNoConnection = errors.New("no direct connection")
+
+// Target is a host, and what it must prove to be.
+type Target struct {
+	Address, Region string
+	// Credentials is nil without TLS.
+	Credentials *trust.Credentials
+	ClusterID   func() string
+}
+
+// Pool is a client's connections to one host. It is safe for concurrent use, and a nil Pool never has any.
+//
+// No call waits for a connection. A pool grows in the background, and only after the host has answered by gRPC.
+// So gRPC alone deals with bursts, and with a host that is down, distrusted or in another site.
+type Pool struct {
+	target Target
+	// life ends with Close, which closes every connection.
+	life context.Context
+	end  context.CancelFunc
+
+	mu   sync.Mutex
+	idle []*connection
+	open int
+	// dialling is also set during the rest after a failure.
+	dialling bool
+}
+
+// NewPool returns a pool with no connections.
+func NewPool(target Target) *Pool {
+	life, end := context.WithCancel(context.Background())
+	return &Pool{target: target, life: life, end: end}
+}
+
+// Close ends all connections and their calls.
+func (p *Pool) Close() {
+	if p != nil {
+		p.end()
+	}
+}
+
+// Grow adds a connection in the background, if there is room. The host has just answered for the table.
+func (p *Pool) Grow(table string) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.dialling || p.open >= mostConnections {
+		return
+	}
+	p.dialling = true
+	go func() {
+		c, err := p.dial(table)
+		if err != nil {
+			time.Sleep(dialRest)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.dialling = false
+		if err == nil {
+			p.open++
+			p.idle = append(p.idle, c)
+		}
+	}()
+}
+
+// LookupMany makes a call on an idle connection. The error is ErrNoConnection, or the host's own gRPC status.
+func (p *Pool) LookupMany(ctx context.Context, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
+	if p == nil || ctx.Err() != nil {
+		return nil, ErrNoConnection
+	}
+	c := p.take()
+	if c == nil {
+		return nil, ErrNoConnection
+	}
+	keep := context.AfterFunc(ctx, c.close)
+	response, refusal, err := c.call(p.target.ClusterID(), request)
+	usable := keep() && err == nil
+	p.giveBack(c, usable)
+	if err != nil {
+		return nil, ErrNoConnection
+	}
+	return response, refusal
+}
+
+func (p *Pool) take() *connection {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) == 0 {
+		return nil
+	}
+	c := p.idle[len(p.idle)-1]
+	p.idle = p.idle[:len(p.idle)-1]
+	return c
+}
+
+func (p *Pool) giveBack(c *connection, usable bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if usable {
+		p.idle = append(p.idle, c)
+		return
+	}
+	c.close()
+	p.open--
+}
+
+func (p *Pool) dial(table string) (*connection, error) {
+	socket, err := (&net.Dialer{Timeout: timeout}).DialContext(p.life, "tcp", p.target.Address)
+	if err != nil {
+		return nil, err
+	}
+	life, end := context.WithCancel(p.life)
+	context.AfterFunc(life, func() { _ = socket.Close() })
+	c := &connection{Conn: buffered{socket, bufio.NewReaderSize(socket, readAhead)}, close: end}
+	if err := c.greet(life, p.target, table); err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+type buffered struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (b buffered) Read(into []byte) (int, error) { return b.reader.Read(into) }
+
+type connection struct {
+	net.Conn
+	close func()
+	// frame is the last request, kept for its memory.
+	frame []byte
+}
+
+// greet ends with a lookup of no rows. A host judges its caller's clock anew on each connection,
+// and if that is fast the first call waits for a proof of freshness. No real lookup should wait for that.
+func (c *connection) greet(ctx context.Context, target Target, table string) error {
+	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	if target.Credentials != nil {
+		config := target.Credentials.Config()
+		config.ServerName = trust.Host.ServerName()
+		config.NextProtos = []string{Protocol}
+		secured := tls.Client(c.Conn, config)
+		holder, err := trust.Handshake(ctx, secured)
+		if err != nil {
+			return err
+		}
+		if holder.Site != target.Region {
+			return errors.New("the certificate is for another region")
+		}
+		c.Conn = secured
+	}
+	if _, err := io.WriteString(c, Preface); err != nil {
+		return err
+	}
+	empty := &freshetv1.LookupManyRequest{Tables: []string{table}, Counts: []uint32{0}, CallerTimeUs: time.Now().UnixMicro()}
+	_, refusal, err := c.call(target.ClusterID(), empty)
+	return errors.Join(refusal, err)
+}
+
+// call returns the host's answer or its refusal. After any other error the connection is useless.
+func (c *connection) call(clusterID string, request *freshetv1.LookupManyRequest) (_ *freshetv1.LookupManyResponse, refusal, err error) {
+	var header [HeaderBytes]byte
+	c.frame, err = Finish(append(append(c.frame[:0], header[:]...), clusterID...), request)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
+		return nil, nil, err
+	}
+	if _, err := c.Write(c.frame); err != nil {
+		return nil, nil, err
+	}
+	if _, err := io.ReadFull(c, header[:]); err != nil {
+		return nil, nil, err
+	}
+	valueBytes, messageBytes := Sizes(header[:])
+	if valueBytes == refused {
+		reason := status.New(codes.Unknown, "").Proto()
+		if _, err := c.readBody(0, messageBytes, reason); err != nil {
+			return nil, nil, err
+		}
+		if reason.Code == int32(codes.OK) {
+			return nil, nil, errors.New("a refusal has no code")
+		}
+		return nil, status.ErrorProto(reason), nil
+	}
+	response := new(freshetv1.LookupManyResponse)
+	response.Values, err = c.readBody(valueBytes, messageBytes, response)
+	return response, nil, err
+}
+
+func (c *connection) readBody(valueBytes, messageBytes int, message proto.Message) (values []byte, err error) {
+	size := valueBytes + messageBytes
+	if size > freshetv1.MaxMessageBytes {
+		return nil, errors.New("an answer is too large")
+	}
+	body := slices.Grow(*spare.Get().(*[]byte), size)[:size]
+	if _, err := io.ReadFull(c, body); err != nil {
+		return nil, err
+	}
+	return body[:valueBytes], proto.Unmarshal(body[valueBytes:], message)
+}
+
+var spare = sync.Pool{New: func() any { return new([]byte) }}
+
+// Recycle offers an answer's values, which nothing may use any more, as memory for a later answer.
+func Recycle(values []byte) { spare.Put(new(values[:0])) }

@@ -1,0 +1,33 @@
+package lookup
+
+import (
+	"context"
+	"io"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/direct"
+)
+
+// answerDirectly is a port.DirectHandler. The answer's buffer counts against its client until it has been written.
+func (s *Service) answerDirectly(ctx context.Context, request *freshetv1.LookupManyRequest, to io.Writer) error {
+	call := admission.From(s.controller.Enter(ctx))
+	frame, err := s.frameFor(call, request)
+	if err == nil {
+		_, err = to.Write(frame)
+	}
+	if call.Buffer != nil {
+		call.Buffer.Put(nil)
+	}
+	return err
+}
+
+func (s *Service) frameFor(call *admission.Call, request *freshetv1.LookupManyRequest) ([]byte, error) {
+	response, err := s.LookupMany(call, request)
+	if err != nil {
+		return direct.Refusal(err)
+	}
+	frame := *call.Buffer.Get(direct.HeaderBytes + len(response.Values)) // answerBuffer has put the values there
+	response.Values = nil
+	return direct.Finish(frame, response)
+}
