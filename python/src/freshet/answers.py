@@ -14,7 +14,7 @@ def lookup_checksum(
     request: LookupManyRequest,
     versions: NDArray[np.uint64],
     sizes: NDArray[np.int64],
-    values: bytes,
+    values: bytes | memoryview,
     good_for: Duration,
 ) -> int:
     """The checksum of an answer with these columns. A row's size is 1 + its bytes, or 0 if it was not found."""

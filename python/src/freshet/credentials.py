@@ -16,6 +16,8 @@ class Credentials:
 
     def __init__(self, folder: Folder | None) -> None:
         self._folder = folder or os.environ.get("FRESHET_TLS")
+        #: The same files as current has, for connections that are not gRPC's. None without TLS.
+        self.context: ssl.SSLContext | None = None
         self._files: list[bytes] = []
         self._current: grpc.ChannelCredentials | None = None
         try:
@@ -34,11 +36,11 @@ class Credentials:
             paths = [Path(self._folder, name) for name in ("ca.crt", "tls.key", "tls.crt")]
             files = [path.read_bytes() for path in paths]
             if files != self._files:
-                _check(paths, files)
+                self.context = _check(paths, files)
                 self._current, self._files = grpc.ssl_channel_credentials(*files), files
 
 
-def _check(paths: list[Path], files: list[bytes]) -> None:
+def _check(paths: list[Path], files: list[bytes]) -> ssl.SSLContext:
     """Raises OSError for files that are cut short or do not belong together. gRPC would abort the process."""
     authority, key, certificate = paths
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -46,3 +48,6 @@ def _check(paths: list[Path], files: list[bytes]) -> None:
     context.load_cert_chain(certificate, key, password="")
     if [path.read_bytes() for path in paths] != files:
         raise OSError(f"the files in {authority.parent} are being written")
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_alpn_protocols(["freshet-lookup/1"])
+    return context

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from freshet.credentials import Credentials
+from freshet.direct import Pool
 from freshet.errors import FreshetError
 from freshet.interrupts import close_or_abandon
 from freshet.node import ClusterPin, Node, describe
@@ -58,6 +59,12 @@ class Host:
     #: All that the latest listings of its address gave. Any host can list another's address, so none replaces another.
     shards: set[range] = field(default_factory=set)
     listed: float = 0
+    direct: Pool | None = None
+
+    def close(self) -> None:
+        if self.direct:
+            self.direct.close()
+        self.node.close()
 
     def is_silent(self) -> bool:
         refusal = self.refusal
@@ -103,8 +110,10 @@ class Discovery:
         self._releases = Releases()
 
     def close(self) -> None:
-        for node in self._nodes():
+        for node in self._relays.values():
             node.close()
+        for host in self._hosts.values():
+            host.close()
 
     def refresh(self, timeout: float) -> Routes:
         """Asks every relay for the hosts that it feeds, so that it depends on no one of them.
@@ -196,7 +205,7 @@ class Discovery:
             if address in self._relays:
                 host.is_relay = True
             if now - max(host.listed, self._resumed) > _FORGET_AFTER and not host.is_needed(served):
-                self._hosts.pop(address).node.close()
+                self._hosts.pop(address).close()
         return replace(self._routes(tables, first.partitions), releases=self._releases)
 
     def _is_like_the_last(self, relay: DescribeResponse) -> bool:
@@ -254,7 +263,9 @@ class Discovery:
         for listed in description.hosts:
             if listed.address not in self._hosts:
                 node = Node(listed.address, "host", self._current, self._pin)
-                self._hosts[listed.address] = Host(node, description.site)
+                self._hosts[listed.address] = Host(
+                    node, description.site, direct=Pool(listed.address, self._credentials, self._pin)
+                )
             host, index, count = self._hosts[listed.address], listed.shard_index, listed.shard_count
             if host.listed != now:
                 host.shards, host.listed = set(), now

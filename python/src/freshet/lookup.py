@@ -6,16 +6,16 @@ import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import TypeAlias
 
 import grpc
 import numpy as np
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
 from freshet.arrays import Positions, split
+from freshet.direct import DirectCall
 from freshet.discovery import Host, Refusal, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
-from freshet.inbox import LoopInbox, ThreadInbox
+from freshet.inbox import Call, LoopInbox, ThreadInbox
 from freshet.results import DamagedAnswerError, Results
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse, NotReady
 
@@ -29,8 +29,6 @@ _PROVEN_COPIES = 2
 _MOST_FOUND_DEAD = 16
 #: How long a host that failed or stalled is asked last. Then one lookup tries it, and the rest follow if it answers.
 _AVOID_FOR = 1.0
-
-Call: TypeAlias = "grpc.Future[LookupManyResponse]"
 
 
 @dataclass
@@ -89,7 +87,7 @@ class Lookup:
         self._hedge_delay = hedge_delay
         self._heft = 1  # how many times longer than a small one this wave may take
         self._waiting: dict[Call, _Request] = {}
-        self._finished: ThreadInbox[Call] | LoopInbox[Call] = ThreadInbox()
+        self._finished: ThreadInbox | LoopInbox = ThreadInbox()
         self._unreachable: set[Host] = set()
         self._found_dead: set[Host] = set()  # those that were out of reach, and not silent when they were asked
         self._redialled = contextlib.ExitStack()
@@ -179,6 +177,7 @@ class Lookup:
     def _end(self) -> None:
         while self._waiting:
             self._waiting.popitem()[0].cancel()
+        self._finished.forget_calls()
         self._unreachable.clear()
         self._redialled.close()
         for request, _ in self._taken:
@@ -226,7 +225,7 @@ class Lookup:
         places[places < 0] = np.argmin([refusal.at if refusal else 0 for refusal in refusals])
         return [(hosts[place], positions[places == place]) for place in np.unique(places)]
 
-    def _send(self, request: _Request) -> None:
+    def _send(self, request: _Request, *, by_grpc: bool = False) -> None:
         *before, host = request.asked
         request.was_silent = host.is_silent()
         if host.avoid_until:
@@ -234,15 +233,17 @@ class Lookup:
         node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
         request.question = self._rows.question(request.positions)
         request.question.caller_time_us = time.time_ns() // 1000
+        pool = host.direct if self._finished.takes_direct_calls and not by_grpc and host not in before else None
+        direct = pool.start(request.question) if pool else None
         try:
-            call = node.lookup(request.question)
+            call = direct or node.lookup(request.question)
         except ValueError:
             self.failures.append(FreshetError(f"the connection to host {host.node.address} was closed"))
             self._unreachable.add(host)
             self._pass_on(request)
             return
         self._waiting[call] = request
-        call.add_done_callback(self._finished.put)
+        self._finished.watch(call)
 
     def _choices(self, holders: tuple[Host, ...], before: tuple[Host, ...]) -> list[Host]:
         """Prefers hosts that are thought to be well. The last resort is to dial afresh those that were out of reach:
@@ -264,8 +265,11 @@ class Lookup:
         """Takes an answer's rows, unless another host was quicker with them."""
         request = self._waiting.pop(call)
         host = request.asked[-1]
+        if isinstance(call, DirectCall) and call.answer is None and call.refusal is None:
+            self._send(request, by_grpc=True)  # The connection broke, which says nothing of the host yet.
+            return
         try:
-            answer = call.result()
+            answer, values = _outcome(call)
             if host.is_silent():
                 host.refusal = None
             if answer.region != host.region:  # it may have older rows than it served before it was moved
@@ -279,7 +283,7 @@ class Lookup:
                     request.positions = request.positions[:0]
                 raise _late(answer.host)
             if not self._answered(request):
-                self._rows.take(request.positions, request.question, answer)
+                self._rows.take(request.positions, request.question, answer, values)
                 self._sources[request.positions], self._wanted[request.positions] = len(self._taken), False
                 self._taken.append((request, answer.host))
         except FreshetError as error:
@@ -288,9 +292,9 @@ class Lookup:
                 host.refusal = Refusal(time.monotonic(), [])
             if isinstance(error, DamagedAnswerError):
                 self._unreachable.add(host)  # which gives it a second try, if there is no other
-        except grpc.RpcError as error:
-            refusal = _refusal(error)
-            dead = not refusal and error.code() == grpc.StatusCode.UNAVAILABLE
+        except _CallError as error:
+            refusal = error.refusal
+            dead = not refusal and error.code == grpc.StatusCode.UNAVAILABLE
             host.refusal = Refusal(time.monotonic(), list(refusal.ready_partitions) if refusal else [], dead)
             if dead and not request.was_silent:
                 self._found_dead.add(host)
@@ -298,12 +302,14 @@ class Lookup:
                 self.failures.append(NotReadyError(refusal.host, refusal.reason, refusal.age.ToMicroseconds() / 1e6))
                 self._ask_again_for_what_is_ready(request, list(refusal.ready_partitions))
             else:
-                self.failures.append(FreshetError(f"host {host.node.address}: {explain(error)}"))
-            if not refusal and error.code() in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):
+                self.failures.append(FreshetError(f"host {host.node.address}: {error}"))
+            if not refusal and error.code in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):
                 self._unreachable.add(host)
-            self.overloads += error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
+            self.overloads += error.code == grpc.StatusCode.RESOURCE_EXHAUSTED
         else:
             host.answered = True
+            if host.direct and self._finished.takes_direct_calls and not isinstance(call, DirectCall):
+                host.direct.grow(request.question.tables[0])
             self._hedge_delay.learn(time.monotonic() - request.sent, self._heft)
             if not request.hedged:
                 host.avoid_until = 0
@@ -343,10 +349,27 @@ def _late(host: str) -> NotReadyError:
     return NotReadyError(host, "its answer took so long that it may have passed the staleness bound", 0)
 
 
-def _refusal(error: grpc.RpcError) -> NotReady | None:
-    for entry in error.trailing_metadata() or ():
-        if entry.key == "grpc-status-details-bin":
-            refusal = NotReady()
-            if any(detail.Unpack(refusal) for detail in Status.FromString(entry.value).details):
-                return refusal
-    return None
+class _CallError(Exception):
+    """A call has failed with a status, by gRPC or directly."""
+
+    def __init__(self, code: grpc.StatusCode, text: str, status: Status) -> None:
+        super().__init__(text)
+        self.code = code
+        refusal = NotReady()
+        self.refusal = refusal if any(detail.Unpack(refusal) for detail in status.details) else None
+
+
+def _outcome(call: Call) -> tuple[LookupManyResponse, bytes | memoryview]:
+    """Returns the answer of a call that is over, and its values."""
+    if isinstance(call, DirectCall):
+        if call.answer is not None:
+            return call.answer, call.values
+        status = call.refusal or Status()
+        code = next((code for code in grpc.StatusCode if code.value[0] == status.code), grpc.StatusCode.UNKNOWN)
+        raise _CallError(code, f"{status.message} ({code.name})", status)
+    try:
+        answer = call.result()
+    except grpc.RpcError as failure:
+        details = (entry.value for entry in failure.trailing_metadata() or () if entry.key == "grpc-status-details-bin")
+        raise _CallError(failure.code(), explain(failure), Status.FromString(next(details, b""))) from None
+    return answer, answer.values

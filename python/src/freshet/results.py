@@ -92,10 +92,12 @@ class Results:
             ids=self.ids[positions].tobytes(),
         )
 
-    def take(self, positions: Positions, question: LookupManyRequest, answer: LookupManyResponse) -> None:
+    def take(
+        self, positions: Positions, question: LookupManyRequest, answer: LookupManyResponse, values: bytes | memoryview
+    ) -> None:
         """Fills in rows from a host's answer, once that is seen to fit the question and its checksum."""
         count, is_layer = len(positions), self.is_layer(positions)
-        values, packed_versions, packed_found = answer.values, answer.versions, answer.found  # Each access copies.
+        packed_versions, packed_found = answer.versions, answer.found  # Each access copies.
         widths = np.array(answer.lengths, np.int64) if is_layer else self._widths[positions]
         lengths = len(packed_versions), len(packed_found), len(widths), len(values)
         if lengths != (8 * count, count, count, widths.sum()):
@@ -119,10 +121,10 @@ class Results:
         for column in (self._versions, self._found, self.answered):
             column[positions] = 0
 
-    def _set_layer(self, position: int, value: bytes) -> None:
+    def _set_layer(self, position: int, value: bytes | memoryview) -> None:
         self.tables[self._tables[position].name].values = np.frombuffer(value, np.uint8).reshape(1, -1).copy()
 
-    def _scatter(self, positions: Positions, values: bytes) -> None:
+    def _scatter(self, positions: Positions, values: bytes | memoryview) -> None:
         offset = 0
         for width, block in self._blocks.items():
             count = int(positions.searchsorted(block.first + len(block.values)))

@@ -138,7 +138,7 @@ def test_a_table_added_later_is_found(cluster, publisher, reader, eventually):
 def test_an_answer_of_the_wrong_shape_is_refused(reader):
     rows, first = Results([(reader.table("users"), np.ones(1, np.uint64))]), np.array([0])
     with pytest.raises(FreshetError, match="does not fit"):
-        rows.take(first, rows.question(first), LookupManyResponse(values=bytes(31), versions=bytes(8), found=b"\1"))
+        rows.take(first, rows.question(first), LookupManyResponse(versions=bytes(8), found=b"\1"), bytes(31))
 
 
 def test_closed_clients_say_so(publisher, reader):

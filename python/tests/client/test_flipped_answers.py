@@ -51,6 +51,7 @@ def damage_next(monkeypatch, kind, flip):
 @pytest.mark.parametrize("flip", [flip_value, flip_version, flip_found, lose_checksum])
 @pytest.mark.parametrize("table", ["users", "tower"])
 def test_a_lookup_asks_again_for_an_answer_that_is_damaged(publisher, reader, eventually, monkeypatch, table, flip):
+    monkeypatch.setattr("freshet.direct._MOST_CONNECTIONS", 0)  # test_direct.py flips those
     weights = np.arange(8, dtype=np.float32).reshape(1, 8)
     [version] = publisher.publish(table, [7], weights)
     eventually(lambda: all(reader.lookup(table, [7]).versions[0] == version for _ in range(30)))  # on both its hosts

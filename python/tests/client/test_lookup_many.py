@@ -7,6 +7,7 @@ import pytest
 
 from freshet import Reader, encode
 from freshet.node import Node
+from freshet.results import Results
 
 NAMES = ["users", "int8", "fp16", "items", "bf16"]
 
@@ -38,8 +39,8 @@ def test_each_table_gets_its_own_rows(publisher, reader, eventually, monkeypatch
 
 
 def test_each_shard_gets_one_call(cluster, eventually, monkeypatch):
-    calls, lookup = [], Node.lookup
-    monkeypatch.setattr(Node, "lookup", lambda node, request: calls.append(request) or lookup(node, request))
+    calls, question = [], Results.question
+    monkeypatch.setattr(Results, "question", lambda *arguments: calls.append(question(*arguments)) or calls[-1])
 
     def check():
         calls.clear()

@@ -1,0 +1,182 @@
+"""Carries lookups without gRPC, on the calling thread. internal/network/direct defines the frames.
+
+No call waits for a connection. A pool grows in the background, and only after its host has answered by gRPC.
+So gRPC alone deals with bursts, and with a host that is down, distrusted or in another site.
+"""
+
+import contextlib
+import select
+import socket
+import ssl
+import struct
+import threading
+import time
+
+import numpy as np
+from google.protobuf.message import DecodeError
+from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
+
+from freshet.credentials import Credentials
+from freshet.node import ClusterPin
+from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
+
+_PREFACE = b"\xf6L1"
+_HEADER = struct.Struct("<II")
+_REFUSED = 2**32 - 1
+_MAX_ANSWER_BYTES = 96 << 20
+#: For one reader and one host.
+_MOST_CONNECTIONS = 16
+#: Bounds a dial or a call. After a cut, TCP would not try again for up to two minutes.
+TIMEOUT = 5.0
+#: Follows a dial that failed.
+_DIAL_REST = 5.0
+
+
+class DirectCall:
+    """One call on a socket that never blocks. Once it is over it has an answer or a refusal, or else it broke."""
+
+    def __init__(self, pool: "Pool", connection: socket.socket, frame: bytes) -> None:
+        self.connection = connection
+        self.deadline = time.monotonic() + TIMEOUT
+        self.answer: LookupManyResponse | None = None
+        #: The answer's values, which are not copied into it.
+        self.values = memoryview(b"")
+        self.refusal: Status | None = None
+        self._pool: Pool | None = pool  # None once the call is over, when the connection may be another's
+        self._unsent = memoryview(frame)
+        self._header = bytearray(_HEADER.size)
+        self._body: memoryview | None = None
+        self._unread = memoryview(self._header)
+
+    def awaited_event(self) -> int:
+        return select.POLLOUT if self._unsent else select.POLLIN
+
+    def advance(self) -> bool:
+        """Sends what the socket will take, or else reads what it has. Returns whether the call is over."""
+        try:
+            if not self._unsent:
+                self._receive()
+                return True
+            while self._unsent:
+                self._unsent = self._unsent[self.connection.send(self._unsent) :]
+            return False
+        except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            if time.monotonic() < self.deadline:
+                return False
+        except (OSError, DecodeError):
+            pass
+        self.cancel()
+        return True
+
+    def cancel(self) -> None:
+        """Closes the connection, or its answer could be taken for that of the next call."""
+        self._release(usable=False)
+
+    def _release(self, *, usable: bool) -> None:
+        pool, self._pool = self._pool, None
+        if pool:
+            pool.give_back(self.connection, usable=usable)
+
+    def _receive(self) -> None:
+        self._fill()
+        value_bytes, message_bytes = _HEADER.unpack(self._header)
+        if self._body is None:
+            size = message_bytes if value_bytes == _REFUSED else value_bytes + message_bytes
+            if size > _MAX_ANSWER_BYTES:
+                raise OSError("an answer is too large")
+            self._body = self._unread = np.empty(size, np.uint8).data
+            self._fill()
+        if value_bytes == _REFUSED:
+            self.refusal = Status.FromString(bytes(self._body))
+        else:
+            self.answer = LookupManyResponse.FromString(bytes(self._body[value_bytes:]))
+            self.values = self._body[:value_bytes]
+        self._release(usable=True)
+
+    def _fill(self) -> None:
+        while self._unread:
+            count = self.connection.recv_into(self._unread)
+            if not count:
+                raise ConnectionResetError
+            self._unread = self._unread[count:]
+
+
+class Pool:
+    """A reader's connections to one host. Safe for concurrent use.
+
+    It takes no lock, since an interrupt could leave one held. So two threads may dial at once, which does no harm.
+    """
+
+    def __init__(self, address: str, credentials: Credentials, pin: ClusterPin) -> None:
+        self._address, self._credentials, self._pin = address, credentials, pin
+        self._idle: list[socket.socket] = []
+        self._open: set[socket.socket] = set()
+        self._next_dial = 0.0
+        self._closed = False
+
+    def close(self) -> None:
+        """A connection that is in use is closed when its call ends."""
+        self._closed = True
+        with contextlib.suppress(IndexError):
+            while True:
+                self.give_back(self._idle.pop(), usable=False)
+
+    def start(self, request: LookupManyRequest) -> DirectCall | None:
+        """Returns None if no connection is idle."""
+        try:
+            connection = self._idle.pop()
+        except IndexError:
+            return None
+        return DirectCall(self, connection, self._frame(request))
+
+    def give_back(self, connection: socket.socket, *, usable: bool) -> None:
+        if not usable:
+            self._open.discard(connection)
+            connection.close()
+            return
+        self._idle.append(connection)
+        if self._closed:
+            self.close()
+
+    def grow(self, table: str) -> None:
+        """Adds a connection in the background, if there is room. The host has just answered for the table."""
+        if len(self._open) < _MOST_CONNECTIONS and time.monotonic() >= self._next_dial:
+            self._next_dial = time.monotonic() + _DIAL_REST
+            with contextlib.suppress(RuntimeError):  # No thread can start while Python exits.
+                threading.Thread(target=self._dial, args=[table], name="freshet-dial", daemon=True).start()
+
+    def _frame(self, request: LookupManyRequest) -> bytes:
+        cluster, message = self._pin.id.encode(), request.SerializeToString()
+        return _HEADER.pack(len(cluster), len(message)) + cluster + message
+
+    def _dial(self, table: str) -> None:
+        """Ends with a lookup of no rows: if the caller's clock is fast, a connection's first call waits for a proof."""
+        try:
+            connection = self._connect()
+        except (OSError, ValueError):
+            return
+        self._open.add(connection)
+        empty = LookupManyRequest(tables=[table], counts=[0], caller_time_us=time.time_ns() // 1000)
+        call = DirectCall(self, connection, _PREFACE + self._frame(empty))
+        while not advance_any([call], TIMEOUT):
+            pass
+        if call.answer is not None:
+            self._next_dial = 0
+
+    def _connect(self) -> socket.socket:
+        machine, _, port = self._address.rpartition(":")
+        connection = socket.create_connection((machine.strip("[]"), int(port)), TIMEOUT)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if context := self._credentials.context:
+            connection = context.wrap_socket(connection, server_hostname=self._pin.server_name("host"))
+        connection.setblocking(False)
+        return connection
+
+
+def advance_any(calls: list[DirectCall], seconds: float) -> list[DirectCall]:
+    """Waits until some calls can go on, or for so many seconds. Returns those that are then over."""
+    poll = select.poll()
+    for call in calls:
+        poll.register(call.connection, call.awaited_event())
+    ready, now = dict(poll.poll(1000 * min(seconds, TIMEOUT))), time.monotonic()
+    return [call for call in calls if (call.connection.fileno() in ready or now >= call.deadline) and call.advance()]
