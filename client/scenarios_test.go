@@ -93,7 +93,7 @@ func TestReaderScenarios(t *testing.T) {
 	for _, scenario := range file.Scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
 			var calls atomic.Int64
-			reader := &Reader{}
+			reader := &Reader{connections: &connections{}, release: "base"}
 			reader.routes.Store(scenarioRoutes(t, scenario.Hosts, &calls))
 			reader.SetHedge(time.Hour)
 			if scenario.Hedge {
