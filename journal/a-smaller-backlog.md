@@ -83,5 +83,5 @@ Entries no longer give way, so the spill is gone. A base that has no room become
 | `feed/backlog_test.go`, both tests | Their structures are gone. Package `backlog` has a model test of nine backlogs, one of the index, and one of high tickets. |
 | `TestABacklogWithAFlippedEntryHoldsTheFrontierBackAndRecovers` | A flipped record now damages the store. `TestNoFlippedBitLosesAPendingRowUnnoticed` flips every bit of two records, and `TestDamagedFloorsHoldTheFrontierBack...` has the recount. |
 | `TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired` | Its flips of the spill and the map are now flips of the index, a record and the queue. |
-| `TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack` | **Its limit is 20 MB, and was 8.** Entries alone need more than 8, and by design no longer give way. It also settles as a node does, and lets closed feeds be freed in steps. |
+| `TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack` | **Its limit of 8 MiB is no longer held,** since entries by design no longer give way: they take 8.8. That case now allows 9.2, and a second must hold the documented least limit. It also settles as a node does, and lets closed feeds be freed in steps. |
 | `TestSpilledRowsMeetTheTarget`, `TestTheFrontierMoves...AlwaysSpilled` | A row is spilled only if it would have had a base. So the first has a delta feed, and the second a receiver that holds the rows. Their limits are unchanged. |

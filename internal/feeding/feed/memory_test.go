@@ -43,7 +43,17 @@ func countWithoutBase(f *Feed) (rows int) {
 }
 
 func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
-	const rows, limit = 60_000, 20 << 20 // entries take most of that, and bases would take 15 MB
+	const rows = 60_000
+	// Bases would take another 15 MB.
+	t.Run("room for the entries", func(t *testing.T) { cutOffFourFeeds(t, rows, rows*leastLimitForRow, rows*leastLimitForRow) })
+	// Entries never give way, so they alone exceed this limit.
+	t.Run("too little room", func(t *testing.T) { cutOffFourFeeds(t, rows, 8<<20, rows*160) })
+}
+
+// leastLimitForRow is what the documents say that feeds.memory needs, if it is to hold with four regions.
+const leastLimitForRow = 256
+
+func cutOffFourFeeds(t *testing.T, rows uint64, limit, mostGrown int64) {
 	p := newDeltaPair(t)
 	p.from.account.memory.Fixed = limit
 	p.publish(0, rows)
@@ -61,10 +71,10 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 			p.from.Settle(0)
 		}
 	}
-	if grown := weigh(p.from) - before; grown > limit || grown < limit/2 {
+	if grown := weigh(p.from) - before; grown > mostGrown || grown < limit/2 {
 		t.Errorf("feeds took %d bytes, with a limit of %d", grown, limit)
 	}
-	if pending, _ := p.feed.Backlog(); pending != rows || p.feed.Spilled() == 0 || p.feed.Frontier() != 1 {
+	if pending, _ := p.feed.Backlog(); pending != int(rows) || p.feed.Spilled() == 0 || p.feed.Frontier() != 1 {
 		t.Errorf("%d rows are pending, %d spilled, and the frontier is %d", pending, p.feed.Spilled(), p.feed.Frontier())
 	}
 	for _, feed := range cut {
@@ -81,7 +91,7 @@ func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
 	p.feed.Close()
 	*p.feed = Feed{}
 	p.from.backlogs.Reset()
-	if kept := with - weigh(p.from); kept > limit/8 || used > 0 {
+	if kept := with - weigh(p.from); kept > 1<<20 || used > 0 {
 		t.Errorf("after the cut, feeds keep %d bytes and are charged for %d", kept, used)
 	}
 }
