@@ -96,6 +96,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A relay forwards the blocks that it imports](forwarding-coded-blocks.md)
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)
+- [A ranking request takes one round trip, and as a rule no gRPC](one-round-trip.md)
 - [Receiving a row was mostly waiting for the index](receiving-a-row.md)
 - [A tenth of a row's CPU was Go's monitor thread](waking-up.md)
 - [A quiet node pays for waking up](the-fixed-cost-of-a-node.md)
