@@ -61,6 +61,6 @@ Python's `asyncio` form still uses gRPC. So does every client with an intercepto
 | test | change |
 |---|---|
 | stand-in hosts in `client`, `e2e/stolen_folder_test.go` and `python/tests` | They answer `LookupMany`, with the same behaviour. |
-| tests that flip, delay or refuse an answer by an interceptor | They look for the new call. |
+| tests that flip, delay or refuse an answer by an interceptor | They look for the new call. `TestTheCallForOneTableHasItsOwnChecksum` flips the fields of plain `Lookup`. |
 | `FuzzParseRows` | It fuzzes the new answer and a scan's page, in place of the old answer. |
 | `test_a_lookup_asks_again_for_an_answer_that_is_damaged` | It keeps to gRPC, whose parser it patches. `test_direct.py` flips a direct answer. |

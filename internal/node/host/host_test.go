@@ -121,6 +121,20 @@ func TestTheCallForOneTableHasItsOwnChecksum(t *testing.T) {
 		if err := answer.CheckLookup(request, response); err != nil || response.Found[0] || !response.Found[1] {
 			t.Errorf("%s: found %v: %v", table, response.Found, err)
 		}
+		for field, flip := range map[string]func(){
+			"value":    func() { response.Values[0] ^= 1 },
+			"version":  func() { response.Versions[1] ^= 1 },
+			"found":    func() { response.Found[0] = !response.Found[0] },
+			"good_for": func() { response.GoodFor.Nanos ^= 1 },
+			"id":       func() { request.Ids[0] ^= 1 },
+			"table":    func() { request.Table = string(request.Table[0]^1) + request.Table[1:] },
+		} {
+			flip()
+			if answer.CheckLookup(request, response) == nil {
+				t.Errorf("%s: the checksum does not cover the %s", table, field)
+			}
+			flip()
+		}
 	}
 }
 
