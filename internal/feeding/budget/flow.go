@@ -173,9 +173,9 @@ func (f *Flow) stalled(cost float64) bool {
 	return f.meter.queued() > max(f.rate()*maxQueue.Seconds(), cost)
 }
 
-// fairRate is the flow's part, by weight, of the tighter of its budgets. It leaves out what the
+// FairRate is the flow's part, by weight, of the tighter of its budgets. It leaves out what the
 // other flows need to stay alive, which on a thin budget is most of it, whatever their weights.
-func (f *Flow) fairRate() float64 {
+func (f *Flow) FairRate() float64 {
 	own := max(f.weight, 1)
 	onLink, all := own, own
 	for _, other := range f.limiter.flows {

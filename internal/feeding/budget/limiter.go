@@ -187,7 +187,7 @@ func (lim *Limiter) Deal(now time.Duration, give func(*Flow, Turn)) {
 		flow.waiting, flow.turn = false, cost
 		flow.turnBytes, flow.writtenBefore = turn.Bytes, flow.meter.written()
 		flow.book(0)
-		turn.Rate = flow.fairRate() * float64(turn.Bytes) / cost
+		turn.Rate = flow.FairRate() * float64(turn.Bytes) / cost
 		give(flow, turn)
 	}
 }

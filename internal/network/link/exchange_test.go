@@ -122,7 +122,10 @@ func (e *end) logged(text string) bool {
 }
 
 func start(t *testing.T, name, site, address string, adjust ...func(*end)) *end {
-	listener := must(net.Listen("tcp", address))
+	return startOn(t, name, site, must(net.Listen("tcp", address)), adjust...)
+}
+
+func startOn(t testing.TB, name, site string, listener net.Listener, adjust ...func(*end)) *end {
 	e := &end{remote: Remote{name, site, listener.Addr().String()}}
 	self := replica.Identity{Cluster: "test", Name: name, Site: site, Address: e.remote.Address, Role: replica.Relay}
 	e.Exchange = NewExchange(nil, self, partition.Shape{Partitions: 24, Groups: 6}, slog.New(slog.NewTextHandler(e, nil)))

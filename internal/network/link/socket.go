@@ -110,6 +110,7 @@ func (s *socket) attach(conn *net.TCPConn) error {
 func (s *socket) watch() {
 	tuneForDistance(s.conn)
 	s.permit.setResize(s.resizeBuffer)
+	s.permit.watchKernel(func() (tcpState, bool) { return readTCPState(s.conn) })
 	last, kernelCounts := kernelCounters(s.conn)
 	if !kernelCounts {
 		s.permit.watch(s.counted.estimate)

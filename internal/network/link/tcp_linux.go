@@ -1,7 +1,11 @@
 package link
 
 import (
+	"fmt"
+	"math"
 	"net"
+	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,7 +32,7 @@ func limitUnsent(conn *net.TCPConn) {
 
 // tuneForDistance sets what a link between sites needs, as far as the kernel allows.
 func tuneForDistance(conn *net.TCPConn) {
-	// Loss-based congestion control cannot fill a long link that loses a packet in a hundred.
+	// Loss-based congestion control cannot fill a long link that loses a packet in a hundred. If this fails and that matters, kernel_limits.go says so.
 	control(conn, func(fd int) error {
 		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 	})
@@ -96,4 +100,32 @@ func headerBytes(conn *net.TCPConn, info *unix.TCPInfo) int {
 		header += timestamps
 	}
 	return header
+}
+
+// readTCPState reports false if the kernel does not say, or has yet to time a round trip.
+func readTCPState(conn *net.TCPConn) (tcpState, bool) {
+	info := new(unix.TCPInfo)
+	var congestionControl string
+	ok := control(conn, func(fd int) (err error) {
+		if err = readTCPInfo(fd, info); err == nil {
+			congestionControl, err = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		}
+		return err
+	})
+	return tcpState{
+		acked: info.Bytes_acked, received: info.Bytes_received, resent: info.Total_retrans,
+		backlogged: info.Notsent_bytes > 0,
+		roundTrip:  time.Duration(info.Min_rtt) * time.Microsecond,
+		hasBBR:     strings.HasPrefix(congestionControl, "bbr"),
+
+		mostSendBuffer: mostBuffer("tcp_wmem"), mostReceiveBuffer: mostBuffer("tcp_rmem"),
+	}, ok && info.Min_rtt != math.MaxUint32
+}
+
+// mostBuffer returns the last of a setting's three numbers, or zero if it cannot be read.
+func mostBuffer(setting string) uint64 {
+	var least, usual, most uint64
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/" + setting)
+	_, _ = fmt.Sscan(string(text), &least, &usual, &most)
+	return most
 }

@@ -17,3 +17,5 @@ func tuneForDistance(*net.TCPConn) {}
 func kernelCounters(*net.TCPConn) (budget.Counters, bool) { return budget.Counters{}, false }
 
 func releaseBuffer(*net.TCPConn) bool { return false }
+
+func readTCPState(*net.TCPConn) (tcpState, bool) { return tcpState{}, false }

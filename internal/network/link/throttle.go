@@ -18,6 +18,9 @@ type throttle struct {
 	mu      sync.Mutex
 	limiter *budget.Limiter
 	permits map[*budget.Flow]*permit
+	// trouble is the last that any socket has found, at troubleAt; see kernel_limits.go.
+	trouble   error
+	troubleAt time.Duration
 }
 
 // permit is one socket's place in the throttle.
@@ -39,6 +42,7 @@ type permit struct {
 	hasQueue   bool
 	bytesRead  int
 	busyUntil  time.Duration
+	kernel     kernelWatch
 }
 
 // A busy socket's counters are read each budget.Step. Most of a large cluster's sockets carry only pings, and reading
@@ -103,6 +107,7 @@ func (t *throttle) step(all bool) (anyBusy bool) {
 			}
 			permit.observe()
 			permit.followBuffer()
+			permit.judgeKernel(now)
 			if permit.tell != nil {
 				permit.tell(permit.flow.Held())
 			}
@@ -163,6 +168,10 @@ func (l *permit) followBuffer() {
 
 func (l *permit) setResize(resize func(bytes int)) {
 	l.throttle.with(func(time.Duration, *budget.Limiter) { l.resize = resize })
+}
+
+func (l *permit) watchKernel(read func() (tcpState, bool)) {
+	l.throttle.with(func(now time.Duration, _ *budget.Limiter) { l.kernel = kernelWatch{read: read, lastAt: now} })
 }
 
 func (l *permit) connect(opening int) {

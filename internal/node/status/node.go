@@ -34,7 +34,7 @@ type Node struct {
 }
 
 func (n Node) trouble() string {
-	return textOf(errors.Join(n.Replica.Incidents(clock.Now()), n.Trouble(), n.Exchange.Credentials.Trouble()))
+	return textOf(errors.Join(n.Replica.Incidents(clock.Now()), n.Trouble(), n.Exchange.Credentials.Trouble(), n.Exchange.Trouble(clock.Now())))
 }
 
 // watch shows the node's state to observe, again and again until ctx ends.
