@@ -58,6 +58,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 **Freshness for each byte**
 
 - [Counting wire bytes](counting-wire-bytes.md)
+- [Limits that the kernel sets](kernel-limits.md)
 - [The budget holds in the default configuration](budgets-by-default.md)
 - [A site's senders are counted by their peers](counting-the-senders.md)
 - [TLS within the budget](tls-within-the-budget.md)

@@ -54,7 +54,7 @@ We expected that to be all. It fixed the test, but the audit showed that most of
 | origin nodes lend | over 120 s | two, shared with tests |
 | relays sublease for late layers too | over 120 s | the same |
 | no route swings between senders that all flap; a new session gets a turn beside an overdue layer; a moment's congestion discards no layer | over 120 s | the same |
-| **a layer [resumes](../../internal/feeding/feed/resume.go) in the next session** | 15 s | three of its own |
+| **a layer [resumes](../../internal/feeding/feed/resume.go) in the next session** | 15 s, and 68 s in a second run | three of its own |
 
 The first three runs lacked cores, so the table does not show what each change gains alone. Their logs showed each fault, though: a partition that changed its route every 20 ms,
 sessions that had no turn in 20 s, and partitions that moved every 10 to 60 s while one layer took a minute.
@@ -64,5 +64,5 @@ sessions that had no turn in 20 s, and partitions that moved every 10 to 60 s wh
 
 **Cost.** While a layer is late, the lenders' rows wait for up to about half the target, and the borrower calls each other origin node ten times a second. A relay keeps part of one layer for each partition.
 
-**Limits.** That seed's layers do not always fit its links: one of 3 MB needs 27 s for two hops with both links to itself. After the run had passed its check, new layers made two regions refuse for 25 and 29 s.
+**Limits.** That seed's layers do not always fit its links: one of 3 MB needs 27 s for two hops with both links to itself. After the first of those two runs had passed its check, new layers made two regions refuse for 25 and 29 s.
 Two leaders that both have late layers send them side by side. A layer that is published again starts from its beginning in a new session, and so does one whose import moves to the sibling.

@@ -16,6 +16,8 @@ type Memory struct {
 	Fixed int64
 
 	used, rows, partitions atomic.Int64
+	// available is what the process has room for, whatever Fixed says. It is zero if that is not known.
+	available atomic.Int64
 }
 
 // Proportional is a value of Memory.Fixed.
@@ -34,6 +36,18 @@ const (
 
 // Limit returns the bytes that may be spent.
 func (m *Memory) Limit() int64 {
+	if available := m.available.Load(); available > 0 {
+		return min(available, m.configured())
+	}
+	return m.configured()
+}
+
+// SetSpare says how much more memory the process can take. Losing bases slows a recovery, but being killed for memory loses them all.
+func (m *Memory) SetSpare(bytes int64) {
+	m.available.Store(max(m.Used()+bytes, leastForPartition*max(1, m.partitions.Load())))
+}
+
+func (m *Memory) configured() int64 {
 	if m.Fixed > 0 {
 		return m.Fixed
 	}

@@ -96,6 +96,29 @@ func cutOffFourFeeds(t *testing.T, rows uint64, limit, mostGrown int64) {
 	}
 }
 
+func TestFeedsThatAreCutOffTakeNoMoreThanTheProcessHasRoomFor(t *testing.T) {
+	const rows, room = 60_000, 12 << 20 // bases alone would take 15 MB
+	p := newDeltaPair(t)
+	memory := p.from.account.memory
+	memory.Fixed = 0
+	p.publish(0, rows)
+	p.session(1)
+	p.from.Settle(0)
+	before := weigh(p.from)
+	for first := uint64(0); first < rows; first += 2000 {
+		memory.SetSpare(max(0, before+room-weigh(p.from)))
+		p.publish(first, 2000)
+		p.from.Settle(0)
+	}
+	if grown := weigh(p.from) - before; grown > room || grown < room/2 {
+		t.Errorf("feeds took %d bytes, with room for %d", grown, room)
+	}
+	memory.SetSpare(1 << 40)
+	if limit := memory.Limit(); limit != leastDefault {
+		t.Errorf("with room to spare, the limit is %d", limit)
+	}
+}
+
 func TestARegionThatIsCutOffLeavesTheOthersTheirBases(t *testing.T) {
 	const rows = 20_000
 	p := newDeltaPair(t)

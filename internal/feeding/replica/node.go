@@ -130,6 +130,9 @@ func (n *Node) CloseCopy(id partition.CopyID) {
 	}
 }
 
+// SetSpareMemory says how much more memory the process can take. Its feeds keep within that.
+func (n *Node) SetSpareMemory(bytes int64) { n.memory.SetSpare(bytes) }
+
 // Close frees every copy.
 func (n *Node) Close() {
 	for c := range n.Copies {

@@ -1,10 +1,13 @@
 package headroom
 
 import (
+	"context"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
+
+	"github.com/larkfeed/freshet/internal/machine/clock"
 )
 
 // reservedShare of a machine's or a container's memory does not count as spare.
@@ -35,4 +38,13 @@ func SpareBytes() (bytes float64, known bool) {
 		bytes = min(bytes, (1-reservedShare)*float64(limit)-float64(usage.ResidentMemory()))
 	}
 	return max(bytes, 0), true
+}
+
+// WatchSpare passes on [SpareBytes] twice a second until ctx ends, where that is known.
+func WatchSpare(ctx context.Context, tell func(bytes int64)) {
+	for range clock.Ticks(ctx, adjustEvery) {
+		if bytes, known := SpareBytes(); known {
+			tell(int64(bytes))
+		}
+	}
 }

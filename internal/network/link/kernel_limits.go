@@ -54,8 +54,8 @@ func kernelTrouble(before, after tcpState, elapsed time.Duration, allowed float6
 		return errNoBBR
 	case heldBack && outgrows(allowed, after.mostSendBuffer):
 		return bufferError("net.ipv4.tcp_wmem", after.roundTrip, bufferFor(allowed))
-	case outgrows(received, after.mostReceiveBuffer):
-		// How much more the sender has to send is not known here.
+	case outgrows(received/slowPart, after.mostReceiveBuffer):
+		// The sender can only come near what this buffer allows. How much more it has to send is not known here.
 		return bufferError("net.ipv4.tcp_rmem", after.roundTrip, 2*bufferFor(received))
 	}
 	return nil

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -24,15 +25,20 @@ func BenchmarkLongLossyLink(b *testing.B) {
 			}
 			check(err)
 			b.Cleanup(func() { wan.Close() })
+			// Only the sockets are in the machines' namespaces. This process would read the settings of its own.
+			readSetting := mostBuffer
+			b.Cleanup(func() { mostBuffer = readSetting })
+			mostBuffer = func(setting string) uint64 {
+				if setting == small {
+					return 2 << 20
+				}
+				return 64 << 20
+			}
 			startIn := func(site string, backlog bool) *end {
 				machine := must(wan.AddMachine(site))
 				for _, setting := range []string{"tcp_wmem", "tcp_rmem"} {
-					most := "67108864"
-					if setting == small {
-						most = "1048576"
-					}
 					// These two belong to the machine's own network namespace.
-					command := exec.Command("sysctl", "-w", "net.ipv4."+setting+"=4096 131072 "+most)
+					command := exec.Command("sysctl", "-w", fmt.Sprintf("net.ipv4.%s=4096 131072 %d", setting, mostBuffer(setting)))
 					check(machine.Start(command))
 					check(command.Wait())
 				}
@@ -49,12 +55,13 @@ func BenchmarkLongLossyLink(b *testing.B) {
 			time.Sleep(warmUp)
 			before := sender.Usage()[0].Bytes
 			time.Sleep(measured)
-			b.ReportMetric(8*float64(sender.Usage()[0].Bytes-before)/measured.Seconds()/budget, "of-budget")
+			used := 8 * float64(sender.Usage()[0].Bytes-before) / measured.Seconds() / budget
+			b.ReportMetric(used, "of-budget")
 
 			trouble := errors.Join(sender.Trouble(clock.Now()), receiver.Trouble(clock.Now()))
 			named := trouble != nil && strings.Contains(trouble.Error(), small)
 			if !named && (trouble != nil || small != "neither") {
-				b.Errorf("the trouble is %v", trouble)
+				b.Errorf("%.2f of the budget was used, and the trouble is %v", used, trouble)
 			}
 		})
 	}

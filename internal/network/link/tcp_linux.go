@@ -122,8 +122,8 @@ func readTCPState(conn *net.TCPConn) (tcpState, bool) {
 	}, ok && info.Min_rtt != math.MaxUint32
 }
 
-// mostBuffer returns the last of a setting's three numbers, or zero if it cannot be read.
-func mostBuffer(setting string) uint64 {
+// mostBuffer returns the last of a setting's three numbers, or zero if it cannot be read. A benchmark replaces it.
+var mostBuffer = func(setting string) uint64 {
 	var least, usual, most uint64
 	text, _ := os.ReadFile("/proc/sys/net/ipv4/" + setting)
 	_, _ = fmt.Sscan(string(text), &least, &usual, &most)

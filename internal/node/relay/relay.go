@@ -168,6 +168,7 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 	tasks.Go(func() error { watchProcess(ctx, r.node.Replica.Node); return nil })
 	go r.disk.run(ctx)
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
+	tasks.Go(func() error { headroom.WatchSpare(ctx, r.node.Replica.SetSpareMemory); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	select {
 	case <-stop.Done():
