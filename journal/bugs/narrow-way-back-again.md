@@ -1,6 +1,6 @@
 # With a narrow way back, regions can still refuse for minutes
 
-**Fixed.** It cost availability, and no right answer.
+**Open.** Two of its three causes are gone, and the seed has since held in one run of two. It costs availability, and no right answer.
 
 **How it shows.** In the audit's `lopsided --seed 3419021`, both regions still refused 120 s after the last fault, and served again only once the writers had stopped.
 The links out were mostly a third to a half full, and the ways back half full. The seed failed in four runs of four: twice at 6453b051, and once each at 3e9ece55 and b3ea31e7.
@@ -19,6 +19,7 @@ The links out were mostly a third to a half full, and the ways back half full. T
 | each relay's own lease forced on, and no borrowing | holds, 2 of 2 | 95 and 58 s |
 | the default `feeds.memory` | holds, 1 of 1 | 35 s |
 | **a backlog that keeps a hash of each base that it drops** (2a37d744) | holds, 1 of 1 | 40 s |
+| and no sweep during a verification, on cores shared with a benchmark | fails, 1 of 1 | one region after 30 s, the other over 120 s |
 
 **Fix.** The last of those removes the first cause. For the third, a copy [drops no tombstones](../../internal/feeding/replica/upkeep.go) while it is being verified.
 
