@@ -3,4 +3,4 @@
 package cpu
 
 // RelaxTimers does nothing here. Only Linux gives each thread a timer slack.
-func CalmMonitor() {}
+func RelaxTimers() {}
