@@ -171,7 +171,7 @@ class Mirror:
 
     @property
     def behind(self) -> float:
-        """The age, in seconds, of the oldest step whose embeddings' rows are not all acknowledged, or zero."""
+        """The age, in seconds, of the oldest step or mark whose embeddings' rows are not all acknowledged, or zero."""
         return self._sender.behind()
 
     def __enter__(self) -> Self:
@@ -233,9 +233,14 @@ class Mirror:
             return
         self._watchdog.excuse(table)
         self._note_training()
+        marked_at = time.monotonic()
         with self._reading(embeddings):
             self._copy_changes(embeddings, [tower for tower in self._towers if tower.table == known])
             self._copy_share_of_backlog(embeddings)
+        if embeddings:
+            self._sender.note_edit_queued(marked_at)
+        if any(source.marked_since() for source in embeddings):  # Some rows have found no room.
+            self._sender.note_change()
 
     def flush(self, timeout: float | None = 60) -> None:
         """Returns once the model, as it is now, is on the disks of two origin nodes.

@@ -46,5 +46,5 @@ class Releases:
             raise FreshetError(f"release {name} is still loading: see `freshet release list`")
         if state != RELEASE_STATE_COMPLETE:
             raise FreshetError(
-                f"release {name} was retired: move to {self.live}, with Reader.live or freshet.torch.load_release"
+                f"release {name} was retired: move to {self.live}, with Reader.live or a freshet.torch.Ranker"
             )

@@ -158,6 +158,12 @@ class Sender:
         """All changes are in the queues, apart from some that are no older than oldest_left."""
         self._oldest_uncopied = oldest_left
 
+    def note_edit_queued(self, made_at: float) -> None:
+        """Dates the copies of an edit by hand, which no step has announced."""
+        with self._changed:
+            self._oldest_queued = earliest(self._oldest_queued, made_at)
+            self._note_queued()
+
     def room(self) -> int:
         with self._changed:
             return CAPACITY - self._in_hand - sum(queue.size for queue in self._embeddings)

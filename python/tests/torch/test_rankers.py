@@ -161,3 +161,16 @@ def test_calls_raise_once_refreshes_have_kept_failing(publisher, reader, eventua
     monkeypatch.setattr("freshet.torch.ranker._GRACE", 1e9)
     trained = retrain()
     eventually(lambda: torch.equal(ranker(IDS), trained(IDS)))
+
+
+@pytest.mark.parametrize("wrap", [torch.no_grad(), torch.compile], ids=["decorated", "compiled"])
+@pytest.mark.parametrize("path", ["", "tower.0", "users"])
+def test_a_model_whose_copies_would_call_the_original_is_refused(reader, retrain, ranker_of, wrap, path):
+    retrain()
+    model = Model(reader)
+    model.tower[1].forward = wrap(model.tower[1].forward)  # It has no weights, so it may be shared.
+    ranker_of(model)
+    part = model.get_submodule(path)
+    part.forward = wrap(part.forward)
+    with pytest.raises(ValueError, match=rf"'{path}\.?forward' is tied to the model"):
+        ranker_of(model)

@@ -107,3 +107,30 @@ def test_a_ranker_moves_its_embeddings_and_its_tower_together(eventually, tmp_pa
         ranker.refresh()
         assert ranker.release == "v2"
         assert torch.equal(ranker(IDS), new(IDS))
+
+
+def test_compiled_rankers_outlast_an_ab_test_and_many_switches(eventually):
+    def run(*arguments):
+        subprocess.run(["freshet", "release", *arguments, "--config", cluster.config], check=True)
+
+    def ranker_of(source):
+        ranker = freshet.torch.Ranker(source, model, {"tower": model.tower}, every=0.1)
+        ranker.compile(backend="eager", fullgraph=True)
+        return ranker
+
+    def ranks_like(ranker, release):
+        return torch.equal(ranker(IDS), trained[release](IDS))
+
+    with Cluster(TABLES) as cluster, torch._dynamo.config.patch(recompile_limit=2):  # It is 8 by default.
+        run("create", "v2")
+        trained = {release: train(cluster, release) for release in ("base", "v2")}
+        run("complete", "v2")
+        with Reader(cluster.relay_addresses) as reader:
+            eventually(lambda: "v2" in reader._routes.releases.states)
+            model, arms = Model(freshet.torch.Embedding(reader, "items")), {}
+            eventually(lambda: arms.update({release: ranker_of(reader.in_release(release)) for release in trained}))
+            live = ranker_of(reader)
+            for release in "base", "v2", "base":
+                run("promote", release, "--when-ready")
+                eventually(lambda: ranks_like(live, release))  # noqa: B023
+                eventually(lambda: all(ranks_like(arm, name) for name, arm in arms.items()))

@@ -149,6 +149,8 @@ def test_what_a_stand_in_cannot_follow_is_refused(reader):
         freshet.torchrec.stand_in(reader, bags(["users"]), {"videos": "users"})
     with pytest.raises(ValueError, match=r"give one of \['users'\]"):
         freshet.torchrec.stand_in(reader, bags(["users"]), {"users": "t_user"})
+    with pytest.raises(ValueError, match=r"\['users', 'cities'\] would all be read from the cluster's table 'users'"):
+        freshet.torchrec.stand_in(reader, bags(["users", "cities"]), {"users": "cities"})
     with pytest.raises(ValueError, match="plain, unsharded"):
         freshet.torchrec.stand_in(reader, shard(bags(device="meta")).module)
     with pytest.raises(ValueError, match="is_weighted=True"):
@@ -220,3 +222,14 @@ def test_a_trainer_that_resumes_publishes_only_what_differs(publisher):
     with freshet.torchrec.attach(publisher, trained, NAMES) as resumed:
         pass
     assert (first.published, resumed.published) == (4 * ROWS, 4)
+
+
+def test_a_mirror_is_behind_until_a_marked_edit_is_published(publisher):
+    trained = bags(["users"])
+    with freshet.torchrec.attach(publisher, trained, {"users": "users"}, every=3600) as mirror:
+        mirror.flush()
+        trained.embedding_bags["users"].weight.data += 1
+        mirror.mark("users")
+        assert mirror.behind > 0
+        mirror.flush()
+        assert mirror.behind == 0

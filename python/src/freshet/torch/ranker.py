@@ -10,6 +10,7 @@ import logging
 import math
 import threading
 import time
+import types
 import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -19,6 +20,7 @@ from torch import nn
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
+from freshet.torch.closures import attribute_leading_to
 from freshet.torch.layout import Layout
 from freshet.torch.moments import untraced
 from freshet.torch.operator import check_fit, exported_release
@@ -57,6 +59,7 @@ class Ranker(ConnectedModule):
         self.model = model
         self.training = model.training
         self._paths = {table: paths[tower] for table, tower in towers.items()}
+        _check_copies_stand_alone(model, list(self._paths.values()))
         self._every = every
         self._exported_release = exported_release(model)
         self._refresher = _Refresher()
@@ -73,11 +76,13 @@ class Ranker(ConnectedModule):
         return self._refresher.release
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
-        return self._refresher.call(self._current(), *args, **kwargs)
+        model = self._current()
+        return self._refresher.call(model, *args, **kwargs)
 
     def compile(self, *args: Any, **kwargs: Any) -> None:
-        """Compiles the model's call, once for all refreshes. Unlike torch.compile(ranker), it allows fullgraph."""
-        self._refresher.call = torch.compile(_call, *args, **kwargs)
+        """Compiles the model's call, once for each release. Unlike torch.compile(ranker), it allows fullgraph."""
+        self._refresher.make_call = lambda: torch.compile(_call_with_own_code(), *args, **kwargs)
+        self._refresher.call = self._refresher.make_call()
 
     def refresh(self) -> None:
         """Loads the tables that have changed. If it raises, the model is as it was."""
@@ -109,6 +114,8 @@ class Ranker(ConnectedModule):
         if moves:
             _move_stand_ins(fresh, reader.release)
         loaded = {table: load_dense(reader, table, fresh.get_submodule(path)) for table, path in changed.items()}
+        if moves:
+            self._refresher.call = self._refresher.make_call()
         # A host that is a little behind may have answered the second time.
         if moves or all(version >= self.versions[table] for table, version in loaded.items()):
             self.model, self._refresher.versions = fresh, self.versions | loaded
@@ -147,6 +154,7 @@ class _Refresher:
         self.warned_of: str | None = None  # the last release that could not be moved to
         self.refreshed_at = -math.inf
         self.call: Callable[..., Any] = _call
+        self.make_call: Callable[[], Callable[..., Any]] = lambda: _call
         self._started = threading.Lock()  # taken once, and never released
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
@@ -188,6 +196,22 @@ def _call(model: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
     return model(*args, **kwargs)
 
 
+def _call_with_own_code() -> Callable[..., Any]:
+    """A graph names its release, and PyTorch compiles only 8 for one piece of code. With fullgraph, a ninth raises."""
+    return types.FunctionType(_call.__code__.replace(), globals())
+
+
+def _check_copies_stand_alone(model: nn.Module, paths: list[str]) -> None:
+    """A copy that reached the model's towers or stand-ins would score with weights or a release that never change."""
+    stand_ins = [part for part in model.modules() if isinstance(part, ConnectedModule)]
+    attribute = attribute_leading_to([*_tower_tensors(model, paths), *stand_ins], _copy_with_own_towers(model, paths))
+    if attribute:
+        raise ValueError(
+            f"{attribute!r} is tied to the model that it was made for, as a lambda or a wrapped method is, so it would "
+            "not see new weights: make it a method of the class, and compile or wrap the Ranker instead"
+        )
+
+
 def _move_stand_ins(model: nn.Module, release: str) -> None:
     for part in model.modules():
         if isinstance(part, ConnectedModule) and part.reader.release != release:
@@ -195,9 +219,13 @@ def _move_stand_ins(model: nn.Module, release: str) -> None:
             check_fit(part.reader, getattr(part, "_sources", "[]"))
 
 
+def _tower_tensors(model: nn.Module, paths: list[str]) -> set[torch.Tensor]:
+    return {tensor for path in paths for tensor in Layout(model.get_submodule(path)).tensors}
+
+
 def _copy_with_own_towers(model: nn.Module, paths: list[str]) -> nn.Module:
     """The copy shares all other tensors with the model."""
-    own = {tensor for path in paths for tensor in Layout(model.get_submodule(path)).tensors}
+    own = _tower_tensors(model, paths)
     shared = {id(tensor): tensor for tensor in (*model.parameters(), *model.buffers()) if tensor not in own}
     with torch.inference_mode(False):
         return copy.deepcopy(model, shared)

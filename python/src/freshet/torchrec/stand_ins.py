@@ -206,4 +206,12 @@ def _cluster_names(tables: list[str], names: Mapping[str, str]) -> dict[str, str
     for cluster_name, table in names.items():
         if table not in tables:
             raise ValueError(f"names gives {table!r} for the cluster's table {cluster_name!r}: give one of {tables}")
-    return {table: table for table in tables} | {table: cluster_name for cluster_name, table in names.items()}
+    cluster_names = {table: table for table in tables} | {table: cluster_name for cluster_name, table in names.items()}
+    for cluster_name in names:
+        sharing = [table for table in tables if cluster_names[table] == cluster_name]
+        if len(sharing) > 1:
+            raise ValueError(
+                f"the tables {sharing} would all be read from the cluster's table {cluster_name!r}: "
+                "pair each with its own in names, as the trainer does"
+            )
+    return cluster_names
