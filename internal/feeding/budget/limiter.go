@@ -117,7 +117,7 @@ func (lim *Limiter) applyShare() {
 }
 
 func (l *limit) setShare(share Share, site string) {
-	own := Share{Senders: share.Senders, Kept: share.Kept}
+	own := Share{Senders: share.Senders, Kept: share.Kept, WayBack: share.WayBack}.On(site)
 	l.formerHolders = share.formerHolders()
 	l.setRate(share.On(site).of(l.budget), own.of(l.budget))
 	share.Borrowed = nil

@@ -41,6 +41,11 @@ type Share struct {
 	// Borrowed is added in the same way, but lets the node have no more bytes in flight. So whoever takes over
 	// from the node that lent it need not leave room for this node's late bytes, nor know of it.
 	Borrowed map[string]float64
+	// WayBack is the origin's site, if the node is a relay. Its floor on that link is larger; see leastFloorBack.
+	WayBack string
+
+	// isWayBack says that On has chosen that link.
+	isWayBack bool
 }
 
 // Egress stands for the egress budget where a [Share] names sites.
@@ -59,6 +64,7 @@ func (s Share) On(site string) Share {
 		s.Fraction = max(0, s.Fraction+s.Subleased[site]) + s.Borrowed[site]
 	}
 	s.Subleased, s.Borrowed = nil, nil
+	s.isWayBack = site != Egress && site == s.WayBack
 	return s
 }
 
@@ -71,5 +77,8 @@ func (s Share) of(budget float64) float64 {
 	usable := max(0, budget/8*(1-margin)-senders*unseen/Window.Seconds())
 	floor := min(max(usable*min(floorPart, allFloorsPart/senders), floorRate), usable/senders/4)
 	floor = max(floor, min(leastFloor, usable/senders), min(callersFloor, usable/senders*callersFloorPart))
+	if s.isWayBack {
+		floor = max(floor, min(leastFloorBack, usable/senders))
+	}
 	return floor + min(max(s.Kept+s.Fraction, 0), 1)*(usable-senders*floor)
 }

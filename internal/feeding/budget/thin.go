@@ -33,6 +33,9 @@ const (
 
 	// leastFloor is in bytes a second. A sender has it as its floor, unless an equal share is less.
 	leastFloor = 3072
+	// leastFloorBack is a relay's on the link to the origin. The vote that would renew its lease comes behind rows, and it can read those
+	// only as fast as it may acknowledge them. With leastFloor, a relay that had lost its lease read each vote too late, for minutes.
+	leastFloorBack = 2 * leastFloor
 	// connectionRate is the bytes a second that one connection needs for its pings, its reports and its acknowledgements.
 	connectionRate = 300
 )

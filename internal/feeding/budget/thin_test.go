@@ -143,3 +143,23 @@ func TestANodeWhoseLeaseHasLapsedReadsTheNextVoteInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatLosesItsLeaseKeepsItsPartOfAThinWayBack(t *testing.T) {
+	rates := func(fraction, bitsPerSecond float64) (back, onward float64) {
+		limiter := budget.NewLimiter(0)
+		limiter.SetBudgets(0, map[string]float64{"home": bitsPerSecond, "west": bitsPerSecond}, 0)
+		limiter.SetShare(0, budget.Share{Senders: 2, Fraction: fraction, Until: time.Hour, WayBack: "home"})
+		usage := limiter.Usage(time.Second)
+		return usage[0].Share, usage[1].Share
+	}
+	if back, onward := rates(0, 100e3); back < 45e3 || onward > 25e3 {
+		t.Errorf("with no lease it may send %.0f bits a second to the origin, and %.0f to another region", back, onward)
+	}
+	for _, bitsPerSecond := range []float64{50e3, 100e3, 200e3, 10e6} {
+		lender, _ := rates(0, bitsPerSecond)
+		borrower, _ := rates(1, bitsPerSecond)
+		if lender+borrower > bitsPerSecond {
+			t.Errorf("two relays may send %.0f of %.0f bits a second", lender+borrower, bitsPerSecond)
+		}
+	}
+}

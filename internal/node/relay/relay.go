@@ -191,7 +191,9 @@ func (r *relay) trouble() error {
 // on the link to the origin: it pays for the acknowledgements, and so limits how much the relay can take in.
 func (r *relay) holdShare(ctx context.Context) {
 	for range clock.Ticks(ctx, loan.Term/40) {
-		r.node.Exchange.SetShare(r.importer.Loans.Share(clock.Now(), r.importer.Senders.Count()))
+		share := r.importer.Loans.Share(clock.Now(), r.importer.Senders.Count())
+		share.WayBack = r.watcher.Current().Origin.Site
+		r.node.Exchange.SetShare(share)
 	}
 }
 
