@@ -231,7 +231,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A wrong clock has an override give up the history that is in use](override-by-a-wrong-clock.md)
 - [A host says that the origin has lost publishes, just after the override that settled it](override-unannounced.md)
 - [A feed begins again and again while its sender has not heard of a drop](sender-behind-a-drop.md)
-- [With a narrow way back, regions can still refuse for minutes](narrow-way-back-again.md) (open)
+- [With a narrow way back, regions can still refuse for minutes](narrow-way-back-again.md)
 - [An override took a working group back to a backup on which nothing had been written](override-goes-back-to-an-unused-backup.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](override-outranks-a-later-write.md)
 - [An override took one group back to a backup that another had left](override-splits-the-groups.md)

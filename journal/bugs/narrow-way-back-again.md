@@ -1,6 +1,6 @@
 # With a narrow way back, regions can still refuse for minutes
 
-**Open.** Two of its three causes are gone, and the seed has since held in one run of two. It costs availability, and no right answer.
+**Fixed.** It cost availability, and no right answer.
 
 **How it shows.** In the audit's `lopsided --seed 3419021`, both regions still refused 120 s after the last fault, and served again only once the writers had stopped.
 The links out were mostly a third to a half full, and the ways back half full. The seed failed in four runs of four: twice at 6453b051, and once each at 3e9ece55 and b3ea31e7.
@@ -20,12 +20,16 @@ The links out were mostly a third to a half full, and the ways back half full. T
 | the default `feeds.memory` | holds, 1 of 1 | 35 s |
 | **a backlog that keeps a hash of each base that it drops** (2a37d744) | holds, 1 of 1 | 40 s |
 | and no sweep during a verification, on cores shared with a benchmark | fails, 1 of 1 | one region after 30 s, the other over 120 s |
+| **and twice the floor on the way back,** two runs side by side on three cores | holds, 2 of 2 | 22 and 39 s |
 
-**Fix.** The last of those removes the first cause. For the third, a copy [drops no tombstones](../../internal/feeding/replica/upkeep.go) while it is being verified.
+**Fix.** The hashes remove the first cause. For the third, a copy [drops no tombstones](../../internal/feeding/replica/upkeep.go) while it is being verified.
 
-The second was left. Dividing the way back statically would give a relay whose sibling is dead only half of it, which is [bug 76](76-the-way-back.md) again. A longer term would lengthen every failover and every change of relays.
-So a way back that is full for any other reason still slows its relays further.
+After one good run we took the second cause to be only a consequence, and closed the bug. The next run failed: the way back was again half full, and the relays were found sick in turn.
+A relay's floor on the link to the origin is now [6 KB a second](../../internal/feeding/budget/thin.go), in place of 3. On this seed's 100 kbit/s that is its whole share, so it needs no lease.
 
-**Tests.** `TestAVerificationCountsHoweverLongItTook`, and the scenario.
+Dividing every way back statically would give a relay whose sibling is dead only half of it, which is [bug 76](76-the-way-back.md) again. Doing so below some budget would let relays whose files differ
+spend more than either budget. A longer term for votes would lengthen every failover and every change of relays.
 
-**Cost.** Tombstones stay for as long as a verification takes.
+**Tests.** `TestAVerificationCountsHoweverLongItTook`, `TestARelayThatLosesItsLeaseKeepsItsPartOfAThinWayBack`, and the scenario.
+
+**Cost.** Tombstones stay for as long as a verification takes. A dead or idle relay keeps up to 3 KB a second more of the way back. At 100 kbit/s its sibling then has half of that link, where it had 71%.
