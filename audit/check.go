@@ -30,6 +30,8 @@ var promises = map[string]string{
 	"export":     "P45",
 	"rescued":    "P1 P48 P57 P59",
 	"revived":    "P21 P57",
+	"mixed":      "P85 P86",
+	"switch":     "P87",
 	"scan":       "P22",
 	"converge":   "P20",
 	"failover":   "P23",
@@ -68,6 +70,8 @@ func check(r *Record) *findings {
 	v.checkProbes()
 	v.checkCounts()
 	v.checkRescues()
+	v.checkMixing()
+	v.checkSwitches()
 	v.checkBudgets()
 	v.checkPaces()
 	v.checkFailover()

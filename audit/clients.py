@@ -53,18 +53,24 @@ def delete(call):
     return {"Versions": clients[call["Client"]].delete(call["Table"], np.array(call["IDs"], np.uint64)).tolist()}
 
 
-def lookup(call):
-    outcome = {}
-    try:
-        rows = clients[call["Client"]].lookup(call["Table"], np.array(call["IDs"], np.uint64))
-    except freshet.UnansweredError as error:
-        rows, outcome["Err"] = error.rows, "; ".join(map(str, error.failures))
-    return outcome | {
+def columns(rows):
+    return {
         "Values": text(rows.values),
         "Versions": rows.versions.tolist(),
         "Found": rows.found.tolist(),
         "Answered": rows.answered.tolist(),
     }
+
+
+def lookup(call):
+    """Calls lookup for one table, and lookup_many for more."""
+    reader, outcome = clients[call["Client"]], {}
+    ids = {query["Table"]: np.array(query["IDs"], np.uint64) for query in call["Queries"]}
+    try:
+        tables = reader.lookup_many(ids) if len(ids) > 1 else {table: reader.lookup(table, ids[table]) for table in ids}
+    except freshet.UnansweredError as error:
+        tables, outcome["Err"] = error.tables, "; ".join(map(str, error.failures))
+    return outcome | {"Tables": {table: columns(rows) for table, rows in tables.items()}}
 
 
 def reply(call, work):

@@ -41,6 +41,7 @@ type pythonCall struct {
 	Timeout                   float64
 	IDs                       []uint64
 	Weights                   []float32
+	Queries                   []client.Query
 }
 
 type pythonOutcome struct {
@@ -48,9 +49,16 @@ type pythonOutcome struct {
 	More               bool // The call has been queued, and a second outcome follows.
 	Values             []byte
 	Versions           []uint64
-	Found, Answered    []bool
+	Tables             map[string]pythonRows
 	Err                string
 	Fenced, Unexpected bool
+}
+
+// pythonRows is one table's part of the answer to a lookup.
+type pythonRows struct {
+	Values          []byte
+	Versions        []uint64
+	Found, Answered []bool
 }
 
 func (o pythonOutcome) err() error {
@@ -171,7 +179,7 @@ func (r *run) trainInPythonUntilFenced(ctx context.Context, end func(), open pyt
 
 // pythonReader opens a Python Reader, and returns a function that makes and records one lookup.
 // That Reader does not say which host answered. So its answers are put down to a host that may go backward.
-func (r *run) pythonReader(site int, timeout time.Duration) (lookUp func(table int, rows []int32)) {
+func (r *run) pythonReader(site int, timeout time.Duration) (lookUp func(...query)) {
 	name := fmt.Sprintf("python-%s-%v", sites[site], timeout)
 	open := pythonCall{Op: "open_reader", Client: name, Addresses: addresses(r.find(site, "relay")), TLS: r.path("certs", "reader"), Timeout: timeout.Seconds()}
 	must((<-r.python.call(open)).err())
@@ -180,28 +188,38 @@ func (r *run) pythonReader(site int, timeout time.Duration) (lookUp func(table i
 		host = len(record.Hosts)
 		record.Hosts = append(record.Hosts, Host{Name: name, Amnesiac: true, Retired: true})
 	})
-	return func(table int, rows []int32) {
-		a := Answer{Kind: lookup, Host: host, Table: table, Sent: r.now()}
-		outcome := <-r.python.call(pythonCall{Op: "lookup", Client: name, Table: r.model.tables[table].name, IDs: r.model.ids(rows)})
-		a.Got = r.now()
+	return func(queries ...query) {
+		call := pythonCall{Op: "lookup", Client: name}
+		for _, q := range queries {
+			call.Queries = append(call.Queries, client.Query{Table: r.model.tables[q.table].name, IDs: r.model.ids(q.rows)})
+		}
+		sent := r.now()
+		outcome := <-r.python.call(call)
+		got := r.now()
+		var answers []Answer
 		var missing []int
-		for i, value := range split(outcome.Values, nil, len(rows)) {
-			if len(outcome.Answered) == 0 || !outcome.Answered[i] {
-				missing = append(missing, r.model.rows[rows[i]].Partition)
-				continue
+		for _, q := range queries {
+			a := Answer{Kind: lookup, Host: host, Table: q.table, Sent: sent, Got: got}
+			result := outcome.Tables[r.model.tables[q.table].name]
+			for i, value := range split(result.Values, nil, len(q.rows)) {
+				if len(result.Answered) == 0 || !result.Answered[i] {
+					missing = append(missing, r.model.rows[q.rows[i]].Partition)
+					continue
+				}
+				s := Seen{Row: q.rows[i], Version: result.Versions[i]}
+				if result.Found[i] {
+					s.Hash = hash(value)
+				}
+				a.Rows = append(a.Rows, s)
 			}
-			s := Seen{Row: rows[i], Version: outcome.Versions[i]}
-			if outcome.Found[i] {
-				s.Hash = hash(value)
-			}
-			a.Rows = append(a.Rows, s)
+			answers = append(answers, a)
 		}
 		r.update(func(record *Record) {
 			record.Lookups++
-			record.Answers = append(record.Answers, a)
+			record.Answers = append(record.Answers, answers...)
 			if outcome.Err != "" || len(missing) > 0 {
 				slices.Sort(missing)
-				record.Failures = append(record.Failures, Failure{sites[site], a.Sent, a.Got, slices.Compact(missing), "in Python: " + outcome.Err, nil})
+				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), "in Python: " + outcome.Err, nil})
 			}
 		})
 	}

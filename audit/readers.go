@@ -299,13 +299,57 @@ func (r *run) startRankers() {
 	r.stopRankers = func() { cancel(); rankers.Wait() }
 }
 
+// A query is one table's part of a lookup.
+type query struct {
+	table int
+	rows  []int32
+}
+
 // rank looks up mostly hot rows through a Reader, as a ranker would. It keeps one Reader for the whole run.
-func (r *run) rank(ctx context.Context, site int, lookUp func(table int, rows []int32)) {
-	random := r.stream("ranker " + sites[site])
+// One lookup in four names the other embedding tables too.
+func (r *run) rank(ctx context.Context, site int, lookUp func(...query)) {
+	random, extra := r.stream("ranker "+sites[site]), r.stream("further tables "+sites[site])
 	for sleep(ctx, 50*time.Millisecond) {
 		table := pick(random, []int{exactTable, exactTable, stepTable, autoTable})
-		lookUp(table, r.model.draw(random, table, 60))
+		queries := []query{{table, r.model.draw(random, table, 60)}}
+		if extra.IntN(4) == 0 {
+			for _, other := range extra.Perm(denseTable) {
+				if other != table {
+					queries = append(queries, query{other, r.model.draw(extra, other, 1+extra.IntN(30))})
+				}
+			}
+		}
+		lookUp(queries...)
 	}
+}
+
+// lookUpInGo calls Lookup for one query, and LookupMany for more. A query with no result at all gets nil.
+func (r *run) lookUpInGo(ctx context.Context, reader *client.Reader, queries ...query) ([]*client.Rows, error) {
+	var named []client.Query
+	for _, q := range queries {
+		named = append(named, client.Query{Table: r.model.tables[q.table].name, IDs: r.model.ids(q.rows)})
+	}
+	if len(named) == 1 {
+		result, err := reader.Lookup(ctx, named[0].Table, named[0].IDs)
+		return []*client.Rows{result}, err
+	}
+	results, err := reader.LookupMany(ctx, named)
+	if results == nil {
+		results = make([]*client.Rows, len(queries))
+	}
+	return results, err
+}
+
+// seenIn returns a Go Reader's answer for a query's ith row, and the host that gave it, or "" if none did.
+func (q query) seenIn(result *client.Rows, i int) (s Seen, host string) {
+	if result == nil {
+		return Seen{}, ""
+	}
+	s = Seen{Row: q.rows[i], Version: result.Versions[i]}
+	if result.Found[i] {
+		s.Hash = hash(result.Value(i))
+	}
+	return s, result.Hosts[i]
 }
 
 // denials collects what hosts refuse during one lookup. It is in that lookup's context.
@@ -369,43 +413,46 @@ func (r *run) whichOf(name string, targets ...string) string {
 func eitherOf(name string) string { return name + " at either address" }
 
 // goReader opens a Go Reader, and returns a function that makes and records one lookup.
-func (r *run) goReader(site int, timeout time.Duration) (lookUp func(table int, rows []int32)) {
+func (r *run) goReader(site int, timeout time.Duration) (lookUp func(...query)) {
 	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader"), grpc.WithChainUnaryInterceptor(r.overhear)))
-	return func(table int, rows []int32) {
+	return func(queries ...query) {
 		var heard denials
 		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), denialsKey{}, &heard), timeout)
 		sent := r.now()
-		result, err := reader.Lookup(ctx, r.model.tables[table].name, r.model.ids(rows))
+		results, err := r.lookUpInGo(ctx, reader, queries...)
 		got := r.now()
 		cancel()
 		if err == nil {
 			r.answered.Store(sites[site], sent)
 		}
-		byHost := map[string][]Seen{}
-		var missing []int
-		for i, row := range rows {
-			if result == nil || result.Hosts[i] == "" {
-				missing = append(missing, r.model.rows[row].Partition)
-				continue
-			}
-			s := Seen{Row: row, Version: result.Versions[i]}
-			if result.Found[i] {
-				s.Hash = hash(result.Value(i))
-			}
-			byHost[result.Hosts[i]] = append(byHost[result.Hosts[i]], s)
-		}
 		heard.mu.Lock()
 		answerers := slices.Clone(heard.answerers)
 		heard.mu.Unlock()
-		byProcess := map[string][]Seen{}
-		for name, seen := range byHost {
-			byProcess[r.whichOf(name, answerers...)] = seen
+		type source struct {
+			process string
+			table   int
+		}
+		bySource := map[source][]Seen{}
+		var missing []int
+		for n, q := range queries {
+			byHost := map[string][]Seen{}
+			for i, row := range q.rows {
+				s, host := q.seenIn(results[n], i)
+				if host == "" {
+					missing = append(missing, r.model.rows[row].Partition)
+				} else {
+					byHost[host] = append(byHost[host], s)
+				}
+			}
+			for host, seen := range byHost {
+				bySource[source{r.whichOf(host, answerers...), q.table}] = seen
+			}
 		}
 		r.update(func(record *Record) {
 			record.Lookups++
-			for name, seen := range byProcess {
-				host := slices.IndexFunc(record.Hosts, func(h Host) bool { return h.Name == name })
-				record.Answers = append(record.Answers, Answer{Kind: lookup, Host: host, Table: table, Sent: sent, Got: got, Rows: seen})
+			for from, seen := range bySource {
+				host := slices.IndexFunc(record.Hosts, func(h Host) bool { return h.Name == from.process })
+				record.Answers = append(record.Answers, Answer{Kind: lookup, Host: host, Table: from.table, Sent: sent, Got: got, Rows: seen})
 			}
 			if err != nil || len(missing) > 0 {
 				slices.Sort(missing)

@@ -34,6 +34,10 @@ type Record struct {
 	Counts   []Count
 	Rescues  []Rescue
 
+	Releases   []Release
+	Promotions []Promotion
+	Requests   []Request
+
 	Senders []Sender
 	Samples []Sample
 	Budgets []Budget
@@ -173,6 +177,29 @@ type Rescue struct {
 	After  []Seen // By row.
 	// Deletes says that Kept has only rows that the holder knew to be deleted.
 	Deletes bool
+}
+
+// baseRelease is the release of the configuration's tables, which the writers train.
+const baseRelease = "base"
+
+// A Release is another one. Each of its rows is written once.
+type Release struct {
+	Name   string
+	Hashes map[int32]uint64 // By row. No two releases have a value in common.
+}
+
+// A Promotion is the start of the command that makes a release live in the one region that switches.
+type Promotion struct {
+	Release string
+	Began   moment
+}
+
+// A Request is all that a ranker was given, by one lookup or several, from what it took to be one release.
+type Request struct {
+	Ranker, Release string
+	Live            bool // Reader.Live chose the release, by Got. A ranker's requests are recorded in order.
+	Got             moment
+	Rows            []Seen
 }
 
 // A Sender is a kernel counter of what one node sends to another site.

@@ -36,6 +36,8 @@ var scenarios = []scenario{
 		r.awaitWarning("P10", time.Minute, "region_silent", false)
 	}},
 	{name: "reshard", about: "a region goes to another number of shards, on a full mesh", layout: with(mesh, roomyBound, small), play: reshard},
+	{name: "releases", about: "releases are filled, promoted, taken back and retired in one region, among all kinds of fault", layout: with(either, small, disks, threeOrigins, spare), play: releases},
+	{name: "growing", about: "the origin grows and shrinks; first when no call may fail, and then among cuts and losses of power", layout: with(either, small, disks, threeOrigins, sixGroups, longBound), play: growing},
 	{name: "rolling", about: "every node is restarted in turn, and no call may fail", layout: with(either, roomyBound, small), play: rolling},
 	{name: "sick", about: "origin nodes and relays stutter or lose packets, one at a time, and no lookup may fail", layout: with(either, roomyBound), play: sick},
 	{name: "change-relays", about: "relays are replaced one by one, and no lookup may fail", layout: with(either, roomyBound), play: changeRelays},
@@ -231,6 +233,7 @@ func with(base func(*rand.Rand) layout, changes ...func(*layout)) func(*rand.Ran
 func threeRegions(l *layout)     { l.regions, l.shards, l.budget = 3, 1, 300_000 }
 func threeOrigins(l *layout)     { l.origins = 3 }
 func fiveOrigins(l *layout)      { l.origins = 5 }
+func sixGroups(l *layout)        { l.groups = 6 }
 func sixHosts(l *layout)         { l.regions, l.hosts, l.hostShards, l.egress = 1, 6, 0, 0 }
 func careless(l *layout)         { l.careless = true }
 func unprivileged(l *layout)     { l.unprivileged = true }
@@ -418,7 +421,7 @@ func slowLink(r *run) {
 // lateAnswers cuts a region off, and holds up all that its hosts send to clients from just before the bound until well after.
 func lateAnswers(r *run) {
 	for site := 1; site <= r.layout.regions; site++ {
-		readers := []func(int, []int32){r.goReader(site, time.Minute), r.pythonReader(site, time.Minute)}
+		readers := []func(...query){r.goReader(site, time.Minute), r.pythonReader(site, time.Minute)}
 		for range 2 {
 			heals := []func(){r.cut(r.find(site), r.abroad(site))}
 			var lookups sync.WaitGroup
@@ -426,7 +429,7 @@ func lateAnswers(r *run) {
 				for until := time.Now().Add(d); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
 					for _, reader := range readers {
 						rows := r.model.draw(r.random, exactTable, 10)
-						lookups.Go(func() { reader(exactTable, rows) })
+						lookups.Go(func() { reader(query{exactTable, rows}) })
 					}
 				}
 			}
