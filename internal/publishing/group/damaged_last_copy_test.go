@@ -31,8 +31,9 @@ func overrideBesideDamage(t *testing.T, damaged, intact string) {
 		w.run(time.Second)
 
 		folder := keeper.folder.Clone()
-		// A reused segment ends in the bytes of trimmed entries, until the log is opened.
-		if _, _, err := wal.Open(folder); err != nil {
+		// A reused segment ends in the bytes of trimmed entries, until the log is opened. Those are not owed, but the keeper meets them.
+		opened := folder.Clone()
+		if _, _, err := wal.Open(opened); err != nil {
 			w.violate("%v", err)
 		}
 		names, _ := folder.List()
@@ -41,7 +42,7 @@ func overrideBesideDamage(t *testing.T, damaged, intact string) {
 				folder.FlipBit(name, 100)
 			}
 		}
-		held, owed := readFiles(folder, intact), 0
+		held, owed := readFiles(opened, intact), 0
 		for _, missed := range r.writes[missedFrom:] {
 			if missed.owed = missed.acknowledged && bytes.Contains(held, missed.value); missed.owed {
 				owed++
