@@ -41,7 +41,7 @@ type run struct {
 	stopRankers  func()
 	stopWriters  func()
 	acknowledged sync.Map     // By writer, when the last batch to be acknowledged was sent.
-	answered     sync.Map     // By region, when the Reader's last whole answer was asked for.
+	answered     sync.Map     // By readerID, when that Reader's last whole answer was asked for.
 	dropping     atomic.Bool  // The stepped table is not to be written.
 	buried       atomic.Int64 // How much of the graveyard has been deleted.
 	onBackup     atomic.Bool  // The origin has lost publishes, and the operator has yet to deal with that.
@@ -208,8 +208,10 @@ func (r *run) recover() {
 	from := r.now()
 	r.await("each Reader gets a whole answer", "P23", 30*time.Second, func() string {
 		for _, region := range sites[1 : r.layout.regions+1] {
-			if sent, ok := r.answered.Load(region); !ok || sent.(moment) < from {
-				return "that of " + region + " did not"
+			for _, by := range []transport{byGRPC, byDirectConnections} {
+				if sent, ok := r.answered.Load(readerID{region, by}); !ok || sent.(moment) < from {
+					return "one of " + region + " did not"
+				}
 			}
 		}
 		return ""

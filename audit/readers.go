@@ -290,7 +290,8 @@ func (r *run) startRankers() {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var rankers sync.WaitGroup
 	for site := 1; site <= r.layout.regions; site++ {
-		rankers.Go(func() { r.rank(ctx, site, r.goReader(site, 3*time.Second)) })
+		rankers.Go(func() { r.rank(ctx, site, r.goReader(site, 3*time.Second, byGRPC)) })
+		rankers.Go(func() { r.rank(ctx, site, r.goReader(site, 3*time.Second, byDirectConnections)) })
 		if r.python != nil {
 			lookUp := r.pythonReader(site, 3*time.Second)
 			rankers.Go(func() { r.rank(ctx, site, lookUp) })
@@ -412,9 +413,40 @@ func (r *run) whichOf(name string, targets ...string) string {
 // eitherOf names the host in the record that stands for both processes of a relay that has moved.
 func eitherOf(name string) string { return name + " at either address" }
 
+// A transport is how a Go Reader sends its lookups.
+type transport int
+
+const (
+	// byGRPC lets the audit overhear each host's refusal.
+	byGRPC transport = iota
+	// byDirectConnections is what a Reader does by default. It does so only if it has no interceptor.
+	byDirectConnections
+)
+
+// A readerID names one of the Go Readers.
+type readerID struct {
+	region    string
+	transport transport
+}
+
+// denialsIn takes a Reader's word for the refusals that the audit could not overhear.
+// Its text names only one of the partitions that a host refused, so each counts for all.
+func denialsIn(text string, hosts []Host) (denials []Denial) {
+	for _, h := range hosts {
+		if strings.Contains(text, "host "+h.Name+" is not ready: partition ") {
+			denials = append(denials, Denial{h.Name, h.Partitions})
+		}
+	}
+	return denials
+}
+
 // goReader opens a Go Reader, and returns a function that makes and records one lookup.
-func (r *run) goReader(site int, timeout time.Duration) (lookUp func(...query)) {
-	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), r.as("reader"), grpc.WithChainUnaryInterceptor(r.overhear)))
+func (r *run) goReader(site int, timeout time.Duration, by transport) (lookUp func(...query)) {
+	options := []grpc.DialOption{r.as("reader")}
+	if by == byGRPC {
+		options = append(options, grpc.WithChainUnaryInterceptor(r.overhear))
+	}
+	reader := get(client.NewReader(r.ctx, addresses(r.find(site, "relay")), options...))
 	return func(queries ...query) {
 		var heard denials
 		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), denialsKey{}, &heard), timeout)
@@ -423,7 +455,7 @@ func (r *run) goReader(site int, timeout time.Duration) (lookUp func(...query)) 
 		got := r.now()
 		cancel()
 		if err == nil {
-			r.answered.Store(sites[site], sent)
+			r.answered.Store(readerID{sites[site], by}, sent)
 		}
 		heard.mu.Lock()
 		answerers := slices.Clone(heard.answerers)
@@ -456,7 +488,12 @@ func (r *run) goReader(site int, timeout time.Duration) (lookUp func(...query)) 
 			}
 			if err != nil || len(missing) > 0 {
 				slices.Sort(missing)
-				record.Failures = append(record.Failures, Failure{sites[site], sent, got, slices.Compact(missing), fmt.Sprint(err), heard.all()})
+				failure := Failure{sites[site], sent, got, slices.Compact(missing), fmt.Sprint(err), heard.all()}
+				if by == byDirectConnections {
+					failure.Err = "by direct connections: " + failure.Err
+					failure.Denials = denialsIn(failure.Err, record.Hosts)
+				}
+				record.Failures = append(record.Failures, failure)
 			}
 		})
 	}

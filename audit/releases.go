@@ -35,7 +35,9 @@ func releases(r *run) {
 		r.fault("release-"+args[0], args[1:])
 		return r.insist("P88", append([]string{"release"}, args...)...)
 	}
-	load := func(name string) bool { return command("create", name) && r.fillRelease(name) && command("complete", name) }
+	load := func(name string) bool {
+		return command("create", name) && r.fillRelease(name) && command("complete", name)
+	}
 	promote := func(name string) bool {
 		began := r.now()
 		r.update(func(record *Record) { record.Promotions = append(record.Promotions, Promotion{name, began}) })

@@ -421,7 +421,7 @@ func slowLink(r *run) {
 // lateAnswers cuts a region off, and holds up all that its hosts send to clients from just before the bound until well after.
 func lateAnswers(r *run) {
 	for site := 1; site <= r.layout.regions; site++ {
-		readers := []func(...query){r.goReader(site, time.Minute), r.pythonReader(site, time.Minute)}
+		readers := []func(...query){r.goReader(site, time.Minute, byGRPC), r.goReader(site, time.Minute, byDirectConnections), r.pythonReader(site, time.Minute)}
 		for range 2 {
 			heals := []func(){r.cut(r.find(site), r.abroad(site))}
 			var lookups sync.WaitGroup
