@@ -30,6 +30,7 @@ var promises = map[string]string{
 	"export":     "P45",
 	"rescued":    "P1 P48 P57 P59",
 	"revived":    "P21 P57",
+	"checksum":   "P63",
 	"mixed":      "P85 P86",
 	"switch":     "P87",
 	"scan":       "P22",
@@ -79,6 +80,11 @@ func check(r *Record) *findings {
 	for _, w := range r.Waits {
 		if w.Missing != "" {
 			v.breach("hang", "%s: from %s, waited %s in vain for: %s. %.400s", w.Promise, seconds(w.From), seconds(w.To-w.From), w.What, w.Missing)
+		}
+	}
+	for _, m := range r.Mismatches {
+		if !m.Flipped {
+			v.breach("checksum", "%s's answer at %s failed its checksum, with no flipped bit", m.Node, seconds(m.Got))
 		}
 	}
 	for _, crash := range r.Crashes {

@@ -137,6 +137,12 @@ var plants = []plant{
 	}},
 	{"outage", "a slow publish in a calm", func(r *Record, t *findings) { r.Calms = append(r.Calms, Calm{Span: Span{0, never}}) }},
 	{"hang", "a wait that ran out", func(r *Record, t *findings) { r.Waits[0].Missing = "planted" }},
+	{"checksum", "a wrong checksum from a sound node", func(r *Record, t *findings) { r.Mismatches = append(r.Mismatches, Mismatch{Node: "planted"}) }},
+	{"mixed", "a row of the base release in a request for another", func(r *Record, t *findings) {
+		r.Releases = append(r.Releases, Release{"v2", map[int32]uint64{hotRow(t): 1}})
+		r.Requests = append(r.Requests, Request{Release: "v2", Rows: []Seen{lastFact(t, hotRow(t)).Seen}})
+	}},
+	{"switch", "a live release that nobody promoted", func(r *Record, t *findings) { r.Requests = append(r.Requests, Request{Release: "v2", Live: true}) }},
 	{"crash", "a node that exited", func(r *Record, t *findings) { r.Crashes = append(r.Crashes, "planted") }},
 	{"not-tested", "a record with no answers", func(r *Record, t *findings) { r.Answers = nil }},
 }

@@ -35,6 +35,7 @@ func (r *run) dial(n *node, as, to string) *grpc.ClientConn {
 	return get(grpc.NewClient("passthrough:///"+n.ip+port,
 		grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{RootCAs: authority, Certificates: []tls.Certificate{pair}, ServerName: to + ".freshet"})),
 		grpc.WithNoProxy(),
+		grpc.WithUnaryInterceptor(r.checkAnswers(n)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(freshetv1.MaxMessageBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.3, MaxDelay: 200 * time.Millisecond},

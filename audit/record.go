@@ -27,12 +27,13 @@ type Record struct {
 	Opens   []Open
 	Repeats []Repeat
 
-	Answers  []Answer
-	Refusals []Refusal
-	Probes   []Probe
-	Failures []Failure
-	Counts   []Count
-	Rescues  []Rescue
+	Answers    []Answer
+	Refusals   []Refusal
+	Probes     []Probe
+	Failures   []Failure
+	Counts     []Count
+	Mismatches []Mismatch
+	Rescues    []Rescue
 
 	Releases   []Release
 	Promotions []Promotion
@@ -160,6 +161,13 @@ type Failure struct {
 type Denial struct {
 	Host       string
 	Partitions []int
+}
+
+// A Mismatch is an answer that failed its checksum, and so was not taken.
+type Mismatch struct {
+	Node    string
+	Got     moment
+	Flipped bool // A bit had been flipped in the process that gave it.
 }
 
 // A Count is a whole scan of the ballast, more than a bound after its last change.
