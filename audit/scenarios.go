@@ -74,6 +74,7 @@ var scenarios = []scenario{
 	{name: "chaos-direct", about: "all kinds of fault at once, on direct links", layout: with(direct, disks), play: chaos},
 	{name: "chaos-mesh", about: "all kinds of fault at once, in a mesh", layout: with(mesh, disks), play: chaos},
 	{name: "power", about: "losses of power that drop unsynced writes: single nodes, regions, the origin, everything", layout: with(either, disks), play: power},
+	{name: "reused-logs", about: "the origin loses power while it writes over old files of its log", layout: with(direct, small, disks, threeOrigins, longBound, spare, wideExtraTable), play: reusedLogs, large: true},
 	{name: "tangle", about: "hosts restart while one relay is behind and the other is away", layout: with(either, disks), play: func(r *run) {
 		r.chaos(length, 4, []mischief{tangle}, []mischief{tangle})
 	}},
@@ -234,6 +235,7 @@ func threeRegions(l *layout)     { l.regions, l.shards, l.budget = 3, 1, 300_000
 func threeOrigins(l *layout)     { l.origins = 3 }
 func fiveOrigins(l *layout)      { l.origins = 5 }
 func sixGroups(l *layout)        { l.groups = 6 }
+func wideExtraTable(l *layout)   { l.extraTable = 1024 }
 func sixHosts(l *layout)         { l.regions, l.hosts, l.hostShards, l.egress = 1, 6, 0, 0 }
 func careless(l *layout)         { l.careless = true }
 func unprivileged(l *layout)     { l.unprivileged = true }
@@ -349,7 +351,7 @@ func takeBack(r *run) {
 
 // lateResends has the link take a long route, lose a leader's packets while that is paused, and come back on the short one.
 func lateResends(r *run) {
-	defer r.flood()()
+	defer r.flood(6000, 100*time.Millisecond)() // 24 Mbit/s
 	for range 3 {
 		delay := pick(r.random, []time.Duration{125, 175, 275}) * time.Millisecond
 		there, back := r.lag(0, 1, delay), r.lag(1, 0, delay)

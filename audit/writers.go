@@ -388,14 +388,14 @@ func retriable(err error) bool {
 	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.ResourceExhausted || code == codes.Canceled
 }
 
-// flood writes the extra table at 24 Mbit/s until it is stopped. Those rows only fill the links: no checker reads them.
-func (r *run) flood() (stop func()) {
+// flood writes 75 of the extra table's ids in each period, until it is stopped. Those rows only fill the links or the logs: no checker reads them.
+func (r *run) flood(ids uint64, period time.Duration) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := get(client.NewPublisher(ctx, addresses(r.origins()), "flood", r.as("trainer")))
 	wait := r.inBackground(func() {
-		const rows, ids = 75, 6000
+		const rows = 75
 		batch := client.Batch{Table: "extra", IDs: make([]uint64, rows), Weights: make([]float32, rows*r.layout.extraTable)}
-		for next, ticks := uint64(0), time.Tick(100*time.Millisecond); ctx.Err() == nil; <-ticks {
+		for next, ticks := uint64(0), time.Tick(period); ctx.Err() == nil; <-ticks {
 			for i := range batch.IDs {
 				batch.IDs[i], next = next%ids, next+1
 			}
