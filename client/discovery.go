@@ -105,7 +105,7 @@ type discovery struct {
 	region string
 	// last is what a relay said in the last refresh that succeeded.
 	last *freshetv1.DescribeResponse
-	// releases is the newest word of any relay so far.
+	// releases is the newest word so far.
 	releases releases
 	// given is the addresses of the relays that the caller named. Unlike the others, they are forgotten only if they are of another site.
 	given   []string
@@ -270,8 +270,14 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 			return nil, err
 		}
 	}
-	view.releases = d.releases
 	d.region, d.last = first.Site, first
+	if !d.releases.confirmed {
+		d.askHostsForReleases(ctx, ready)
+	}
+	view.releases = d.releases
+	if len(d.releases.tables) > len(view.tables) {
+		view.tables = d.releases.tables
+	}
 	d.hints = slices.DeleteFunc(d.hints, func(address string) bool { return !slices.Contains(descriptions, answers[address]) })
 	d.forgetRemovedRelays(descriptions)
 	if now.Sub(d.refreshed) > forgetAfter/2 {

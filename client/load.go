@@ -63,7 +63,7 @@ func (l *Load) End() {
 func (l *Load) PacedBy() string { return *l.pacedBy.Load() }
 
 // Parts cuts a batch into parts, and yields each once the regions have room for it, which may take minutes.
-// Publish each part at once. The parts are marked as Bulk, and share b's memory. A batch of no rows is one part.
+// Publish each part at once. The parts are marked as Bulk and Paced, and share b's memory. A batch of no rows is one part.
 func (l *Load) Parts(ctx context.Context, b Batch) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
 		for done := 0; ; {
@@ -78,7 +78,7 @@ func (l *Load) Parts(ctx context.Context, b Batch) iter.Seq2[Batch, error] {
 
 // nextPart waits for room for some of the rows after the first done. Writes come before deletes.
 func (l *Load) nextPart(ctx context.Context, b Batch, done int) (Batch, error) {
-	part := Batch{Table: b.Table, RoundedTo: b.RoundedTo, Bulk: true}
+	part := Batch{Table: b.Table, RoundedTo: b.RoundedTo, Bulk: true, Paced: true}
 	if writes := len(b.IDs); done < writes {
 		width, err := l.rowBytes(ctx, b)
 		if err != nil {

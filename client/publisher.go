@@ -49,6 +49,9 @@ type Batch struct {
 	// The gain was not measured. It is off by default because auto must count ordinary training. Turn it on for any load that is not
 	// training. See journal/steering-the-grid.md.
 	Bulk bool
+	// Paced says that the cluster has granted room for the rows. [Load.Parts] sets it.
+	// A release that is live in no region takes no other writes.
+	Paced bool
 
 	// sum is from Summed, or zero.
 	sum uint64

@@ -47,10 +47,13 @@ type connections struct {
 }
 
 // NewReader connects to a region through any of its relays. The context bounds
-// only this call.
+// only this call. If the region cannot tell which of several releases is live, it waits up to 20 seconds, and then fails.
 func NewReader(ctx context.Context, relays []string, options ...grpc.DialOption) (*Reader, error) {
 	d := &discovery{options: options, given: slices.Clone(relays), relays: map[string]*grpc.ClientConn{}, servers: map[string]*server{}}
 	view, err := firstRoutes(ctx, d, relays)
+	if err == nil {
+		view, err = d.awaitLiveRelease(ctx, view)
+	}
 	if err != nil {
 		d.close()
 		return nil, err

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
@@ -11,6 +14,11 @@ import (
 
 // refreshBeforeSwitch takes the place of refreshEvery while the region has another release that it could switch to.
 const refreshBeforeSwitch = 2 * time.Second
+
+// hostsAskedForReleases is how many ready hosts a reader asks which release is live, while no relay can tell.
+const hostsAskedForReleases = 8
+
+var errLiveUnknown = errors.New("cannot tell which release is live: no relay has caught up with the origin since it started, and no host is ready: see `freshet status`")
 
 // Release returns the name of the release that the table belongs to. That of the configuration's tables is "base".
 func (t Table) Release() string { return catalog.ReleaseOf(t.Name) }
@@ -42,14 +50,72 @@ type releases struct {
 	revision uint64
 	region   string
 	all      []*freshetv1.Release
+	// tables has those of all the releases, of which a relay on an old disk lacks some.
+	tables []Table
+	// fromHost says that the above is only a host's word.
+	fromHost bool
+	// confirmed says that some node has answered that had caught up with the origin since it started.
+	confirmed bool
 }
 
 // updated goes by the revision, so that a relay which is behind, or on an old disk, takes no reader back.
+// But any host can make up a revision, so a host's word stands only until a relay knows.
 func (r releases) updated(description *freshetv1.DescribeResponse) releases {
-	if description.ReleasesRevision <= r.revision {
+	confirmed := !description.ReleasesUnconfirmed
+	fromHost := description.Role == freshetv1.Role_ROLE_HOST
+	r.confirmed = r.confirmed || confirmed
+	overrulesHost := r.fromHost && confirmed && !fromHost
+	if description.ReleasesRevision <= r.revision && !overrulesHost {
 		return r
 	}
-	return releases{revision: description.ReleasesRevision, region: description.Site, all: description.Releases}
+	return releases{
+		revision: description.ReleasesRevision, region: description.Site, all: description.Releases,
+		tables: tablesOf(description), fromHost: fromHost, confirmed: r.confirmed,
+	}
+}
+
+// inDoubt reports whether the cluster has releases, and what is known of them may be from before a switch.
+func (r releases) inDoubt() bool { return len(r.all) > 0 && !r.confirmed }
+
+// askHostsForReleases takes the newest word of a few ready hosts. Those have heard from the origin within the bound.
+func (d *discovery) askHostsForReleases(ctx context.Context, ready map[string]bool) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	var hosts []*server
+	for address, host := range d.servers {
+		if ready[address] {
+			hosts = append(hosts, host)
+		}
+	}
+	hosts = someOf(hosts, hostsAskedForReleases)
+	descriptions := make([]*freshetv1.DescribeResponse, len(hosts))
+	var asking sync.WaitGroup
+	for i, host := range hosts {
+		asking.Go(func() { descriptions[i], _ = describe(ctx, host.connection) }) // the next refresh asks again
+	}
+	asking.Wait()
+	for _, description := range descriptions {
+		if description != nil && description.Site == d.region && hasReadyHost(description) {
+			d.releases = d.releases.updated(description)
+		}
+	}
+}
+
+// awaitLiveRelease refreshes a view until it is sure to name the live release.
+func (d *discovery) awaitLiveRelease(ctx context.Context, view *routes) (*routes, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	for view.releases.inDoubt() {
+		select {
+		case <-ctx.Done():
+			return nil, errLiveUnknown
+		case <-time.After(refreshGap):
+		}
+		if newer, err := d.refresh(ctx); err == nil {
+			view = newer
+		}
+	}
+	return view, nil
 }
 
 func (r releases) live() string {

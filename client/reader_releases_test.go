@@ -20,3 +20,21 @@ func TestARelayOnAnOldDiskTakesNoReaderBackToAnEarlierRelease(t *testing.T) {
 		t.Errorf("after going back, %s is live", live)
 	}
 }
+
+func TestAHostsWordOnReleasesStandsOnlyUntilARelayKnows(t *testing.T) {
+	liveAt := func(role freshetv1.Role, revision uint64, name string) *freshetv1.DescribeResponse {
+		live := []*freshetv1.Release{{Name: name, LiveIn: []string{"europe"}}}
+		return &freshetv1.DescribeResponse{Role: role, Site: "europe", ReleasesRevision: revision, Releases: live}
+	}
+	heard := releases{}.updated(liveAt(freshetv1.Role_ROLE_HOST, 1<<60, "base")).updated(liveAt(freshetv1.Role_ROLE_RELAY, 9, "v2"))
+	if heard.live() != "v2" {
+		t.Errorf("%s is live", heard.live())
+	}
+}
+
+func TestAReaderOfAClusterWithOneReleaseWaitsForNoConfirmation(t *testing.T) {
+	heard := releases{}.updated(&freshetv1.DescribeResponse{ReleasesUnconfirmed: true})
+	if heard.inDoubt() {
+		t.Error("the reader would wait")
+	}
+}

@@ -121,9 +121,12 @@ func TestRankersSwitchToARetrainedModelAndBackWithNoMix(t *testing.T) {
 	c.mustCommand("release", "create", "v2", "--table", "items=fp16:8")
 	c.checkCommandRefused("items@v2 has no rows", "release", "complete", "v2")
 	c.checkCommandRefused("still loading", "release", "promote", "v2")
-	_, err := c.publisher("trainer").Publish(c.ctx, client.Batch{Table: "items@v2", IDs: []uint64{1}, Weights: make([]float32, 8)})
-	if !strings.Contains(fmt.Sprint(err), "must be paced") {
-		t.Errorf("an ordinary publish to a release that is live nowhere: %v", err)
+	trainer := c.publisher("trainer")
+	for _, isBulk := range []bool{false, true} {
+		_, err := trainer.Publish(c.ctx, client.Batch{Table: "items@v2", IDs: []uint64{1}, Weights: make([]float32, 8), Bulk: isBulk})
+		if !strings.Contains(fmt.Sprint(err), "must be paced") {
+			t.Fatalf("an unpaced publish (bulk: %v) to a release that is live nowhere: %v", isBulk, err)
+		}
 	}
 	c.mustCommand("import", c.checkpointOf(2, 100, 8), "--release", "v2")
 	c.mustCommand("release", "complete", "v2")
@@ -153,30 +156,6 @@ func TestRankersSwitchToARetrainedModelAndBackWithNoMix(t *testing.T) {
 	export := filepath.Join(t.TempDir(), "export")
 	c.mustCommand("export", export)
 	c.mustCommand("import", export)
-}
-
-func TestASalvageHasTheRowsOfTheReleasesThatItIsToldOf(t *testing.T) {
-	plan := smallest()
-	plan.Settings, plan.Dedicated = rankerSettings, true
-	c := start(t, plan)
-	c.mustCommand("release", "create", "v2", "--table", "items=fp16:8")
-	c.mustCommand("import", c.checkpointOf(2, 100, 8), "--release", "v2")
-	c.awaitRegionRows(100 + 3)
-	var folders []string
-	for _, relay := range c.Relays["europe"] {
-		c.must(relay.Stop())
-		folders = append(folders, relay.Data)
-	}
-	salvage := t.TempDir()
-	if output, err := c.salvage(salvage, folders...); err == nil || !strings.Contains(string(output), "--release for each") {
-		t.Fatalf("a salvage that was told of no release: %s", output)
-	}
-	if output, err := c.salvageLossCommand(salvage, folders, "--release", "v2").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	if rows := c.salvageLossRows(salvage, "items@v2"); rows != 100 {
-		t.Errorf("the salvage has %d rows of the release", rows)
-	}
 }
 
 func TestARegionSwitchesOnlyOnceItHasTheWholeReleaseAndNoRestartUndoesThat(t *testing.T) {

@@ -28,6 +28,33 @@ Only the last was built. It became possible once loads were paced: the reason fo
 - **A change is a compare-and-swap** of group 0's catalog, and returns once every group has logged it. A restored origin takes the later state and the later switch back from the regions.
 - **Memory.** Each node reports its spare memory over its share of the partitions. Loading pauses when that is used up. Aborting by itself was rejected: another process's memory could then delete hours of work.
 
+## Old disks
+
+A running reader goes by revisions, but a new one believed relays that had restarted on old disks behind a cut, and stayed on the old release for life.
+
+| option | outcome |
+|---|---|
+| Use the doubt about the cluster id | Rejected. It ends at a greeting, before any catalog has arrived. |
+| Such a relay does not answer | Rejected. Rankers could not start while hosts still serve, even in a cluster with one release. |
+| Hosts refuse the old release | Rejected. Readers that began before the switch, and canaries, rightly read it. |
+| **The relay says `releases_unconfirmed` until one copy has caught up since its start** | The reader asks up to 8 ready hosts, or waits. While any relay is confirmed it makes no further call. |
+
+Any host can make up a revision, so its word yields to the first confirmed relay. The tables are kept with the newest word too: before, relays on disks from before a release took its tables from running readers.
+
+Still open: disks from before the first release, with no ready host listed, look just like a cluster that has never had one, whose readers must start at once.
+A reader could choose its release at its first answer instead, but `Release` could then change, after a model has been built on its shapes.
+
+## Salvages, exports and restores
+
+- A salvage needed `--release`, on the guess that few folders have a catalog. All have one but quarantined rows, and a relay's or host's lie within a folder that does. Rows with no name still stop it.
+- It left out, in silence, a table that only the merged export had, because it took its tables from the folders. The export's own headers now give the shape.
+- Importing a salvage failed for a release that is live nowhere: the refusal of unpaced writes also met rescues.
+- A snapshot does not record the switches. Importing an old one is the way to roll rows back, and must not move regions. So the import warns of each release that it fills and nobody serves.
+  It refuses `--release v2` for a snapshot that has both `items` and `items@v2`, which would go to one table.
+- `bulk` stood for "paced", but the documents tell users to set it on any load, for `precision: auto`. `paced` is now a field of its own. It is still the caller's word: a token would need each group to check with group 0.
+
+`TestASalvageKeepsEveryRelease` replaces `TestASalvageHasTheRowsOfTheReleasesThatItIsToldOf`, and keeps its two checks for a folder whose catalog is gone.
+
 ## Several models
 
 An A/B test can be two complete releases, read with `in_release`. But they share the bound, so an arm that overloads the link stops both.

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
@@ -81,6 +84,9 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 				"were not checked against its weights: run this command again after the override\n", o.Table)
 		}
 	}
+	if c.Release == "" {
+		warnOfUnservedReleases(origin.Releases(), outcomes)
+	}
 	if outcomes[0].Salvaged {
 		outcomes, leftOut := withoutRetired(outcomes, func(o snapshot.Outcome) (lost, doubtful int) { return o.Changed + o.Added, o.Doubtful }, c.Doubtful)
 		return errors.Join(c.reportSalvage(outcomes), leftOut)
@@ -94,6 +100,17 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")
 	}
 	return columns.Flush()
+}
+
+// warnOfUnservedReleases is for a snapshot, which has each release's rows, but does not say which was live.
+func warnOfUnservedReleases(releases []*freshetv1.Release, outcomes []snapshot.Outcome) {
+	for _, release := range releases {
+		imported := slices.ContainsFunc(outcomes, func(o snapshot.Outcome) bool { return !o.Retired && catalog.ReleaseOf(o.Table) == release.Name })
+		if imported && len(release.LiveIn) == 0 {
+			fmt.Fprintf(os.Stderr, "freshet: warning: release %s is live in no region, and an import switches none: "+
+				"if rankers should read it, run `freshet release complete %[1]s` and `freshet release promote %[1]s`\n", release.Name)
+		}
+	}
 }
 
 // withoutRetired takes retired tables out of a salvage's outcomes. It returns an error for each that lacks

@@ -17,7 +17,7 @@ type salvageCommand struct {
 	snapshotFlags
 	Config  string      `required:"" placeholder:"FILE" help:"The configuration that the cluster ran with."`
 	Data    []localPath `required:"" placeholder:"FOLDER" help:"The data folder of a stopped node. Give enough of them to have every partition. One may be an export of the same cluster."`
-	Release []string    `placeholder:"NAME" help:"A release that the cluster had, apart from base. Also give TABLE@NAME for each of its tables that the configuration lacks."`
+	Release []string    `placeholder:"NAME" help:"Only for a folder that has no catalog: a release that the cluster had. Also give TABLE@NAME for each of its tables that the configuration lacks."`
 	// Partial saves what is left when some partitions are in no folder. That gain has no figure. It is off by default so that a
 	// forgotten folder is an error, and not a salvage with holes. Turn it on once those partitions are known to be gone. See
 	// journal/bugs/23-salvage-left-rows-out.md.

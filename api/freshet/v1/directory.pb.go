@@ -406,8 +406,10 @@ type DescribeResponse struct {
 	// Oldest first, and empty until one is created. Believe the answer with the highest revision that you have seen.
 	Releases         []*Release `protobuf:"bytes,80,rep,name=releases,proto3" json:"releases,omitempty"`
 	ReleasesRevision uint64     `protobuf:"varint,81,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by a relay or host that has not caught up with the origin since it started. Its disk may be from before a switch.
+	ReleasesUnconfirmed bool `protobuf:"varint,82,opt,name=releases_unconfirmed,json=releasesUnconfirmed,proto3" json:"releases_unconfirmed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
@@ -564,6 +566,13 @@ func (x *DescribeResponse) GetReleasesRevision() uint64 {
 		return x.ReleasesRevision
 	}
 	return 0
+}
+
+func (x *DescribeResponse) GetReleasesUnconfirmed() bool {
+	if x != nil {
+		return x.ReleasesUnconfirmed
+	}
+	return false
 }
 
 // Release is one training run of the model. Its tables are named like "items@v2", but those of the release "base" have no
@@ -1026,7 +1035,7 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x0ewithout_tables\x18\x1e \x01(\bR\rwithoutTables\x12$\n" +
 	"\x0eonly_own_hosts\x18K \x01(\bR\fonlyOwnHosts\x12\x1d\n" +
 	"\n" +
-	"with_sites\x18L \x01(\bR\twithSites\"\xb0\x05\n" +
+	"with_sites\x18L \x01(\bR\twithSites\"\xe3\x05\n" +
 	"\x10DescribeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.freshet.v1.RoleR\x04role\x12\x12\n" +
@@ -1049,7 +1058,8 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x05hosts\x18\r \x03(\v2\x10.freshet.v1.HostR\x05hosts\x12&\n" +
 	"\x05sites\x18L \x03(\v2\x10.freshet.v1.SiteR\x05sites\x12/\n" +
 	"\breleases\x18P \x03(\v2\x13.freshet.v1.ReleaseR\breleases\x12+\n" +
-	"\x11releases_revision\x18Q \x01(\x04R\x10releasesRevision\"f\n" +
+	"\x11releases_revision\x18Q \x01(\x04R\x10releasesRevision\x121\n" +
+	"\x14releases_unconfirmed\x18R \x01(\bR\x13releasesUnconfirmed\"f\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.freshet.v1.ReleaseStateR\x05state\x12\x17\n" +

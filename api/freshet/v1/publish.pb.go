@@ -212,7 +212,9 @@ type Rows struct {
 	// Guards the rows in the buffers that TLS does not cover, or is 0 for none. Take the 64-bit XXH3 of each of
 	// table, ids, values and deletes, with ids and deletes as little-endian words. This is the XXH3 of those four words.
 	// Rows that do not match fail with DATA_LOSS. If your own copy still matches, send the same request again.
-	Checksum      uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Says that BulkService.Reserve has granted the rows. A release that is live in no region takes no other writes.
+	Paced         bool `protobuf:"varint,8,opt,name=paced,proto3" json:"paced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *Rows) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *Rows) GetPaced() bool {
+	if x != nil {
+		return x.Paced
+	}
+	return false
 }
 
 type PublishRequest struct {
@@ -1138,7 +1147,7 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xb0\x01\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xc6\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x16\n" +
@@ -1148,7 +1157,8 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"importance\x18\x05 \x03(\x02R\n" +
 	"importance\x12\x12\n" +
 	"\x04bulk\x18\x06 \x01(\bR\x04bulk\x12\x1a\n" +
-	"\bchecksum\x18\a \x01(\x06R\bchecksum\"\x93\x01\n" +
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12\x14\n" +
+	"\x05paced\x18\b \x01(\bR\x05paced\"\x93\x01\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x122\n" +

@@ -2,7 +2,10 @@ package replica
 
 import (
 	"fmt"
+	"io"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/catalog"
@@ -113,6 +116,19 @@ func (n *Node) LearnSigned(message *wire.SignedCatalog) error {
 		n.learn(signed)
 	}
 	return err
+}
+
+// LoadCatalog is LearnSigned for one that was marshalled to a file.
+func (n *Node) LoadCatalog(file io.Reader) error {
+	encoded, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	var saved wire.SignedCatalog
+	if err := proto.Unmarshal(encoded, &saved); err != nil {
+		return err
+	}
+	return n.LearnSigned(&saved)
 }
 
 // LostCatalogs returns the catalogs that the node has met, and that its own does not include.

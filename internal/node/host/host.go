@@ -226,6 +226,7 @@ func (h *host) Describe(_ context.Context, request *freshetv1.DescribeRequest) (
 		return nil, h.lookups.Refuse(h.directory.waiting())
 	}
 	description := h.directory.describe()
+	description.ReleasesUnconfirmed = !node.CatalogConfirmed()
 	config.Overlay(description, node.Replica.Catalog(), request) // if it has no catalog yet, the relay had one
 	node.Cluster.Describe(description)
 	h.lookups.DescribeAsHost(description, h.address)

@@ -20,7 +20,7 @@ import (
 // newMonitor registers the operator's calls and the gauges of health with the port.
 func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origin {
 	trouble := func() error { return errors.Join(o.trouble(), listener.Trouble()) }
-	node := status.Node{Self: o.self, Replica: o.replica.Node, Exchange: o.exchange, Trouble: trouble, Sicknesses: o.checkup.sicknesses}
+	node := status.Node{Self: o.self, Replica: o.replica.Node, Exchange: o.exchange, Trouble: trouble, Sicknesses: o.checkup.sicknesses, SpareBytes: o.spareBytes}
 	tables := newTableReporter(o)
 	bulk := &bulkService{origin: o}
 	monitor := status.NewOrigin(node,

@@ -251,7 +251,7 @@ func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, 
 	if err != nil {
 		return batch.Batch{}, err
 	}
-	if err := o.checkRelease(table.Name, rows.Bulk || len(rows.Ids) == 0); err != nil {
+	if err := o.checkRelease(table.Name, rows.Paced || len(rows.Ids) == 0); err != nil {
 		return batch.Batch{}, err
 	}
 	if table.Retired {

@@ -37,7 +37,8 @@ func (o *origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 }
 
 func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequest) (batch.Batch, error) {
-	rows := &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes}
+	// Lost rows never wait for room, whichever release they belong to.
+	rows := &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes, Paced: true}
 	b, err := o.batch(ctx, rows)
 	if err != nil && request.DryRun { // a retired table's rows may be judged, though not published
 		if table, unknown := o.table(ctx, request.Table); unknown == nil {

@@ -20,12 +20,32 @@ import (
 )
 
 const (
-	catalogFile = "catalog"
 	// saveCatalogEvery is how often a node looks for a change to save.
 	saveCatalogEvery = 250 * time.Millisecond
 	// checkSignatureEvery is how often it looks whether the authority behind the catalog's signature has been retired.
 	checkSignatureEvery = time.Second
 )
+
+// CatalogConfirmed reports whether the node knows all that the origin had recorded when the node started, whatever disk it started on.
+// One copy that has caught up since proves that, for the catalog travels ahead of the rows. Call it before reading the catalog.
+func (n *Node) CatalogConfirmed() bool {
+	if n.catalogConfirmed.Load() {
+		return true
+	}
+	if !n.loaded.Load() {
+		return false // a copy that is being loaded holds its lock for long
+	}
+	for c := range n.Replica.Node.Copies {
+		c.RLock()
+		caughtUp := !c.Closed() && c.AsOf() >= n.started
+		c.RUnlock()
+		if caughtUp {
+			n.catalogConfirmed.Store(true)
+			return true
+		}
+	}
+	return false
+}
 
 // catalogCache keeps the signed catalog on disk. A relay that restarts while it is cut off from the origin can then
 // still describe the cluster, and a host that restarts does not believe a relay whose removal it had heard of.
@@ -46,14 +66,7 @@ type catalogCache struct {
 }
 
 func (c *catalogCache) load() {
-	var saved wire.SignedCatalog
-	err := checkpoint.Read(c.folder, catalogFile, c.label(), func(r io.Reader) error {
-		encoded, err := io.ReadAll(r)
-		return errors.Join(err, proto.Unmarshal(encoded, &saved))
-	})
-	if err == nil {
-		err = c.node.LearnSigned(&saved)
-	}
+	err := checkpoint.Read(c.folder, checkpoint.CatalogFile, c.label(), c.node.LoadCatalog)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.log.Warn("cannot read the saved catalog; waiting for the origin's", "error", err)
 	}
@@ -62,7 +75,7 @@ func (c *catalogCache) load() {
 
 // forget removes the saved catalog unread, so that no later start finds it either.
 func (c *catalogCache) forget() {
-	if err := c.folder.Remove(catalogFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := c.folder.Remove(checkpoint.CatalogFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.log.Warn("cannot remove the saved catalog", "error", err)
 	}
 	_ = c.folder.SyncFolder() // the checkpoints report a disk that fails
@@ -94,7 +107,7 @@ func (c *catalogCache) save() error {
 	if known == c.saved && label == c.savedLabel {
 		return nil
 	}
-	err := checkpoint.Write(c.folder, catalogFile, label, func(w io.Writer) error {
+	err := checkpoint.Write(c.folder, checkpoint.CatalogFile, label, func(w io.Writer) error {
 		encoded, err := proto.Marshal(known)
 		if err == nil {
 			_, err = w.Write(encoded)

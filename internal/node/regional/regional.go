@@ -64,6 +64,9 @@ type Node struct {
 	log     *slog.Logger
 	loaded  atomic.Bool
 	holds   atomic.Pointer[[]partition.ID]
+	// started and catalogConfirmed are for CatalogConfirmed.
+	started          time.Duration
+	catalogConfirmed atomic.Bool
 	// recalled is what the copies knew once they were loaded.
 	recalled map[partition.CopyID]history.Claim
 	// unreadMarks is why the load has not begun, while it waits for a file that the system will not read.
@@ -83,7 +86,7 @@ func Open(options Options) (*Node, error) {
 	if err := checkAddresses(cache, options); err != nil {
 		return nil, errors.Join(err, cache.Close())
 	}
-	n := &Node{Replica: options.Replica, Cache: cache, catalog: catalog, options: options, log: log}
+	n := &Node{Replica: options.Replica, Cache: cache, catalog: catalog, options: options, log: log, started: clock.Now()}
 	if err := n.saveAddresses(); err != nil {
 		log.Warn("cannot note that the data folder was adopted", "error", err)
 	}
@@ -109,7 +112,7 @@ func Open(options Options) (*Node, error) {
 	if credentials := options.Port.Credentials(); credentials != nil {
 		n.Replica.SetNotary(trust.Notary{Credentials: credentials, Cluster: n.Cluster.ID})
 	}
-	catalog.label = func() string { return options.Replica.Options().Self.Cluster + ", " + n.Cluster.ID().Describe() }
+	catalog.label = func() string { return checkpoint.CatalogLabel(options.Replica.Options().Self.Cluster, n.Cluster.ID()) }
 	if options.ForgetCatalog {
 		catalog.forget()
 	} else {

@@ -41,6 +41,7 @@ func (r *relay) describeCluster(request *freshetv1.DescribeRequest) (*freshetv1.
 	if r.node.Cluster.Affiliation().Standing == clusterid.Foreign {
 		return nil, fmt.Errorf("%s is not ready: %w", r.self.Name, r.node.Cluster.Trouble())
 	}
+	description.ReleasesUnconfirmed = !r.node.CatalogConfirmed()
 	if !config.Overlay(description, r.node.Replica.Catalog(), request) {
 		return nil, errNoCatalog
 	}

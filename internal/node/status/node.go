@@ -31,6 +31,8 @@ type Node struct {
 	Trouble func() error
 	// Sicknesses, unless nil, lists the nodes that this one knows to be sick.
 	Sicknesses func() []*report.Sickness
+	// SpareBytes, if set, takes the place of headroom.SpareBytes.
+	SpareBytes func() (bytes float64, known bool)
 }
 
 func (n Node) trouble() string {

@@ -28,7 +28,11 @@ func (n Node) observeReleases(now time.Duration, copies []replica.CopyStatus) *r
 			said.Held = append(said.Held, name)
 		}
 	}
-	if spare, known := headroom.SpareBytes(); known && len(copies) > 0 {
+	spareBytes := n.SpareBytes
+	if spareBytes == nil {
+		spareBytes = headroom.SpareBytes
+	}
+	if spare, known := spareBytes(); known && len(copies) > 0 {
 		shareOfRows := float64(len(copies)) / float64(n.Replica.Options().Partitions)
 		said.RoomMib = new(uint64(spare/shareOfRows) >> 20)
 	}

@@ -30,6 +30,8 @@ type Batch struct {
 	Importance []float32 // empty, or one for each of IDs
 	// Bulk marks an import or a first load, which says nothing about the pace of training.
 	Bulk bool
+	// Paced says that the cluster has granted room for the rows. It is not logged.
+	Paced bool
 	// roundedSum is the XXH3 that Values had as they were rounded, or zero.
 	roundedSum uint64
 }

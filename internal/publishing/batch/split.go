@@ -54,6 +54,7 @@ func (b Batch) pick(rows []int) Batch {
 	picked := Batch{
 		Table:  b.Table,
 		Bulk:   b.Bulk,
+		Paced:  b.Paced,
 		IDs:    make([]uint64, 0, len(rows)),
 		Values: make([]byte, 0, len(rows)*b.Table.Width()),
 	}

@@ -45,3 +45,16 @@ func (l *Ledger) record(news *catalog.Catalog) {
 		l.logged.Store(&placement.Logged{Revision: merged.Revision})
 	}
 }
+
+// CatalogsIn returns those that some entries of a log propose, which may never have been committed.
+func CatalogsIn(entries [][]byte) (catalogs []*catalog.Catalog) {
+	for _, entry := range entries {
+		if entry[0] != kindCatalog {
+			continue
+		}
+		if proposed, err := catalog.Decode(entry[1:]); err == nil {
+			catalogs = append(catalogs, proposed)
+		}
+	}
+	return catalogs
+}

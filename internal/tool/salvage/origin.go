@@ -101,6 +101,10 @@ func (f *Folders) unpack(number int, member *group.Stopped) (_ disk.FS, err erro
 	if err != nil {
 		return nil, err
 	}
+	f.noteCatalog(rows.Catalog())
+	for _, logged := range ledger.CatalogsIn(state.Entries) {
+		f.noteCatalog(logged)
+	}
 	if f.scratch == "" {
 		f.scratch, err = os.MkdirTemp("", "freshet-salvage-")
 	}

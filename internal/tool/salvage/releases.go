@@ -1,15 +1,72 @@
 package salvage
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 )
 
-// No configuration names the tables of a release, and not every folder has a catalog. But stored rows carry
-// their table's shape and a hash of its name. So the operator names the releases, and the rows show the rest.
+// No configuration names the tables of a release, and stored rows carry only their table's shape and a hash of its name.
+// The names come from the folders' catalogs, or else from the operator. Rows for which there is none stop the salvage.
+
+// readCatalog learns from a relay's or host's folder. Quarantined rows have no catalog, but lie within a folder that has.
+func (f *Folders) readCatalog(folder disk.FS) {
+	node := f.newNode()
+	defer node.Close()
+	label := checkpoint.CatalogLabel(f.cluster.Fingerprint(), f.id)
+	err := checkpoint.Read(folder, checkpoint.CatalogFile, label, node.LoadCatalog)
+	if errors.Is(err, fs.ErrNotExist) {
+		if parent, err := disk.ReadOnly(filepath.Join(folder.String(), "..")); err == nil {
+			_ = checkpoint.Read(parent, checkpoint.CatalogFile, label, node.LoadCatalog) // consider reports rows that are left without a name
+		}
+	}
+	f.noteCatalog(node.Catalog())
+}
+
+func (f *Folders) noteCatalog(known *catalog.Catalog) {
+	for _, name := range known.Names() {
+		if catalog.ReleaseOf(name) != catalog.BaseRelease && !slices.Contains(f.releaseTables, name) {
+			f.releaseTables = append(f.releaseTables, name)
+		}
+		if known.StateOfTable(name).Ended() {
+			f.retired[catalog.ReleaseOf(name)] = true
+		}
+	}
+}
+
+// addExportedTables adds to the configuration those of which only the export has rows.
+func (f *Folders) addExportedTables() error {
+	for _, name := range f.export.TablesWithRows() {
+		if _, err := f.cluster.Table(name); err == nil {
+			continue
+		}
+		if f.retired[catalog.ReleaseOf(name)] {
+			f.log.Warn("leaving out a table of the export, since its release has been retired", "table", name)
+			continue
+		}
+		id, err := f.export.TableID(name)
+		if err != nil {
+			return fmt.Errorf("table %s: %w", name, err)
+		}
+		f.addTable(name, id)
+	}
+	return nil
+}
+
+func (f *Folders) addTable(name string, id row.Table) {
+	extended := *f.cluster
+	extended.Tables = append(slices.Clip(extended.Tables), f.cluster.ReleaseTable(name, id))
+	f.cluster = &extended
+}
 
 // releaseTableNames lists the names that such tables may have. Each of releases is a release's name, or one table's full name.
 func releaseTableNames(cluster *config.Config, releases []string) (names []string) {
@@ -33,9 +90,7 @@ func (f *Folders) addReleaseTables(rows *rowset.Set) {
 			continue
 		}
 		if _, err := f.cluster.Table(f.releaseTables[i]); err != nil {
-			extended := *f.cluster
-			extended.Tables = append(slices.Clip(extended.Tables), f.cluster.ReleaseTable(f.releaseTables[i], table.ID()))
-			f.cluster = &extended
+			f.addTable(f.releaseTables[i], table.ID())
 		}
 	}
 }

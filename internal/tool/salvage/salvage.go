@@ -42,6 +42,8 @@ type Folders struct {
 	locks   []io.Closer
 	// releaseTables has the names that tables outside the configuration may have.
 	releaseTables []string
+	// retired has the releases that some folder knows to have ended.
+	retired map[string]bool
 	// export is nil unless one of the folders is one; see export.go.
 	export *snapshot.Exported
 	// scratch is a temporary folder, once one has been needed; see origin.go.
@@ -104,6 +106,7 @@ func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger, releases 
 	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*mergedPartition{}}
 	f.deletes = map[listing]snapshot.Deletes{}
 	f.releaseTables = releaseTableNames(cluster, releases)
+	f.retired = map[string]bool{}
 	var origins []disk.FS
 	for _, folder := range folders {
 		if export, err := snapshot.OpenExported(folder.String()); err != nil || export != nil {
@@ -132,7 +135,11 @@ func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger, releases 
 		return nil, errors.Join(err, f.Close())
 	}
 	if f.export != nil {
-		if err := f.checkExport(); err != nil {
+		err := f.checkExport()
+		if err == nil {
+			err = f.addExportedTables()
+		}
+		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", f.export, err), f.Close())
 		}
 	}
@@ -174,6 +181,7 @@ func (f *Folders) admit(folder disk.FS) error {
 }
 
 func (f *Folders) add(folder disk.FS) error {
+	f.readCatalog(folder)
 	for _, p := range partition.All(f.cluster.Partitions) {
 		switch err := f.consider(folder, p); {
 		case errors.Is(err, disk.ErrDamaged):
@@ -196,7 +204,7 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 	for _, table := range tables {
 		if !slices.ContainsFunc(f.cluster.Tables, func(listed config.Table) bool { return listed.ID() == table }) {
 			return fmt.Errorf("it has rows of table %s, which the configuration does not list in that shape: give the one that the cluster ran with, "+
-				"and --release for each of its releases", table)
+				"and if the folder has no catalog, --release for each of its releases", table)
 		}
 	}
 	found := describe(folder, node.Copy(partition.FirstRelease.Copy(p)).Partition.Rows)

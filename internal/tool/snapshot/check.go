@@ -51,7 +51,7 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 		return nil, err
 	}
 	sources, manifest := files.sources, files.manifest
-	if err := cmp.Or(checkNoAdapter(sources), checkRanks(sources, m.Ranks)); err != nil {
+	if err := cmp.Or(checkNoAdapter(sources), checkRanks(sources, m.Ranks), m.checkSnapshotReleases(manifest, cluster)); err != nil {
 		return nil, err
 	}
 	c, byName, found := &contents{sources: sources}, map[string]client.Table{}, map[string]bool{}

@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/model/weight"
 )
 
 // Exported is a finished export, read as one more copy of its cluster's rows.
@@ -50,6 +51,35 @@ func (e *Exported) Pieces(partition int) (pieces []Piece) {
 		}
 	}
 	return pieces
+}
+
+// TablesWithRows lists the tables that are not empty.
+func (e *Exported) TablesWithRows() []string {
+	return slices.DeleteFunc(slices.Clone(e.manifest.Tables), e.manifest.listsAsEmpty)
+}
+
+// TableID returns the identity of one of those, going by the weights or the dense layers in its first file that has any.
+func (e *Exported) TableID(name string) (row.Table, error) {
+	i := slices.IndexFunc(e.manifest.Pieces, func(piece Piece) bool { return piece.Table == name && piece.Rows > 0 })
+	piece := e.manifest.Pieces[i]
+	s := &source{path: filepath.Join(e.folder, piece.File), listed: &piece}
+	if err := s.readHeader(); err != nil {
+		return 0, fmt.Errorf("%s: %w", s.path, err)
+	}
+	for _, tensor := range s.header.Tensors {
+		for format, kind := range types {
+			if tensor.Type != kind {
+				continue
+			}
+			if tensor.Name != name+".weight" {
+				return row.NewTable(name, row.Format(format), 0), nil
+			}
+			if dimension := weight.Count(row.Format(format), int(tensor.Bytes)/piece.Rows); dimension > 0 && dimension <= row.MaxDimension {
+				return row.NewTable(name, row.Format(format), dimension), nil
+			}
+		}
+	}
+	return 0, fmt.Errorf("%s has no weights: copy the file again", s.path)
 }
 
 func formatTerms(terms []*freshetv1.RescueRequest_Term) string {

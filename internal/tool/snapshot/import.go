@@ -261,6 +261,7 @@ func (m *importer) announceTower(ctx context.Context, rows fileRows, differing c
 // parts yields a batch's rows as the regions have room for them.
 func (m *importer) parts(ctx context.Context, rows client.Batch) iter.Seq2[client.Batch, error] {
 	if m.pace == nil {
+		rows.Paced = m.Unpaced // the operator answers for the room
 		return func(yield func(client.Batch, error) bool) { yield(rows, nil) }
 	}
 	return m.pace.Parts(ctx, rows)

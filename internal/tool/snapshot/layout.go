@@ -138,8 +138,9 @@ func indexOfSize(list []moduleLayout, size uint64) int {
 	return slices.IndexFunc(list, func(l moduleLayout) bool { return l.size() == size })
 }
 
+// exactLayer returns a layout or a tag. These few bytes go in the room that was granted for their weights.
 func exactLayer(table client.Table, id uint64, value []byte) client.Batch {
-	return client.Batch{Table: table.Name, IDs: []uint64{id}, Values: value, RoundedTo: &client.Grid{}, Bulk: true}.Summed()
+	return client.Batch{Table: table.Name, IDs: []uint64{id}, Values: value, RoundedTo: &client.Grid{}, Bulk: true, Paced: true}.Summed()
 }
 
 // listLayouts adds the files' layouts to their tables' lists. It comes before any weights are published.

@@ -70,3 +70,24 @@ func (m Import) checkReleaseNamed(files *contents) error {
 	}
 	return nil
 }
+
+// checkSnapshotReleases refuses a snapshot that has rows of a release which the cluster lacks, or whose releases --release would mix.
+func (m Import) checkSnapshotReleases(manifest *Manifest, cluster []client.Table) error {
+	if manifest == nil || len(m.Renames) > 0 || len(m.Ignore) > 0 {
+		return nil
+	}
+	held := slices.DeleteFunc(slices.Clone(manifest.Tables), manifest.listsAsEmpty)
+	hasBase := slices.ContainsFunc(held, func(name string) bool { return catalog.ReleaseOf(name) == catalog.BaseRelease })
+	for _, name := range held {
+		release := catalog.ReleaseOf(name)
+		exists := slices.ContainsFunc(cluster, func(table client.Table) bool { return table.Release() == release })
+		switch {
+		case release == catalog.BaseRelease:
+		case release == m.Release && hasBase:
+			return fmt.Errorf("--release would mix the snapshot's rows of base with those of %s: leave it out, and choose tables with --table, as in --table %s", release, name)
+		case !exists && m.Release == "" && len(m.Tables) == 0:
+			return fmt.Errorf("the snapshot has rows of release %s, which the cluster lacks: run `freshet release create %[1]s` with the same tables, or choose others with --table", release)
+		}
+	}
+	return nil
+}

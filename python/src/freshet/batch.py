@@ -37,6 +37,8 @@ class Batch:
     withdrawn: threading.Event | None = None
     #: For each row, a check of its id and bytes as they were when the batch was made.
     parities: Ids | None = field(default=None, repr=False, compare=False)
+    #: Says that the cluster has granted room for the rows. A release that is live in no region takes no other writes.
+    paced: bool = False
 
     def __post_init__(self) -> None:
         if self.parities is None:
@@ -78,6 +80,7 @@ class Batch:
     def fill(self, message: Rows, rows: Positions) -> int:
         """Puts some rows in a message, and returns about how many bytes they take."""
         message.table, message.bulk = self.table.name, self.bulk
+        message.paced = self.paced
         # The checksum is of one copy and the message of another, so that it covers the copying too.
         ids = self.ids[rows]
         if self.values is None:

@@ -34,6 +34,9 @@ _HOST_TIMEOUT = 1.0
 _HINT_REST = 2.0
 #: How many of the relays that one host names are tried. One is enough, for it lists the others.
 _HINTS_OF_A_HOST = 4
+#: How many ready hosts are asked which release is live, while no relay can tell, and the pause between two rounds.
+_HOSTS_ASKED_FOR_RELEASES = 8
+_RELEASES_REST = 0.25
 
 _T = TypeVar("_T")
 
@@ -114,6 +117,21 @@ class Discovery:
             node.close()
         for host in self._hosts.values():
             host.close()
+
+    def first_routes(self, timeout: float) -> Routes:
+        """Refreshes until the routes are sure to name the live release."""
+        routes = self.refresh(timeout)
+        deadline = time.monotonic() + timeout
+        while routes.releases.in_doubt():
+            if time.monotonic() > deadline:
+                raise FreshetError(
+                    "cannot tell which release is live: no relay has caught up with the origin since it started, "
+                    "and no host is ready: see `freshet status`"
+                )
+            time.sleep(_RELEASES_REST)
+            with contextlib.suppress(FreshetError):
+                routes = self.refresh(timeout)
+        return routes
 
     def refresh(self, timeout: float) -> Routes:
         """Asks every relay for the hosts that it feeds, so that it depends on no one of them.
@@ -206,7 +224,20 @@ class Discovery:
                 host.is_relay = True
             if now - max(host.listed, self._resumed) > _FORGET_AFTER and not host.is_needed(served):
                 self._hosts.pop(address).close()
+        if not self._releases.confirmed:
+            self._ask_hosts_for_releases()
+        tables = tables_of(self._releases.source) | tables
         return replace(self._routes(tables, first.partitions), releases=self._releases)
+
+    def _ask_hosts_for_releases(self) -> None:
+        """Takes the newest word of a few ready hosts. Those have heard from the origin within the bound."""
+        ready = [host.node for host in self._hosts.values() if host.ready]
+        if not ready:
+            return
+        with contextlib.suppress(FreshetError):  # The next refresh asks again.
+            for description in describe(_some_of(ready, _HOSTS_ASKED_FOR_RELEASES), _LINGER, linger=_LINGER):
+                if description.site == self._pin.region and any(host.ready for host in description.hosts):
+                    self._releases = self._releases.updated(description)
 
     def _is_like_the_last(self, relay: DescribeResponse) -> bool:
         """Keeps a hint from choosing the reader's cluster, or from failing each refresh with a relay that disagrees."""

@@ -59,7 +59,7 @@ class Reader:
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._discovery = Discovery(list_addresses(relays), Credentials(tls))
         try:
-            self._routes = self._discovery.refresh(_RELAY_TIMEOUT)
+            self._routes = self._discovery.first_routes(_RELAY_TIMEOUT)
         except BaseException:
             self._discovery.close()
             raise

@@ -1,9 +1,9 @@
 """Releases are the training runs of a model. Each has tables of its own, named like "items@v2"."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from freshet.errors import FreshetError
-from freshet.v1.directory_pb2 import RELEASE_STATE_COMPLETE, RELEASE_STATE_LOADING, DescribeResponse
+from freshet.v1.directory_pb2 import RELEASE_STATE_COMPLETE, RELEASE_STATE_LOADING, ROLE_HOST, DescribeResponse
 
 #: The release of the tables that the configuration names.
 BASE = "base"
@@ -26,13 +26,28 @@ class Releases:
     revision: int = 0
     live: str = BASE
     states: dict[str, int] = field(default_factory=lambda: {BASE: RELEASE_STATE_COMPLETE})
+    #: Where the above is from. It has the tables of all the releases, of which a relay on an old disk lacks some.
+    source: DescribeResponse = field(default_factory=DescribeResponse, repr=False)
+    #: Whether some node has answered that had caught up with the origin since it started.
+    confirmed: bool = False
 
     def updated(self, description: DescribeResponse) -> "Releases":
-        """Goes by the revision, so that a relay which is behind, or on an old disk, takes no reader back."""
-        if description.releases_revision <= self.revision:
-            return self
+        """Goes by the revision, so that a relay which is behind, or on an old disk, takes no reader back.
+
+        But any host can make up a revision, so a host's word stands only until a relay knows.
+        """
+        knows = not description.releases_unconfirmed
+        confirmed = self.confirmed or knows
+        overrules_host = knows and self.source.role == ROLE_HOST and description.role != ROLE_HOST
+        if description.releases_revision <= self.revision and not overrules_host:
+            return replace(self, confirmed=confirmed)
         live = next((each.name for each in description.releases if description.site in each.live_in), BASE)
-        return Releases(description.releases_revision, live, {each.name: each.state for each in description.releases})
+        states: dict[str, int] = {each.name: each.state for each in description.releases}
+        return Releases(description.releases_revision, live, states or Releases().states, description, confirmed)
+
+    def in_doubt(self) -> bool:
+        """Whether the cluster has releases, and what is known of them may be from before a switch."""
+        return self.revision > 0 and not self.confirmed
 
     def may_switch(self) -> bool:
         return sum(state in (RELEASE_STATE_LOADING, RELEASE_STATE_COMPLETE) for state in self.states.values()) > 1

@@ -461,10 +461,10 @@ class Sender:
         unacknowledged = list(batches)
 
         def send() -> None:
-            withdrawable = [
-                dataclasses.replace(batch, withdrawn=self.closed, bulk=self.load.paces(batch))
-                for batch in unacknowledged
-            ]
+            withdrawable = []
+            for batch in unacknowledged:
+                paced = self.load.paces(batch)
+                withdrawable.append(dataclasses.replace(batch, withdrawn=self.closed, bulk=paced, paced=paced))
             for receipt in [self._publisher.submit_batch(batch) for batch in withdrawable]:
                 versions = receipt.wait()
                 self._acknowledge(unacknowledged.pop(0), versions)

@@ -133,3 +133,30 @@ def test_a_hint_at_a_strangers_relay_moves_no_reader_whose_relays_are_silent(ans
         answers[OLD] = listing(HOST, ready=True, cluster_id="mended")  # A relay that the caller named may differ.
         assert {host.node.address for host in discovery.refresh(1).hosts()} == {HOST}
         assert discovery._pin.id == "mended"
+
+
+def live_at(revision, name):
+    releases = [{"name": name, "state": "RELEASE_STATE_COMPLETE", "live_in": ["europe"]}]
+    return {"releases_revision": revision, "releases": releases}
+
+
+@pytest.mark.parametrize("on_disk", [{}, live_at(8, "base")], ids=["before the release", "before the switch"])
+def test_a_new_reader_believes_a_ready_host_until_a_relay_knows_the_live_release(answers, on_disk):
+    tables = [{"name": "items@v2", "format": "FORMAT_FP32", "dimension": 4}]
+    answers[OLD] = listing(HOST, ready=True, releases_unconfirmed=True, **on_disk)
+    answers[HOST] = listing(HOST, ready=True, role="ROLE_HOST", tables=tables, **live_at(99, "v2"))
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        for routes in (discovery.first_routes(1), discovery.refresh(1)):
+            assert routes.releases.live == "v2"
+            assert "items@v2" in routes.tables
+        answers[OLD] = listing(HOST, ready=True, **live_at(10, "v3"))
+        assert discovery.refresh(1).releases.live == "v3"
+
+
+def test_a_new_reader_guesses_no_release_unless_there_is_only_one(answers):
+    answers[OLD] = listing(HOST, ready=False, releases_unconfirmed=True)
+    with contextlib.closing(Discovery([OLD], Credentials(None))) as discovery:
+        assert discovery.first_routes(0.1).releases.live == "base"
+        answers[OLD] = listing(HOST, ready=False, releases_unconfirmed=True, **live_at(8, "base"))
+        with pytest.raises(FreshetError, match="cannot tell which release is live"):
+            discovery.first_routes(0.1)

@@ -59,6 +59,11 @@ def test_a_ranker_moves_its_embeddings_and_its_tower_together(eventually, tmp_pa
 
         run("release", "create", "v2")
         new = train(cluster, "v2")
+        with (
+            Publisher(cluster.origin_addresses, "backfill", release="v2") as publisher,
+            pytest.raises(FreshetError, match="must be paced"),
+        ):
+            publisher.publish("items", [1], torch.zeros(1, 4), bulk=True)
         run("release", "complete", "v2")
         run("release", "create", "v3")
         imported = Model(nn.Embedding(50, 4))

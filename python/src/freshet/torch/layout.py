@@ -169,7 +169,9 @@ def whole_list(current: NDArray[np.float32] | None, history: NDArray[np.float32]
 
 
 def _listing(table: Table, id: int, bits: NDArray[np.uint8] | NDArray[np.float32]) -> Batch:
-    return Batch.writing(table, [id], bits.astype(np.float32), None, Grid(), bulk=True)
+    """Layouts and tags are a few bytes, which go in the room that was granted for their weights."""
+    batch = Batch.writing(table, [id], bits.astype(np.float32), None, Grid(), bulk=True)
+    return dataclasses.replace(batch, paced=True)
 
 
 @functools.cache
@@ -218,7 +220,7 @@ class LayoutRow:
         id = tags_id(self._table, publisher._partitions)
         tags = [other for other in tags_in(self._read(publisher, withdrawn, id)) if other != tag] + [tag]
         row = np.frombuffer(b"".join(tags[-kept:]), np.uint8).astype(np.float32)
-        batch = Batch.writing(self._table, [id], row, None, Grid(), bulk=True)
+        batch = _listing(self._table, id, row)
         publisher.submit_batch(dataclasses.replace(batch, withdrawn=withdrawn)).wait()
 
     def _list(self, publisher: Publisher, withdrawn: threading.Event) -> None:

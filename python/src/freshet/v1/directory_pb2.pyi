@@ -80,7 +80,7 @@ class DescribeRequest(_message.Message):
     def __init__(self, without_hosts: bool = ..., without_tables: bool = ..., only_own_hosts: bool = ..., with_sites: bool = ...) -> None: ...
 
 class DescribeResponse(_message.Message):
-    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "cluster_id", "cluster_id_doubt", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts", "sites", "releases", "releases_revision")
+    __slots__ = ("node", "role", "site", "cluster", "fingerprint", "cluster_id", "cluster_id_doubt", "partitions", "groups", "target", "bound", "tables", "origins", "relays", "hosts", "sites", "releases", "releases_revision", "releases_unconfirmed")
     NODE_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     SITE_FIELD_NUMBER: _ClassVar[int]
@@ -99,6 +99,7 @@ class DescribeResponse(_message.Message):
     SITES_FIELD_NUMBER: _ClassVar[int]
     RELEASES_FIELD_NUMBER: _ClassVar[int]
     RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
+    RELEASES_UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
     node: str
     role: Role
     site: str
@@ -117,7 +118,8 @@ class DescribeResponse(_message.Message):
     sites: _containers.RepeatedCompositeFieldContainer[Site]
     releases: _containers.RepeatedCompositeFieldContainer[Release]
     releases_revision: int
-    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ..., sites: _Optional[_Iterable[_Union[Site, _Mapping]]] = ..., releases: _Optional[_Iterable[_Union[Release, _Mapping]]] = ..., releases_revision: _Optional[int] = ...) -> None: ...
+    releases_unconfirmed: bool
+    def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ..., sites: _Optional[_Iterable[_Union[Site, _Mapping]]] = ..., releases: _Optional[_Iterable[_Union[Release, _Mapping]]] = ..., releases_revision: _Optional[int] = ..., releases_unconfirmed: bool = ...) -> None: ...
 
 class Release(_message.Message):
     __slots__ = ("name", "state", "live_in")

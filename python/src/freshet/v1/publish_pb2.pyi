@@ -34,7 +34,7 @@ class Stamp(_message.Message):
     def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class Rows(_message.Message):
-    __slots__ = ("table", "ids", "values", "deletes", "importance", "bulk", "checksum")
+    __slots__ = ("table", "ids", "values", "deletes", "importance", "bulk", "checksum", "paced")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
@@ -42,6 +42,7 @@ class Rows(_message.Message):
     IMPORTANCE_FIELD_NUMBER: _ClassVar[int]
     BULK_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    PACED_FIELD_NUMBER: _ClassVar[int]
     table: str
     ids: _containers.RepeatedScalarFieldContainer[int]
     values: bytes
@@ -49,7 +50,8 @@ class Rows(_message.Message):
     importance: _containers.RepeatedScalarFieldContainer[float]
     bulk: bool
     checksum: int
-    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ...) -> None: ...
+    paced: bool
+    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ..., paced: bool = ...) -> None: ...
 
 class PublishRequest(_message.Message):
     __slots__ = ("rows", "stamp", "expires")
