@@ -13,10 +13,14 @@ import (
 
 // Only links count on which the west refuses nothing without the change.
 func TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays(t *testing.T) {
-	for _, rate := range []float64{3000, 2900, 3100, 2800, 3200, 3400} {
+	const thinnest = 2800
+	for _, rate := range []float64{3000, 2900, 3100, thinnest, 3200, 3400} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			t.Parallel()
 			if refusalInAFullMesh(t, rate, false) > 0 {
+				if rate > thinnest {
+					t.Fatalf("at %v bytes a second, the west refuses with no change, so the test shows nothing", rate)
+				}
 				return
 			}
 			if refused := refusalInAFullMesh(t, rate, true); refused > 0 {
