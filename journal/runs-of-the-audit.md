@@ -3,6 +3,78 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## The run from 3f2c37aa to 2a1e822f
+
+These runs followed the rebuilding of the hot path: shared blocks, the backlog, the coder, the log, publish streams and lookups. The tester wrote none of that.
+55 runs played 34 of the 101 scenarios. **45 held, and 10 failed, two of them by the audit's own fault. None showed lost data, a wrong answer or a broken budget,** and the fullest window was 98.6%.
+Clusters shared their cores, at two to three for each, and those were mostly 80 to 95% busy. So a failure of availability may owe something to the load.
+
+| commit | held, with the seed |
+|---|---|
+| 3f2c37aa | `origin-chaos` 4401001, `power` 4401002, `growing` 4401004, `failing-disks` 4401005, `python` 4401006, `elections` 4401007 |
+| f6052ed6 | `releases` 4401003 |
+| 6e7bbb6d | `reused-logs` 4401020, `change-relays` 4401011, `planted` 4401010, `rolling` 3801016, `chaos-mesh` 4401012, `origin-chaos` 3801203, `flipped-versions` 4401013, `change-in-chaos` 4401015, `releases` 4401030, `python` 4401036, `islands` 4401018, `full-disks` 4401019, `restore-salvage` 4401034, `tangle` 4401023, `snapshots` 4401033, `budgets` 4401035, `resets` 4401024, `odd-weights` 4401025 |
+| 2a1e822f | `lopsided` 3419021, `origin-chaos` 4402002, `releases` 4402001, `late-answers` 4402021, `tombstones` 8806103, `lopsided` 4401037, `large-layers` 77101, `flips` 4402005, `growing` 4402003, `late-answers` 4402022, `power` 4402004, `python` 4402007, `late-answers` 4401016, `late-answers` 4402023, `reused-logs` 4402008, `failing-disks` 4402009, `moving-relays` 4402011, `restore-aside` 4402012, `two-disks` 4402014, `chaos-direct` 4402013 |
+
+### What did not hold
+
+- **`partial` (P23) failed in four runs at 6e7bbb6d, and that is [an open bug](bugs/late-lookup-looks-like-a-jump.md):** `late-answers` 4401016 in 45 lookups, `failing-disks` 3801015 in 8, `sublease` 4401031 in 2 and `large-layers` 4401032 in 1.
+  In each run, hosts near the bound refused a `Reader` for a jump of up to 5 s that no clock had made. Only the first three lookups of each run were read, and for two of those the report shows no jump. They were not traced.
+  The cores were 90% busy, which can delay a lookup by the 100 ms that it takes. `late-answers` later held on that seed and three others, both at 2a1e822f and, not counted above, at cb719857. Nothing had been fixed.
+- **`mixed-folders` 4401017 broke `crash`, `hang` and `converge` (P28, P44), at 6e7bbb6d and at 2a1e822f, and that is open.** The files of a running origin node were deleted. Six seconds later it wrote checkpoints and a new segment there, but not its identity.
+  At its next start it refused the folder, which "holds data, but does not say of which cluster", and told the operator to empty it. The audit's operator does not do that, so the next restart of another node stopped every group.
+  The refusal is the one that P35 needs, and its code is as at cb719857. The node should notice that its identity is gone, and stop before it writes. While the origin stood still, `partial` failed as above.
+- **`lopsided` 4401037 at 6e7bbb6d broke `hang` (P44),** as in [the bug of the narrow way back](bugs/narrow-way-back-again.md), and `partial` in one lookup. That was before e9889146.
+- **`jumbled-lopsided` 4402006 at 2a1e822f broke `hang` (P44) with that fix, and that is open.** One region was still falling behind 120 s after the last fault, and caught up only once the writers had stopped.
+  Its link was half full, and its way back over three quarters. It had three relays, and a `feeds.memory` of 1 MiB. The cause was not traced, and the cores were over 90% busy.
+  Two runs that held were close: of those 120 s, `lopsided` 4401037 needed 99, and `large-layers` 77101 needed 117.
+- **`flips` 4401008 at 3f2c37aa failed `published` once, and the audit was wrong.** The origin's answer to a `Read` differed from the published value in one bit. The flipped word held the value's first five bytes, after its Protobuf tag and length.
+  So it lay in the encoded answer, under a checksum that the audit's own calls never checked. They do now, by the formula in the `.proto` files, and a mismatch from a node with no flipped bit is a breach. Someone else has read that change.
+- **`releases` 4401003 at 3f2c37aa failed `mixed`, and the new scenario was wrong.** It recorded the values from before the publisher rounded them.
+
+### What is new in the audit
+
+Its Go `Reader` had an interceptor, so it would never have used a direct connection. Each region now has one of each kind, and one lookup in four names three tables.
+`releases`, `growing` and `reused-logs` are new. The usual writers log too little for a node to be sure of reusing a file.
+
+`planted` caught all 40 false entries. These faults were also built into the program or the Go client, in three runs that are not counted above:
+
+| run | planted fault | caught by |
+|---|---|---|
+| `releases` 4401009 | A view looks up in whichever release is live. | `mixed`; `hang`, for the retired release |
+| | A reader believes a relay whose revision is lower. | **nothing.** That needs a relay that is behind just then, which no fault aims at. |
+| `releases` 4401021 | A host answers from a release that it has in part. | `mixed` |
+| | `Live` gives a release that is loading. | `switch` |
+| | A direct answer has a wrong bit. | `published` |
+| `growing` 4401022 | `LookupMany` gives later tables the first one's versions. | `published`, `forward` and others |
+| | `drain` leaves out one of its nodes. | `hang` |
+| | A scan has a wrong checksum. | `checksum` |
+
+### The tests that changed since cb719857
+
+The tester read every change to an existing test, scenario and mutant, up to 2a1e822f. The mutants were read, and not run. All are as strict as before, but for these:
+
+| test | finding | outcome |
+|---|---|---|
+| `TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack` | Its limit went from 8 to 20 MiB, and with it what may be kept, from 1 to 2.5. | Both are back. **It is still weaker:** feeds take 8.8 MiB under the limit of 8, and it allows 9.2. The promise itself is weaker (P55). |
+| the simulation's `checkImports` | A relay that is no longer an importer may drain its session for a second. | **Weaker, by design.** It still forbids any row from after the sender heard of the change. |
+| `TestOneWitnessStopsItsOwnRegionAndNoOther` | Its set-up waits for up to 3 s, where it ran for 2. | Accepted. It now checks what it took for granted, and its assertions are unchanged. |
+| `overrideBesideDamage` | The node got a log whose old bytes had been cut off. | It gets them again, and passes. |
+| flips in an answer to plain `Lookup` | The test had moved to `LookupMany`, and left none. | Each field is flipped again, though not each bit. |
+| `TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays` | It passes over a rate at which the host refuses anyway, so it could pass with none left. | It now fails unless five of the six rates count. |
+
+These were tried as well as read, and are as strict. With the search for grids switched off, the encoder gives exactly the twelve sizes in `TestExactRowsPayNothingForGrids`.
+`world.send` still flips a bit just before the receiver's check, and one after it stops the node before it writes.
+The adapters' changed cases each follow a feature that was added, or refuse more than before. `TestASalvageKeepsEveryRelease` has both checks of the test that it replaced.
+
+### What was not covered
+
+- The other scenarios, and anything after the commit of each run.
+- **Upgrades.** `upgrade-in-chaos` 4402010 could not begin from cb719857, and is not counted. The audit's publishers need `PublishToNode`, which that origin lacks. `upgrade` uses the same publishers.
+- Many trainers, so few entries were merged. Models large enough for a round to skip its checkpoints. Whether blocks were shared in a run was not recorded.
+- Releases in Python, training of a second release, and retiring `base`. P89 and P90.
+- `freshet verify` returned in `origin-chaos` 3801203. Its cause was never found, so one run closes nothing.
+
 ## The run at 803e3d64
 
 18 runs played 18 of the 98 scenarios on one build, after the last fixes to frozen clocks (a6b022fa), `redelete` (29539f51) and restarted members (45295b26).
@@ -57,7 +129,7 @@ Three scenarios are new. Nothing had checked that an origin waits for a missing 
   and the publisher waited for them to expire, though none could land. 7808f588 fixes that in Go and in Python's `close`. `TestAFencedPublisherWaitsForNoRequestToExpire` and `test_fenced_lane.py` took 10 s without it.
 - **`rolling` 3801016 failed again with that fix, and that is open.** The waits came at one moment, where there had been four: a trainer was replaced about a second after an origin node's restart, and nine of its publishes took 10 s to return.
   The likely cause, from the code and not traced: a change of leader broke one group's stream, and cancelled requests are not sent again, so that lane hears neither an answer nor the fence.
-  Such a lane now [sends a probe](one-stream-to-each-node.md). This seed has not been run since.
+  Such a lane now [sends a probe](one-stream-to-each-node.md). This seed then held, at 6e7bbb6d.
   The wait is safe, and [api.md](../docs/api.md#publish-safely) allows it, but the scenario allows 5 s. An empty request under the same sequence, as Python sends for withdrawn rows, could settle it in a round trip.
 - **`failing-disks` 3801015 at 5ef1f7b6 broke `failover` and `partial` (P23), and that is [an open bug](bugs/late-lookup-looks-like-a-jump.md).** After a pause and a cut, a relay refused one `Reader` a few seconds before the bound, for a jump that no clock had made.
 - **`cold-starts` 3801101 at 712b9ddc broke `hang` (P28), and the record points to a lack of cores.** Its 15 nodes shared two cores with a run of `e2e`, and one origin node ran for 44% of the time.

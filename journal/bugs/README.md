@@ -179,7 +179,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [No dense layer over 1 MiB could be rescued](large-layer-cannot-be-rescued.md)
 - [The folders of an origin of four or more nodes counted as copies for ever](larger-origin-is-a-copy.md)
 - [A trainer could end with no error, though its tower's last changes were left out](last-changes-left-out.md)
-- [A late lookup makes the next one look like a jump of the caller's clock](late-lookup-looks-like-a-jump.md)
+- [A late lookup makes the next one look like a jump of the caller's clock](late-lookup-looks-like-a-jump.md) (open)
 - [A reader dropped healthy rows when other partitions expired in turn](partitions-that-expire-in-turn.md)
 - [A paused sender's kernel resends after its share has moved](late-resends.md)
 - [A late salvage can undo what was published after an override, or leave lost rows out](late-salvage.md)
@@ -231,7 +231,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A wrong clock has an override give up the history that is in use](override-by-a-wrong-clock.md)
 - [A host says that the origin has lost publishes, just after the override that settled it](override-unannounced.md)
 - [A feed begins again and again while its sender has not heard of a drop](sender-behind-a-drop.md)
-- [With a narrow way back, regions can still refuse for minutes](narrow-way-back-again.md)
+- [With a narrow way back, regions can still refuse for minutes](narrow-way-back-again.md) (open)
 - [An override took a working group back to a backup on which nothing had been written](override-goes-back-to-an-unused-backup.md)
 - [A merge dropped a later write, because an override had raised the other history's versions](override-outranks-a-later-write.md)
 - [An override took one group back to a backup that another had left](override-splits-the-groups.md)

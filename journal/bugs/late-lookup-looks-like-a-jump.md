@@ -18,3 +18,6 @@ It costs two atomic loads for each lookup.
 
 **What is left.** A lookup that the network holds up still passes for a clock that went back, since the host cannot tell the two apart. The next mark settles it.
 We rejected having callers send a monotonic clock too: a caller that is frozen loses time on both, and would then hide a host's freeze.
+
+[The audit still meets that](../runs-of-the-audit.md), on busy cores. If any partition of the host is within the jump of the bound, `clockFor` waits for up to 3 s and then refuses the whole lookup.
+So the reader also loses partitions that would be fresh even if the jump were real. Refusing only the others would be as safe, and has not been tried.

@@ -1,6 +1,6 @@
 # With a narrow way back, regions can still refuse for minutes
 
-**Fixed.** It cost availability, and no right answer.
+**Fixed for this seed.** `jumbled-lopsided` 4402006 [has since failed alike](../runs-of-the-audit.md). It cost availability, and no right answer.
 
 **How it shows.** In the audit's `lopsided --seed 3419021`, both regions still refused 120 s after the last fault, and served again only once the writers had stopped.
 The links out were mostly a third to a half full, and the ways back half full. The seed failed in four runs of four: twice at 6453b051, and once each at 3e9ece55 and b3ea31e7.
