@@ -85,3 +85,9 @@ Entries no longer give way, so the spill is gone. A base that has no room become
 | `TestAFlippedBeliefLetsNoFrontierPassARowAndIsRepaired` | Its flips of the spill and the map are now flips of the index, a record and the queue. |
 | `TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack` | **Its limit of 8 MiB is no longer held,** since entries by design no longer give way: they take 8.8. That case now allows 9.2, and a second must hold the documented least limit. It also settles as a node does, and lets closed feeds be freed in steps. |
 | `TestSpilledRowsMeetTheTarget`, `TestTheFrontierMoves...AlwaysSpilled` | A row is spilled only if it would have had a base. So the first has a delta feed, and the second a receiver that holds the rows. Their limits are unchanged. |
+
+## The planted bugs, afterwards
+
+On the rebuilt path, the 20 planted bugs in `feed`, `exporter`, `priority` and `sharing` were run, with two others that had been ported. 21 were caught.
+`restored-with-frontier-held-back` survived, and does so at `cb719857` too, so its simulation had stopped depending on that check before the rebuild. Why was not traced.
+The simulation stays, and a unit test of the receiver now catches the bug.
