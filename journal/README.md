@@ -141,6 +141,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 - [The lab](runs-of-the-lab.md)
 - [The benchmarks](runs-of-the-benchmarks.md)
+- [The cost of a row and of a mirrored step, old beside new](runs-of-cost.md)
 - [A host and its lookups](runs-of-a-host.md)
 - [Separate machines](runs-on-separate-machines.md)
 - [The audit](runs-of-the-audit.md)

@@ -1,0 +1,62 @@
+# The cost of a row and of a mirrored step, old beside new
+
+These are all the runs behind [results.md](../docs/results.md#cost-of-a-row). Each section had a fresh virtual machine of 32 AMD EPYC cores (Zen 3, without AVX-512), and lists its runs in order.
+No run of `cost` had a violation or a failed row. `62fd7946` has the product of `8be687e0`.
+
+## Finding the rate
+
+`cost --warm-up '20s real' --measure '20s real'` at `cbe8479f`.
+
+| precision | speed | outcome | rows a second | µs a row: origin | relay | host | lab | publish p99, ms | mean, s | shared | cores busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| auto | 24 | void | 316,320 | 30.35 | 4.33 | 3.46 | 9.3 | 4,718 | 29.8 | 68% | 87% |
+| exact | 24 | passed | 369,511 | 24.87 | 2.33 | 1.53 | 8.0 | 61 | 22.4 | 0 | 68% |
+| auto | 20 | passed | 307,957 | 13.78 | 3.58 | 2.77 | 8.7 | 38 | 0.085 | 99.8% | 67% |
+| exact | 28 | passed | 430,522 | 26.46 | 2.22 | 1.47 | 7.8 | 169 | 24.6 | 0 | 78% |
+
+`auto` costs half as much as exact, yet gave out at a lower rate. Every run of it is stale at first, while the step is chosen.
+The likely cause is that backlogs double the cost, and the cores that would clear them are gone. That was not profiled, and a full warm-up at speed 24 was not tried.
+
+## `auto`, at full length
+
+A commit's speed was lowered by 2 after a run that did not pass.
+
+| commit | speed | outcome | rows a second | µs a row: origin | relay | host | lab | publish p99, ms | mean, s | error ×1e-6 | shared | cores busy |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `62fd7946` | 14 | passed | 215,434 | 44.65 | 4.63 | 3.30 | 11.5 | 127 | 0.076 | 3.9 | | 76% |
+| `7642d0c8` | 22 | passed | 338,699 | 14.10 | 3.25 | 2.36 | 8.1 | 39 | 0.094 | 4.0 | 99.7% | 65% |
+| `62fd7946` | 14 | passed | 215,435 | 41.46 | 4.34 | 3.06 | 10.8 | 55 | 0.056 | 3.9 | | 71% |
+| `7642d0c8` | 22 | failed | 338,597 | 16.20 | 3.45 | 2.50 | 8.5 | 1,009 | 0.734 | 6.3 | 94.9% | 69% |
+| `62fd7946` | 14 | passed | 215,435 | 42.86 | 4.48 | 3.15 | 11.1 | 58 | 0.059 | 4.0 | | 72% |
+| `7642d0c8` | 20 | passed | 307,908 | 13.43 | 3.34 | 2.41 | 8.3 | 36 | 0.078 | 3.9 | 99.7% | 60% |
+
+The run that failed became stale near its end, though the cores were 69% busy on average. The cause is not known.
+
+## Exact, shortened
+
+`cost --size 1GB --warm-up '20s real' --measure '20s real'`. **This gives no comparison.** The machine's host was busy: in the sections above, its cores waited at most 23 s a run.
+The newer commit has no run that passed, and there was no time for its third.
+
+| commit | speed | outcome | rows a second | µs a row: origin | relay | host | publish p99, ms | an origin node's memory | cores busy | cores waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `62fd7946` | 32 | failed | 192,018 | 50.75 | 4.24 | 2.92 | 12,143 | 1.73 | 80% | 980 |
+| `2a1e822f` | 52 | void | 350,237 | 30.28 | 2.78 | 1.98 | 4,138 | 1.81 | 80% | 412 |
+| `62fd7946` | 28 | passed | 215,306 | 38.06 | 3.84 | 2.40 | 111 | 1.60 | 67% | 236 |
+| `2a1e822f` | 48 | failed | 346,301 | 30.57 | 2.67 | 2.04 | 3,505 | 1.73 | 76% | 222 |
+| `62fd7946` | 28 | passed | 215,325 | 30.76 | 3.26 | 2.02 | 38 | 1.60 | 50% | 103 |
+
+## A mirrored step
+
+`python/bench/torchrec_step.py --turns 2` of `2a1e822f`, on 24 cores, with each commit's own library and servers.
+The coder's survey ran on four other cores at the start of the newer commit's runs.
+
+| commit | plain; mirrored, ms | ratios | most behind, s |
+|---|---|---|---|
+| `cb719857` | stopped after 150 s. Its output was not kept, so the cause is not known | | |
+| `2a1e822f` | 168; 180 and 166; 167 | 1.071, 1.011 | 1.55 |
+| `cb719857` | 137; 178 and 150; 176 | 1.303, 1.171 | |
+| `2a1e822f` | 156; 170 and 146; 193 | 1.088, 1.324 | 1.51 |
+| `cb719857` | 139; 167 and 145; 191 | 1.203, 1.320 | |
+
+There was no time for the newer commit's third run. The mirrored steps take about as long in both: the better ratios come from slower plain steps.
+Turns of 6 s cannot resolve 5%, so the next try needs many more.
