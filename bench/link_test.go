@@ -87,7 +87,7 @@ func (r *linkRig) start(ctx context.Context, origins, relays int) {
 		_, self := r.add(ctx, node.Node, outward.To, origins)
 		for p := i; p < linkPartitions; p += origins {
 			r.from[p] = node
-			node.Hold(clock.Now(), partition.FirstRelease.Copy(partition.ID(p))).SetLeading(true)
+			node.Hold(clock.Now(), partition.BaseModel.Copy(partition.ID(p))).SetLeading(true)
 		}
 		remotes = append(remotes, self)
 	}
@@ -101,7 +101,7 @@ func (r *linkRig) start(ctx context.Context, origins, relays int) {
 		for p := range linkPartitions {
 			if p/origins%relays == i {
 				r.to[p] = node
-				node.Hold(clock.Now(), partition.FirstRelease.Copy(partition.ID(p)))
+				node.Hold(clock.Now(), partition.BaseModel.Copy(partition.ID(p)))
 			}
 		}
 		exchange.SetPeers(remotes)
@@ -195,7 +195,7 @@ func (r *linkRig) write(p partition.ID, n int64) exporter.Write {
 // train keeps some rows waiting in a partition's feed, until ctx ends.
 func (r *linkRig) train(ctx context.Context, p partition.ID) {
 	const batchRows, waitingRows = 500, 5000
-	held, writes := r.from[p].Copy(partition.FirstRelease.Copy(p)), make([]exporter.Write, batchRows)
+	held, writes := r.from[p].Copy(partition.BaseModel.Copy(p)), make([]exporter.Write, batchRows)
 	for version := row.Version(0); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		for room := waitingRows - r.backlog(p); room >= batchRows; room -= batchRows {
 			first := r.written[p].Add(batchRows) - batchRows
@@ -210,7 +210,7 @@ func (r *linkRig) train(ctx context.Context, p partition.ID) {
 }
 
 func (r *linkRig) backlog(p partition.ID) int {
-	return r.from[p].Copy(partition.FirstRelease.Copy(p)).Status(clock.Now()).Feeds[0].BacklogRows
+	return r.from[p].Copy(partition.BaseModel.Copy(p)).Status(clock.Now()).Feeds[0].BacklogRows
 }
 
 // check waits until the relays hold the last value of every row.
@@ -223,7 +223,7 @@ func (r *linkRig) check() {
 		}
 		for n := written - partitionRows; n < written; {
 			want, arrived := r.write(p, n), false
-			r.to[p].Copy(partition.FirstRelease.Copy(p)).Read(r.table, want.Key, func(held row.Row) {
+			r.to[p].Copy(partition.BaseModel.Copy(p)).Read(r.table, want.Key, func(held row.Row) {
 				arrived = bytes.Equal(held.Value, want.Value)
 			})
 			if arrived {

@@ -47,12 +47,12 @@ func (c cluster) editPartitions(host *local.Process, edit func(*rowset.Set)) {
 	owner := disk.Identity{Cluster: cluster.Cluster, Partitions: cluster.Partitions, Groups: cluster.Groups}
 	for _, p := range partition.All(cluster.Partitions) {
 		var rows *rowset.Set
-		c.must(checkpoint.ReadPartition(folder, owner, id, partition.FirstRelease.Copy(p), func(r io.Reader) (err error) {
+		c.must(checkpoint.ReadPartition(folder, owner, id, partition.BaseModel.Copy(p), func(r io.Reader) (err error) {
 			rows, err = rowset.Load(r)
 			return err
 		}))
 		edit(rows)
-		c.must(checkpoint.WritePartition(folder, owner, id, partition.FirstRelease.Copy(p), func(w io.Writer) error {
+		c.must(checkpoint.WritePartition(folder, owner, id, partition.BaseModel.Copy(p), func(w io.Writer) error {
 			_, err := rows.Save(w, noLock{})
 			return err
 		}))

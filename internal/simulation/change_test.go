@@ -137,7 +137,7 @@ func (w *world) expectReady(host *node) {
 
 func (w *world) expectRestoring(host *node) {
 	for _, p := range partition.All(partitions) {
-		if host.serving.Copy(partition.FirstRelease.Copy(p)).Restored() {
+		if host.serving.Copy(partition.BaseModel.Copy(p)).Restored() {
 			w.fatalf("%s calls partition %d restored", host.Name, p)
 		}
 	}
@@ -277,7 +277,7 @@ func TestARestartedHostWaitsForRelaysThatItKnowsToBeJoining(t *testing.T) {
 		}
 		w.run(time.Second, w.checkRestored)
 		for _, p := range partition.All(partitions) {
-			held := host.serving.Copy(partition.FirstRelease.Copy(p))
+			held := host.serving.Copy(partition.BaseModel.Copy(p))
 			if holders := held.Holders(); len(holders.All) != len(relays) || !slices.Contains(holders.Importers, old[0].Name) {
 				w.fatalf("the host was to believe that two relays are joining, and has %+v", holders)
 			}

@@ -184,7 +184,7 @@ func TestAHostWhoseFrontierIsHeldBackIsNotRestoredByItsRelays(t *testing.T) {
 			// The siblings are cut from each other, and the host answers "not found" as of the first one's frontier.
 			w.severAtOnce(ahead, behind, 10*bound)
 			w.publish(nil)
-			for host.replica.Copy(partition.FirstRelease.Copy(p)).Partition.Rows.Frontier < w.version {
+			for host.replica.Copy(partition.BaseModel.Copy(p)).Partition.Rows.Frontier < w.version {
 				w.run(step)
 			}
 			w.serveAll(host)
@@ -200,7 +200,7 @@ func TestAHostWhoseFrontierIsHeldBackIsNotRestoredByItsRelays(t *testing.T) {
 
 			if overridden {
 				w.override(0)
-				for host.replica.Copy(partition.FirstRelease.Copy(p)).Partition.Rows.Ceiling() < w.version {
+				for host.replica.Copy(partition.BaseModel.Copy(p)).Partition.Rows.Ceiling() < w.version {
 					w.run(step)
 				}
 			}
@@ -227,7 +227,7 @@ func TestAHostIsNotRestoredByARelayThatHasItselfJustStarted(t *testing.T) {
 				w.severAtOnce(other, behind, 2*bound)
 			}
 			w.publish(w.rows)
-			for host.replica.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier < w.version {
+			for host.replica.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier < w.version {
 				w.run(step)
 			}
 			w.serveAll(host)

@@ -106,7 +106,7 @@ func TestASealThatWasPassedOnKeepsARestartedRelayWaitingOnlyIfItIsTrue(t *testin
 			w.restore(backup)
 			w.run(time.Second)
 			w.start(relay)
-			if !relay.replica.Copy(partition.FirstRelease.Copy(0)).InDoubt() {
+			if !relay.replica.Copy(partition.BaseModel.Copy(0)).InDoubt() {
 				w.fatalf("the relay would be restored by a mark that came before the origin had judged its seal")
 			}
 			w.run(target)

@@ -121,7 +121,7 @@ func (w *world) hearReports() {
 		}
 		report.Revision = n.replica.ConfirmedRevision()
 		report.Ready = slices.DeleteFunc(partition.All(partitions), func(p partition.ID) bool {
-			return n.serving.Copy(partition.FirstRelease.Copy(p)).Ready(w.clock(n)) != nil
+			return n.serving.Copy(partition.BaseModel.Copy(p)).Ready(w.clock(n)) != nil
 		})
 		reports[n.Name] = report
 	}
@@ -194,7 +194,7 @@ func (w *world) hostDials(host, relay *node) bool {
 	if w.membership == nil || !host.running() {
 		return true
 	}
-	return slices.Contains(host.serving.Copy(partition.FirstRelease.Copy(0)).Holders().All, relay.Name) || w.chance(0.1) || w.membership.described
+	return slices.Contains(host.serving.Copy(partition.BaseModel.Copy(0)).Holders().All, relay.Name) || w.chance(0.1) || w.membership.described
 }
 
 // checkImports fails if a relay takes rows from another site though its own catalog does not let it. The one exception is
@@ -220,7 +220,7 @@ func (w *world) checkImports() {
 			senders, _ := in.Peer.Catalog().Membership(n.Site)
 			inFlight := senders.Relays.Holders(held.Options.Shape())[held.ID.Partition].Has(n.Name)
 			if !hadIt || !inFlight || lasted > time.Second+2*step {
-				w.fatalf("%s imports partition %d, whose importers are %v", n.Name, held.ID, holders.Importers)
+				w.fatalf("%s imports partition %v, whose importers are %v", n.Name, held.ID, holders.Importers)
 			}
 		}
 	}
@@ -236,7 +236,7 @@ func (w *world) checkRestored() {
 		}
 		for _, p := range partition.All(partitions) {
 			key := [2]uint64{n.Incarnation, uint64(p)}
-			if n.serving.Copy(partition.FirstRelease.Copy(p)).Restored() && !w.membership.restored[key] {
+			if n.serving.Copy(partition.BaseModel.Copy(p)).Restored() && !w.membership.restored[key] {
 				w.membership.restored[key] = true
 				w.expectAllThatWasServed(n, p)
 			}

@@ -21,7 +21,7 @@ func (w *world) maybeFlip() {
 	if !w.chance(0.03) || !n.running() {
 		return
 	}
-	n.replica.Copy(partition.FirstRelease.Copy(h.partition)).Read(h.table, h.key, func(r row.Row) {
+	n.replica.Copy(partition.BaseModel.Copy(h.partition)).Read(h.table, h.key, func(r row.Row) {
 		if r.Deleted() {
 			return
 		}
@@ -39,7 +39,7 @@ func (w *world) maybeFlip() {
 func (w *world) reloadDamagedMembers() {
 	for _, n := range w.withRole(replica.Origin) {
 		for _, p := range partition.All(partitions) {
-			if n.running() && n.replica.Copy(partition.FirstRelease.Copy(p)).Damaged() {
+			if n.running() && n.replica.Copy(partition.BaseModel.Copy(p)).Damaged() {
 				w.stop(n)
 				w.start(n)
 			}
@@ -57,7 +57,7 @@ func TestFaultsAndFlippedBits(t *testing.T) {
 		// No flipped row may be left once each has been looked at, as an audit would.
 		for _, n := range w.nodes {
 			for _, p := range partition.All(partitions) {
-				n.replica.Copy(partition.FirstRelease.Copy(p)).Digest(row.Range{})
+				n.replica.Copy(partition.BaseModel.Copy(p)).Digest(row.Range{})
 			}
 		}
 		w.run(target, w.train, w.reloadDamagedMembers)

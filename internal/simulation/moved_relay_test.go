@@ -33,7 +33,7 @@ func TestARelayThatWasMovedCannotRestoreAHostFromItsOldAddress(t *testing.T) {
 				relays[0].beyondCut, relays[1].beyondCut = true, !siblingConfirms
 				moved, began := w.moveRelay(relays[0]), w.now
 				w.awaitStage("east", placement.Settled, func() {
-					imports := moved.replica.Catalog() != nil && moved.replica.Copy(partition.FirstRelease.Copy(0)).RemoteInbound() != nil
+					imports := moved.replica.Catalog() != nil && moved.replica.Copy(partition.BaseModel.Copy(0)).RemoteInbound() != nil
 					if imports && w.recorded("east").Stage == placement.Joining {
 						w.fatalf("the new process imports before its move is confirmed")
 					}

@@ -132,7 +132,7 @@ func (w *world) checkLeaps(n *node, copies []replica.CopyStatus) {
 // read returns a node's state of a row, and its position in the history.
 // It fails unless that state was published.
 func (w *world) read(n *node, h *history) (held row.Row, position int) {
-	n.replica.Copy(partition.FirstRelease.Copy(h.partition)).Read(h.table, h.key, func(r row.Row) {
+	n.replica.Copy(partition.BaseModel.Copy(h.partition)).Read(h.table, h.key, func(r row.Row) {
 		held, held.Value = r, slices.Clone(r.Value)
 	})
 	position = h.at(held.Version)
@@ -159,7 +159,7 @@ func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
 
 func (w *world) checkServed(n *node, h *history) {
 	clock := func() time.Duration { return w.lookupClock(n) }
-	if n.serving.NewReader().Lookup(clock, partition.FirstRelease, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
+	if n.serving.NewReader().Lookup(clock, partition.BaseModel, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
 		return
 	}
 	w.answers++
@@ -173,7 +173,7 @@ func (w *world) checkAnswer(n *node, h *history) {
 	case n.Role == replica.Host:
 		w.checkServed(n, h)
 	case w.flipped[heldRow{n, h}]: // only a lookup would notice the damage, and refuse
-	case n.Role == replica.Relay && n.serving.Copy(partition.FirstRelease.Copy(h.partition)).Ready(w.lookupClock(n)) == nil:
+	case n.Role == replica.Relay && n.serving.Copy(partition.BaseModel.Copy(h.partition)).Ready(w.lookupClock(n)) == nil:
 		w.checkPromises(n, h)
 	}
 }

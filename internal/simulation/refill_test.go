@@ -44,9 +44,9 @@ func TestALyingHostCostsOnlyTime(t *testing.T) {
 		w.nodes = slices.DeleteFunc(w.nodes, func(n *node) bool { return n == liar }) // it stays connected
 		defer w.stop(liar)
 		w.converge()
-		published := w.leader.replica.Copy(partition.FirstRelease.Copy(0)).Status(0).Rows
+		published := w.leader.replica.Copy(partition.BaseModel.Copy(0)).Status(0).Rows
 		for _, n := range w.withRole(replica.Relay, replica.Host) {
-			if held := n.replica.Copy(partition.FirstRelease.Copy(0)).Status(0).Rows; held != published {
+			if held := n.replica.Copy(partition.BaseModel.Copy(0)).Status(0).Rows; held != published {
 				w.fatalf("%s has %d rows, and the origin %d", n.Name, held, published)
 			}
 		}

@@ -58,7 +58,7 @@ func TestAnEmptyEntryInTheMiddleOfATermLeavesNoRegionUnfed(t *testing.T) {
 				}
 			}
 			subscribed := func() bool {
-				return slices.ContainsFunc(w.leader.replica.Copy(partition.FirstRelease.Copy(0)).Outbound, func(out *replica.Outbound) bool { return out.Sender.State() == feed.Comparing })
+				return slices.ContainsFunc(w.leader.replica.Copy(partition.BaseModel.Copy(0)).Outbound, func(out *replica.Outbound) bool { return out.Sender.State() == feed.Comparing })
 			}
 			for !subscribed() {
 				w.run(step)
@@ -83,7 +83,7 @@ func TestASessionThatOpensInTheMiddleOfAnOverrideIsSentNoRowAgain(t *testing.T) 
 			const p = partition.ID(0) // which that relay imports
 			w.localRowBytes = 0
 			w.override(0)
-			for relay.replica.Copy(partition.FirstRelease.Copy(p)).Partition.Rows.Ceiling() < w.version {
+			for relay.replica.Copy(partition.BaseModel.Copy(p)).Partition.Rows.Ceiling() < w.version {
 				w.run(step)
 			}
 			// The link stalls for a second, so the relay's frontier has yet to pass the override.

@@ -118,7 +118,7 @@ func (w *restoreWatch) checkCopy(n *node, p partition.ID) {
 	if _, seen := w.owed[this]; !seen {
 		w.owed[this] = slices.Clone(w.highest)
 	}
-	if !n.serving.Copy(partition.FirstRelease.Copy(p)).Restored() {
+	if !n.serving.Copy(partition.BaseModel.Copy(p)).Restored() {
 		return
 	}
 	for i, version := range w.owed[this] {

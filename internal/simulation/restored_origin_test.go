@@ -110,7 +110,7 @@ func (w *world) reviewClaims(n *node) {
 		w.fatalf("%s finds that it is behind %v, though it has lost nothing", n.Name, n.lineage.Ahead(now))
 	}
 	for _, p := range partition.All(partitions) {
-		n.exporter.Copy(partition.FirstRelease.Copy(p)).SetWitnesses(now, doubts, halted || n.lineage.Unwitnessed() != nil)
+		n.exporter.Copy(partition.BaseModel.Copy(p)).SetWitnesses(now, doubts, halted || n.lineage.Unwitnessed() != nil)
 	}
 	n.lineage.SetFeeding(w.seals && n == w.leader)
 	if w.seals && n == w.leader && n.lineage.WantsKey() {
@@ -224,7 +224,7 @@ func (w *world) checkQuarantined(lost []lostRow) {
 	for _, n := range w.withRole(replica.Relay, replica.Host) {
 		for _, name := range slices.Sorted(maps.Keys(n.quarantined)) {
 			for _, p := range partition.All(partitions) {
-				err := checkpoint.ReadPartition(n.quarantined[name], ownerOf(n), n.cache.ClusterID(), partition.FirstRelease.Copy(p), func(r io.Reader) error {
+				err := checkpoint.ReadPartition(n.quarantined[name], ownerOf(n), n.cache.ClusterID(), partition.BaseModel.Copy(p), func(r io.Reader) error {
 					rows, err := rowset.Load(r)
 					saved[n] = append(saved[n], rows)
 					return err
@@ -334,7 +334,7 @@ func (w *world) expectRefusing(names ...string) {
 	for _, name := range names {
 		n := w.named(name)
 		for _, p := range partition.All(partitions) {
-			if n.serving.Copy(partition.FirstRelease.Copy(p)).Ready(w.clock(n)) == nil {
+			if n.serving.Copy(partition.BaseModel.Copy(p)).Ready(w.clock(n)) == nil {
 				w.fatalf("%s answers for partition %d", name, p)
 			}
 		}
@@ -433,7 +433,7 @@ func TestAHostSavesLostRowsAtItsFirstSightOfTheBackup(t *testing.T) {
 			w.wipe("east-relay-0")
 			w.wipe("east-relay-1")
 			w.offRecord = w.withRole(replica.Relay)
-			for relay.replica.Copy(partition.FirstRelease.Copy(0)).Position().Highest == 0 {
+			for relay.replica.Copy(partition.BaseModel.Copy(0)).Position().Highest == 0 {
 				w.run(step, func() {
 					if trains {
 						w.publishOntoBackup()
@@ -461,12 +461,12 @@ func TestAHostTakesNothingFromARelayOfAnotherLog(t *testing.T) {
 	w.wipe("east-relay-0")
 	w.wipe("east-relay-1")
 	w.offRecord = w.withRole(replica.Relay)
-	lost := host.replica.Copy(partition.FirstRelease.Copy(0)).Position().Highest
+	lost := host.replica.Copy(partition.BaseModel.Copy(0)).Position().Highest
 	w.run(bound, w.publishOntoBackup)
-	if relay.replica.Copy(partition.FirstRelease.Copy(0)).Position().Highest <= lost {
+	if relay.replica.Copy(partition.BaseModel.Copy(0)).Position().Highest <= lost {
 		w.fatalf("the relay has not passed the host")
 	}
-	if got := host.replica.Copy(partition.FirstRelease.Copy(0)).Position().Highest; got != lost {
+	if got := host.replica.Copy(partition.BaseModel.Copy(0)).Position().Highest; got != lost {
 		w.fatalf("the host has followed another log from version %d to %d", lost, got)
 	}
 }

@@ -75,7 +75,7 @@ func (n *node) source() string {
 	if n.replica == nil {
 		return home
 	}
-	return cmp.Or(n.replica.Copy(partition.FirstRelease.Copy(0)).Status(0).ImportsFrom, home)
+	return cmp.Or(n.replica.Copy(partition.BaseModel.Copy(0)).Status(0).ImportsFrom, home)
 }
 
 func anyNode(*node) bool { return true }

@@ -112,7 +112,7 @@ func TestARelayIsNotVerifiedWhileAWaitingLayerFromItsDiskIsWrong(t *testing.T) {
 		w.run(2*bound, train)
 		w.unchecked = relay
 		w.restartWithWrongValue(relay, layer)
-		for deadline := w.now + 3*bound; relay.serving.Copy(partition.FirstRelease.Copy(layer.partition)).Unverified(); w.run(step, train) {
+		for deadline := w.now + 3*bound; relay.serving.Copy(partition.BaseModel.Copy(layer.partition)).Unverified(); w.run(step, train) {
 			if w.now > deadline {
 				w.fatalf("with layer %d wrong, the relay is never verified", wrong)
 			}

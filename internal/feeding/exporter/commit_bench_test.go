@@ -23,7 +23,7 @@ func BenchmarkFollower(b *testing.B) {
 	node := New(Options{Regions: regions, Options: replica.Options{
 		Partitions: 1, Target: 10 * time.Minute, Delta: true, Log: slog.New(slog.DiscardHandler),
 	}})
-	held := node.Hold(0, partition.FirstRelease.Copy(0))
+	held := node.Hold(0, partition.BaseModel.Copy(0))
 	defer node.CloseCopy(held.ID)
 
 	ids := rand.New(rand.NewPCG(1, 2)).Perm(rows)

@@ -44,17 +44,17 @@ func TestReportsOfLookupsKeepToTheirShareOfAThinWayBack(t *testing.T) {
 				Route:  func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} },
 			})
 			t.Cleanup(func() { origin.Close(); relay.Close() })
-			origin.Hold(0, partition.FirstRelease.Copy(0)).Commit(0, 2, writes)
-			origin.Copy(partition.FirstRelease.Copy(0)).SetLeading(true)
-			relay.Hold(0, partition.FirstRelease.Copy(0))
+			origin.Hold(0, partition.BaseModel.Copy(0)).Commit(0, 2, writes)
+			origin.Copy(partition.BaseModel.Copy(0)).SetLeading(true)
+			relay.Hold(0, partition.BaseModel.Copy(0))
 			down, up := origin.Connect(0, relay.Options().Self, func() {}), relay.Connect(0, origin.Options().Self, func() {})
 
 			reader, reported := relay.NewReader(), 0
 			for now := time.Duration(0); now < span; now += step {
 				if now%(10*step) == 0 {
-					_ = reader.Lookup(func() time.Duration { return now }, partition.FirstRelease, table, keys[int(now/step)%(rows-100):][:100], func(int, row.Row) {})
+					_ = reader.Lookup(func() time.Duration { return now }, partition.BaseModel, table, keys[int(now/step)%(rows-100):][:100], func(int, row.Row) {})
 				}
-				origin.Copy(partition.FirstRelease.Copy(0)).Confirm(2, now)
+				origin.Copy(partition.BaseModel.Copy(0)).Confirm(2, now)
 				origin.Tick(now)
 				relay.Tick(now)
 				if err := up.Receive(now, down.Next(now, nil, 1e6)); err != nil {

@@ -45,10 +45,10 @@ func TestARefillHoldsFewRowsTwice(t *testing.T) {
 				Route: func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} },
 			})
 			t.Cleanup(func() { origin.Close(); relay.Close(); host.Close() })
-			origin.Hold(0, partition.FirstRelease.Copy(0)).Commit(0, 2, writes)
-			origin.Copy(partition.FirstRelease.Copy(0)).SetLeading(true)
-			fill(host.Hold(0, partition.FirstRelease.Copy(0)), 2)
-			held := relay.Hold(0, partition.FirstRelease.Copy(0))
+			origin.Hold(0, partition.BaseModel.Copy(0)).Commit(0, 2, writes)
+			origin.Copy(partition.BaseModel.Copy(0)).SetLeading(true)
+			fill(host.Hold(0, partition.BaseModel.Copy(0)), 2)
+			held := relay.Hold(0, partition.BaseModel.Copy(0))
 			if hasOldRows {
 				fill(held, 1)
 			}
@@ -59,7 +59,7 @@ func TestARefillHoldsFewRowsTwice(t *testing.T) {
 
 			most, accepted := 0, 0
 			for now := time.Duration(0); held.Partition.Rows.Frontier < 2; now += 10 * time.Millisecond {
-				origin.Copy(partition.FirstRelease.Copy(0)).Confirm(2, now)
+				origin.Copy(partition.BaseModel.Copy(0)).Confirm(2, now)
 				origin.Tick(now)
 				relay.Tick(now)
 				host.Tick(now)

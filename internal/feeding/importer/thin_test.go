@@ -58,9 +58,9 @@ func compareOverAThinWayBack(t *testing.T, eachStep func(now time.Duration, held
 		Route:   func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} },
 	})
 	t.Cleanup(func() { origin.Close(); relay.Close() })
-	origin.Hold(0, partition.FirstRelease.Copy(0)).Commit(0, 3, writes)
-	origin.Copy(partition.FirstRelease.Copy(0)).SetLeading(true)
-	held := relay.Hold(0, partition.FirstRelease.Copy(0))
+	origin.Hold(0, partition.BaseModel.Copy(0)).Commit(0, 3, writes)
+	origin.Copy(partition.BaseModel.Copy(0)).SetLeading(true)
+	held := relay.Hold(0, partition.BaseModel.Copy(0))
 	old := held.Partition.Rows.Table(table)
 	held.Partition.Rows.RaiseCeiling(2)
 	for _, write := range writes {
@@ -73,7 +73,7 @@ func compareOverAThinWayBack(t *testing.T, eachStep func(now time.Duration, held
 
 	for paidAt := now; held.Partition.Rows.Frontier < 3; {
 		now += step
-		origin.Copy(partition.FirstRelease.Copy(0)).Confirm(3, now)
+		origin.Copy(partition.BaseModel.Copy(0)).Confirm(3, now)
 		origin.Tick(now)
 		up.SetHeld(now, 0)
 		relay.Tick(now)

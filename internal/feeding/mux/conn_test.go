@@ -40,7 +40,7 @@ type busySession struct {
 
 func attachBusy(c *Conn) *busySession {
 	s := &busySession{}
-	s.stream = c.Attach(partition.FirstRelease.Copy(0), s)
+	s.stream = c.Attach(partition.BaseModel.Copy(0), s)
 	s.stream.RequestTurns(true, false)
 	return s
 }

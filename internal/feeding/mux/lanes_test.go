@@ -29,7 +29,7 @@ type laneSession struct {
 
 func attachLane(c *Conn, lane Lane, bytes int64, hot bool) *laneSession {
 	s := &laneSession{lane: lane, left: bytes, hot: hot}
-	s.stream = c.Attach(partition.FirstRelease.Copy(0), s)
+	s.stream = c.Attach(partition.BaseModel.Copy(0), s)
 	s.request(0)
 	return s
 }

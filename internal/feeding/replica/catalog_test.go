@@ -51,16 +51,16 @@ func TestARemovedRelayIsNotFed(t *testing.T) {
 		record(eastHas("relay", "sibling"))
 		record(eastHas("relay", "sibling", "removed"))
 		subscribe()
-		if !feeds(sender.Copy(partition.FirstRelease.Copy(0)), peer) {
+		if !feeds(sender.Copy(partition.BaseModel.Copy(0)), peer) {
 			t.Fatalf("%s does not feed a listed relay", name)
 		}
 		record(eastHas("relay", "sibling"))
 		sender.Tick(0)
-		if feeds(sender.Copy(partition.FirstRelease.Copy(0)), peer) {
+		if feeds(sender.Copy(partition.BaseModel.Copy(0)), peer) {
 			t.Errorf("%s goes on feeding a relay that has been removed", name)
 		}
 		subscribe()
-		if feeds(sender.Copy(partition.FirstRelease.Copy(0)), peer) {
+		if feeds(sender.Copy(partition.BaseModel.Copy(0)), peer) {
 			t.Errorf("%s lets a relay that has been removed subscribe", name)
 		}
 	}
@@ -73,7 +73,7 @@ func TestARelayHandsBackALostCatalogAndTakesNoRowsUnderAFork(t *testing.T) {
 	p.origin.Learn(withBound(first, time.Hour))
 	p.publish(5)
 	p.run(t, 10, untouched)
-	frontier := func() row.Version { return p.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier }
+	frontier := func() row.Version { return p.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier }
 	if frontier() != 0 || p.relay.Bound() != 0 || p.origin.Bound() != time.Hour {
 		t.Errorf("the relay is at %d with a bound of %v, and the origin's is %v", frontier(), p.relay.Bound(), p.origin.Bound())
 	}
@@ -128,7 +128,7 @@ func TestANodeTakesNoRowsBeforeASignedCatalog(t *testing.T) {
 	p, _ := newSignedPair(t)
 	p.publish(5)
 	p.run(t, 10, untouched)
-	if frontier := p.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier; frontier != 0 {
+	if frontier := p.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier; frontier != 0 {
 		t.Errorf("the relay is at %d", frontier)
 	}
 }

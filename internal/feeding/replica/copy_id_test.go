@@ -16,11 +16,11 @@ import (
 
 // Both nodes of a pair hold heldCopy, and none of unheldCopies.
 var (
-	heldCopy     = partition.FirstRelease.Copy(0)
+	heldCopy     = partition.BaseModel.Copy(0)
 	unheldCopies = map[string]partition.CopyID{
 		"another partition": {Partition: 1},
 		"no such partition": {Partition: 99},
-		"another release":   {Release: 1},
+		"another model":     {Model: "ads"},
 	}
 )
 
@@ -101,20 +101,20 @@ func TestAnOfferCoversOnlyTheCopyThatItNames(t *testing.T) {
 	}
 }
 
-func TestALookupInAnotherReleaseIsRefused(t *testing.T) {
+func TestALookupInAnotherModelIsRefused(t *testing.T) {
 	c := newChain(t, "relay")
 	reader := c.addHost("relay").NewReader()
 	for c.now < 3*chainTarget {
 		c.step()
 	}
-	lookUp := func(release partition.Release) error {
-		return reader.Lookup(func() time.Duration { return c.now }, release, coldTable, []row.Key{coldTable.Key(1)}, func(int, row.Row) {})
+	lookUp := func(model partition.Model) error {
+		return reader.Lookup(func() time.Duration { return c.now }, model, coldTable, []row.Key{coldTable.Key(1)}, func(int, row.Row) {})
 	}
 	var refusal *serving.NotReady
-	if err := lookUp(1); !errors.As(err, &refusal) || refusal.Copy.Release != 1 {
-		t.Errorf("release 1: got %v, want a refusal that names it", err)
+	if err := lookUp("ads"); !errors.As(err, &refusal) || refusal.Copy.Model != "ads" {
+		t.Errorf("model ads: got %v, want a refusal that names it", err)
 	}
-	if err := lookUp(partition.FirstRelease); err != nil {
-		t.Errorf("the first release: %v", err)
+	if err := lookUp(partition.BaseModel); err != nil {
+		t.Errorf("the base model: %v", err)
 	}
 }

@@ -23,7 +23,7 @@ func TestARelayThatLeavesAWholeGroupAfterAnElectionQuarantinesNothing(t *testing
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
-			origin, old := p.origin.Copy(partition.FirstRelease.Copy(0)), p.relay.Copy(partition.FirstRelease.Copy(0))
+			origin, old := p.origin.Copy(partition.BaseModel.Copy(0)), p.relay.Copy(partition.BaseModel.Copy(0))
 			origin.SetLeading(false) // so that nobody feeds the old copy
 			origin.TakeHistory(c.log)
 			p.publish(200)

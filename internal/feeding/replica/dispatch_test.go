@@ -30,7 +30,7 @@ func TestOnlyCostlyRequestsWaitForTheAllowance(t *testing.T) {
 	} {
 		var got lastDispatch
 		peer := Peer{dispatcher: &got}
-		if peer.dispatch(partition.FirstRelease.Copy(0), message, nil); got != want {
+		if peer.dispatch(partition.BaseModel.Copy(0), message, nil); got != want {
 			t.Errorf("%T: %s, and not: %s", message.Body, got, want)
 		}
 	}

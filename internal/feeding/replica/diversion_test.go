@@ -21,7 +21,7 @@ func TestARelayGoesRoundASenderOnlyOnceTheyHaveCompared(t *testing.T) {
 			diverted = diverted || view.Diverted != ""
 			return route.Choice{Site: "home", Alternative: "west"}
 		}
-		p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(0, 1, []exporter.Write{{Table: items, Key: 1, Value: make([]byte, items.Width())}})
+		p.origin.Copy(partition.BaseModel.Copy(0)).Commit(0, 1, []exporter.Write{{Table: items, Key: 1, Value: make([]byte, items.Width())}})
 		p.run(t, 60, func(encoded []byte) []byte {
 			var frame wire.Frame
 			_ = proto.Unmarshal(encoded, &frame)

@@ -15,13 +15,13 @@ func TestASenderThatIsBehindADropCodesAgainstNoRowThatItsReceiverIgnored(t *test
 	for _, dropped := range []row.Version{0, 100} {
 		p := newPair(t)
 		var log strings.Builder
-		p.relay.Copy(partition.FirstRelease.Copy(0)).Log = slog.New(slog.NewTextHandler(&log, nil))
-		p.relay.Copy(partition.FirstRelease.Copy(0)).DropTable(items, dropped)
+		p.relay.Copy(partition.BaseModel.Copy(0)).Log = slog.New(slog.NewTextHandler(&log, nil))
+		p.relay.Copy(partition.BaseModel.Copy(0)).DropTable(items, dropped)
 		for version := range row.Version(3) {
 			p.publish(5 + version)
 			p.run(t, 30, untouched)
 		}
-		if frontier := p.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier; frontier != 7 {
+		if frontier := p.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier; frontier != 7 {
 			t.Fatalf("the relay's frontier is %d, not 7", frontier)
 		}
 		if strings.Contains(log.String(), coding.ErrBase.Error()) {
@@ -33,7 +33,7 @@ func TestASenderThatIsBehindADropCodesAgainstNoRowThatItsReceiverIgnored(t *test
 // No sender should pass a drop without ending its session. If one does, the rows that were skipped must come again.
 func TestRowsThatAreNewerThanADropArriveThoughTheirSenderNeverTellsOfIt(t *testing.T) {
 	p := newPair(t)
-	relay := p.relay.Copy(partition.FirstRelease.Copy(0))
+	relay := p.relay.Copy(partition.BaseModel.Copy(0))
 	relay.DropTable(items, 100)
 	for _, version := range []row.Version{5, 101} {
 		p.publish(version)

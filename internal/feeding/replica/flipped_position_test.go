@@ -43,7 +43,7 @@ func TestAPositionThatFlipsOnItsWayPutsNoCopyOnAnotherLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
-			p.origin.Copy(partition.FirstRelease.Copy(0)).SetHistory(history.History{Terms: []history.Term{{ID: 7}}}, false)
+			p.origin.Copy(partition.BaseModel.Copy(0)).SetHistory(history.History{Terms: []history.Term{{ID: 7}}}, false)
 			p.publish(5)
 			p.run(t, 30, flipOnce(t, func(m *wire.Message) bool {
 				if m.Position == nil || m.GetSubscribe() != nil {
@@ -52,7 +52,7 @@ func TestAPositionThatFlipsOnItsWayPutsNoCopyOnAnotherLog(t *testing.T) {
 				flip(m)
 				return true
 			}))
-			got, want := p.relay.Copy(partition.FirstRelease.Copy(0)).Position(), p.origin.Copy(partition.FirstRelease.Copy(0)).Position()
+			got, want := p.relay.Copy(partition.BaseModel.Copy(0)).Position(), p.origin.Copy(partition.BaseModel.Copy(0)).Position()
 			if !slices.Equal(got.Terms, want.Terms) || got.Highest != want.Highest || got.Restamped != want.Restamped {
 				t.Errorf("the relay is at %+v, and the origin at %+v", got, want)
 			}
@@ -74,7 +74,7 @@ func TestASubscriptionThatFlipsOnItsWayClaimsNothing(t *testing.T) {
 			p.origin.Close()
 			self := replica.Identity{Name: "origin", Site: "home", Role: replica.Origin, Incarnation: 1}
 			p.origin = exporter.New(exporter.Options{
-				Options: replica.Options{Self: self, Partitions: 2, Target: p.relay.Copy(partition.FirstRelease.Copy(0)).Options.Target, FeedMemory: 1 << 20},
+				Options: replica.Options{Self: self, Partitions: 2, Target: p.relay.Copy(partition.BaseModel.Copy(0)).Options.Target, FeedMemory: 1 << 20},
 				Regions: []string{"east"},
 				Admit: func(_ time.Duration, s exporter.Subscription) bool {
 					if s.Diverged || s.Theirs > s.Own || s.Known.Version != 0 && s.Known.Term != 7 {
@@ -83,12 +83,12 @@ func TestASubscriptionThatFlipsOnItsWayClaimsNothing(t *testing.T) {
 					return true
 				},
 			})
-			p.origin.Hold(0, partition.FirstRelease.Copy(0)).SetLeading(true)
-			p.origin.Copy(partition.FirstRelease.Copy(0)).SetHistory(history.History{Terms: []history.Term{{ID: 7}}}, false)
+			p.origin.Hold(0, partition.BaseModel.Copy(0)).SetLeading(true)
+			p.origin.Copy(partition.BaseModel.Copy(0)).SetHistory(history.History{Terms: []history.Term{{ID: 7}}}, false)
 			reconnect := func() {
 				p.toRelay.Close()
 				p.toOrigin.Close()
-				p.toRelay, p.toOrigin = p.origin.Connect(p.now, p.relay.Copy(partition.FirstRelease.Copy(0)).Options.Self, func() {}), p.relay.Connect(p.now, self, func() {})
+				p.toRelay, p.toOrigin = p.origin.Connect(p.now, p.relay.Copy(partition.BaseModel.Copy(0)).Options.Self, func() {}), p.relay.Connect(p.now, self, func() {})
 			}
 			reconnect()
 			p.publish(5)
@@ -103,7 +103,7 @@ func TestASubscriptionThatFlipsOnItsWayClaimsNothing(t *testing.T) {
 				flip(m)
 				return true
 			}))
-			if got := p.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier; got != 6 {
+			if got := p.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier; got != 6 {
 				t.Errorf("the relay's frontier is %d, not 6", got)
 			}
 		})

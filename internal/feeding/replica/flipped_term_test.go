@@ -24,7 +24,7 @@ func TestATermThatFlipsBetweenTwoTicksReachesNoFile(t *testing.T) {
 		options.Partitions, options.Groups, options.Target = 1, 1, time.Minute
 		n := New(options, Hooks{NewPolicy: func(time.Duration, *Copy) Policy { return restoredOrNot{} }})
 		t.Cleanup(n.Close)
-		return n.Hold(0, partition.FirstRelease.Copy(0))
+		return n.Hold(0, partition.BaseModel.Copy(0))
 	}
 	for name, restart := range map[string]func(from, to *Copy){
 		"its image": func(from, to *Copy) {

@@ -59,7 +59,7 @@ func newChainFrom(t *testing.T, origin replica.Options, relays ...string) *chain
 	})
 	c.add(c.origin.Node)
 	c.add(c.relay.Node.Node)
-	c.origin.Copy(partition.FirstRelease.Copy(0)).SetLeading(true)
+	c.origin.Copy(partition.BaseModel.Copy(0)).SetLeading(true)
 	c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
 	c.connect(c.origin.Node, c.relay.Node.Node, 6000)
 	return c
@@ -76,7 +76,7 @@ func (c *chain) addHost(relays ...string) *serving.Node {
 }
 
 func (c *chain) add(n *replica.Node) {
-	n.Hold(c.now, partition.FirstRelease.Copy(0))
+	n.Hold(c.now, partition.BaseModel.Copy(0))
 	c.Cleanup(n.Close)
 	c.nodes = append(c.nodes, n)
 }
@@ -94,8 +94,8 @@ func (c *chain) step() {
 	for id := range uint64(hotRows) {
 		writes = append(writes, exporter.Write{Table: hotTable, Key: hotTable.Key(id), Value: value})
 	}
-	c.origin.Copy(partition.FirstRelease.Copy(0)).Commit(c.now, version, append(writes, c.extra...))
-	c.origin.Copy(partition.FirstRelease.Copy(0)).Confirm(version, c.now)
+	c.origin.Copy(partition.BaseModel.Copy(0)).Commit(c.now, version, append(writes, c.extra...))
+	c.origin.Copy(partition.BaseModel.Copy(0)).Confirm(version, c.now)
 	for _, n := range c.nodes {
 		n.Tick(c.now)
 	}
@@ -123,7 +123,7 @@ func (c *chain) run(length time.Duration) {
 // fillLink runs until cold rows wait for their deadlines.
 func (c *chain) fillLink() {
 	c.run(2 * chainTarget)
-	if age := c.relay.Copy(partition.FirstRelease.Copy(0)).Status(c.now).Age; age < chainTarget/2 {
+	if age := c.relay.Copy(partition.BaseModel.Copy(0)).Status(c.now).Age; age < chainTarget/2 {
 		c.Fatalf("cold rows wait only %v, so the link is not full", age)
 	}
 }
@@ -140,7 +140,7 @@ func TestARestartedHostHurriesItsFrontierPastItsStart(t *testing.T) {
 		if err := host.Ready(c.now); err != nil {
 			t.Errorf("%s: %v", story, err)
 		}
-		if asOf := host.Copy(partition.FirstRelease.Copy(0)).AsOf(); asOf < started {
+		if asOf := host.Copy(partition.BaseModel.Copy(0)).AsOf(); asOf < started {
 			t.Errorf("%s: its frontier is %v short of its start", story, started-asOf)
 		}
 	}
@@ -148,7 +148,7 @@ func TestARestartedHostHurriesItsFrontierPastItsStart(t *testing.T) {
 
 // hotStaleness returns how far the relay's hot rows are behind the origin's, on average.
 func (c *chain) hotStaleness() time.Duration {
-	rows := c.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows
+	rows := c.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows
 	var sum time.Duration
 	for id := range uint64(hotRows) {
 		version := rows.Get(rows.Table(hotTable), hotTable.Key(id)).Version
@@ -232,10 +232,10 @@ func TestAnOverrideOnAFullLinkCostsNoReadiness(t *testing.T) {
 	for c.now < 3*chainTarget {
 		c.step()
 	}
-	age := func() time.Duration { return host.Copy(partition.FirstRelease.Copy(0)).Status(c.now).Age }
+	age := func() time.Duration { return host.Copy(partition.BaseModel.Copy(0)).Status(c.now).Age }
 	before, oldest := age(), age()
 	c.era = row.Version(0).NextEra(time.Unix(0, 0))
-	c.origin.Copy(partition.FirstRelease.Copy(0)).CommitOverride(c.era)
+	c.origin.Copy(partition.BaseModel.Copy(0)).CommitOverride(c.era)
 	for c.now < 5*chainTarget {
 		c.step()
 		oldest = max(oldest, age())

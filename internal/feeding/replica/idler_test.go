@@ -47,7 +47,7 @@ func TestARelayThatOffersAndFeedsNothingIsPassedOver(t *testing.T) {
 			}
 			p.run(t, 1, untouched)
 		}
-		if frontier := p.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier; !asked || frontier != 5 {
+		if frontier := p.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier; !asked || frontier != 5 {
 			t.Errorf("%s: it was asked: %t, and after a whole target the relay is at %d", story, asked, frontier)
 		}
 	}

@@ -17,11 +17,11 @@ import (
 
 func TestNoBlockIsReadAgainstARowThatTheSiblingHasReplaced(t *testing.T) {
 	p, logged := newPair(t), new(bytes.Buffer)
-	p.relay.Copy(partition.FirstRelease.Copy(0)).Log = slog.New(slog.NewTextHandler(logged, nil))
+	p.relay.Copy(partition.BaseModel.Copy(0)).Log = slog.New(slog.NewTextHandler(logged, nil))
 	write := func(value byte) []exporter.Write {
 		return []exporter.Write{{Table: items, Key: 1, Value: []byte{value, 0, 0, 0}}}
 	}
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(p.now, 1, write(1))
+	p.origin.Copy(partition.BaseModel.Copy(0)).Commit(p.now, 1, write(1))
 	p.run(t, 5, untouched)
 
 	options := p.relay.Options()
@@ -29,7 +29,7 @@ func TestNoBlockIsReadAgainstARowThatTheSiblingHasReplaced(t *testing.T) {
 	nowhere := func(partition.ID, route.View) route.Choice { return route.Choice{} }
 	sibling := importer.New(importer.Options{Options: options, Relays: pairRelays, Route: nowhere})
 	defer sibling.Close()
-	fill(sibling.Hold(p.now, partition.FirstRelease.Copy(0)), 2, write(2)) // it was the importer a moment ago
+	fill(sibling.Hold(p.now, partition.BaseModel.Copy(0)), 2, write(2)) // it was the importer a moment ago
 	toSibling, fromSibling := p.relay.Connect(p.now, options.Self, func() {}), sibling.Connect(p.now, p.relay.Options().Self, func() {})
 	p.relay.Tick(p.now)
 	for range 10 {
@@ -41,10 +41,10 @@ func TestNoBlockIsReadAgainstARowThatTheSiblingHasReplaced(t *testing.T) {
 	}
 	toSibling.Close()
 
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(p.now, 2, write(2))
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(p.now, 3, write(1)) // which is sent as no change from version 1
+	p.origin.Copy(partition.BaseModel.Copy(0)).Commit(p.now, 2, write(2))
+	p.origin.Copy(partition.BaseModel.Copy(0)).Commit(p.now, 3, write(1)) // which is sent as no change from version 1
 	p.run(t, 5, untouched)
-	if frontier := p.relay.Copy(partition.FirstRelease.Copy(0)).Status(p.now).Frontier; frontier != 3 || strings.Contains(logged.String(), coding.ErrBase.Error()) {
+	if frontier := p.relay.Copy(partition.BaseModel.Copy(0)).Status(p.now).Frontier; frontier != 3 || strings.Contains(logged.String(), coding.ErrBase.Error()) {
 		t.Errorf("the relay reached version %d, and logged:\n%s", frontier, logged)
 	}
 }

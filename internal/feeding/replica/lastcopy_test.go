@@ -14,7 +14,7 @@ func TestAHostSavesItsSilentPartitionsOnceAnotherShowsALoss(t *testing.T) {
 	options := Options{Self: Identity{Name: "host", Site: "east", Role: Host}, Log: slog.New(slog.DiscardHandler)}
 	options.Partitions, options.Groups, options.Target = 2, 1, time.Minute
 	n := New(options, Hooks{RowsOnlyInMemory: true, NewPolicy: func(time.Duration, *Copy) Policy { return nil }})
-	behind, silent := n.Hold(0, partition.FirstRelease.Copy(0)), n.Hold(0, partition.FirstRelease.Copy(1))
+	behind, silent := n.Hold(0, partition.BaseModel.Copy(0)), n.Hold(0, partition.BaseModel.Copy(1))
 	saves := func(now time.Duration) (saved bool) {
 		behind.tickLastCopy(now)
 		silent.tickLastCopy(now)
@@ -38,7 +38,7 @@ func TestAHostHasNotFinishedWhileAPartitionHasOnlyJustGoneSilent(t *testing.T) {
 			options := Options{Self: Identity{Name: "host", Site: "east", Role: Host}, Log: slog.New(slog.DiscardHandler)}
 			options.Partitions, options.Groups, options.Target = 2, 1, time.Minute
 			n := New(options, Hooks{RowsOnlyInMemory: true, NewPolicy: func(time.Duration, *Copy) Policy { return nil }})
-			behind, other := n.Hold(0, partition.FirstRelease.Copy(0)), n.Hold(0, partition.FirstRelease.Copy(1))
+			behind, other := n.Hold(0, partition.BaseModel.Copy(0)), n.Hold(0, partition.BaseModel.Copy(1))
 			const shown = time.Minute
 			saved := false
 			for now := shown - time.Second; now < shown+2*marksStoppedAfter; now += 250 * time.Millisecond {

@@ -19,9 +19,9 @@ func TestALayerArrivesThoughTheRouteKeepsChanging(t *testing.T) {
 		}
 		return route.Choice{Site: "home"}
 	}
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(p.now, 1, []exporter.Write{{Table: layers, Key: 3, Value: make([]byte, bytes)}})
+	p.origin.Copy(partition.BaseModel.Copy(0)).Commit(p.now, 1, []exporter.Write{{Table: layers, Key: 3, Value: make([]byte, bytes)}})
 	p.runConfirmed(t, 60)
-	p.relay.Copy(partition.FirstRelease.Copy(0)).Read(layers, 3, func(r row.Row) {
+	p.relay.Copy(partition.BaseModel.Copy(0)).Read(layers, 3, func(r row.Row) {
 		if len(r.Value) != bytes {
 			t.Errorf("after a minute the relay has %d bytes of the layer", len(r.Value))
 		}

@@ -45,17 +45,17 @@ func TestACopyIsLetGoOnlyOnceItsRowsAreSafe(t *testing.T) {
 			options.Partitions, options.Groups, options.Target = 4, 2, time.Minute
 			n := New(options, Hooks{NewPolicy: func(time.Duration, *Copy) Policy { return restoredOrNot{restored: c.marked == 0} }})
 			defer n.Close()
-			old := n.Hold(0, partition.FirstRelease.Copy(0))
+			old := n.Hold(0, partition.BaseModel.Copy(0))
 			old.TakeHistory(own)
 			old.Partition.Rows.RaiseCeiling(150)
 			for _, p := range c.keeps {
-				n.Hold(0, partition.FirstRelease.Copy(p))
+				n.Hold(0, partition.BaseModel.Copy(p))
 			}
 			got, quarantined := "held", false
 			for now := time.Minute; now < 2*time.Minute && got == "held"; now += time.Second {
-				n.Copy(partition.FirstRelease.Copy(c.marked)).TakeHistory(c.log)
-				n.Copy(partition.FirstRelease.Copy(c.marked)).Partition.Timeline.Add(frontier.Mark{Version: c.mark, AsOf: now})
-				if slices.Contains(n.Spare(now, partition.FirstRelease.Copies(c.keeps)), partition.FirstRelease.Copy(0)) {
+				n.Copy(partition.BaseModel.Copy(c.marked)).TakeHistory(c.log)
+				n.Copy(partition.BaseModel.Copy(c.marked)).Partition.Timeline.Add(frontier.Mark{Version: c.mark, AsOf: now})
+				if slices.Contains(n.Spare(now, partition.BaseModel.Copies(c.keeps)), partition.BaseModel.Copy(0)) {
 					got = map[bool]string{false: "closed", true: "set aside"}[quarantined]
 				}
 				_ = old.QuarantineIfWanted(func(string, string) error { quarantined = true; return nil })
@@ -74,7 +74,7 @@ func leaveWholeGroup(t *testing.T, from Role, heard history.Claim) (quarantined 
 	options.Partitions, options.Groups, options.Target = 4, 2, time.Minute
 	n := New(options, Hooks{NewPolicy: func(time.Duration, *Copy) Policy { return restoredOrNot{} }})
 	defer n.Close()
-	old := n.Hold(0, partition.FirstRelease.Copy(0))
+	old := n.Hold(0, partition.BaseModel.Copy(0))
 	old.TakeHistory(history.History{}.Begin(history.Term{ID: 1}))
 	old.Partition.Rows.RaiseCeiling(150)
 	n.RecallSeals(map[int]history.Seals{0: {Direct: history.Seal{Claim: history.Claim{Term: 1, Version: 150}}}})

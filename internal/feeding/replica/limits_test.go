@@ -86,7 +86,7 @@ func TestAHostCannotFloodTheLinkWithHurries(t *testing.T) {
 func TestAReceiverThatNeverAnswersKeepsOnlySoManyTombstones(t *testing.T) {
 	for deleted, kept := range map[int]int{100: 100, 5000: 0} {
 		p := newPair(t)
-		held := p.origin.Copy(partition.FirstRelease.Copy(0))
+		held := p.origin.Copy(partition.BaseModel.Copy(0))
 		if err := receiveFrame(p.toRelay, 0, subscription()); err != nil {
 			t.Fatal(err)
 		}

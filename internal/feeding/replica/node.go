@@ -117,7 +117,7 @@ func (n *Node) Copy(id partition.CopyID) *Copy {
 // slot returns where the node keeps a copy, or nil if the cluster has no such release or partition.
 // A lookup comes here for each partition that it touches, which is nearly for each row, so this uses no map and no lock.
 func (n *Node) slot(id partition.CopyID) *atomic.Pointer[Copy] {
-	if id.Release != partition.FirstRelease || int(id.Partition) >= len(n.copies) {
+	if id.Model != partition.BaseModel || int(id.Partition) >= len(n.copies) {
 		return nil
 	}
 	return &n.copies[id.Partition]

@@ -64,14 +64,14 @@ func (o *Offer) Detours(id partition.CopyID) bool { return at(o.hops, id) > 1 }
 
 // at and put treat a list as followed by zeros without end.
 func at[T byte | uint32](list []T, id partition.CopyID) T {
-	if id.Release == partition.FirstRelease && int(id.Partition) < len(list) {
+	if id.Model == partition.BaseModel && int(id.Partition) < len(list) {
 		return list[id.Partition]
 	}
 	return 0
 }
 
 func put[T byte | uint32](list *[]T, id partition.CopyID, value T) {
-	if id.Release == partition.FirstRelease && value != 0 {
+	if id.Model == partition.BaseModel && value != 0 {
 		*list = append(*list, make([]T, max(0, int(id.Partition)+1-len(*list)))...)
 		(*list)[id.Partition] = value
 	}
@@ -82,7 +82,7 @@ type Bitmap []byte
 
 // Has reports whether a copy is in the set.
 func (b Bitmap) Has(id partition.CopyID) bool {
-	if id.Release != partition.FirstRelease {
+	if id.Model != partition.BaseModel {
 		return false
 	}
 	p := id.Partition
@@ -91,7 +91,7 @@ func (b Bitmap) Has(id partition.CopyID) bool {
 
 // AddIf adds a copy of the first release, if the condition holds.
 func (b *Bitmap) AddIf(condition bool, id partition.CopyID) {
-	if !condition || id.Release != partition.FirstRelease {
+	if !condition || id.Model != partition.BaseModel {
 		return
 	}
 	p := id.Partition

@@ -50,6 +50,6 @@ func servedVersion(host *serving.Node, now time.Duration) row.Version {
 	if host.Ready(now) != nil {
 		return 0
 	}
-	rows := host.Copy(partition.FirstRelease.Copy(0)).Partition.Rows
+	rows := host.Copy(partition.BaseModel.Copy(0)).Partition.Rows
 	return rows.Get(rows.Table(hotTable), hotTable.Key(0)).Version
 }

@@ -20,10 +20,10 @@ func TestARegionBackFromACutHasTimeToReturnToItsFeed(t *testing.T) {
 	if err := west.Receive(p.now, detours); err != nil {
 		t.Fatal(err)
 	}
-	if p.run(t, 3, untouched); p.origin.Copy(partition.FirstRelease.Copy(0)).Region("west") == nil {
+	if p.run(t, 3, untouched); p.origin.Copy(partition.BaseModel.Copy(0)).Region("west") == nil {
 		t.Error("its feed was dropped before it could have changed its route")
 	}
-	if p.run(t, int(replica.Reconnection/time.Second), untouched); p.origin.Copy(partition.FirstRelease.Copy(0)).Region("west") != nil {
+	if p.run(t, int(replica.Reconnection/time.Second), untouched); p.origin.Copy(partition.BaseModel.Copy(0)).Region("west") != nil {
 		t.Error("its feed is kept, though another region goes on feeding it")
 	}
 }

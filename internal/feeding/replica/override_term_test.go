@@ -12,12 +12,12 @@ import (
 func TestAReceiverHearsOfAnOverrideThoughItsTermWasAnnouncedEarlier(t *testing.T) {
 	const survivor, lost, override = 5, 6, 100
 	p := newPair(t)
-	p.origin.Copy(partition.FirstRelease.Copy(0)).SetHistory(history.History{Terms: []history.Term{{ID: 7}, {ID: 8, After: survivor}}, Restamped: override}, false)
+	p.origin.Copy(partition.BaseModel.Copy(0)).SetHistory(history.History{Terms: []history.Term{{ID: 7}, {ID: 8, After: survivor}}, Restamped: override}, false)
 	p.publish(lost)
 	p.run(t, 30, untouched)
 	p.publish(override)
 	p.run(t, 30, untouched)
-	if got := p.relay.Copy(partition.FirstRelease.Copy(0)).Position(); !got.Covers(history.Claim{Term: 7, Version: lost + 1}) {
+	if got := p.relay.Copy(partition.BaseModel.Copy(0)).Position(); !got.Covers(history.Claim{Term: 7, Version: lost + 1}) {
 		t.Errorf("the receiver is at %+v, so it takes a claim from before the override for a loss", got)
 	}
 }

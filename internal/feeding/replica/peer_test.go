@@ -56,8 +56,8 @@ func newPair(t testing.TB, changes ...func(*replica.Options)) *pair {
 		Route: func(id partition.ID, view route.View) route.Choice { return p.route(id, view) },
 	})
 	t.Cleanup(func() { p.origin.Close(); p.relay.Close() })
-	p.origin.Hold(0, partition.FirstRelease.Copy(0)).SetLeading(true)
-	p.relay.Hold(0, partition.FirstRelease.Copy(0))
+	p.origin.Hold(0, partition.BaseModel.Copy(0)).SetLeading(true)
+	p.relay.Hold(0, partition.BaseModel.Copy(0))
 	p.toRelay, p.toOrigin = p.origin.Connect(0, relay.Self, func() {}), p.relay.Connect(0, origin.Self, func() {})
 	return p
 }
@@ -78,8 +78,8 @@ func (p *pair) run(t testing.TB, seconds int, tap func(frame []byte) []byte) {
 
 func (p *pair) publish(version row.Version) {
 	value := []byte{byte(version), 0, 0, 0}
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(p.now, version, []exporter.Write{{Table: items, Key: 1, Value: value}, {Table: items, Key: 2}, {Table: layers, Key: 3, Value: value}})
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Confirm(version, p.now)
+	p.origin.Copy(partition.BaseModel.Copy(0)).Commit(p.now, version, []exporter.Write{{Table: items, Key: 1, Value: value}, {Table: items, Key: 2}, {Table: layers, Key: 3, Value: value}})
+	p.origin.Copy(partition.BaseModel.Copy(0)).Confirm(version, p.now)
 }
 
 // fill puts rows straight into a relay's or host's copy, as if a sender had fed them.
@@ -144,7 +144,7 @@ func FuzzReceive(f *testing.F) {
 		p.publish(5)
 		p.run(t, 4, tap)
 		p.publish(6)
-		p.origin.Copy(partition.FirstRelease.Copy(0)).Audit()
+		p.origin.Copy(partition.BaseModel.Copy(0)).Audit()
 		p.run(t, 2, tap)
 	}
 	frames := uint8(0)
@@ -162,8 +162,8 @@ func FuzzReceive(f *testing.F) {
 			}
 			return frame
 		})
-		p.origin.Copy(partition.FirstRelease.Copy(0)).SetLeading(false)
-		p.origin.Copy(partition.FirstRelease.Copy(0)).ApplyNote(p.now, data)
+		p.origin.Copy(partition.BaseModel.Copy(0)).SetLeading(false)
+		p.origin.Copy(partition.BaseModel.Copy(0)).ApplyNote(p.now, data)
 	})
 }
 
@@ -177,8 +177,8 @@ func TestARegionAheadOfTheOriginGoesStale(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	p.origin.CloseCopy(partition.FirstRelease.Copy(0))
-	p.origin.Hold(p.now, partition.FirstRelease.Copy(0)).SetLeading(true)
+	p.origin.CloseCopy(partition.BaseModel.Copy(0))
+	p.origin.Hold(p.now, partition.BaseModel.Copy(0)).SetLeading(true)
 	for range 3 {
 		p.publish(5)
 		p.run(t, 60, untouched)

@@ -31,8 +31,8 @@ func TestPartitionsShareAConnectionEvenlyUnlessOneIsLate(t *testing.T) {
 		p := newPair(t, func(origin *replica.Options) { origin.FeedMemory = 1 << 30 })
 		p.now = 2 * time.Hour
 		for id, age := range each.ages {
-			p.relay.Hold(0, partition.FirstRelease.Copy(partition.ID(id)))
-			c := p.origin.Hold(0, partition.FirstRelease.Copy(partition.ID(id)))
+			p.relay.Hold(0, partition.BaseModel.Copy(partition.ID(id)))
+			c := p.origin.Hold(0, partition.BaseModel.Copy(partition.ID(id)))
 			c.SetLeading(true)
 			c.Commit(p.now-age, 1, nil)
 			c.Confirm(1, p.now-age)

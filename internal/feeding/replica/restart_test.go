@@ -24,7 +24,7 @@ func (c *chain) startRelay(incarnation uint64, image []byte) {
 	})
 	c.add(c.relay.Node.Node)
 	if image != nil {
-		if err := c.relay.Copy(partition.FirstRelease.Copy(0)).Load(c.now, bytes.NewReader(image)); err != nil {
+		if err := c.relay.Copy(partition.BaseModel.Copy(0)).Load(c.now, bytes.NewReader(image)); err != nil {
 			c.Fatal(err)
 		}
 	}
@@ -35,8 +35,8 @@ func (c *chain) startRelay(incarnation uint64, image []byte) {
 func (c *chain) runWithLog(length time.Duration) {
 	for end := c.now + length; c.now < end; {
 		c.step()
-		if note := c.origin.Copy(partition.FirstRelease.Copy(0)).TakeNote(); note != nil {
-			c.origin.Copy(partition.FirstRelease.Copy(0)).ApplyNote(c.now, note)
+		if note := c.origin.Copy(partition.BaseModel.Copy(0)).TakeNote(); note != nil {
+			c.origin.Copy(partition.BaseModel.Copy(0)).ApplyNote(c.now, note)
 		}
 	}
 }
@@ -48,7 +48,7 @@ func newDirectChain(t *testing.T) *chain {
 	options.FeedMemory = 1 << 30
 	c.origin = exporter.New(exporter.Options{Options: options, Regions: []string{"east"}})
 	c.add(c.origin.Node)
-	c.origin.Copy(partition.FirstRelease.Copy(0)).SetLeading(true)
+	c.origin.Copy(partition.BaseModel.Copy(0)).SetLeading(true)
 	c.origin.SetWeights(map[row.Table]float64{coldTable: 1e-6})
 	c.startRelay(1, nil)
 	c.runWithLog(2 * chainTarget)
@@ -58,7 +58,7 @@ func newDirectChain(t *testing.T) *chain {
 // restartRelay starts the relay again from an image that lacks a second's rows, and returns how long it took to be ready.
 func (c *chain) restartRelay() time.Duration {
 	var image bytes.Buffer
-	if _, err := c.relay.Copy(partition.FirstRelease.Copy(0)).Save(&image); err != nil {
+	if _, err := c.relay.Copy(partition.BaseModel.Copy(0)).Save(&image); err != nil {
 		c.Fatal(err)
 	}
 	c.runWithLog(time.Second) // these rows are lost
@@ -81,13 +81,13 @@ func TestOnAFullLinkARestartedRelayHurriesItsFrontierPastItsStart(t *testing.T) 
 	for _, newLeader := range []bool{false, true} {
 		c := newDirectChain(t)
 		if newLeader {
-			c.origin.Copy(partition.FirstRelease.Copy(0)).SetLeading(false)
-			c.origin.Copy(partition.FirstRelease.Copy(0)).SetLeading(true)
+			c.origin.Copy(partition.BaseModel.Copy(0)).SetLeading(false)
+			c.origin.Copy(partition.BaseModel.Copy(0)).SetLeading(true)
 			c.runWithLog(2 * time.Second)
 		}
-		before := c.relay.Copy(partition.FirstRelease.Copy(0)).Status(c.now).Age
+		before := c.relay.Copy(partition.BaseModel.Copy(0)).Status(c.now).Age
 		waited := c.restartRelay()
-		age := c.relay.Copy(partition.FirstRelease.Copy(0)).Status(c.now).Age
+		age := c.relay.Copy(partition.BaseModel.Copy(0)).Status(c.now).Age
 		t.Logf("new leader %t: the frontier was %v old, and the relay was ready after %v", newLeader, before, waited)
 		if age > waited {
 			t.Errorf("new leader %t: the relay was ready though its frontier, which is %v old, had not passed its start", newLeader, age)

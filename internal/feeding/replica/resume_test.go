@@ -17,7 +17,7 @@ func TestANewSessionGoesOnWithThePartOfALayerThatHasArrived(t *testing.T) {
 	for _, mishap := range []string{"none", "the layer changes", "the part is damaged"} {
 		t.Run(mishap, func(t *testing.T) {
 			p := newPair(t)
-			origin, relay := p.origin.Copy(partition.FirstRelease.Copy(0)), p.relay.Copy(partition.FirstRelease.Copy(0))
+			origin, relay := p.origin.Copy(partition.BaseModel.Copy(0)), p.relay.Copy(partition.BaseModel.Copy(0))
 			var value []byte
 			publish := func(version row.Version) {
 				value = bytes.Repeat([]byte{byte(version)}, size)

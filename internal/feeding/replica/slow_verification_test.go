@@ -15,7 +15,7 @@ import (
 // Rows are deleted all the while, and the result takes three bounds to come.
 func TestAVerificationCountsHoweverLongItTook(t *testing.T) {
 	p := newPair(t)
-	origin, relay := p.origin.Copy(partition.FirstRelease.Copy(0)), p.relay.Copy(partition.FirstRelease.Copy(0))
+	origin, relay := p.origin.Copy(partition.BaseModel.Copy(0)), p.relay.Copy(partition.BaseModel.Copy(0))
 	p.publish(5)
 	p.run(t, 5, untouched)
 	relay.Partition.Unverified = true

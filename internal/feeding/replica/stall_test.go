@@ -30,14 +30,14 @@ func TestSpilledRowsThatWaitForALayerEndNoSession(t *testing.T) {
 	for c.now < chainTarget/10 {
 		c.step()
 	}
-	session := c.origin.Copy(partition.FirstRelease.Copy(0)).Outbound[0]
+	session := c.origin.Copy(partition.BaseModel.Copy(0)).Outbound[0]
 	tower, weights := row.NewTable("tower", row.FP32, 0), make([]byte, 1_200_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(weights)
 	c.extra = []exporter.Write{{Table: tower, Key: tower.Key(0), Value: weights}}
 	c.step()
 	c.extra = nil
 	written := row.Version(c.now / chainStep)
-	for c.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier <= written {
+	for c.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier <= written {
 		if c.step(); session.Sender == nil || c.now > 10*chainTarget {
 			t.Fatalf("after %v the layer has not arrived, and that the session has ended is %t", c.now, session.Sender == nil)
 		}
@@ -56,14 +56,14 @@ func expectStalledSessionsToEnd(t *testing.T, extra ...exporter.Write) {
 			for c.now < 2*chainTarget {
 				c.step()
 			}
-			before := c.origin.Copy(partition.FirstRelease.Copy(0)).Outbound[0]
+			before := c.origin.Copy(partition.BaseModel.Copy(0)).Outbound[0]
 			if fault != nil {
 				fault(before)
 			}
 			var oldest time.Duration
 			for c.now < 4*chainTarget {
 				c.step()
-				oldest = max(oldest, c.relay.Copy(partition.FirstRelease.Copy(0)).Status(c.now).Age)
+				oldest = max(oldest, c.relay.Copy(partition.BaseModel.Copy(0)).Status(c.now).Age)
 			}
 			if oldest > chainTarget*14/10 {
 				t.Errorf("the frontier became %v old. The target is %v, and the bound half as much again", oldest, chainTarget)

@@ -17,7 +17,7 @@ func TestARefusedRelayThatIsNotAheadIsNotLoggedAsAhead(t *testing.T) {
 	p := newPair(t)
 	p.origin.Close()
 	p.toOrigin.Close()
-	id := partition.FirstRelease.Copy(0)
+	id := partition.BaseModel.Copy(0)
 	relay := p.relay.Copy(id).Options
 	self := replica.Identity{Name: "origin", Site: "home", Role: replica.Origin, Incarnation: 1}
 	p.origin = exporter.New(exporter.Options{

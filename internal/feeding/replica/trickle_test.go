@@ -83,7 +83,7 @@ func followThief(t *testing.T, trickle func(from uint64) *wire.Message) {
 		version := row.Version(second + 2)
 		p.publish(version)
 		p.run(t, 1, untouched)
-		rows := p.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows
+		rows := p.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows
 		held := min(rows.Frontier, rows.Get(rows.Table(items), 1).Version) // every publish writes that row
 		behind = max(behind, time.Duration(version-held)*time.Second)
 	}

@@ -24,9 +24,9 @@ func manyWrites(count uint64) (writes []exporter.Write) {
 func TestAFrameEndsAfterOneStepOfAWalk(t *testing.T) {
 	const rows, mostInAFrame = 100_000, 20_000
 	p := newPair(t, func(origin *replica.Options) { origin.FeedMemory = 1 << 30 })
-	origin := p.origin.Copy(partition.FirstRelease.Copy(0))
+	origin := p.origin.Copy(partition.BaseModel.Copy(0))
 	origin.Commit(p.now, 5, manyWrites(rows))
-	fill(p.relay.Copy(partition.FirstRelease.Copy(0)), 5, manyWrites(rows)) // as if another leader had sent them
+	fill(p.relay.Copy(partition.BaseModel.Copy(0)), 5, manyWrites(rows)) // as if another leader had sent them
 	backlog := func() int {
 		waiting, _ := origin.Region("east").Feed.Backlog()
 		return waiting
@@ -54,10 +54,10 @@ func TestAFrameEndsAfterOneStepOfAWalk(t *testing.T) {
 
 func TestALargeCopySearchesForAFalseVersionInStepsAndRefusesMeanwhile(t *testing.T) {
 	p := fedPair(t)
-	relay := p.relay.Copy(partition.FirstRelease.Copy(0))
+	relay := p.relay.Copy(partition.BaseModel.Copy(0))
 	writes := manyWrites(200_000)
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(p.now, 10, writes)
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(p.now, 11, []exporter.Write{{Table: items, Key: ^row.Key(0), Value: []byte{11, 0, 0, 0}}})
+	p.origin.Copy(partition.BaseModel.Copy(0)).Commit(p.now, 10, writes)
+	p.origin.Copy(partition.BaseModel.Copy(0)).Commit(p.now, 11, []exporter.Write{{Table: items, Key: ^row.Key(0), Value: []byte{11, 0, 0, 0}}})
 	p.runConfirmed(t, 60)
 	table := relay.Partition.Rows.Table(items)
 	slot, present := table.Find(^row.Key(0)) // the last that a search comes to
@@ -67,7 +67,7 @@ func TestALargeCopySearchesForAFalseVersionInStepsAndRefusesMeanwhile(t *testing
 	table.Set(slot, 11|highBit, table.Row(slot).Value)
 	relay.Partition.Rows.RaiseCeiling(11 | highBit)
 
-	searching, origin := 0, p.origin.Copy(partition.FirstRelease.Copy(0))
+	searching, origin := 0, p.origin.Copy(partition.BaseModel.Copy(0))
 	p.run(t, 120, func(frame []byte) []byte {
 		origin.Confirm(11, p.now)
 		if relay.Partition.Rows.Searching() {
@@ -91,7 +91,7 @@ func TestALargeCopySearchesForAFalseVersionInStepsAndRefusesMeanwhile(t *testing
 // Nor may it hold digests of a whole partition, though they take few bytes.
 func TestAFrameEndsAfterAFewLargeMessagesOfDigests(t *testing.T) {
 	p := newPair(t)
-	p.origin.Copy(partition.FirstRelease.Copy(0)).Commit(p.now, 5, manyWrites(100_000))
+	p.origin.Copy(partition.BaseModel.Copy(0)).Commit(p.now, 5, manyWrites(100_000))
 	most := 0
 	p.run(t, 10, func(encoded []byte) []byte {
 		var frame wire.Frame

@@ -80,7 +80,7 @@ type node struct {
 	seen view
 }
 
-func (n *node) copy() *replica.Copy { return n.replica.Copy(partition.FirstRelease.Copy(0)) }
+func (n *node) copy() *replica.Copy { return n.replica.Copy(partition.BaseModel.Copy(0)) }
 
 // connection joins two nodes. peers[i] is the end at nodes[i].
 type connection struct {
@@ -128,7 +128,7 @@ func (c *cluster) start(name string, image []byte) {
 	default:
 		c.t.Fatalf("the name %s must begin with origin-, relay- or host-", name)
 	}
-	n.replica.Hold(c.now, partition.FirstRelease.Copy(0))
+	n.replica.Hold(c.now, partition.BaseModel.Copy(0))
 	if image != nil {
 		c.check(n.imager().Load(c.now, bytes.NewReader(image)))
 	}
@@ -137,7 +137,7 @@ func (c *cluster) start(name string, image []byte) {
 			Bound: bound,
 		}})
 		c.leader = cmp.Or(c.leader, name)
-		n.exporter.Copy(partition.FirstRelease.Copy(0)).SetLeading(name == c.leader)
+		n.exporter.Copy(partition.BaseModel.Copy(0)).SetLeading(name == c.leader)
 		c.applyLog(n)
 	}
 	n.seen = c.view(n)
@@ -153,9 +153,9 @@ type imager interface {
 
 func (n *node) imager() imager {
 	if n.exporter != nil {
-		return n.exporter.Copy(partition.FirstRelease.Copy(0))
+		return n.exporter.Copy(partition.BaseModel.Copy(0))
 	}
-	return n.serving.Copy(partition.FirstRelease.Copy(0))
+	return n.serving.Copy(partition.BaseModel.Copy(0))
 }
 
 func (c *cluster) stop(n *node) {
@@ -214,7 +214,7 @@ func (c *cluster) applyLog(n *node) {
 	if n.isolated {
 		return
 	}
-	held := n.exporter.Copy(partition.FirstRelease.Copy(0))
+	held := n.exporter.Copy(partition.BaseModel.Copy(0))
 	for applied := int(held.Status(c.now).Frontier); applied < len(c.log); applied++ {
 		e, version := c.log[applied], row.Version(applied+1)
 		if e.drop {
@@ -240,10 +240,10 @@ func (c *cluster) tick() {
 }
 
 func (c *cluster) shareNote(from *node) {
-	note := from.exporter.Copy(partition.FirstRelease.Copy(0)).TakeNote()
+	note := from.exporter.Copy(partition.BaseModel.Copy(0)).TakeNote()
 	for _, n := range c.nodes {
 		if note != nil && n.exporter != nil && !from.isolated && !n.isolated {
-			n.exporter.Copy(partition.FirstRelease.Copy(0)).ApplyNote(c.now, note)
+			n.exporter.Copy(partition.BaseModel.Copy(0)).ApplyNote(c.now, note)
 		}
 	}
 }

@@ -71,7 +71,7 @@ var commands = map[string]func(*cluster, command){
 	"stall":   func(c *cluster, given command) { c.stalled[[2]string(given.words)] = true },
 	"resume":  func(c *cluster, given command) { delete(c.stalled, [2]string(given.words)) },
 	"drop":    func(c *cluster, _ command) { c.append(entry{drop: true}) },
-	"audit":   func(c *cluster, _ command) { c.node(c.leader).exporter.Copy(partition.FirstRelease.Copy(0)).Audit() },
+	"audit":   func(c *cluster, _ command) { c.node(c.leader).exporter.Copy(partition.BaseModel.Copy(0)).Audit() },
 }
 
 func start(c *cluster, given command) {
@@ -110,7 +110,7 @@ func lead(c *cluster, given command) {
 	c.leader = given.words[0]
 	for _, n := range c.nodes {
 		if n.exporter != nil && !n.isolated {
-			n.exporter.Copy(partition.FirstRelease.Copy(0)).SetLeading(n.Name == c.leader)
+			n.exporter.Copy(partition.BaseModel.Copy(0)).SetLeading(n.Name == c.leader)
 		}
 	}
 }
@@ -201,7 +201,7 @@ func lookup(c *cluster, given command) {
 	}
 	var rows []string
 	reader := c.node(given.words[0]).serving.NewReader()
-	err := reader.Lookup(func() time.Duration { return c.now }, partition.FirstRelease, items, keys, func(i int, r row.Row) {
+	err := reader.Lookup(func() time.Duration { return c.now }, partition.BaseModel, items, keys, func(i int, r row.Row) {
 		rows = append(rows, formatRow(items.ID(keys[i]), r))
 	})
 	if err != nil {

@@ -79,7 +79,7 @@ func (c *cluster) view(n *node) view {
 		v.receiving[in.Peer.Remote.Name] = in.Receiver.State()
 	}
 	if n.serving != nil {
-		v.state = n.serving.Copy(partition.FirstRelease.Copy(0)).State(c.now)
+		v.state = n.serving.Copy(partition.BaseModel.Copy(0)).State(c.now)
 	}
 	return v
 }

@@ -23,8 +23,8 @@ const (
 // and waits for their rows together. A Reader is for one goroutine at a time.
 type Reader struct {
 	node *Node
-	// release is that of the present lookup, which reads the copies of no other.
-	release partition.Release
+	// model is that of the present lookup, which reads the copies of no other.
+	model partition.Model
 	// locked lists the partitions in use, and views has them by partition.
 	locked []partition.ID
 	views  []view
@@ -57,21 +57,21 @@ func (n *Node) NewReader() *Reader {
 	return &Reader{node: n, views: make([]view, n.Options().Partitions)}
 }
 
-// Lookup calls found for each key in turn, with a row of the release that is good only during
+// Lookup calls found for each key in turn, with a row of the model that is good only during
 // that call. A row that does not exist has a nil value, and still a version.
 // now must include the jump that freeze.Detector.ForCaller gives for this lookup.
 // If the error is not nil it is a *NotReady, and what was found must not be served.
-func (r *Reader) Lookup(now func() time.Duration, release partition.Release, id row.Table, keys []row.Key, found func(i int, r row.Row)) error {
+func (r *Reader) Lookup(now func() time.Duration, model partition.Model, id row.Table, keys []row.Key, found func(i int, r row.Row)) error {
 	r.tableOf = r.tableOf[:0]
 	for range keys {
 		r.tableOf = append(r.tableOf, id)
 	}
-	return r.LookupMany(now, release, r.tableOf, keys, found)
+	return r.LookupMany(now, model, r.tableOf, keys, found)
 }
 
 // LookupMany is Lookup with a table for each key.
-func (r *Reader) LookupMany(now func() time.Duration, release partition.Release, tableOf []row.Table, keys []row.Key, found func(i int, r row.Row)) error {
-	r.release = release
+func (r *Reader) LookupMany(now func() time.Duration, model partition.Model, tableOf []row.Table, keys []row.Key, found func(i int, r row.Row)) error {
+	r.model = model
 	r.expiry = NoExpiry
 	for first := 0; first < len(keys); first += lockedRows {
 		if err := r.lookUpSome(now, tableOf, keys[:min(first+lockedRows, len(keys))], first, found); err != nil {
@@ -109,9 +109,9 @@ func (r *Reader) place(tableOf []row.Table, keys []row.Key) error {
 		p := partition.Of(key, len(r.views))
 		v := &r.views[p]
 		if v.copy == nil {
-			v.copy = r.node.Copy(r.release.Copy(p))
+			v.copy = r.node.Copy(r.model.Copy(p))
 			if v.copy == nil {
-				return &NotReady{Copy: r.release.Copy(p), Reason: Stopped, Age: replica.UnknownAge}
+				return &NotReady{Copy: r.model.Copy(p), Reason: Stopped, Age: replica.UnknownAge}
 			}
 			r.locked = append(r.locked, p)
 		}

@@ -4,11 +4,11 @@ import "github.com/larkfeed/freshet/internal/model/partition"
 
 // CopyID returns the copy that a message is about. A peer may name any, held here or not.
 func (m *Message) CopyID() partition.CopyID {
-	return partition.CopyID{Release: partition.Release(m.Release), Partition: partition.ID(m.Partition)}
+	return partition.CopyID{Model: partition.Model(m.Model), Partition: partition.ID(m.Partition)}
 }
 
 // SetCopyID says which copy a message is about.
 func (m *Message) SetCopyID(id partition.CopyID) {
-	m.Release = uint32(id.Release)
+	m.Model = string(id.Model)
 	m.Partition = uint32(id.Partition)
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-func TestTheFirstReleaseTakesNoBytes(t *testing.T) {
+func TestTheBaseModelTakesNoBytes(t *testing.T) {
 	var message Message
-	message.SetCopyID(partition.FirstRelease.Copy(7))
+	message.SetCopyID(partition.BaseModel.Copy(7))
 	onlyPartition := []byte{1 << 3, 7}
 	encoded, err := proto.Marshal(&message)
 	if err != nil || !bytes.Equal(encoded, onlyPartition) {

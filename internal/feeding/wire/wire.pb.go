@@ -1023,7 +1023,7 @@ func (x *Backing) GetList() uint64 {
 	return 0
 }
 
-// Offer says what a node can do with its copy of each partition in release 0.
+// Offer says what a node can do with its copy of each partition of one model.
 type Offer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bit for each partition that the node can feed to other sites.
@@ -1035,7 +1035,10 @@ type Offer struct {
 	// A bit for each partition that the origin offers to this relay.
 	Hears []byte `protobuf:"bytes,4,opt,name=hears,proto3" json:"hears,omitempty"`
 	// A bit for each partition that comes to this relay over a congested connection, at any hop.
-	Congested     []byte `protobuf:"bytes,130,opt,name=congested,proto3" json:"congested,omitempty"`
+	Congested []byte `protobuf:"bytes,130,opt,name=congested,proto3" json:"congested,omitempty"`
+	// The frame's own offer is for the base model. It has one of these for each other model, which names that.
+	Others        []*Offer `protobuf:"bytes,120,rep,name=others,proto3" json:"others,omitempty"`
+	Model         string   `protobuf:"bytes,121,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,11 +1108,25 @@ func (x *Offer) GetCongested() []byte {
 	return nil
 }
 
+func (x *Offer) GetOthers() []*Offer {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *Offer) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These two name a copy; see partition.CopyID. Release 0 takes no bytes.
+	// These two name a copy; see partition.CopyID. The base model takes no bytes.
 	Partition uint32 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Release   uint32 `protobuf:"varint,16,opt,name=release,proto3" json:"release,omitempty"`
+	Model     string `protobuf:"bytes,16,opt,name=model,proto3" json:"model,omitempty"`
 	// Chosen by the receiver. Messages of an earlier session are ignored.
 	Session uint64 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
 	// On a Subscribe, and from a sender whenever it has entered another term.
@@ -1182,11 +1199,11 @@ func (x *Message) GetPartition() uint32 {
 	return 0
 }
 
-func (x *Message) GetRelease() uint32 {
+func (x *Message) GetModel() string {
 	if x != nil {
-		return x.Release
+		return x.Model
 	}
-	return 0
+	return ""
 }
 
 func (x *Message) GetSession() uint64 {
@@ -3843,16 +3860,18 @@ const file_wire_proto_rawDesc = "" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12\x1a\n" +
 	"\bborrowed\x18\x03 \x01(\bR\bborrowed\x12\x12\n" +
-	"\x04list\x18L \x01(\x06R\x04list\"z\n" +
+	"\x04list\x18L \x01(\x06R\x04list\"\xbd\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05feeds\x18\x01 \x01(\fR\x05feeds\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\fR\x04hops\x12\x12\n" +
 	"\x04ages\x18\x03 \x03(\rR\x04ages\x12\x14\n" +
 	"\x05hears\x18\x04 \x01(\fR\x05hears\x12\x1d\n" +
-	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\"\xe4\t\n" +
+	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\x12+\n" +
+	"\x06others\x18x \x03(\v2\x13.freshet.wire.OfferR\x06others\x12\x14\n" +
+	"\x05model\x18y \x01(\tR\x05model\"\xe0\t\n" +
 	"\aMessage\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
-	"\arelease\x18\x10 \x01(\rR\arelease\x12\x18\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
+	"\x05model\x18\x10 \x01(\tR\x05model\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x122\n" +
 	"\bposition\x18) \x01(\v2\x16.freshet.wire.PositionR\bposition\x12+\n" +
 	"\x11position_checksum\x18* \x01(\aR\x10positionChecksum\x127\n" +
@@ -4123,47 +4142,48 @@ var file_wire_proto_depIdxs = []int32{
 	44, // 12: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
 	45, // 13: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
 	9,  // 14: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
-	13, // 15: freshet.wire.Message.position:type_name -> freshet.wire.Position
-	14, // 16: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	26, // 17: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	37, // 18: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
-	16, // 19: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
-	17, // 20: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
-	20, // 21: freshet.wire.Message.check:type_name -> freshet.wire.Check
-	30, // 22: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
-	35, // 23: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
-	18, // 24: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	24, // 25: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	28, // 26: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	31, // 27: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	32, // 28: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	33, // 29: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	34, // 30: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	23, // 31: freshet.wire.Message.end:type_name -> freshet.wire.End
-	21, // 32: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	29, // 33: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
-	36, // 34: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
-	38, // 35: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	39, // 36: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	15, // 37: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
-	3,  // 38: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
-	31, // 39: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
-	22, // 40: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	19, // 41: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	25, // 42: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	24, // 43: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
-	26, // 44: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
-	27, // 45: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
-	28, // 46: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	27, // 47: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
-	3,  // 48: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	40, // 49: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	42, // 50: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	11, // 15: freshet.wire.Offer.others:type_name -> freshet.wire.Offer
+	13, // 16: freshet.wire.Message.position:type_name -> freshet.wire.Position
+	14, // 17: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
+	26, // 18: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	37, // 19: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	16, // 20: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
+	17, // 21: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
+	20, // 22: freshet.wire.Message.check:type_name -> freshet.wire.Check
+	30, // 23: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
+	35, // 24: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
+	18, // 25: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	24, // 26: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	28, // 27: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	31, // 28: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	32, // 29: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	33, // 30: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	34, // 31: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	23, // 32: freshet.wire.Message.end:type_name -> freshet.wire.End
+	21, // 33: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	29, // 34: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	36, // 35: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
+	38, // 36: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	39, // 37: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	15, // 38: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
+	3,  // 39: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
+	31, // 40: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
+	22, // 41: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	19, // 42: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	25, // 43: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	24, // 44: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
+	26, // 45: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
+	27, // 46: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
+	28, // 47: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	27, // 48: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
+	3,  // 49: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	40, // 50: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	42, // 51: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }

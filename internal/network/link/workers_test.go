@@ -20,7 +20,7 @@ func TestAPartitionsMessagesKeepTheirOrderAsWorkersComeAndGo(t *testing.T) {
 		p := random.IntN(partitions)
 		number := sent[p]
 		sent[p]++
-		w.Dispatch(partition.FirstRelease.Copy(partition.ID(p)), func(*coding.Decoder) {
+		w.Dispatch(partition.BaseModel.Copy(partition.ID(p)), func(*coding.Decoder) {
 			if runtime.Gosched(); handled[p] != number {
 				t.Errorf("partition %d handled message %d in place of %d", p, number, handled[p])
 			}
@@ -39,15 +39,15 @@ func TestOnlyABusyConnectionSharesOutItsMessages(t *testing.T) {
 	now := w.windowBegan + loadWindow
 	w.frameRead(now-loadWindow/4, now)
 	inPlace := false
-	if w.Dispatch(partition.FirstRelease.Copy(0), func(*coding.Decoder) { inPlace = true }); !inPlace {
+	if w.Dispatch(partition.BaseModel.Copy(0), func(*coding.Decoder) { inPlace = true }); !inPlace {
 		t.Fatal("a quiet connection's message was not handled at once")
 	}
 
 	w.frameRead(now, now+loadWindow)
 	// Each waits for the other, so this ends only if they run side by side, with decoders of their own.
 	decoders := make(chan *coding.Decoder)
-	w.Dispatch(partition.FirstRelease.Copy(0), func(own *coding.Decoder) { decoders <- own })
-	w.Dispatch(partition.FirstRelease.Copy(1), func(own *coding.Decoder) {
+	w.Dispatch(partition.BaseModel.Copy(0), func(own *coding.Decoder) { decoders <- own })
+	w.Dispatch(partition.BaseModel.Copy(1), func(own *coding.Decoder) {
 		if own == <-decoders {
 			t.Error("two workers share a decoder")
 		}

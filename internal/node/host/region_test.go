@@ -122,7 +122,7 @@ func (r *region) startOrigin(listener *port.Port) {
 	r.Cleanup(r.origin.Close)
 	r.origin.Learn(cluster.Catalog())
 	for _, p := range partition.All(partitions) {
-		r.origin.Hold(clock.Now(), partition.FirstRelease.Copy(p)).SetLeading(true)
+		r.origin.Hold(clock.Now(), partition.BaseModel.Copy(p)).SetLeading(true)
 	}
 	r.publish(items, nil)
 	exchange := link.NewExchange(r.origin.Node, self, partition.Shape{Partitions: partitions, Groups: cluster.Groups}, r.log("o1"))
@@ -136,7 +136,7 @@ func (r *region) startOrigin(listener *port.Port) {
 		for clock.Sleep(ctx, 50*time.Millisecond) {
 			r.mu.Lock()
 			for _, p := range partition.All(partitions) {
-				r.origin.Copy(partition.FirstRelease.Copy(p)).Confirm(r.version, clock.Now())
+				r.origin.Copy(partition.BaseModel.Copy(p)).Confirm(r.version, clock.Now())
 			}
 			r.mu.Unlock()
 		}
@@ -155,7 +155,7 @@ func (r *region) publish(table row.Table, values map[uint64][]byte) uint64 {
 	defer r.mu.Unlock()
 	r.version++
 	for _, p := range partition.All(partitions) {
-		r.origin.Copy(partition.FirstRelease.Copy(p)).Commit(clock.Now(), r.version, writes[p])
+		r.origin.Copy(partition.BaseModel.Copy(p)).Commit(clock.Now(), r.version, writes[p])
 	}
 	return uint64(r.version)
 }

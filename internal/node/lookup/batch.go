@@ -20,8 +20,8 @@ const columnBytes = answer.WordBytes + 1
 type batch struct {
 	reader *serving.Reader
 	clock  callClock
-	// release is that of all its rows.
-	release partition.Release
+	// model is that of all its rows.
+	model partition.Model
 	// keys and tableOf have an entry for each id.
 	keys    []row.Key
 	tableOf []row.Table
@@ -31,7 +31,7 @@ type batch struct {
 }
 
 func (b *batch) reset(clock callClock) {
-	*b = batch{reader: b.reader, clock: clock, release: partition.FirstRelease, keys: b.keys[:0], tableOf: b.tableOf[:0]}
+	*b = batch{reader: b.reader, clock: clock, model: partition.BaseModel, keys: b.keys[:0], tableOf: b.tableOf[:0]}
 }
 
 // read fills in an answer's columns.
@@ -53,7 +53,7 @@ func (b *batch) readInto(values []byte, sum *answer.Sum, response *freshetv1.Loo
 	columns := make([]byte, len(b.keys)*columnBytes)
 	response.Found = columns[:len(b.keys)]
 	response.Versions = columns[len(b.keys):]
-	err = b.reader.LookupMany(b.clock.now, b.release, b.tableOf, b.keys, func(i int, r row.Row) {
+	err = b.reader.LookupMany(b.clock.now, b.model, b.tableOf, b.keys, func(i int, r row.Row) {
 		table := b.tableOf[i]
 		answer.SetWord(response.Versions, i, uint64(r.Version))
 		if !r.Deleted() {

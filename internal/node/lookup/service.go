@@ -86,7 +86,7 @@ func (s *Service) Open(source Source) {
 	rows.region = source.Node.Replica.Options().Self.Site
 	rows.batches.New = func() any { return &batch{reader: source.Node.Replica.NewReader()} }
 	for _, p := range rows.holds {
-		rows.copies[p] = source.Node.Replica.Copy(partition.FirstRelease.Copy(p))
+		rows.copies[p] = source.Node.Replica.Copy(partition.BaseModel.Copy(p))
 	}
 	s.rows.Store(rows)
 }

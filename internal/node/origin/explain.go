@@ -35,7 +35,7 @@ func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest)
 	}
 	var inquiry *exporter.Inquiry
 	inquire := func(held *exporter.Copy) { inquiry = held.Inquire(clock.Now(), table.ID(), key, relays) }
-	if err := o.useConfirmed(ctx, partition.FirstRelease.Copy(p), inquire); err != nil {
+	if err := o.useConfirmed(ctx, o.modelOf(table.Name).Copy(p), inquire); err != nil {
 		return nil, asStatus(err)
 	}
 	select {

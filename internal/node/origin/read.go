@@ -69,7 +69,7 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, request *fres
 			return nil, err
 		}
 		var sum answer.Sum
-		if !view.Read(partition.FirstRelease, table, keys[number], func(i int, r row.Row) {
+		if !view.Read(table, keys[number], func(i int, r row.Row) {
 			at := places[number][i]
 			response.Versions[at], response.Values[at] = uint64(r.Version), slices.Clone(r.Value)
 			sum.Add(table, r)

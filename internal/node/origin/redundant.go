@@ -80,13 +80,13 @@ func (o *origin) isRedundant(folder disk.FS, number int) (redundant bool, _ erro
 		return redundant, nil
 	}
 	for p := partition.ID(number); int(p) < o.shape.Partitions; p += partition.ID(o.shape.Groups) {
-		err := checkpoint.ReadPartition(folder, o.quarantines.owner, o.cluster.ID(), partition.FirstRelease.Copy(p), func(r io.Reader) error {
+		err := checkpoint.ReadPartition(folder, o.quarantines.owner, o.cluster.ID(), partition.BaseModel.Copy(p), func(r io.Reader) error {
 			rows, err := rowset.Load(r)
 			if err != nil {
 				return err
 			}
 			defer rows.Close()
-			redundant = o.ledgers[number].View().Contains(partition.FirstRelease.Copy(p), rows)
+			redundant = o.ledgers[number].View().Contains(partition.BaseModel.Copy(p), rows)
 			_, err = io.Copy(io.Discard, r) // what the regions lacked
 			return err
 		})

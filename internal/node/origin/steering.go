@@ -116,7 +116,7 @@ func (s *steering) addRandomRows(survey *precision.Survey, table row.Table) {
 				wanted--
 			}
 		}
-		s.origin.ledgers[p.Group(shape.Groups)].View().Use(partition.FirstRelease.Copy(p), func(held *exporter.Copy) {
+		s.origin.ledgers[p.Group(shape.Groups)].View().Use(partition.BaseModel.Copy(p), func(held *exporter.Copy) {
 			held.List(table, row.Key(rand.Uint64()), left, add)
 			held.List(table, 0, left, add) // in case the run reached the last key
 		})

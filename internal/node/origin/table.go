@@ -69,7 +69,7 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 		page.Values = make([]byte, 0, limit*id.Width())
 	}
 	var sum answer.Sum
-	err = o.useConfirmed(ctx, partition.FirstRelease.Copy(partition.ID(request.Partition)), func(held *exporter.Copy) {
+	err = o.useConfirmed(ctx, o.modelOf(table.Name).Copy(partition.ID(request.Partition)), func(held *exporter.Copy) {
 		next, frontier := held.List(id, row.Key(request.From), limit, func(r row.Row) {
 			if r.Deleted() {
 				return

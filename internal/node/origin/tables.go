@@ -125,7 +125,7 @@ func (r *tableReporter) eachCopy(visit func(*exporter.Copy) bool) {
 	shape, goOn := r.origin.shape, true
 	for _, number := range rand.Perm(shape.Partitions) {
 		p := partition.ID(number)
-		r.origin.ledgers[p.Group(shape.Groups)].View().Use(partition.FirstRelease.Copy(p), func(held *exporter.Copy) { goOn = visit(held) })
+		r.origin.ledgers[p.Group(shape.Groups)].View().Use(partition.BaseModel.Copy(p), func(held *exporter.Copy) { goOn = visit(held) })
 		if !goOn {
 			return
 		}

@@ -44,12 +44,12 @@ func TestRowsOnDiskAreNeverNewerThanTheSavedCatalog(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.Replica.Learn(&catalog.Catalog{Revision: 7})
-	n.Replica.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Advance(5)
-	n.Replica.Copy(partition.FirstRelease.Copy(0)).Partition.Changed++
+	n.Replica.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Advance(5)
+	n.Replica.Copy(partition.BaseModel.Copy(0)).Partition.Changed++
 	n.Cache.SaveAll()
 
 	restarted := openOn(t, folder.Clone())
-	if frontier := restarted.Replica.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Frontier; frontier != 5 {
+	if frontier := restarted.Replica.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier; frontier != 5 {
 		t.Fatalf("the rows were not saved: the frontier is %d", frontier)
 	}
 	if restarted.Replica.Catalog() == nil {

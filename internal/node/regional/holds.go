@@ -15,7 +15,7 @@ func (n *Node) Holds() []partition.ID { return *n.holds.Load() }
 // adjustCopies makes the copies those of the last SetHolds, and calls added with each new one.
 // It keeps one that may be the last of some publishes; see replica/leaving.go. It must not run beside a load or a save.
 func (n *Node) adjustCopies(added func(partition.CopyID)) {
-	wanted := partition.FirstRelease.Copies(n.Holds())
+	wanted := partition.BaseModel.Copies(n.Holds())
 	for _, id := range wanted {
 		if n.Replica.Copy(id) == nil {
 			n.Replica.Hold(clock.Now(), id)

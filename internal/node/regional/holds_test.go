@@ -27,7 +27,7 @@ func TestARelayGivesUpNoPartitionBeforeItHasQuarantinedIt(t *testing.T) {
 			must(err)
 			n := openOn(t, folder)
 			must(n.Cluster.Adopt(clusterid.New([16]byte{1})))
-			held := n.Replica.Copy(partition.FirstRelease.Copy(0))
+			held := n.Replica.Copy(partition.BaseModel.Copy(0))
 			held.TakeHistory(history.History{}.Begin(history.Term{ID: 7}))
 			held.Partition.Rows.RaiseCeiling(5)
 			held.Partition.Changed++
@@ -37,7 +37,7 @@ func TestARelayGivesUpNoPartitionBeforeItHasQuarantinedIt(t *testing.T) {
 				must(n.Close())
 				n = openHolding(t, folder, nil)
 			}
-			relay := n.Replica.Copy(partition.FirstRelease.Copy(0))
+			relay := n.Replica.Copy(partition.BaseModel.Copy(0))
 			if relay == nil {
 				t.Fatal("its rows were not loaded, so nothing will set them aside")
 			}
@@ -53,7 +53,7 @@ func TestARelayGivesUpNoPartitionBeforeItHasQuarantinedIt(t *testing.T) {
 				t.Fatal("the last copy was deleted")
 			}
 			must(os.Remove(obstacle))
-			if turn(); !has("set-aside-1/partition-0000") || has("partition-0000") || n.Replica.Copy(partition.FirstRelease.Copy(0)) != nil {
+			if turn(); !has("set-aside-1/partition-0000") || has("partition-0000") || n.Replica.Copy(partition.BaseModel.Copy(0)) != nil {
 				t.Error("once the disk works, the rows should be set aside, and the partition given up")
 			}
 		})

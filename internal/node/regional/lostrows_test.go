@@ -25,7 +25,7 @@ func TestANodeThatMeetsNobodyLeavesItsFolderAlone(t *testing.T) {
 	must(err)
 	n := openOn(t, folder)
 	must(n.Cluster.Adopt(clusterid.New([16]byte{1})))
-	held := n.Replica.Copy(partition.FirstRelease.Copy(0))
+	held := n.Replica.Copy(partition.BaseModel.Copy(0))
 	held.TakeHistory(history.History{}.Begin(history.Term{ID: 7}))
 	held.Partition.Rows.RaiseCeiling(5)
 	held.Partition.Rows.Advance(5)
@@ -34,7 +34,7 @@ func TestANodeThatMeetsNobodyLeavesItsFolderAlone(t *testing.T) {
 	must(n.Close())
 
 	n = openOn(t, folder)
-	if got := n.Replica.Known()[partition.FirstRelease.Copy(0)].Version; got != 5 {
+	if got := n.Replica.Known()[partition.BaseModel.Copy(0)].Version; got != 5 {
 		t.Fatalf("it knows of version %d, want its frontier", got)
 	}
 	must(n.saveKnown())

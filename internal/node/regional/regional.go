@@ -92,7 +92,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n.SetHolds(options.Holds)
 	for _, p := range options.Holds {
-		n.Replica.Hold(clock.Now(), partition.FirstRelease.Copy(p))
+		n.Replica.Hold(clock.Now(), partition.BaseModel.Copy(p))
 	}
 	shape := partition.Shape{Partitions: options.Owner.Partitions, Groups: options.Owner.Groups}
 	n.Exchange = link.NewExchange(n.Replica.Node, options.Replica.Options().Self, shape, log)

@@ -63,7 +63,7 @@ func newScene(hosts int) *scene {
 // state is what a relay's replica would say.
 func (s *scene) state() (state replica.Status) {
 	for _, p := range partition.All(2) {
-		state.Copies = append(state.Copies, replica.CopyStatus{ID: partition.FirstRelease.Copy(p), Age: s.age, Rows: 1000})
+		state.Copies = append(state.Copies, replica.CopyStatus{ID: partition.BaseModel.Copy(p), Age: s.age, Rows: 1000})
 	}
 	for name, said := range s.hosts {
 		encoded, _ := proto.Marshal(said)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -421,6 +420,6 @@ func TestAnOverrideAsksBeforeItGivesUpMembersThatAnEarlierOneLeftOut(t *testing.
 }
 
 func (r *rescues) leaderHas(w *write) (has bool) {
-	r.leader(0).process.watchers[0].View().Read(partition.FirstRelease, table, []row.Key{table.Key(w.id)}, func(_ int, found row.Row) { has = bytes.Equal(found.Value, w.value) })
+	r.leader(0).process.watchers[0].View().Read(table, []row.Key{table.Key(w.id)}, func(_ int, found row.Row) { has = bytes.Equal(found.Value, w.value) })
 	return has
 }

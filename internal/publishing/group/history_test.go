@@ -288,7 +288,7 @@ func (w *watcher) differs() (how string) {
 	for _, id := range h.ids {
 		keys = append(keys, table.Key(id))
 	}
-	if !w.View().Read(partition.FirstRelease, table, keys, func(i int, got row.Row) {
+	if !w.View().Read(table, keys, func(i int, got row.Row) {
 		if want := h.rows[keys[i]]; !bytes.Equal(got.Value, want.Value) || got.Version < want.Version || got.Value != nil && got.Version != want.Version {
 			how = fmt.Sprintf("it has %v for %v", got, want)
 		}

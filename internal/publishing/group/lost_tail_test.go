@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -28,7 +27,7 @@ func TestAnUnacknowledgedPublishIsNotMergedAfterItsTrainerHasRestarted(t *testin
 			}
 			rows := batch.Batch{Table: table, IDs: []uint64{1}, Values: bytes.Repeat([]byte{1, 2, 3, 4}, table.Dimension())}
 			published := func() (found bool) {
-				w.leader(0).process.watchers[0].View().Read(partition.FirstRelease, table, []row.Key{table.Key(1)}, func(_ int, got row.Row) { found = !got.Deleted() })
+				w.leader(0).process.watchers[0].View().Read(table, []row.Key{table.Key(1)}, func(_ int, got row.Row) { found = !got.Deleted() })
 				return found
 			}
 			if err := w.play(func() {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -35,7 +34,7 @@ func TestALeaderThatSleptThroughAnOverrideLogsNoPublishOfAFencedWriter(t *testin
 		r.awaitWhole()
 		r.merge()
 		late := r.writes[0]
-		w.leader(0).process.watchers[0].View().Read(partition.FirstRelease, table, []row.Key{table.Key(late.id)}, func(_ int, found row.Row) {
+		w.leader(0).process.watchers[0].View().Read(table, []row.Key{table.Key(late.id)}, func(_ int, found row.Row) {
 			if bytes.Equal(found.Value, late.value) {
 				w.violate("a publish that was sent after the override has been merged")
 			}

@@ -427,7 +427,7 @@ func (r *rescues) checkRows(leader *machine, keptFolders int) {
 	for _, w := range r.writes {
 		var got []byte
 		if leader != nil {
-			leader.process.watchers[0].View().Read(partition.FirstRelease, table, []row.Key{table.Key(w.id)}, func(_ int, found row.Row) { got = bytes.Clone(found.Value) })
+			leader.process.watchers[0].View().Read(table, []row.Key{table.Key(w.id)}, func(_ int, found row.Row) { got = bytes.Clone(found.Value) })
 		}
 		switch {
 		case !w.owed, bytes.Equal(got, w.value), w.later != nil && bytes.Equal(got, w.later.value):

@@ -10,7 +10,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -78,7 +77,7 @@ func TestOfStoppedMembersTheOneThatAnElectionWouldChooseIsRead(t *testing.T) {
 		t.Fatalf("%d rows were acknowledged: %v", r.counts["acknowledged"], err)
 	}
 	for i, sent := range r.writes {
-		rows.View().Read(partition.FirstRelease, table, []row.Key{table.Key(sent.id)}, func(_ int, found row.Row) {
+		rows.View().Read(table, []row.Key{table.Key(sent.id)}, func(_ int, found row.Row) {
 			if has := bytes.Equal(found.Value, sent.value); i == 0 && has || sent.acknowledged && sent.later == nil && !has {
 				t.Errorf("write %d, acknowledged %v, was read: %v", i, sent.acknowledged, has)
 			}

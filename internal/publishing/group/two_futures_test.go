@@ -217,7 +217,7 @@ func TestAMemberFromAnotherFutureIsKnownToOthersThatHaveRestarted(t *testing.T) 
 
 // position is how far the leader's first partition has got, as its regions would be told.
 func (r *rescues) position() (at versions.Position) {
-	r.leader(0).process.watchers[0].View().Use(partition.FirstRelease.Copy(0), func(held *exporter.Copy) {
+	r.leader(0).process.watchers[0].View().Use(partition.BaseModel.Copy(0), func(held *exporter.Copy) {
 		held.RLock()
 		defer held.RUnlock()
 		at = held.Position()

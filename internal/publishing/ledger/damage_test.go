@@ -5,7 +5,6 @@ import (
 	"io"
 	"testing"
 
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -18,7 +17,7 @@ func TestALedgerThatMissedAnEntryVouchesForNothing(t *testing.T) {
 	if f.Confirm(0); f.copies[0].Partition.Timeline.Newest() != 0 {
 		t.Error("it has made a mark")
 	}
-	if f.View().Read(partition.FirstRelease, table, []row.Key{table.Key(1)}, func(int, row.Row) {}) {
+	if f.View().Read(table, []row.Key{table.Key(1)}, func(int, row.Row) {}) {
 		t.Error("it can be read")
 	}
 	if err := f.Freeze().Save(io.Discard); !errors.Is(err, group.ErrMemory) {

@@ -62,14 +62,14 @@ func (s *sealedRegion) expectNoWitness() {
 func TestABitThatFlipsInAKeptClaimMakesNoWitness(t *testing.T) {
 	for name, place := range map[string]func(*sealedRegion) reflect.Value{
 		"a relay's highest mark": func(s *sealedRegion) reflect.Value {
-			return hidden(s.relays[0].Copy(partition.FirstRelease.Copy(0)), "doubting", "known")
+			return hidden(s.relays[0].Copy(partition.BaseModel.Copy(0)), "doubting", "known")
 		},
 		"a relay's seals": func(s *sealedRegion) reflect.Value { return hidden(s.relays[0].Node.Node, "sealing", "kept") },
 		"a relay's terms": func(s *sealedRegion) reflect.Value {
-			return reflect.ValueOf(s.relays[0].Copy(partition.FirstRelease.Copy(0)).Partition.Rows.History.Terms)
+			return reflect.ValueOf(s.relays[0].Copy(partition.BaseModel.Copy(0)).Partition.Rows.History.Terms)
 		},
 		"a relay's spare terms": func(s *sealedRegion) reflect.Value {
-			return hidden(s.relays[0].Copy(partition.FirstRelease.Copy(0)), "spareTerms", "first")
+			return hidden(s.relays[0].Copy(partition.BaseModel.Copy(0)), "spareTerms", "first")
 		},
 		"the leader's seal": func(s *sealedRegion) reflect.Value { return hidden(s.ledger.Refusals(), "newest") },
 		"what the leader has heard": func(s *sealedRegion) reflect.Value {
@@ -102,7 +102,7 @@ func TestAClaimThatFlipsOnItsWayEndsTheConnection(t *testing.T) {
 	s.join(s.origin.Node, relay)
 	ends := s.links[len(s.links)-1]
 	frame := ends[1].Next(s.now, nil, math.Inf(1))
-	at := bytes.Index(frame, binary.LittleEndian.AppendUint64(nil, relay.Known()[partition.FirstRelease.Copy(0)].Term))
+	at := bytes.Index(frame, binary.LittleEndian.AppendUint64(nil, relay.Known()[partition.BaseModel.Copy(0)].Term))
 	if at < 0 {
 		t.Fatal("the relay's first frame has no claim")
 	}
@@ -213,7 +213,7 @@ func TestATermThatFlipsBetweenTwoTicksReachesNoOtherCopy(t *testing.T) {
 		"in the leader": func(s *sealedRegion) []history.Term { return s.ledger.history.Terms },
 		"in a relay": func(s *sealedRegion) []history.Term {
 			exchange(s)
-			return s.relays[0].Copy(partition.FirstRelease.Copy(0)).Partition.Rows.History.Terms
+			return s.relays[0].Copy(partition.BaseModel.Copy(0)).Partition.Rows.History.Terms
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -230,7 +230,7 @@ func TestATermThatFlipsBetweenTwoTicksReachesNoOtherCopy(t *testing.T) {
 			exchange(s)
 			s.pass(3 * time.Second)
 			for _, relay := range s.relays {
-				if got := relay.Copy(partition.FirstRelease.Copy(0)).Position().Terms; !slices.Equal(got, want) {
+				if got := relay.Copy(partition.BaseModel.Copy(0)).Position().Terms; !slices.Equal(got, want) {
 					t.Errorf("%s has the terms %v, not %v", relay.Options().Self.Name, got, want)
 				}
 			}
@@ -242,7 +242,7 @@ func TestATermThatFlipsBetweenTwoTicksReachesNoOtherCopy(t *testing.T) {
 func TestARepairedTermIsNotDamagedAgainByTheSessionThatBroughtIt(t *testing.T) {
 	s := newSealedRegion(t, math.Inf(1))
 	s.pass(2 * time.Second)
-	relay := s.relays[0].Copy(partition.FirstRelease.Copy(0))
+	relay := s.relays[0].Copy(partition.BaseModel.Copy(0))
 	want := slices.Clone(relay.Position().Terms)
 	relay.Partition.Rows.History.Terms[0].After ^= 1 << 62 // the session that brought the term shares its memory
 	s.pass(time.Second)

@@ -62,7 +62,7 @@ func (f fixture) apply(stamp Stamp, value byte, want error) uint64 {
 func (f fixture) expect(value byte, version uint64) {
 	f.t.Helper()
 	var got row.Row
-	f.View().Read(partition.FirstRelease, table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { got = r })
+	f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { got = r })
 	if got.Value == nil || got.Value[0] != value || uint64(got.Version) != version {
 		f.t.Fatalf("got %v, want value %d at version %d", got, value, version)
 	}
@@ -145,7 +145,7 @@ func TestReplayOverAnImageThatRanAheadGivesTheSameLedger(t *testing.T) {
 	restored.expect(3, third)
 
 	view := original.View()
-	if original.Reset(0); image.Save(&saved) == nil || view.Read(partition.FirstRelease, table, []row.Key{1}, func(int, row.Row) {}) {
+	if original.Reset(0); image.Save(&saved) == nil || view.Read(table, []row.Key{1}, func(int, row.Row) {}) {
 		t.Error("an image or a view outlived its rows")
 	}
 }
@@ -207,7 +207,7 @@ func FuzzPublish(f *testing.F) {
 			t.Fatalf("a batch that passed its checks was refused in the log: %v", err)
 		}
 		for i := range b.Len() {
-			l.View().Read(partition.FirstRelease, b.Table, []row.Key{b.Table.Key(b.ID(i))}, func(_ int, got row.Row) {
+			l.View().Read(b.Table, []row.Key{b.Table.Key(b.ID(i))}, func(_ int, got row.Row) {
 				if !bytes.Equal(got.Value, b.Value(i)) {
 					t.Errorf("id %d was sent as %x, and is %x", b.ID(i), b.Value(i), got.Value)
 				}
@@ -228,13 +228,12 @@ func TestAVersionThatHasFlippedIsGivenToNoRow(t *testing.T) {
 	}
 }
 
-func TestAViewHasNoOtherRelease(t *testing.T) {
+func TestAViewHasNoOtherModel(t *testing.T) {
 	view := newFixture(t).View()
-	for release, want := range map[partition.Release]bool{partition.FirstRelease: true, 1: false} {
-		read := view.Read(release, table, []row.Key{table.Key(1)}, func(int, row.Row) {})
-		used := view.Use(release.Copy(0), func(*exporter.Copy) {})
-		if read != want || used != want {
-			t.Errorf("release %d: Read says %v and Use says %v, want %v", release, read, used, want)
+	for model, want := range map[partition.Model]bool{partition.BaseModel: true, "ads": false} {
+		used := view.Use(model.Copy(0), func(*exporter.Copy) {})
+		if used != want {
+			t.Errorf("model %s: Use says %v, want %v", model, used, want)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func newLeaderAndRelay(t *testing.T) *leaderAndRelay {
 		Route:   func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} },
 	})
 	t.Cleanup(s.relay.Close)
-	s.relay.Hold(0, partition.FirstRelease.Copy(0))
+	s.relay.Hold(0, partition.BaseModel.Copy(0))
 	s.startOn(nil)
 	return s
 }
@@ -129,7 +129,7 @@ func (s *leaderAndRelay) run(length time.Duration) {
 
 // lookUp returns the relay's answer, unless it refuses.
 func (s *leaderAndRelay) lookUp(id uint64) (answer row.Row, answered bool) {
-	err := s.relay.NewReader().Lookup(func() time.Duration { return s.now }, partition.FirstRelease, table, []row.Key{table.Key(id)}, func(_ int, r row.Row) {
+	err := s.relay.NewReader().Lookup(func() time.Duration { return s.now }, partition.BaseModel, table, []row.Key{table.Key(id)}, func(_ int, r row.Row) {
 		answer, answer.Value = r, slices.Clone(r.Value)
 	})
 	return answer, err == nil
@@ -166,7 +166,7 @@ func TestALossIsSeenHoweverManyTermsHavePassed(t *testing.T) {
 			if got, answered := s.lookUp(1); answered && got.Version == lost {
 				t.Errorf("four bounds later the relay is fed, and serves a row that the origin has lost; the origin reports %v as ahead", s.ledger.Refusals().Ahead(s.now))
 			}
-			s.origin.Copy(partition.FirstRelease.Copy(0)).Audit()
+			s.origin.Copy(partition.BaseModel.Copy(0)).Audit()
 			s.run(time.Minute)
 			if got, answered := s.lookUp(1); answered && got.Version < lost {
 				t.Errorf("after an audit, the relay went back from version %d to %d", lost, got.Version)
@@ -190,7 +190,7 @@ func TestARegionThatFollowsAnOverrideRemembersWhatItSharesWithTheBackup(t *testi
 	overridden := row.Version(s.commit(OverrideEntry(noon.Add(s.now), 7, 0)))
 	s.connect()
 	s.run(siteBound)
-	if got := s.relay.Copy(partition.FirstRelease.Copy(0)).Position(); got.Highest != overridden || history.LastShared(got, backedUp) != version {
+	if got := s.relay.Copy(partition.BaseModel.Copy(0)).Position(); got.Highest != overridden || history.LastShared(got, backedUp) != version {
 		t.Errorf("the relay is at %+v, and the backup at %+v", got, backedUp)
 	}
 }
@@ -204,7 +204,7 @@ func TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed(t *testing.T) {
 			s.elect()
 			version := row.Version(s.publish(1, 1))
 			s.run(5 * time.Second)
-			relay := s.relay.Copy(partition.FirstRelease.Copy(0)).Partition
+			relay := s.relay.Copy(partition.BaseModel.Copy(0)).Partition
 			arriving := row.Row{Key: table.Key(1), Version: version, Value: []byte{1, 0, 0, 0}}
 			arrival := feed.Arrival{Now: s.now, Sum: arriving.Sum(table)}
 			arriving.Version |= 1 << 60
@@ -236,7 +236,7 @@ func TestAnEntryThatHasFlippedInMemoryIsNotStored(t *testing.T) {
 	if _, err := f.Apply(0, entry); err != nil || f.Poll(0).Damaged {
 		return
 	}
-	f.View().Read(partition.FirstRelease, table, []row.Key{table.Key(1)}, func(_ int, r row.Row) {
+	f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, r row.Row) {
 		if !bytes.Equal(r.Value, []byte{1, 0, 0, 0}) {
 			t.Errorf("01000000 was published, and %x is stored under a good checksum", r.Value)
 		}
@@ -276,7 +276,7 @@ func TestARelayWithAVersionThatWasNeverIssuedIsRepairedByTheSameLeader(t *testin
 	s.elect()
 	version := row.Version(s.publish(1, 1))
 	s.run(5 * time.Second)
-	rows := s.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows
+	rows := s.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows
 	slot, _ := rows.Table(table).Find(table.Key(1))
 	rows.Table(table).Set(slot, version|1<<60, []byte{1, 0, 0, 0})
 	rows.RaiseCeiling(version | 1<<60)
@@ -300,7 +300,7 @@ func TestARelayWithAVersionThatWasNeverIssuedRefusesAndIsNamedAfterAnElection(t 
 	s.elect()
 	version := row.Version(s.publish(1, 1))
 	s.run(5 * time.Second)
-	rows := s.relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows
+	rows := s.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows
 	slot, _ := rows.Table(table).Find(table.Key(1))
 	rows.Table(table).Set(slot, version|1<<60, []byte{1, 0, 0, 0})
 	rows.RaiseCeiling(version | 1<<60)

@@ -39,7 +39,7 @@ func TestAGuessLeavesOutWhatItsLogShowsToHaveChangedNothing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		f.View().Read(partition.FirstRelease, table, []row.Key{table.Key(1)}, func(_ int, found row.Row) {
+		f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, found row.Row) {
 			if found.Value[0] != c.want || !from.Guessed() {
 				t.Errorf("%s: got %d, with the provenance %v", name, found.Value[0], from)
 			}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
 )
@@ -50,7 +49,7 @@ func (l *Ledger) sample(now time.Duration, p publish) {
 	width := p.Table.Width()
 	for _, n := range l.sampler.Count(size) {
 		sample := precision.Sample{Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:])), New: slices.Clone(p.values[n*width : (n+1)*width])}
-		i, _ := l.copyOf(l.shape.CopyOf(partition.FirstRelease, sample.Key)) // sortWrites has checked the key
+		i, _ := l.copyOfRow(p.Table, sample.Key) // sortWrites has checked the key
 		sample.Old, sample.Usage = l.copies[i].Usage(now, p.Table, sample.Key)
 		l.sampler.Add(p.Table, sample)
 	}

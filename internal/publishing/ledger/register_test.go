@@ -40,7 +40,7 @@ func TestASuspensionEndsAFeedBeforeTheNextVersion(t *testing.T) {
 	version := row.Version(s.publish(1, 2))
 	s.pass(20 * time.Second)
 	for _, relay := range s.relays {
-		if relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Ceiling() >= version {
+		if relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Ceiling() >= version {
 			t.Errorf("%s was fed", relay.Options().Self.Name)
 		}
 	}
@@ -113,7 +113,7 @@ func TestALeaderWhoseOtherMembersRestartEndsItsFeeds(t *testing.T) {
 	began := s.now
 	s.pass(20 * time.Second)
 	for _, relay := range s.relays {
-		if asOf := relay.Copy(partition.FirstRelease.Copy(0)).AsOf(); asOf > began {
+		if asOf := relay.Copy(partition.BaseModel.Copy(0)).AsOf(); asOf > began {
 			t.Errorf("%s is vouched for until %v after the cold start", relay.Options().Self.Name, asOf-began)
 		}
 	}

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
@@ -111,7 +110,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from Salvage) ([]Judgem
 	judgements := make([]Judgement, len(salvaged))
 	forks := map[int]row.Version{}
 	for n, r := range salvaged {
-		i, ok := l.copyOf(l.shape.CopyOf(partition.FirstRelease, r.Key))
+		i, ok := l.copyOfRow(table, r.Key)
 		if !ok || v.incarnation != l.incarnation {
 			return nil, false
 		}

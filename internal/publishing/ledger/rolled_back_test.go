@@ -41,7 +41,7 @@ func TestALossIsSeenThoughRolledBackMachinesBeginNoTerm(t *testing.T) {
 	if got, answered := s.lookUp(2); answered && got.Deleted() {
 		t.Error("four bounds later the relay says that a published row is absent")
 	}
-	s.origin.Copy(partition.FirstRelease.Copy(0)).Audit()
+	s.origin.Copy(partition.BaseModel.Copy(0)).Audit()
 	s.run(time.Minute)
 	if got, answered := s.lookUp(1); answered && got.Version < lost {
 		t.Errorf("after an audit, the relay went back from version %d to %d", lost, got.Version)
@@ -72,9 +72,9 @@ func TestALossIsSeenThoughOnlyAHostIsAheadOfRolledBackMachines(t *testing.T) {
 		Options: siteOptions("host", "east", replica.Host, 1), Relays: func(partition.ID) []string { return []string{"relay"} },
 	})
 	defer host.Close()
-	host.Hold(0, partition.FirstRelease.Copy(0))
+	host.Hold(0, partition.BaseModel.Copy(0))
 	serves := func(version row.Version) (found bool) {
-		err := host.NewReader().Lookup(func() time.Duration { return s.now }, partition.FirstRelease, table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { found = r.Version == version })
+		err := host.NewReader().Lookup(func() time.Duration { return s.now }, partition.BaseModel, table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { found = r.Version == version })
 		return found && err == nil
 	}
 	s.connect()

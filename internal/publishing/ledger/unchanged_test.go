@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -130,7 +129,7 @@ func TestAMemberWithADamagedRowDoesNotSayWhichRowsAreUnchanged(t *testing.T) {
 	f := newFixture(t)
 	write := WithFlags(f.writing(Stamp{}, 5, 6), SkipUnchanged)
 	f.expectUnchanged(write, nil)
-	f.View().Read(partition.FirstRelease, table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { r.Value[0] ^= 1 })
+	f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { r.Value[0] ^= 1 })
 	if version, err := f.Apply(0, write); !errors.Is(err, group.ErrNotLeader) {
 		t.Errorf("it answered with version %d, under which the other members hold no row; error %v", version, err)
 	}

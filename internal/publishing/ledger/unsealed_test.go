@@ -36,7 +36,7 @@ func newSealedRegion(t *testing.T, bytesPerSecond float64) *sealedRegion {
 			Route:   func(partition.ID, route.View) route.Choice { return route.Choice{Site: "home"} },
 		})
 		t.Cleanup(relay.Close)
-		relay.Hold(0, partition.FirstRelease.Copy(0))
+		relay.Hold(0, partition.BaseModel.Copy(0))
 		s.relays = append(s.relays, relay)
 	}
 	s.join(s.relays[0].Node.Node, s.relays[1].Node.Node)
@@ -116,7 +116,7 @@ func (s *sealedRegion) pass(length time.Duration) {
 func (s *sealedRegion) publishAndFeed(value byte) {
 	version := row.Version(s.publish(1, value))
 	lacksIt := func(relay *importer.Node) bool {
-		return relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Ceiling() < version
+		return relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Ceiling() < version
 	}
 	for end := s.now + time.Minute; slices.ContainsFunc(s.relays, lacksIt); s.step() {
 		if s.now > end {
@@ -205,7 +205,7 @@ func TestRowsComeWithTheirSealJustAfterARelayHasRepeatedItsClaims(t *testing.T) 
 	}
 	for _, relay := range s.relays {
 		kept, _ := relay.Seals()
-		held, sealed := relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Ceiling(), max(kept[0].Direct.Version, kept[0].PassedOn.Version)
+		held, sealed := relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Ceiling(), max(kept[0].Direct.Version, kept[0].PassedOn.Version)
 		if held != version || sealed != version {
 			t.Errorf("%s has version %d and a seal of %d, want both of %d", relay.Options().Self.Name, held, sealed, version)
 		}
@@ -231,14 +231,14 @@ func TestRowsComeWithTheirSealJustAfterARelayHasReconnected(t *testing.T) {
 	}
 	for _, relay := range s.relays {
 		kept, _ := relay.Seals()
-		held, sealed := relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Ceiling(), max(kept[0].Direct.Version, kept[0].PassedOn.Version)
+		held, sealed := relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Ceiling(), max(kept[0].Direct.Version, kept[0].PassedOn.Version)
 		if held > sealed {
 			t.Errorf("%s has a row that its seals do not cover: version %d, and a seal of %d", relay.Options().Self.Name, held, sealed)
 		}
 	}
 	s.pass(5 * time.Second) // holding the row back is right only until the claims are judged
 	for _, relay := range s.relays {
-		if relay.Copy(partition.FirstRelease.Copy(0)).Partition.Rows.Ceiling() != version {
+		if relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Ceiling() != version {
 			t.Errorf("%s was not fed", relay.Options().Self.Name)
 		}
 	}

@@ -19,14 +19,14 @@ func (l *Ledger) View() View {
 	return View{l, l.incarnation}
 }
 
-// Read calls found with the applied state of each key in a release, whose value is good only
+// Read calls found with the applied state of each key, whose value is good only
 // during that call. It reports false if the view has ended, a key is another group's, or rows are damaged.
-func (v View) Read(release partition.Release, table row.Table, keys []row.Key, found func(i int, r row.Row)) bool {
+func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)) bool {
 	l := v.ledger
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
 	for n, key := range keys {
-		i, ok := l.copyOf(l.shape.CopyOf(release, key))
+		i, ok := l.copyOfRow(table, key)
 		if !ok || v.incarnation != l.incarnation || l.missedEntry.Load() {
 			return false
 		}

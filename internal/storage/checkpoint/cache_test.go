@@ -51,8 +51,8 @@ func start(t *testing.T, folder disk.FS, self disk.Identity) node {
 	}
 	copies := exporter.New(exporter.Options{Options: replica.Options{Self: replica.Identity{Role: replica.Origin}, Partitions: 1, Target: target}})
 	t.Cleanup(copies.Close)
-	n := node{cache, writableCopy{copies.Hold(0, partition.FirstRelease.Copy(0))}}
-	cache.Load(0, partition.FirstRelease.Copy(0), n.copy)
+	n := node{cache, writableCopy{copies.Hold(0, partition.BaseModel.Copy(0))}}
+	cache.Load(0, partition.BaseModel.Copy(0), n.copy)
 	return n
 }
 
@@ -209,11 +209,11 @@ func TestRowsOfAnUnknownOrAnotherClusterAreNotLoaded(t *testing.T) {
 		t.Fatal(err)
 	}
 	version := start(t, unsigned, owner).version(t)
-	if names, _ := unsigned.List(); version != 0 || !slices.Contains(names, unknownPrefix+fileName(partition.FirstRelease.Copy(0))) {
+	if names, _ := unsigned.List(); version != 0 || !slices.Contains(names, unknownPrefix+fileName(partition.BaseModel.Copy(0))) {
 		t.Errorf("version %d was loaded, and the folder holds %v", version, names)
 	}
 
-	err := ReadPartition(folder, owner, clusterid.NewUpgraded([16]byte{2}), partition.FirstRelease.Copy(0), readFirstByte)
+	err := ReadPartition(folder, owner, clusterid.NewUpgraded([16]byte{2}), partition.BaseModel.Copy(0), readFirstByte)
 	if !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("reading the file as another cluster's gave %v", err)
 	}
@@ -269,7 +269,7 @@ func TestAFileFromBeforeIDsIsKeptAndNotLoaded(t *testing.T) {
 		old := start(t, disk.NewMemory(), owner)
 		old.write(9, rows)
 		save := func(w io.Writer) error { _, err := old.copy.Save(w); return err }
-		if err := errors.Join(disk.Sign(folder, owner), disk.WriteClusterID(folder, id), Write(folder, fileName(partition.FirstRelease.Copy(0)), label(owner, clusterid.Legacy, partition.FirstRelease.Copy(0)), save)); err != nil {
+		if err := errors.Join(disk.Sign(folder, owner), disk.WriteClusterID(folder, id), Write(folder, fileName(partition.BaseModel.Copy(0)), label(owner, clusterid.Legacy, partition.BaseModel.Copy(0)), save)); err != nil {
 			t.Fatal(err)
 		}
 		n := start(t, folder, owner)
@@ -279,7 +279,7 @@ func TestAFileFromBeforeIDsIsKeptAndNotLoaded(t *testing.T) {
 		n.write(1, rows)
 		n.Expire(10 * target)
 		n.SaveAll()
-		if err := Read(folder, unknownPrefix+fileName(partition.FirstRelease.Copy(0)), label(owner, clusterid.Legacy, partition.FirstRelease.Copy(0)), readFirstByte); err != nil {
+		if err := Read(folder, unknownPrefix+fileName(partition.BaseModel.Copy(0)), label(owner, clusterid.Legacy, partition.BaseModel.Copy(0)), readFirstByte); err != nil {
 			t.Errorf("%s: the old file was not kept: %v", id, err)
 		}
 		if version := start(t, folder.Clone(), owner).version(t); id.Upgraded() && version != 1 {
@@ -288,12 +288,12 @@ func TestAFileFromBeforeIDsIsKeptAndNotLoaded(t *testing.T) {
 	}
 }
 
-func TestEachReleaseHasItsOwnFileAndLabel(t *testing.T) {
-	for release, want := range map[partition.Release][2]string{
-		partition.FirstRelease: {"partition-0000", "test: partition 0 of 1 in 1 groups"},
-		2:                      {"partition-0000-release-2", "test: partition 0 of release 2 of 1 in 1 groups"},
+func TestEachModelHasItsOwnFileAndLabel(t *testing.T) {
+	for model, want := range map[partition.Model][2]string{
+		partition.BaseModel: {"partition-0000", "test: partition 0 of 1 in 1 groups"},
+		"ads":               {"partition-0000-model-ads", "test: partition 0 of model ads of 1 in 1 groups"},
 	} {
-		id := release.Copy(0)
+		id := model.Copy(0)
 		if got := [2]string{fileName(id), label(owner, clusterid.Legacy, id)}; got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}

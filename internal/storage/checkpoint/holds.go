@@ -12,7 +12,7 @@ import (
 // Saved lists the copies of which the folder has a file.
 func (c *Cache) Saved() []partition.CopyID {
 	names, _ := c.folder.List() // Trouble reports a disk that fails
-	all := partition.FirstRelease.Copies(partition.All(c.self.Partitions))
+	all := partition.BaseModel.Copies(partition.All(c.self.Partitions))
 	return slices.DeleteFunc(all, func(id partition.CopyID) bool { return !slices.Contains(names, fileName(id)) })
 }
 

@@ -65,7 +65,7 @@ func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 func startRelay(t *testing.T, folder disk.FS) *relay {
 	r := &relay{node: start(t, folder, owner), t: t, duringSave: func() {}}
-	r.files[partition.FirstRelease.Copy(0)].copy = stirredCopy{r.copy, r}
+	r.files[partition.BaseModel.Copy(0)].copy = stirredCopy{r.copy, r}
 	r.ResumeLogs()
 
 	r.origin = feed.NewPartition(rowset.New(), frontier.NewTimeline(time.Second), priority.NewPlanner(target, 0), &feed.Memory{})
@@ -135,7 +135,7 @@ func recovered(t *testing.T, folder disk.FS) row.Version {
 			t.Fatalf("at frontier %d, row %d came back at version %d as %x", rows.Frontier, id, got.Version, got.Value)
 		}
 	}
-	if n.Totals().Discarded > 0 || rows.Frontier > 0 && n.files[partition.FirstRelease.Copy(0)].resume == nil {
+	if n.Totals().Discarded > 0 || rows.Frontier > 0 && n.files[partition.BaseModel.Copy(0)].resume == nil {
 		t.Fatalf("a file was damaged, or the log could not be replayed: %+v", n.Totals())
 	}
 	return rows.Frontier
@@ -164,7 +164,7 @@ func TestACrashAtEveryWriteKeepsWhatTheLogHadSynced(t *testing.T) {
 				r.checkpoint(now)
 			}
 			r.WriteLogs(now)
-			if w := r.files[partition.FirstRelease.Copy(0)].log.writer; w != nil && w.synced == w.size {
+			if w := r.files[partition.BaseModel.Copy(0)].log.writer; w != nil && w.synced == w.size {
 				synced = r.version
 			}
 		}

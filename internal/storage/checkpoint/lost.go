@@ -34,7 +34,7 @@ const (
 )
 
 func (c *Cache) labelOf(file string) string {
-	return label(c.self, c.ClusterID(), partition.FirstRelease.Copy(0)) + ": " + file
+	return label(c.self, c.ClusterID(), partition.BaseModel.Copy(0)) + ": " + file
 }
 
 // Marks is what SaveKnown and SaveSeals last wrote. Each is nil if its file is absent or damaged.

@@ -23,18 +23,18 @@ func TestOnlySoManyStatesOfAPartitionAreQuarantined(t *testing.T) {
 	}
 	n.write(1, rows)
 	for state := range 3 * maxQuarantined {
-		if err := n.Quarantine(partition.FirstRelease.Copy(0), fmt.Sprint(state), "", n.copy, open); (err == nil) != (state < maxQuarantined) {
+		if err := n.Quarantine(partition.BaseModel.Copy(0), fmt.Sprint(state), "", n.copy, open); (err == nil) != (state < maxQuarantined) {
 			t.Fatalf("state %d: %v", state, err)
 		}
 	}
 	if len(folders) != maxQuarantined {
 		t.Errorf("there are %d folders", len(folders))
 	}
-	if err := n.Quarantine(partition.FirstRelease.Copy(0), "0", "", n.copy, open); err != nil {
+	if err := n.Quarantine(partition.BaseModel.Copy(0), "0", "", n.copy, open); err != nil {
 		t.Errorf("a state that is safe already: %v", err)
 	}
 	delete(folders, quarantinePrefix+"2")
-	if err := n.Quarantine(partition.FirstRelease.Copy(0), "new", "", n.copy, open); err != nil {
+	if err := n.Quarantine(partition.BaseModel.Copy(0), "new", "", n.copy, open); err != nil {
 		t.Errorf("after a folder was deleted: %v", err)
 	}
 }
@@ -44,12 +44,12 @@ func TestLostRowsThatCouldNotBeSavedAreTriedAgain(t *testing.T) {
 	n := start(t, folder, owner)
 	n.write(1, rows)
 	folder.SetCapacity(4 << 10)
-	if n.Keep(partition.FirstRelease.Copy(0)) {
+	if n.Keep(partition.BaseModel.Copy(0)) {
 		t.Fatal("the rows are said to be saved on a full disk")
 	}
 	n.Expire(0)
 	folder.SetCapacity(1 << 20)
-	if saved := n.Keep(partition.FirstRelease.Copy(0)); !saved || start(t, folder.Clone(), owner).version(t) != 1 {
+	if saved := n.Keep(partition.BaseModel.Copy(0)); !saved || start(t, folder.Clone(), owner).version(t) != 1 {
 		t.Errorf("the folder lacks the rows, or Keep says so: %v", saved)
 	}
 }
@@ -79,13 +79,13 @@ func TestAFolderThatWasRenamedForASalvageTakesNoMoreRows(t *testing.T) {
 	open := func(name string) (disk.FS, error) { return disk.OS(filepath.Join(path, name)) }
 	const first, renamed = quarantinePrefix + "1", quarantinePrefix + "1-monday"
 	rename := func() error { return os.Rename(filepath.Join(path, first), filepath.Join(path, renamed)) }
-	if n.Quarantine(partition.FirstRelease.Copy(0), "state", "", interruptedCopy{n.copy, rename}, open) == nil {
+	if n.Quarantine(partition.BaseModel.Copy(0), "state", "", interruptedCopy{n.copy, rename}, open) == nil {
 		t.Fatal("the rows count as safe, in a folder that a salvage may have read already")
 	}
-	if err := n.Quarantine(partition.FirstRelease.Copy(0), "state", "", n.copy, open); err != nil {
+	if err := n.Quarantine(partition.BaseModel.Copy(0), "state", "", n.copy, open); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := os.Stat(filepath.Join(path, first, fileName(partition.FirstRelease.Copy(0)))); err != nil {
+	if _, err := os.Stat(filepath.Join(path, first, fileName(partition.BaseModel.Copy(0)))); err != nil {
 		t.Error(err)
 	}
 	if named := n.QuarantineFolders(); !slices.Equal(named, []string{first, renamed}) {

@@ -19,12 +19,12 @@ const (
 
 func fileName(copyID partition.CopyID) string { return filePrefix + copyInName(copyID) }
 
-// copyInName is how a file's name spells a copy: "0007" in the first release, or "0007-release-2".
+// copyInName is how a file's name spells a copy: "0007" in the base model, or "0007-model-ads".
 func copyInName(copyID partition.CopyID) string {
-	if copyID.Release == partition.FirstRelease {
+	if copyID.Model == partition.BaseModel {
 		return fmt.Sprintf("%04d", copyID.Partition)
 	}
-	return fmt.Sprintf("%04d-release-%d", copyID.Partition, copyID.Release)
+	return fmt.Sprintf("%04d-model-%s", copyID.Partition, copyID.Model)
 }
 
 // label binds a file to its cluster, so that one copied in from another cluster's folder fails its checksums.

@@ -26,7 +26,7 @@ func (f refusing) Open(name string) (disk.File, error) {
 }
 
 func TestFilesThatCannotBeReadOutlastTheNextSave(t *testing.T) {
-	for _, refused := range []string{fileName(partition.FirstRelease.Copy(0)), logName(fileName(partition.FirstRelease.Copy(0)))} {
+	for _, refused := range []string{fileName(partition.BaseModel.Copy(0)), logName(fileName(partition.BaseModel.Copy(0)))} {
 		t.Run(refused, func(t *testing.T) {
 			folder := disk.NewMemory()
 			r := startRelay(t, folder)
@@ -34,7 +34,7 @@ func TestFilesThatCannotBeReadOutlastTheNextSave(t *testing.T) {
 			r.checkpoint(target)
 			r.step()
 			r.step()
-			r.finishLog(r.files[partition.FirstRelease.Copy(0)])
+			r.finishLog(r.files[partition.BaseModel.Copy(0)])
 
 			folder = folder.Clone()
 			restarted := start(t, refusing{folder, refused}, owner)
@@ -65,7 +65,7 @@ func TestADiskThatNeverReadsKeepsOnlyAFewFiles(t *testing.T) {
 	folder := disk.NewMemory()
 	for range 2 * maxQuarantined {
 		folder = folder.Clone()
-		n := start(t, refusing{folder, fileName(partition.FirstRelease.Copy(0))}, owner)
+		n := start(t, refusing{folder, fileName(partition.BaseModel.Copy(0))}, owner)
 		n.write(1, 1)
 		n.SaveAll()
 	}
@@ -101,10 +101,10 @@ func TestALogWhoseHeaderCannotBeReadIsNotTakenForNone(t *testing.T) {
 	r.step()
 	r.checkpoint(target)
 	r.step()
-	r.finishLog(r.files[partition.FirstRelease.Copy(0)])
+	r.finishLog(r.files[partition.BaseModel.Copy(0)])
 
-	failing := stumbling{folder.Clone(), logName(fileName(partition.FirstRelease.Copy(0)))}
-	if err := ReplayPartition(failing, partition.FirstRelease.Copy(0), func([]byte) error { return nil }); !errors.Is(err, syscall.EIO) {
+	failing := stumbling{folder.Clone(), logName(fileName(partition.BaseModel.Copy(0)))}
+	if err := ReplayPartition(failing, partition.BaseModel.Copy(0), func([]byte) error { return nil }); !errors.Is(err, syscall.EIO) {
 		t.Errorf("a salvage of the log ends with %v", err)
 	}
 	start(t, failing, owner)

@@ -98,7 +98,7 @@ type listing struct {
 	partition partition.ID
 }
 
-func (l listing) copyID() partition.CopyID { return partition.FirstRelease.Copy(l.partition) }
+func (l listing) copyID() partition.CopyID { return partition.BaseModel.Copy(l.partition) }
 
 // Open locks the folders, and reads them through to find the copies of each partition.
 // It fails unless they are of one cluster, and have followed one history. releases.go explains the last argument.
@@ -199,7 +199,7 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 		return err
 	}
 	defer node.Close()
-	f.addReleaseTables(node.Copy(partition.FirstRelease.Copy(p)).Partition.Rows)
+	f.addReleaseTables(node.Copy(partition.BaseModel.Copy(p)).Partition.Rows)
 	tables, _ := node.TablesHeld()
 	for _, table := range tables {
 		if !slices.ContainsFunc(f.cluster.Tables, func(listed config.Table) bool { return listed.ID() == table }) {
@@ -207,7 +207,7 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 				"and if the folder has no catalog, --release for each of its releases", table)
 		}
 	}
-	found := describe(folder, node.Copy(partition.FirstRelease.Copy(p)).Partition.Rows)
+	found := describe(folder, node.Copy(partition.BaseModel.Copy(p)).Partition.Rows)
 	if found.from, err = ledger.ReadProvenance(folder); err != nil {
 		return err
 	}
@@ -359,7 +359,7 @@ func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
 
 // loadMerged returns a node that holds a partition, with the newest state that any folder has of each row of one table.
 func (f *Folders) loadMerged(p partition.ID, table row.Table) (*mergedPartition, error) {
-	copyID := partition.FirstRelease.Copy(p)
+	copyID := partition.BaseModel.Copy(p)
 	if len(f.copies[p]) == 0 {
 		empty := f.newNode()
 		empty.Hold(0, copyID)
