@@ -32,6 +32,9 @@ const (
 type Reader struct {
 	*connections
 	release string
+	// presumed says that no node could confirm the release when the reader began. Relays that are cut off, on disks from before
+	// the first release, look like a cluster that has never had one. If that proves wrong, the reader refuses.
+	presumed bool
 	// borrowed says that the connections are another Reader's.
 	borrowed bool
 }
@@ -58,7 +61,7 @@ func NewReader(ctx context.Context, relays []string, options ...grpc.DialOption)
 		d.close()
 		return nil, err
 	}
-	r := &Reader{release: view.releases.live()}
+	r := &Reader{release: view.releases.live(), presumed: !view.releases.confirmed}
 	r.connections = &connections{doubt: make(chan struct{}, 1), stopped: make(chan struct{})}
 	r.routes.Store(view)
 	r.SetHedge(DefaultHedge)

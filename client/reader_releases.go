@@ -38,6 +38,9 @@ func (r *Reader) InRelease(name string) *Reader {
 
 // findTable looks for a table in the reader's release, unless the name has its own, as in "items@v2".
 func (r *Reader) findTable(view *routes, name string) (Table, error) {
+	if first := view.releases.firstLive; r.presumed && first != "" && first != r.release {
+		return Table{}, fmt.Errorf("this reader began on release %s while the region could not tell that %s is live: use Reader.Live, or make a new reader", r.release, first)
+	}
 	name = catalog.NameIn(r.release, name)
 	if err := view.releases.check(catalog.ReleaseOf(name)); err != nil {
 		return Table{}, err
@@ -56,6 +59,8 @@ type releases struct {
 	fromHost bool
 	// confirmed says that some node has answered that had caught up with the origin since it started.
 	confirmed bool
+	// firstLive is the release that was live by the first such answer, or "" until then.
+	firstLive string
 }
 
 // updated goes by the revision, so that a relay which is behind, or on an old disk, takes no reader back.
@@ -65,13 +70,14 @@ func (r releases) updated(description *freshetv1.DescribeResponse) releases {
 	fromHost := description.Role == freshetv1.Role_ROLE_HOST
 	r.confirmed = r.confirmed || confirmed
 	overrulesHost := r.fromHost && confirmed && !fromHost
-	if description.ReleasesRevision <= r.revision && !overrulesHost {
-		return r
+	if description.ReleasesRevision > r.revision || overrulesHost {
+		r.revision, r.region, r.all = description.ReleasesRevision, description.Site, description.Releases
+		r.tables, r.fromHost = tablesOf(description), fromHost
 	}
-	return releases{
-		revision: description.ReleasesRevision, region: description.Site, all: description.Releases,
-		tables: tablesOf(description), fromHost: fromHost, confirmed: r.confirmed,
+	if confirmed && r.firstLive == "" {
+		r.firstLive = r.live()
 	}
+	return r
 }
 
 // inDoubt reports whether the cluster has releases, and what is known of them may be from before a switch.
@@ -143,6 +149,9 @@ func (r releases) check(name string) error {
 }
 
 func (r releases) refreshEvery() time.Duration {
+	if !r.confirmed {
+		return refreshBeforeSwitch
+	}
 	live := r.live()
 	for _, release := range r.all {
 		if release.Name != live && !catalog.ReleaseState(release.State).Ended() {

@@ -70,12 +70,13 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 
 // Reopen ends a rescue: the groups that an override has closed open writers and feed the regions again.
 // It returns those groups, even with an error. Each group needs a leader and a second member. It is safe to repeat.
-func (o *Origin) Reopen(ctx context.Context) (reopened []int, _ error) {
+// Unless forced, it refuses while a complete release has a table with no rows.
+func (o *Origin) Reopen(ctx context.Context, force bool) (reopened []int, _ error) {
 	answers := make([]*freshetv1.ReopenResponse, o.shape.Groups)
 	var calls errgroup.Group
 	for group := range answers {
 		calls.Go(func() (err error) {
-			answers[group], err = leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group)})
+			answers[group], err = leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group), Force: force})
 			if err != nil {
 				return fmt.Errorf("group %d may still be closed: see that two of its members are up, and try again: %w", group, err)
 			}

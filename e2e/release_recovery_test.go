@@ -119,6 +119,7 @@ func TestARestoreFromBeforeAReleaseLosesNeitherItNorTheSwitch(t *testing.T) {
 	c.restartOn(backups, c.Origins...)
 	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.overrideWithoutReopening()
+	c.checkCommandRefused("has no rows of table items@", "reopen")
 	salvage := c.salvageQuarantined(c.Relays["europe"]...)
 	c.awaitTableKnown("items@standby", c.Origins)
 	c.mustCommand("import", salvage)
@@ -193,4 +194,30 @@ func (c cluster) awaitListedAsReady(host *local.Process, relays []*local.Process
 		}
 		return fmt.Errorf("no relay lists %s as ready", host.Name)
 	})
+}
+
+func TestAReaderThatPresumedTheWrongReleaseRefuses(t *testing.T) {
+	c := startForRankers(t)
+	relays := c.Relays["europe"]
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.awaitRegionRows(100 + 3)
+	c.awaitTableKnown("items", relays)
+	beforeRelease := c.moveAway(relays...)
+	c.restartOn(beforeRelease, relays...)
+	c.fillRelease("v2", 2)
+	c.switchTo("v2", 2)
+	c.stopAll(c.Hosts...)
+	originDisks := c.moveAway(c.Origins...)
+	c.restartOn(beforeRelease, relays...)
+	c.awaitTableKnown("items", relays)
+	reader := c.reader("europe")
+
+	c.restartOn(originDisks, c.Origins...)
+	c.await(func() error {
+		if _, err := reader.Lookup(c.ctx, "items", []uint64{1}); !strings.Contains(fmt.Sprint(err), "could not tell that v2 is live") {
+			return fmt.Errorf("a lookup in %s: %v", reader.Release(), err)
+		}
+		return nil
+	})
+	c.awaitRanking(2, reader.Live)
 }

@@ -41,8 +41,9 @@ A running reader goes by revisions, but a new one believed relays that had resta
 
 Any host can make up a revision, so its word yields to the first confirmed relay. The tables are kept with the newest word too: before, relays on disks from before a release took its tables from running readers.
 
-Still open: disks from before the first release, with no ready host listed, look just like a cluster that has never had one, whose readers must start at once.
+Disks from before the first release, with no ready host listed, look just like a cluster that has never had one, whose readers must start at once.
 A reader could choose its release at its first answer instead, but `Release` could then change, after a model has been built on its shapes.
+So it starts on `base`, remembers that this was a presumption, and refuses for good if the first confirmed answer names another release. It costs one comparison a lookup.
 
 ## Salvages, exports and restores
 
@@ -51,6 +52,9 @@ A reader could choose its release at its first answer instead, but `Release` cou
 - Importing a salvage failed for a release that is live nowhere: the refusal of unpaced writes also met rescues.
 - A snapshot does not record the switches. Importing an old one is the way to roll rows back, and must not move regions. So the import warns of each release that it fills and nobody serves.
   It refuses `--release v2` for a snapshot that has both `items` and `items@v2`, which would go to one table.
+- `reopen` without a salvage left a release live with no rows. It now refuses, on the evidence that `release complete` uses: some table of a complete release has no rows.
+  The exact rule would record the Raft term beside each of the release's versions, and let hosts refuse a release whose terms their history lacks. That would also catch a backup from the middle of a load.
+  It was rejected, since a salvage could not show in the history: a correct rescue would need one more command, and hosts would refuse while they took the restamped rows.
 - `bulk` stood for "paced", but the documents tell users to set it on any load, for `precision: auto`. `paced` is now a field of its own. It is still the caller's word: a token would need each group to check with group 0.
 
 `TestASalvageKeepsEveryRelease` replaces `TestASalvageHasTheRowsOfTheReleasesThatItIsToldOf`, and keeps its two checks for a folder whose catalog is gone.

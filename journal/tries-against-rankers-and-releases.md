@@ -28,7 +28,9 @@ docs/releases.md gave `freshet get` no `--relay`, and did not say that a publish
 
 ## What was left
 
-- A model that reaches its layers through a global variable, or a closure that reaches them through an object of its own, still runs the original. The check follows only modules, containers and closures, since anything else leads to the whole process.
+- A model that reaches its layers through a global variable, or a closure that reaches them through an object of its own, still ran the original. The check followed only modules, containers and closures, since anything else seemed to lead to the whole process.
+  That was closed later. It now also follows the user's own classes, objects and weak references, and the global variables that their bytecode loads, and stops at PyTorch and the standard library.
+  Hooks on the original were rejected: they change the user's model, and miss a bare weight. Watching the first call misses other branches, and needs an uncompiled call. A name that is computed, as in `globals()[name]`, is not seen.
 - A mirror never tells the origin that its load is over, so `freshet release list` still said "50%, about 0.2s to go" 15 s after `flush` had returned.
 - Compiling in one thread while a mirrored trainer steps in another raised twice from inside PyTorch, as the mirror's global hook came and went. The next call worked.
 - TorchRec itself fails on int32 raw ids, and on `use_index_dedup` on the CPU.

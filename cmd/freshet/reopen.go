@@ -9,6 +9,7 @@ import (
 type reopenCommand struct {
 	originFlags
 	Timeout time.Duration `default:"30s" help:"How long to wait for each group to have a leader and a second member."`
+	Force   bool          `help:"Reopen even if a complete release has a table with no rows."`
 }
 
 func (*reopenCommand) Help() string {
@@ -24,7 +25,7 @@ func (c *reopenCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
-	reopened, err := origin.Reopen(ctx)
+	reopened, err := origin.Reopen(ctx, c.Force)
 	for _, group := range reopened {
 		fmt.Printf("group %d: reopened\n", group)
 	}

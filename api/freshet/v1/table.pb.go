@@ -705,8 +705,10 @@ func (x *RescueResponse) GetUnknown() uint64 {
 }
 
 type ReopenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Reopen even if a complete release would be left with a table that has no rows.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +748,13 @@ func (x *ReopenRequest) GetGroup() uint32 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *ReopenRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type ReopenResponse struct {
@@ -1175,9 +1184,10 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"superseded\x12\x1a\n" +
 	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\x12 \n" +
 	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x18\n" +
-	"\aunknown\x18\t \x01(\x04R\aunknownJ\x04\b\a\x10\b\"%\n" +
+	"\aunknown\x18\t \x01(\x04R\aunknownJ\x04\b\a\x10\b\";\n" +
 	"\rReopenRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\rR\x05group\"/\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"/\n" +
 	"\x0eReopenResponse\x12\x1d\n" +
 	"\n" +
 	"was_closed\x18\x01 \x01(\bR\twasClosed\"6\n" +

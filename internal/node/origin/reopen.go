@@ -2,10 +2,16 @@ package origin
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
 // claimsTimeout is how long an override waits for the relays' answers. If one is missing then, the override closes its groups.
@@ -78,9 +84,38 @@ func (o *origin) Reopen(ctx context.Context, request *freshetv1.ReopenRequest) (
 	if entry == nil {
 		return &freshetv1.ReopenResponse{}, nil
 	}
+	if !request.Force {
+		if err := o.checkReleasesHaveRows(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := o.proposeAndWait(ctx, number, entry); err != nil {
 		return nil, asStatus(err)
 	}
 	o.log.Warn("reopened by an operator", "group", number)
 	return &freshetv1.ReopenResponse{WasClosed: true}, nil
+}
+
+// checkReleasesHaveRows keeps a backup from before a release from emptying it. The regions hand back the
+// record that it is complete and live, but not its rows, so rankers would be told that none of them exist.
+func (o *origin) checkReleasesHaveRows(ctx context.Context) error {
+	others := &siblings{dial: o.dial, connections: map[string]*grpc.ClientConn{}}
+	defer others.close()
+	poll, _ := o.poll(ctx, others, true)
+	known := o.replica.Catalog()
+	for _, recorded := range append(poll.Lost, known) {
+		for _, release := range recorded.ReleaseNames() {
+			ours, _ := known.Release(release)
+			if release == catalog.BaseRelease || recorded.Releases[release].State != catalog.Complete || ours.State.Ended() {
+				continue
+			}
+			for _, name := range fullNames(recorded, release) {
+				if !slices.Contains(poll.Held, recorded.Tables[name]) {
+					return grpcstatus.Errorf(codes.FailedPrecondition, "release %s is complete, but the origin has no rows of table %s: import a salvage that has them, "+
+						"or add --force to have rankers told that they do not exist", release, name)
+				}
+			}
+		}
+	}
+	return nil
 }

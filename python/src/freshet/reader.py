@@ -66,6 +66,7 @@ class Reader:
         self._release = self._routes.releases.live
         #: Whether the caller has named the release. If not, a Ranker moves on to whichever is live.
         self._is_named = False
+        self._is_presumed = not self._routes.releases.confirmed
         self._doubt = threading.Event()  # asks for an early refresh
         self._closed = threading.Event()
         self._follower = threading.Thread(target=self._follow, name="freshet-discovery", daemon=True)
@@ -111,6 +112,8 @@ class Reader:
         """Describes a table of the reader's release, as last heard. A name such as "items@v2" has its own release."""
         routes, name = self._routes, name_in(self._release, name)
         try:
+            if self._is_presumed:
+                routes.releases.check_presumed(self._release)
             routes.releases.check(release_of(name))
             return find_table(routes.tables, name)
         except (ValueError, FreshetError):
@@ -189,6 +192,7 @@ class _ReleaseReader(Reader):
 
     def __init__(self, lender: Reader, release: str, is_named: bool) -> None:
         self._lender, self._release, self._is_named = lender, release, is_named
+        self._is_presumed = False
 
     def __getattr__(self, name: str) -> Any:
         return getattr(object.__getattribute__(self, "_lender"), name)

@@ -30,6 +30,8 @@ class Releases:
     source: DescribeResponse = field(default_factory=DescribeResponse, repr=False)
     #: Whether some node has answered that had caught up with the origin since it started.
     confirmed: bool = False
+    #: The release that was live by the first such answer.
+    first_live: str | None = None
 
     def updated(self, description: DescribeResponse) -> "Releases":
         """Goes by the revision, so that a relay which is behind, or on an old disk, takes no reader back.
@@ -40,17 +42,31 @@ class Releases:
         confirmed = self.confirmed or knows
         overrules_host = knows and self.source.role == ROLE_HOST and description.role != ROLE_HOST
         if description.releases_revision <= self.revision and not overrules_host:
-            return replace(self, confirmed=confirmed)
+            return replace(self, confirmed=confirmed, first_live=self.first_live or (self.live if knows else None))
         live = next((each.name for each in description.releases if description.site in each.live_in), BASE)
         states: dict[str, int] = {each.name: each.state for each in description.releases}
-        return Releases(description.releases_revision, live, states or Releases().states, description, confirmed)
+        first_live = self.first_live or (live if knows else None)
+        revision = description.releases_revision
+        return Releases(revision, live, states or Releases().states, description, confirmed, first_live)
 
     def in_doubt(self) -> bool:
         """Whether the cluster has releases, and what is known of them may be from before a switch."""
         return self.revision > 0 and not self.confirmed
 
     def may_switch(self) -> bool:
-        return sum(state in (RELEASE_STATE_LOADING, RELEASE_STATE_COMPLETE) for state in self.states.values()) > 1
+        in_use = sum(state in (RELEASE_STATE_LOADING, RELEASE_STATE_COMPLETE) for state in self.states.values())
+        return in_use > 1 or not self.confirmed
+
+    def check_presumed(self, name: str) -> None:
+        """For a reader that began while no node could confirm its release.
+
+        Relays that are cut off, on disks from before the first release, look like a cluster that has never had one.
+        """
+        if self.first_live not in (None, name):
+            raise FreshetError(
+                f"this reader began on release {name} while the region could not tell that {self.first_live} is live: "
+                "use Reader.live, or make a new reader"
+            )
 
     def check(self, name: str) -> None:
         """Spares the hosts a lookup that all of them would refuse."""

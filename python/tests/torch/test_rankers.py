@@ -6,6 +6,7 @@ import io
 import subprocess
 import sys
 import threading
+import weakref
 
 import pytest
 import torch
@@ -173,4 +174,36 @@ def test_a_model_whose_copies_would_call_the_original_is_refused(reader, retrain
     part = model.get_submodule(path)
     part.forward = wrap(part.forward)
     with pytest.raises(ValueError, match=rf"'{path}\.?forward' is tied to the model"):
+        ranker_of(model)
+
+
+tower = None
+
+
+def score(features):
+    return tower(features)
+
+
+class Holder:
+    def __init__(self, model):
+        self.model = model
+
+
+@pytest.mark.parametrize("way", ["global", "function", "closure", "object", "weight", "weak reference"])
+def test_a_model_that_reaches_its_layers_past_self_is_refused(reader, retrain, ranker_of, monkeypatch, way):
+    retrain()
+    model = Model(reader)
+    holder, weight = Holder(model), model.tower[0].weight
+    monkeypatch.setitem(globals(), "tower", model.tower)
+    ranker_of(model)  # self.tower is not the global variable of that name.
+    forward = {
+        "global": lambda self, ids: [tower(self.items(each)) for each in ids],
+        "function": lambda self, ids: score(self.items(ids)),
+        "closure": lambda self, ids: model.tower(self.items(ids)),
+        "object": lambda self, ids: self.tower(holder.model.items(ids)),
+        "weight": lambda self, ids: self.items(ids) @ weight.T,
+        "weak reference": lambda self, ids, whole=weakref.ref(model): whole().tower(self.items(ids)),  # noqa: B008
+    }[way]
+    model.__class__ = type("Tied", (Model,), {"forward": forward})
+    with pytest.raises(ValueError, match="'forward' is tied to the model"):
         ranker_of(model)

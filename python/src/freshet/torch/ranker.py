@@ -207,8 +207,8 @@ def _check_copies_stand_alone(model: nn.Module, paths: list[str]) -> None:
     attribute = attribute_leading_to([*_tower_tensors(model, paths), *stand_ins], _copy_with_own_towers(model, paths))
     if attribute:
         raise ValueError(
-            f"{attribute!r} is tied to the model that it was made for, as a lambda or a wrapped method is, so it would "
-            "not see new weights: make it a method of the class, and compile or wrap the Ranker instead"
+            f"{attribute!r} is tied to the model that it was made for, by a closure or a global variable, so it would "
+            "not see new weights: reach all layers through self, in methods, and compile or wrap the Ranker instead"
         )
 
 

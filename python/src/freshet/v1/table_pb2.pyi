@@ -136,10 +136,12 @@ class RescueResponse(_message.Message):
     def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ..., unknown: _Optional[int] = ...) -> None: ...
 
 class ReopenRequest(_message.Message):
-    __slots__ = ("group",)
+    __slots__ = ("group", "force")
     GROUP_FIELD_NUMBER: _ClassVar[int]
+    FORCE_FIELD_NUMBER: _ClassVar[int]
     group: int
-    def __init__(self, group: _Optional[int] = ...) -> None: ...
+    force: bool
+    def __init__(self, group: _Optional[int] = ..., force: bool = ...) -> None: ...
 
 class ReopenResponse(_message.Message):
     __slots__ = ("was_closed",)
