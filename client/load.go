@@ -78,7 +78,7 @@ func (l *Load) Parts(ctx context.Context, b Batch) iter.Seq2[Batch, error] {
 
 // nextPart waits for room for some of the rows after the first done. Writes come before deletes.
 func (l *Load) nextPart(ctx context.Context, b Batch, done int) (Batch, error) {
-	part := Batch{Table: b.Table, RoundedTo: b.RoundedTo, Bulk: true, Paced: true}
+	part := Batch{Table: b.Table, RoundedTo: b.RoundedTo, Bulk: true, Paced: true, Rollback: b.Rollback}
 	if writes := len(b.IDs); done < writes {
 		width, err := l.rowBytes(ctx, b)
 		if err != nil {

@@ -93,7 +93,7 @@ func (p *Publisher) prepare(ctx context.Context, b Batch) (batch.Batch, Grid, er
 	if err != nil {
 		return batch.Batch{}, Grid{}, err
 	}
-	whole := batch.Batch{Table: table.id(), IDs: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk, Paced: b.Paced}
+	whole := batch.Batch{Table: table.id(), IDs: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk, Paced: b.Paced, Rollback: b.Rollback}
 	used := p.origin.grid(b.Table)
 	switch {
 	case len(b.Weights) > 0 && (len(b.Values) > 0 || b.RoundedTo != nil):

@@ -52,6 +52,8 @@ type Batch struct {
 	// Paced says that the cluster has granted room for the rows. [Load.Parts] sets it.
 	// A release that is live in no region takes no other writes.
 	Paced bool
+	// Rollback says that the rows go back to values that were published before. The table's guards do not apply to it.
+	Rollback bool
 
 	// sum is from Summed, or zero.
 	sum uint64
@@ -163,5 +165,5 @@ func publishError(err error) error {
 	if status.Code(err) == codes.FailedPrecondition {
 		return fmt.Errorf("%w (%s)", ErrFenced, status.Convert(err).Message())
 	}
-	return err
+	return asGuardError(err)
 }

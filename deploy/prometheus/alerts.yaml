@@ -141,6 +141,20 @@ groups:
           summary: "In {{ $labels.site }}, {{ $value }} of the nodes cannot write their disk, cannot follow their configuration, or are evicting a client."
           runbook: docs/runbook.md#freshetnodetrouble
 
+      - alert: FreshetPublishRefused
+        expr: sum by (site, table) (increase(freshet_table_guard_refusals_total[15m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A guard has refused rows of {{ $labels.table }}. Hosts serve the last values that passed."
+          runbook: docs/runbook.md#freshetpublishrefused
+
+      - alert: FreshetScaleChanged
+        expr: max by (site, table) (freshet_table_scale_changed) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The weights of {{ $labels.table }} have suddenly grown or shrunk tenfold, and hosts serve them."
+          runbook: docs/runbook.md#freshetscalechanged
+
       - alert: FreshetFeedMemoryFull
         expr: sum by (site, to) (freshet_spilled_rows) > 0
         for: 1h

@@ -270,6 +270,33 @@ tests:
               summary: "The link from training to eu carries 120% of its budget."
               runbook: docs/runbook.md#freshetbudgetexceeded
 
+  - name: a guard refuses one request; another table changes scale
+    interval: 1m
+    input_series:
+      - {series: 'freshet_table_guard_refusals_total{site="training", instance="o1", table="items"}', values: 0x4 1x30}
+      - {series: 'freshet_table_guard_refusals_total{site="training", instance="o1", table="users"}', values: 0x35}
+      - {series: 'freshet_table_scale_changed{site="training", instance="o1", table="users"}', values: 0x4 1x14 0x15}
+      - {series: 'freshet_table_scale_changed{site="training", instance="o2", table="users"}', values: 0x35}
+    alert_rule_test:
+      - {alertname: FreshetPublishRefused, eval_time: 4m}
+      - {alertname: FreshetScaleChanged, eval_time: 4m}
+      - alertname: FreshetPublishRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training, table: items}
+            exp_annotations:
+              summary: "A guard has refused rows of items. Hosts serve the last values that passed."
+              runbook: docs/runbook.md#freshetpublishrefused
+      - alertname: FreshetScaleChanged
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: training, table: users}
+            exp_annotations:
+              summary: "The weights of users have suddenly grown or shrunk tenfold, and hosts serve them."
+              runbook: docs/runbook.md#freshetscalechanged
+      - {alertname: FreshetPublishRefused, eval_time: 25m}
+      - {alertname: FreshetScaleChanged, eval_time: 25m}
+
   - name: rows stay spilled, but not those of a catch-up; a certificate nears its end
     interval: 1m
     input_series:

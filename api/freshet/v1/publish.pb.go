@@ -214,7 +214,9 @@ type Rows struct {
 	// Rows that do not match fail with DATA_LOSS. If your own copy still matches, send the same request again.
 	Checksum uint64 `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Says that BulkService.Reserve has granted the rows. A release that is live in no region takes no other writes.
-	Paced         bool `protobuf:"varint,8,opt,name=paced,proto3" json:"paced,omitempty"`
+	Paced bool `protobuf:"varint,8,opt,name=paced,proto3" json:"paced,omitempty"`
+	// Marks a rollback to values that were published before, which the table's max_norm and max_move do not apply to.
+	Rollback      bool `protobuf:"varint,70,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *Rows) GetChecksum() uint64 {
 func (x *Rows) GetPaced() bool {
 	if x != nil {
 		return x.Paced
+	}
+	return false
+}
+
+func (x *Rows) GetRollback() bool {
+	if x != nil {
+		return x.Rollback
 	}
 	return false
 }
@@ -651,7 +660,9 @@ type CallRefusal struct {
 	Message  string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The node's clock, if the request had expired.
-	Now           *ClockReading `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	Now *ClockReading `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	// Set if a guard refused the request.
+	Violation     *GuardViolation `protobuf:"bytes,70,opt,name=violation,proto3" json:"violation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +725,93 @@ func (x *CallRefusal) GetNow() *ClockReading {
 	return nil
 }
 
+func (x *CallRefusal) GetViolation() *GuardViolation {
+	if x != nil {
+		return x.Violation
+	}
+	return nil
+}
+
+// GuardViolation is a detail of the INVALID_ARGUMENT with which a request fails if a row breaks a limit of its table.
+type GuardViolation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The request's worst row.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// "max_norm" or "max_move".
+	Setting string `protobuf:"bytes,3,opt,name=setting,proto3" json:"setting,omitempty"`
+	// The row's Euclidean norm, or its distance from the published value.
+	Figure        float64 `protobuf:"fixed64,4,opt,name=figure,proto3" json:"figure,omitempty"`
+	Limit         float64 `protobuf:"fixed64,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GuardViolation) Reset() {
+	*x = GuardViolation{}
+	mi := &file_freshet_v1_publish_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GuardViolation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GuardViolation) ProtoMessage() {}
+
+func (x *GuardViolation) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_publish_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GuardViolation.ProtoReflect.Descriptor instead.
+func (*GuardViolation) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GuardViolation) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *GuardViolation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GuardViolation) GetSetting() string {
+	if x != nil {
+		return x.Setting
+	}
+	return ""
+}
+
+func (x *GuardViolation) GetFigure() float64 {
+	if x != nil {
+		return x.Figure
+	}
+	return 0
+}
+
+func (x *GuardViolation) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type PublishToGroupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of all the request's rows, apart from those in unchanged.
@@ -736,7 +834,7 @@ type PublishToGroupResponse struct {
 
 func (x *PublishToGroupResponse) Reset() {
 	*x = PublishToGroupResponse{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[10]
+	mi := &file_freshet_v1_publish_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +846,7 @@ func (x *PublishToGroupResponse) String() string {
 func (*PublishToGroupResponse) ProtoMessage() {}
 
 func (x *PublishToGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[10]
+	mi := &file_freshet_v1_publish_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +859,7 @@ func (x *PublishToGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishToGroupResponse.ProtoReflect.Descriptor instead.
 func (*PublishToGroupResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PublishToGroupResponse) GetVersion() uint64 {
@@ -818,7 +916,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[11]
+	mi := &file_freshet_v1_publish_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +928,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[11]
+	mi := &file_freshet_v1_publish_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +941,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClockReading) GetClock() uint64 {
@@ -873,7 +971,7 @@ type WatchLeadersRequest struct {
 
 func (x *WatchLeadersRequest) Reset() {
 	*x = WatchLeadersRequest{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[12]
+	mi := &file_freshet_v1_publish_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +983,7 @@ func (x *WatchLeadersRequest) String() string {
 func (*WatchLeadersRequest) ProtoMessage() {}
 
 func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[12]
+	mi := &file_freshet_v1_publish_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +996,7 @@ func (x *WatchLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchLeadersRequest) GetClient() uint64 {
@@ -937,7 +1035,7 @@ type WatchLeadersResponse struct {
 
 func (x *WatchLeadersResponse) Reset() {
 	*x = WatchLeadersResponse{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[13]
+	mi := &file_freshet_v1_publish_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1047,7 @@ func (x *WatchLeadersResponse) String() string {
 func (*WatchLeadersResponse) ProtoMessage() {}
 
 func (x *WatchLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[13]
+	mi := &file_freshet_v1_publish_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1060,7 @@ func (x *WatchLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchLeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchLeadersResponse) GetTerms() map[uint32]uint64 {
@@ -1020,7 +1118,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[14]
+	mi := &file_freshet_v1_publish_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1130,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[14]
+	mi := &file_freshet_v1_publish_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1143,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadRequest) GetTable() string {
@@ -1083,7 +1181,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_freshet_v1_publish_proto_msgTypes[15]
+	mi := &file_freshet_v1_publish_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1193,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_publish_proto_msgTypes[15]
+	mi := &file_freshet_v1_publish_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1206,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_publish_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadResponse) GetVersions() []uint64 {
@@ -1147,7 +1245,7 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xc6\x01\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xe2\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x16\n" +
@@ -1158,7 +1256,8 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"importance\x12\x12\n" +
 	"\x04bulk\x18\x06 \x01(\bR\x04bulk\x12\x1a\n" +
 	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12\x14\n" +
-	"\x05paced\x18\b \x01(\bR\x05paced\"\x93\x01\n" +
+	"\x05paced\x18\b \x01(\bR\x05paced\x12\x1a\n" +
+	"\brollback\x18F \x01(\bR\brollback\"\x93\x01\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x122\n" +
@@ -1181,12 +1280,19 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"CallAnswer\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12@\n" +
 	"\tpublished\x18\x02 \x01(\v2\".freshet.v1.PublishToGroupResponseR\tpublished\x121\n" +
-	"\arefusal\x18\x03 \x01(\v2\x17.freshet.v1.CallRefusalR\arefusal\"\x83\x01\n" +
+	"\arefusal\x18\x03 \x01(\v2\x17.freshet.v1.CallRefusalR\arefusal\"\xbd\x01\n" +
 	"\vCallRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12*\n" +
-	"\x03now\x18\x04 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xe3\x01\n" +
+	"\x03now\x18\x04 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\x128\n" +
+	"\tviolation\x18F \x01(\v2\x1a.freshet.v1.GuardViolationR\tviolation\"~\n" +
+	"\x0eGuardViolation\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
+	"\asetting\x18\x03 \x01(\tR\asetting\x12\x16\n" +
+	"\x06figure\x18\x04 \x01(\x01R\x06figure\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\x01R\x05limit\"\xe3\x01\n" +
 	"\x16PublishToGroupResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x1c\n" +
 	"\tunchanged\x18\x02 \x03(\rR\tunchanged\x12-\n" +
@@ -1251,7 +1357,7 @@ func file_freshet_v1_publish_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_publish_proto_rawDescData
 }
 
-var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_freshet_v1_publish_proto_goTypes = []any{
 	(*OpenWriterRequest)(nil),      // 0: freshet.v1.OpenWriterRequest
 	(*OpenWriterResponse)(nil),     // 1: freshet.v1.OpenWriterResponse
@@ -1263,55 +1369,57 @@ var file_freshet_v1_publish_proto_goTypes = []any{
 	(*PublishToNodeResponse)(nil),  // 7: freshet.v1.PublishToNodeResponse
 	(*CallAnswer)(nil),             // 8: freshet.v1.CallAnswer
 	(*CallRefusal)(nil),            // 9: freshet.v1.CallRefusal
-	(*PublishToGroupResponse)(nil), // 10: freshet.v1.PublishToGroupResponse
-	(*ClockReading)(nil),           // 11: freshet.v1.ClockReading
-	(*WatchLeadersRequest)(nil),    // 12: freshet.v1.WatchLeadersRequest
-	(*WatchLeadersResponse)(nil),   // 13: freshet.v1.WatchLeadersResponse
-	(*ReadRequest)(nil),            // 14: freshet.v1.ReadRequest
-	(*ReadResponse)(nil),           // 15: freshet.v1.ReadResponse
-	nil,                            // 16: freshet.v1.WatchLeadersResponse.TermsEntry
-	nil,                            // 17: freshet.v1.WatchLeadersResponse.GridsEntry
-	nil,                            // 18: freshet.v1.WatchLeadersResponse.ReachedEntry
-	nil,                            // 19: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	(*Grid)(nil),                   // 20: freshet.v1.Grid
+	(*GuardViolation)(nil),         // 10: freshet.v1.GuardViolation
+	(*PublishToGroupResponse)(nil), // 11: freshet.v1.PublishToGroupResponse
+	(*ClockReading)(nil),           // 12: freshet.v1.ClockReading
+	(*WatchLeadersRequest)(nil),    // 13: freshet.v1.WatchLeadersRequest
+	(*WatchLeadersResponse)(nil),   // 14: freshet.v1.WatchLeadersResponse
+	(*ReadRequest)(nil),            // 15: freshet.v1.ReadRequest
+	(*ReadResponse)(nil),           // 16: freshet.v1.ReadResponse
+	nil,                            // 17: freshet.v1.WatchLeadersResponse.TermsEntry
+	nil,                            // 18: freshet.v1.WatchLeadersResponse.GridsEntry
+	nil,                            // 19: freshet.v1.WatchLeadersResponse.ReachedEntry
+	nil,                            // 20: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	(*Grid)(nil),                   // 21: freshet.v1.Grid
 }
 var file_freshet_v1_publish_proto_depIdxs = []int32{
-	11, // 0: freshet.v1.OpenWriterResponse.now:type_name -> freshet.v1.ClockReading
+	12, // 0: freshet.v1.OpenWriterResponse.now:type_name -> freshet.v1.ClockReading
 	3,  // 1: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
 	2,  // 2: freshet.v1.PublishRequest.stamp:type_name -> freshet.v1.Stamp
-	11, // 3: freshet.v1.PublishRequest.expires:type_name -> freshet.v1.ClockReading
-	11, // 4: freshet.v1.PublishResponse.now:type_name -> freshet.v1.ClockReading
+	12, // 3: freshet.v1.PublishRequest.expires:type_name -> freshet.v1.ClockReading
+	12, // 4: freshet.v1.PublishResponse.now:type_name -> freshet.v1.ClockReading
 	3,  // 5: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
 	2,  // 6: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
-	11, // 7: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
+	12, // 7: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
 	8,  // 8: freshet.v1.PublishToNodeResponse.answers:type_name -> freshet.v1.CallAnswer
-	10, // 9: freshet.v1.CallAnswer.published:type_name -> freshet.v1.PublishToGroupResponse
+	11, // 9: freshet.v1.CallAnswer.published:type_name -> freshet.v1.PublishToGroupResponse
 	9,  // 10: freshet.v1.CallAnswer.refusal:type_name -> freshet.v1.CallRefusal
-	11, // 11: freshet.v1.CallRefusal.now:type_name -> freshet.v1.ClockReading
-	11, // 12: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
-	16, // 13: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
-	17, // 14: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
-	18, // 15: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
-	19, // 16: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	20, // 17: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
-	20, // 18: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
-	0,  // 19: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
-	4,  // 20: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
-	6,  // 21: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
-	6,  // 22: freshet.v1.PublishService.PublishToNode:input_type -> freshet.v1.PublishToGroupRequest
-	12, // 23: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
-	14, // 24: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
-	1,  // 25: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
-	5,  // 26: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
-	10, // 27: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
-	7,  // 28: freshet.v1.PublishService.PublishToNode:output_type -> freshet.v1.PublishToNodeResponse
-	13, // 29: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
-	15, // 30: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 11: freshet.v1.CallRefusal.now:type_name -> freshet.v1.ClockReading
+	10, // 12: freshet.v1.CallRefusal.violation:type_name -> freshet.v1.GuardViolation
+	12, // 13: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
+	17, // 14: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
+	18, // 15: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
+	19, // 16: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
+	20, // 17: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	21, // 18: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
+	21, // 19: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
+	0,  // 20: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
+	4,  // 21: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
+	6,  // 22: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
+	6,  // 23: freshet.v1.PublishService.PublishToNode:input_type -> freshet.v1.PublishToGroupRequest
+	13, // 24: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
+	15, // 25: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
+	1,  // 26: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
+	5,  // 27: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
+	11, // 28: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
+	7,  // 29: freshet.v1.PublishService.PublishToNode:output_type -> freshet.v1.PublishToNodeResponse
+	14, // 30: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
+	16, // 31: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_publish_proto_init() }
@@ -1326,7 +1434,7 @@ func file_freshet_v1_publish_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_publish_proto_rawDesc), len(file_freshet_v1_publish_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

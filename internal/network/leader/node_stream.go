@@ -188,7 +188,7 @@ func (c *sharedCall) Recv() (*freshetv1.PublishToGroupResponse, error) {
 	if refusal.Now != nil {
 		c.trailer.Set(ClockTrailer, fmt.Sprintf("%d %d", refusal.Now.Clock, refusal.Now.Milliseconds))
 	}
-	return nil, status.Error(codes.Code(refusal.Code), refusal.Message)
+	return nil, refusal.Err()
 }
 
 func (c *sharedCall) next() (*freshetv1.CallAnswer, error) {

@@ -71,6 +71,9 @@ type Table struct {
 	// MaxStep, a power of two, is the coarsest step that auto may choose.
 	// Zero stands for an eighth of the table's root mean square weight.
 	MaxStep float64
+	Limits  Limits
+	// ReleaseLimits has the limits of the releases whose table of this name has others.
+	ReleaseLimits map[string]Limits
 }
 
 // ID returns the identity under which the table's rows are stored and sent.

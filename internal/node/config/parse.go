@@ -134,7 +134,7 @@ func parseTables(f field) []Table {
 	var tables []Table
 	taken := firstUses{}
 	for _, item := range f.list(1, "for the trainer to publish to") {
-		fields := item.section("name", "format", "dimension", "dense", "weight", "retired", "precision", "max_step")
+		fields := item.section("name", "format", "dimension", "dense", "weight", "retired", "precision", "max_step", "max_norm", "max_move", "releases")
 		table := Table{
 			Name:    taken.add(fields["name"], required(fields["name"], "items", parseName)),
 			Format:  required(fields["format"], "fp16", row.ParseFormat),
@@ -148,6 +148,7 @@ func parseTables(f field) []Table {
 		}
 		table.Precision = optional(fields["precision"], Precision{}, func(text string) (Precision, error) { return ParsePrecision(text, table.Format) })
 		table.MaxStep = optional(fields["max_step"], 0, func(text string) (float64, error) { return ParseStep(text, table.Format) })
+		table.Limits, table.ReleaseLimits = parseLimits(fields)
 		tables = append(tables, table)
 	}
 	return tables

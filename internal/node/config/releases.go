@@ -33,6 +33,7 @@ func (c *Config) ReleaseTable(name string, id row.Table) Table {
 		return table
 	}
 	table.Weight = like.Weight
+	table.Limits = like.limitsIn(catalog.ReleaseOf(name))
 	if like.Format == table.Format && like.ID().Dense() == id.Dense() {
 		table.Precision, table.MaxStep = like.Precision, like.MaxStep
 	}

@@ -172,6 +172,7 @@ func (o *origin) refusalOf(result published) *freshetv1.CallRefusal {
 	why := status.Convert(asStatus(result.err))
 	o.metrics.refused.WithLabelValues(why.Code().String()).Inc()
 	refusal := &freshetv1.CallRefusal{Code: uint32(why.Code()), Message: strings.ToValidUTF8(why.Message(), "?"), Sequence: result.sequence}
+	refusal.Violation = freshetv1.GuardViolationIn(why)
 	if errors.Is(result.err, errExpired) {
 		refusal.Now = readingAt(clock.Now())
 	}

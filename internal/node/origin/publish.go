@@ -122,6 +122,9 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 			return err
 		}
 	}
+	if err := o.guard(ctx, request, entry, propose); err != nil {
+		return err
+	}
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
 	sequence := request.Stamp.GetSequence()
 	finish := func(applied ledger.Outcome) {

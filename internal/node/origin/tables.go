@@ -51,6 +51,7 @@ func (r *tableReporter) report() (tables []*report.Table) {
 	wanted := min(max(sampledInAll/max(len(configured), 1), fewestSampled), mostSampled)
 	for _, table := range configured {
 		reported := &report.Table{Name: table.Name, Precision: table.Precision.String(), MaxStep: table.MaxStep}
+		reported.Guards = o.reportGuards(table)
 		tables = append(tables, reported)
 		if !knowsGrids {
 			continue

@@ -46,6 +46,7 @@ func (m *merger) addTables() {
 	}
 	for _, table := range reports[0].Tables {
 		m.status.Tables = append(m.status.Tables, tableStatus(views[table.Name]))
+		m.warnOfGuards(views[table.Name])
 	}
 	for _, other := range reports[1:] {
 		m.warnOfPrecisions(reports[0], other)
@@ -182,7 +183,7 @@ type TableCollector struct{ Tables func() []*report.Table }
 
 // Describe is part of [prometheus.Collector].
 func (TableCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{precisionMetric, stepMetric, finerShareMetric, roundingErrorMetric, lookupErrorMetric, heldAtLimitMetric} {
+	for _, description := range []*prometheus.Desc{precisionMetric, stepMetric, finerShareMetric, roundingErrorMetric, lookupErrorMetric, heldAtLimitMetric, guardRefusalsMetric, scaleChangedMetric} {
 		out <- description
 	}
 }
@@ -190,6 +191,7 @@ func (TableCollector) Describe(out chan<- *prometheus.Desc) {
 // Collect is part of [prometheus.Collector]. What the node does not know has no series.
 func (c TableCollector) Collect(out chan<- prometheus.Metric) {
 	for _, view := range c.Tables() {
+		collectGuards(out, view)
 		table := tableStatus([]*report.Table{view})
 		out <- prometheus.MustNewConstMetric(precisionMetric, prometheus.GaugeValue, 1, table.Name, table.Precision)
 		if table.Step == nil {

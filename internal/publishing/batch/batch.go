@@ -32,6 +32,8 @@ type Batch struct {
 	Bulk bool
 	// Paced says that the cluster has granted room for the rows. It is not logged.
 	Paced bool
+	// Rollback exempts the rows from their table's guards. It is not logged.
+	Rollback bool
 	// roundedSum is the XXH3 that Values had as they were rounded, or zero.
 	roundedSum uint64
 }

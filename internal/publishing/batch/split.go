@@ -52,11 +52,12 @@ func (b Batch) Split(shape partition.Shape, maxRows int) []Part {
 
 func (b Batch) pick(rows []int) Batch {
 	picked := Batch{
-		Table:  b.Table,
-		Bulk:   b.Bulk,
-		Paced:  b.Paced,
-		IDs:    make([]uint64, 0, len(rows)),
-		Values: make([]byte, 0, len(rows)*b.Table.Width()),
+		Table:    b.Table,
+		Bulk:     b.Bulk,
+		Paced:    b.Paced,
+		Rollback: b.Rollback,
+		IDs:      make([]uint64, 0, len(rows)),
+		Values:   make([]byte, 0, len(rows)*b.Table.Width()),
 	}
 	for _, i := range rows {
 		if i >= len(b.IDs) {

@@ -14,7 +14,7 @@ import (
 
 // FromRows views a request's rows as a batch of the given table.
 func FromRows(table row.Table, rows *freshetv1.Rows) Batch {
-	return Batch{Table: table, IDs: rows.Ids, Values: rows.Values, Deletes: rows.Deletes, Importance: rows.Importance, Bulk: rows.Bulk, Paced: rows.Paced}
+	return Batch{Table: table, IDs: rows.Ids, Values: rows.Values, Deletes: rows.Deletes, Importance: rows.Importance, Bulk: rows.Bulk, Paced: rows.Paced, Rollback: rows.Rollback}
 }
 
 // ErrDamaged says that rows have failed their checksum on the way to the log.
@@ -96,7 +96,7 @@ func (p Part) Matches(whole Batch) bool {
 
 // ToRows views b as a request's rows, for the table of that name, and makes their checksum.
 func (b Batch) ToRows(table string) *freshetv1.Rows {
-	rows := &freshetv1.Rows{Table: table, Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk, Paced: b.Paced}
+	rows := &freshetv1.Rows{Table: table, Ids: b.IDs, Values: b.Values, Deletes: b.Deletes, Importance: b.Importance, Bulk: b.Bulk, Paced: b.Paced, Rollback: b.Rollback}
 	rows.Checksum = checksum(rows)
 	return rows
 }

@@ -97,6 +97,8 @@ type importer struct {
 	salvageID uint64
 	// fileBytes is the size of all the rows, as the files have them.
 	fileBytes int64
+	// rollback says that the files are a whole export.
+	rollback bool
 
 	mu       sync.Mutex
 	outcomes []Outcome
@@ -131,7 +133,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
-	run := &importer{Import: m, ids: ids, fileBytes: files.bytes}
+	run := &importer{Import: m, ids: ids, fileBytes: files.bytes, rollback: files.whole}
 	if !m.DryRun && files.salvage == nil {
 		// This comes before any comparing. It fences an earlier run, whose last publishes may still be on their way.
 		run.publisher, err = m.Open(ctx)
@@ -329,6 +331,7 @@ func (m *importer) publish(ctx context.Context, rows client.Batch) error {
 	if !clock.Sleep(ctx, m.pause(8*count+len(rows.Values))) {
 		return ctx.Err()
 	}
+	rows.Rollback = m.rollback
 	_, err := callWithTimeout(ctx, m.publisher.Publish, rows)
 	return err
 }

@@ -19,6 +19,27 @@ class FencedError(FreshetError):
     """A newer Publisher has opened the same writer. This one will never publish again."""
 
 
+class GuardError(FreshetError):
+    """A row broke a limit of its table, and the request that carried it was refused whole.
+
+    A batch is several requests, so its other rows may have been published. A Publisher stays usable. A mirror stops.
+    """
+
+    def __init__(self, message: str, table: str, id: int, setting: str, figure: float, limit: float) -> None:
+        super().__init__(message, table, id, setting, figure, limit)
+        self.table = table
+        #: That of the request's worst row.
+        self.id = id
+        #: "max_norm" or "max_move".
+        self.setting = setting
+        #: The row's norm, or how far it would have moved.
+        self.figure = figure
+        self.limit = limit
+
+    def __str__(self) -> str:
+        return printable(self.args[0])
+
+
 class NotReadyError(FreshetError):
     """A host cannot prove that its rows are within the bound. It passes once the host has caught up."""
 

@@ -18,6 +18,7 @@ import grpc
 from freshet.answers import acknowledgement_intact
 from freshet.batch import intact, set_sequence, stamp_intact
 from freshet.errors import FencedError, FreshetError, explain, transient
+from freshet.guards import guard_error
 from freshet.interrupts import Condition
 from freshet.leaders import Leaders
 from freshet.node import Node
@@ -398,4 +399,4 @@ class Lane:
 def _refusal(error: grpc.RpcError) -> FreshetError:
     if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
         return FencedError(f"another publisher has taken over this writer: stop this trainer ({error.details()})")
-    return FreshetError(f"the origin refused: {explain(error)}")
+    return guard_error(error) or FreshetError(f"the origin refused: {explain(error)}")

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import grpc
 
+from freshet.guards import DETAILS_TRAILER, as_details
 from freshet.v1.publish_pb2 import CallRefusal, PublishToGroupRequest, PublishToGroupResponse, PublishToNodeResponse
 
 if TYPE_CHECKING:
@@ -19,7 +20,7 @@ _CODES = {code.value[0]: code for code in grpc.StatusCode if code is not grpc.St
 
 class _Trailer(NamedTuple):
     key: str
-    value: str
+    value: str | bytes
 
 
 class CallError(grpc.RpcError):
@@ -36,6 +37,8 @@ class CallError(grpc.RpcError):
         trailers = [_Trailer("freshet-sequence", str(refusal.sequence))]
         if refusal.HasField("now"):
             trailers.append(_Trailer("freshet-clock", f"{refusal.now.clock} {refusal.now.milliseconds}"))
+        if refusal.HasField("violation"):
+            trailers.append(_Trailer(DETAILS_TRAILER, as_details(refusal.violation)))
         return cls(_CODES.get(refusal.code, grpc.StatusCode.UNAVAILABLE), refusal.message, tuple(trailers))
 
     def code(self) -> grpc.StatusCode:

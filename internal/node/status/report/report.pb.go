@@ -578,6 +578,7 @@ type Table struct {
 	MaxStep   float64 `protobuf:"fixed64,3,opt,name=max_step,json=maxStep,proto3" json:"max_step,omitempty"`
 	// Only the members of group 0 report this, since its log has the grids.
 	Rounding      *Rounding `protobuf:"bytes,4,opt,name=rounding,proto3" json:"rounding,omitempty"`
+	Guards        *Guards   `protobuf:"bytes,70,opt,name=guards,proto3" json:"guards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +641,101 @@ func (x *Table) GetRounding() *Rounding {
 	return nil
 }
 
+func (x *Table) GetGuards() *Guards {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
+// Guards is what one node has seen of the publishes to a table.
+type Guards struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the node's file.
+	Limits   string `protobuf:"bytes,1,opt,name=limits,proto3" json:"limits,omitempty"`
+	Refusals uint64 `protobuf:"varint,2,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// The last refusal, and how long ago it was, if it is recent.
+	LastRefusal        string  `protobuf:"bytes,3,opt,name=last_refusal,json=lastRefusal,proto3" json:"last_refusal,omitempty"`
+	LastRefusalSeconds float64 `protobuf:"fixed64,4,opt,name=last_refusal_seconds,json=lastRefusalSeconds,proto3" json:"last_refusal_seconds,omitempty"`
+	// A recent change of scale, and how long ago it began.
+	ScaleFactor        *float64 `protobuf:"fixed64,5,opt,name=scale_factor,json=scaleFactor,proto3,oneof" json:"scale_factor,omitempty"`
+	ScaleChangeSeconds float64  `protobuf:"fixed64,6,opt,name=scale_change_seconds,json=scaleChangeSeconds,proto3" json:"scale_change_seconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Guards) Reset() {
+	*x = Guards{}
+	mi := &file_report_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guards) ProtoMessage() {}
+
+func (x *Guards) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guards.ProtoReflect.Descriptor instead.
+func (*Guards) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Guards) GetLimits() string {
+	if x != nil {
+		return x.Limits
+	}
+	return ""
+}
+
+func (x *Guards) GetRefusals() uint64 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
+func (x *Guards) GetLastRefusal() string {
+	if x != nil {
+		return x.LastRefusal
+	}
+	return ""
+}
+
+func (x *Guards) GetLastRefusalSeconds() float64 {
+	if x != nil {
+		return x.LastRefusalSeconds
+	}
+	return 0
+}
+
+func (x *Guards) GetScaleFactor() float64 {
+	if x != nil && x.ScaleFactor != nil {
+		return *x.ScaleFactor
+	}
+	return 0
+}
+
+func (x *Guards) GetScaleChangeSeconds() float64 {
+	if x != nil {
+		return x.ScaleChangeSeconds
+	}
+	return 0
+}
+
 type Rounding struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Step       float64                `protobuf:"fixed64,1,opt,name=step,proto3" json:"step,omitempty"`
@@ -657,7 +753,7 @@ type Rounding struct {
 
 func (x *Rounding) Reset() {
 	*x = Rounding{}
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +765,7 @@ func (x *Rounding) String() string {
 func (*Rounding) ProtoMessage() {}
 
 func (x *Rounding) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +778,7 @@ func (x *Rounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rounding.ProtoReflect.Descriptor instead.
 func (*Rounding) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{8}
+	return file_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rounding) GetStep() float64 {
@@ -739,7 +835,7 @@ type ErrorSums struct {
 
 func (x *ErrorSums) Reset() {
 	*x = ErrorSums{}
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +847,7 @@ func (x *ErrorSums) String() string {
 func (*ErrorSums) ProtoMessage() {}
 
 func (x *ErrorSums) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +860,7 @@ func (x *ErrorSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorSums.ProtoReflect.Descriptor instead.
 func (*ErrorSums) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{9}
+	return file_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ErrorSums) GetCount() float64 {
@@ -803,7 +899,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +911,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +924,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{10}
+	return file_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Enrolment) GetClusterId() string {
@@ -862,7 +958,7 @@ type RefusedRelay struct {
 
 func (x *RefusedRelay) Reset() {
 	*x = RefusedRelay{}
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +970,7 @@ func (x *RefusedRelay) String() string {
 func (*RefusedRelay) ProtoMessage() {}
 
 func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +983,7 @@ func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRelay.ProtoReflect.Descriptor instead.
 func (*RefusedRelay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{11}
+	return file_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RefusedRelay) GetName() string {
@@ -942,7 +1038,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1050,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1063,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{12}
+	return file_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -1108,7 +1204,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1216,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1229,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{13}
+	return file_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sender) GetName() string {
@@ -1190,7 +1286,7 @@ type Sickness struct {
 
 func (x *Sickness) Reset() {
 	*x = Sickness{}
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1298,7 @@ func (x *Sickness) String() string {
 func (*Sickness) ProtoMessage() {}
 
 func (x *Sickness) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1311,7 @@ func (x *Sickness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sickness.ProtoReflect.Descriptor instead.
 func (*Sickness) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{14}
+	return file_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sickness) GetNode() string {
@@ -1258,7 +1354,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1366,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1379,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{15}
+	return file_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Link) GetTo() string {
@@ -1394,7 +1490,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1502,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1515,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{16}
+	return file_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -1550,7 +1646,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1658,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1671,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{17}
+	return file_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -1626,7 +1722,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1734,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1747,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{18}
+	return file_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -1681,7 +1777,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1789,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1802,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{19}
+	return file_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -1752,7 +1848,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[20]
+	mi := &file_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1860,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[20]
+	mi := &file_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1873,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{20}
+	return file_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -1865,7 +1961,7 @@ type Releases struct {
 
 func (x *Releases) Reset() {
 	*x = Releases{}
-	mi := &file_report_proto_msgTypes[21]
+	mi := &file_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1973,7 @@ func (x *Releases) String() string {
 func (*Releases) ProtoMessage() {}
 
 func (x *Releases) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[21]
+	mi := &file_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1986,7 @@ func (x *Releases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Releases.ProtoReflect.Descriptor instead.
 func (*Releases) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{21}
+	return file_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Releases) GetHeld() []string {
@@ -1955,12 +2051,21 @@ const file_report_proto_rawDesc = "" +
 	"\x06tables\x18< \x03(\v2\x18.freshet.report.v1.TableR\x06tables\x12%\n" +
 	"\x0ewaiting_weight\x18= \x01(\x01R\rwaitingWeight\x12,\n" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x127\n" +
-	"\breleases\x18Q \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\"\x8d\x01\n" +
+	"\breleases\x18Q \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\"\xc0\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x19\n" +
 	"\bmax_step\x18\x03 \x01(\x01R\amaxStep\x127\n" +
-	"\brounding\x18\x04 \x01(\v2\x1b.freshet.report.v1.RoundingR\brounding\"\xf7\x01\n" +
+	"\brounding\x18\x04 \x01(\v2\x1b.freshet.report.v1.RoundingR\brounding\x121\n" +
+	"\x06guards\x18F \x01(\v2\x19.freshet.report.v1.GuardsR\x06guards\"\xfc\x01\n" +
+	"\x06Guards\x12\x16\n" +
+	"\x06limits\x18\x01 \x01(\tR\x06limits\x12\x1a\n" +
+	"\brefusals\x18\x02 \x01(\x04R\brefusals\x12!\n" +
+	"\flast_refusal\x18\x03 \x01(\tR\vlastRefusal\x120\n" +
+	"\x14last_refusal_seconds\x18\x04 \x01(\x01R\x12lastRefusalSeconds\x12&\n" +
+	"\fscale_factor\x18\x05 \x01(\x01H\x00R\vscaleFactor\x88\x01\x01\x120\n" +
+	"\x14scale_change_seconds\x18\x06 \x01(\x01R\x12scaleChangeSecondsB\x0f\n" +
+	"\r_scale_factor\"\xf7\x01\n" +
 	"\bRounding\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x01R\x04step\x12\x1f\n" +
 	"\vfiner_share\x18\x02 \x01(\x01R\n" +
@@ -2103,7 +2208,7 @@ func file_report_proto_rawDescGZIP() []byte {
 }
 
 var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_report_proto_goTypes = []any{
 	(Keeping)(0),            // 0: freshet.report.v1.Keeping
 	(*CatalogRequest)(nil),  // 1: freshet.report.v1.CatalogRequest
@@ -2114,65 +2219,67 @@ var file_report_proto_goTypes = []any{
 	(*ReportRequest)(nil),   // 6: freshet.report.v1.ReportRequest
 	(*ReportResponse)(nil),  // 7: freshet.report.v1.ReportResponse
 	(*Table)(nil),           // 8: freshet.report.v1.Table
-	(*Rounding)(nil),        // 9: freshet.report.v1.Rounding
-	(*ErrorSums)(nil),       // 10: freshet.report.v1.ErrorSums
-	(*Enrolment)(nil),       // 11: freshet.report.v1.Enrolment
-	(*RefusedRelay)(nil),    // 12: freshet.report.v1.RefusedRelay
-	(*Group)(nil),           // 13: freshet.report.v1.Group
-	(*Sender)(nil),          // 14: freshet.report.v1.Sender
-	(*Sickness)(nil),        // 15: freshet.report.v1.Sickness
-	(*Link)(nil),            // 16: freshet.report.v1.Link
-	(*Relay)(nil),           // 17: freshet.report.v1.Relay
-	(*HostCounts)(nil),      // 18: freshet.report.v1.HostCounts
-	(*Audits)(nil),          // 19: freshet.report.v1.Audits
-	(*Trouble)(nil),         // 20: freshet.report.v1.Trouble
-	(*Host)(nil),            // 21: freshet.report.v1.Host
-	(*Releases)(nil),        // 22: freshet.report.v1.Releases
-	(*v1.LoadStatus)(nil),   // 23: freshet.v1.LoadStatus
-	(v1.UnreadyCause)(0),    // 24: freshet.v1.UnreadyCause
+	(*Guards)(nil),          // 9: freshet.report.v1.Guards
+	(*Rounding)(nil),        // 10: freshet.report.v1.Rounding
+	(*ErrorSums)(nil),       // 11: freshet.report.v1.ErrorSums
+	(*Enrolment)(nil),       // 12: freshet.report.v1.Enrolment
+	(*RefusedRelay)(nil),    // 13: freshet.report.v1.RefusedRelay
+	(*Group)(nil),           // 14: freshet.report.v1.Group
+	(*Sender)(nil),          // 15: freshet.report.v1.Sender
+	(*Sickness)(nil),        // 16: freshet.report.v1.Sickness
+	(*Link)(nil),            // 17: freshet.report.v1.Link
+	(*Relay)(nil),           // 18: freshet.report.v1.Relay
+	(*HostCounts)(nil),      // 19: freshet.report.v1.HostCounts
+	(*Audits)(nil),          // 20: freshet.report.v1.Audits
+	(*Trouble)(nil),         // 21: freshet.report.v1.Trouble
+	(*Host)(nil),            // 22: freshet.report.v1.Host
+	(*Releases)(nil),        // 23: freshet.report.v1.Releases
+	(*v1.LoadStatus)(nil),   // 24: freshet.v1.LoadStatus
+	(v1.UnreadyCause)(0),    // 25: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
-	14, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	13, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	17, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	17, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	11, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
+	15, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	14, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	18, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	18, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	12, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
 	8,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	23, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
-	22, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
-	9,  // 9: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	10, // 10: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	10, // 11: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	12, // 12: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	16, // 13: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	15, // 14: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	14, // 15: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	0,  // 16: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	22, // 17: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
-	19, // 18: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	18, // 19: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	20, // 20: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	20, // 21: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	20, // 22: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	20, // 23: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	19, // 24: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	24, // 25: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	19, // 26: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	24, // 27: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 28: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	22, // 29: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	6,  // 30: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 31: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 32: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	7,  // 33: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 34: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 35: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	33, // [33:36] is the sub-list for method output_type
-	30, // [30:33] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	24, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	23, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
+	10, // 9: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	9,  // 10: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
+	11, // 11: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	11, // 12: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	13, // 13: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	17, // 14: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	16, // 15: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	15, // 16: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	0,  // 17: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	23, // 18: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	20, // 19: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	19, // 20: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	21, // 21: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	21, // 22: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	21, // 23: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	21, // 24: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	20, // 25: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	25, // 26: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	20, // 27: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	25, // 28: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 29: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	23, // 30: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	6,  // 31: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 32: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 33: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	7,  // 34: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 35: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 36: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	34, // [34:37] is the sub-list for method output_type
+	31, // [31:34] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -2180,14 +2287,15 @@ func file_report_proto_init() {
 	if File_report_proto != nil {
 		return
 	}
-	file_report_proto_msgTypes[21].OneofWrappers = []any{}
+	file_report_proto_msgTypes[8].OneofWrappers = []any{}
+	file_report_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -34,7 +34,7 @@ class Stamp(_message.Message):
     def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class Rows(_message.Message):
-    __slots__ = ("table", "ids", "values", "deletes", "importance", "bulk", "checksum", "paced")
+    __slots__ = ("table", "ids", "values", "deletes", "importance", "bulk", "checksum", "paced", "rollback")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
@@ -43,6 +43,7 @@ class Rows(_message.Message):
     BULK_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     PACED_FIELD_NUMBER: _ClassVar[int]
+    ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     table: str
     ids: _containers.RepeatedScalarFieldContainer[int]
     values: bytes
@@ -51,7 +52,8 @@ class Rows(_message.Message):
     bulk: bool
     checksum: int
     paced: bool
-    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ..., paced: bool = ...) -> None: ...
+    rollback: bool
+    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ..., paced: bool = ..., rollback: bool = ...) -> None: ...
 
 class PublishRequest(_message.Message):
     __slots__ = ("rows", "stamp", "expires")
@@ -108,16 +110,32 @@ class CallAnswer(_message.Message):
     def __init__(self, call: _Optional[int] = ..., published: _Optional[_Union[PublishToGroupResponse, _Mapping]] = ..., refusal: _Optional[_Union[CallRefusal, _Mapping]] = ...) -> None: ...
 
 class CallRefusal(_message.Message):
-    __slots__ = ("code", "message", "sequence", "now")
+    __slots__ = ("code", "message", "sequence", "now", "violation")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
+    VIOLATION_FIELD_NUMBER: _ClassVar[int]
     code: int
     message: str
     sequence: int
     now: ClockReading
-    def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ..., sequence: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
+    violation: GuardViolation
+    def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ..., sequence: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ..., violation: _Optional[_Union[GuardViolation, _Mapping]] = ...) -> None: ...
+
+class GuardViolation(_message.Message):
+    __slots__ = ("table", "id", "setting", "figure", "limit")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SETTING_FIELD_NUMBER: _ClassVar[int]
+    FIGURE_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    id: int
+    setting: str
+    figure: float
+    limit: float
+    def __init__(self, table: _Optional[str] = ..., id: _Optional[int] = ..., setting: _Optional[str] = ..., figure: _Optional[float] = ..., limit: _Optional[float] = ...) -> None: ...
 
 class PublishToGroupResponse(_message.Message):
     __slots__ = ("version", "unchanged", "unchanged_versions", "sequence", "now", "checksum")

@@ -1,0 +1,153 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/node/status/report"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/guard"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// warningLife is how long status tells of a refusal or a change of scale after the last one.
+const warningLife = 15 * time.Minute
+
+// tableWatch is what this node has seen of the publishes to one table, in the groups that it has led since its start.
+type tableWatch struct {
+	mu    sync.Mutex
+	scale guard.ScaleWatch
+	// firstJump began the changes of scale that went on until lastJumpAt. An operator rolls back to before the first.
+	firstJump  *guard.Jump
+	lastJumpAt time.Duration
+
+	refusals      uint64
+	lastRefusal   string
+	lastRefusalAt time.Duration
+}
+
+// tableWatches has a *tableWatch for each row.Table.
+type tableWatches struct{ byTable sync.Map }
+
+func (ws *tableWatches) of(table row.Table) *tableWatch {
+	watch, found := ws.byTable.Load(table)
+	if !found {
+		watch, _ = ws.byTable.LoadOrStore(table, &tableWatch{})
+	}
+	return watch.(*tableWatch)
+}
+
+// guard refuses a request that breaks its table's limits. The request has passed all other checks, and has become entry.
+func (o *origin) guard(ctx context.Context, request *freshetv1.PublishToGroupRequest, entry []byte, propose proposer) error {
+	if len(request.Rows.GetIds()) == 0 || request.Rows.Rollback {
+		return nil
+	}
+	table, err := o.table(ctx, request.Rows.Table)
+	if err != nil {
+		return invalid(err)
+	}
+	rows := batch.FromRows(table.ID(), request.Rows)
+	view := o.ledgers[request.Group].View()
+	violation, readable := table.Limits.Guards.Check(rows, view.Values)
+	if violation != nil {
+		isRetry, err := isRetry(ctx, request, entry, propose)
+		if err != nil || isRetry {
+			return err
+		}
+		// The query has followed the writer's earlier requests through the log. Until they
+		// were applied, ten small steps of a row that were in flight together looked like one large one.
+		violation, readable = table.Limits.Guards.Check(rows, view.Values)
+	}
+	if !readable {
+		return group.ErrNotLeader
+	}
+	watch := o.watches.of(rows.Table)
+	if violation != nil {
+		watch.noteRefusal(fmt.Sprintf("writer %q: %v", request.Stamp.GetWriter(), violation))
+		return refusalFor(table.Name, *violation)
+	}
+	if jump := watch.observe(rows, view.Values); jump != nil {
+		o.log.Warn("a table's weights have changed scale", "table", table.Name, "factor", jump.Factor, "writer", request.Stamp.GetWriter())
+	}
+	return nil
+}
+
+// isRetry asks the group's log whether a request has been published already.
+func isRetry(ctx context.Context, request *freshetv1.PublishToGroupRequest, entry []byte, propose proposer) (bool, error) {
+	query := append(make([]byte, group.ChecksumBytes), ledger.RetryQueryEntry(entry[group.ChecksumBytes:])...)
+	group.PutChecksum(query)
+	answered := make(chan ledger.Outcome, 1)
+	done := func(outcome ledger.Outcome) { answered <- outcome }
+	if err := propose(ctx, proposal{group: int(request.Group), entry: query, expires: request.Expires, done: done}); err != nil {
+		return false, err
+	}
+	select {
+	case outcome := <-answered:
+		return outcome.Version != 0, outcome.Err
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func refusalFor(table string, v guard.Violation) error {
+	refusal := status.Newf(codes.InvalidArgument, "table %q: %v: check the trainer, or raise %s in the configuration", table, v, v.Setting)
+	detailed, err := refusal.WithDetails(&freshetv1.GuardViolation{Table: table, Id: v.ID, Setting: v.Setting, Figure: v.Figure, Limit: v.Limit})
+	if err != nil {
+		return refusal.Err()
+	}
+	return detailed.Err()
+}
+
+func (w *tableWatch) noteRefusal(text string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.refusals++
+	w.lastRefusal, w.lastRefusalAt = text, clock.Now()
+}
+
+// observe takes rows that are about to be proposed. It returns a change of scale, unless that only continues an earlier one.
+func (w *tableWatch) observe(rows batch.Batch, published guard.Published) *guard.Jump {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := clock.Now()
+	jump, jumped := w.scale.Observe(now, rows, published)
+	if !jumped {
+		return nil
+	}
+	continues := w.hasJumped(now)
+	w.lastJumpAt = now
+	if continues {
+		return nil
+	}
+	w.firstJump = new(jump)
+	return w.firstJump
+}
+
+func (w *tableWatch) hasJumped(now time.Duration) bool {
+	return w.firstJump != nil && now-w.lastJumpAt < warningLife
+}
+
+func (o *origin) reportGuards(table config.Table) *report.Guards {
+	w := o.watches.of(table.ID())
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := clock.Now()
+	guards := &report.Guards{Limits: table.Limits.String(), Refusals: w.refusals}
+	if w.refusals > 0 && now-w.lastRefusalAt < warningLife {
+		guards.LastRefusal, guards.LastRefusalSeconds = w.lastRefusal, (now - w.lastRefusalAt).Seconds()
+	}
+	if w.hasJumped(now) {
+		guards.ScaleFactor, guards.ScaleChangeSeconds = new(w.firstJump.Factor), (now - w.firstJump.At).Seconds()
+	}
+	return guards
+}

@@ -1,0 +1,111 @@
+package guard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+)
+
+const (
+	// A table has changed scale if most of its last window samples have a norm of jumpFactor times the old one, or of that part of it.
+	jumpFactor = 10
+	window     = 31
+	// One write in sampleEvery is sampled. So are the first freeSamples of each second, lest a slow table go unwatched.
+	sampleEvery = 512
+	freeSamples = 256
+	// A dense layer is sampled in pieces of layerPieceBytes, each of which counts as a row.
+	layerPieceBytes = 128
+)
+
+// Jump is a sudden change in the scale of a table's weights.
+type Jump struct {
+	At time.Duration
+	// Factor is the median of the sampled rows' new norms, each over its old one.
+	Factor float64
+}
+
+// ScaleWatch compares a sample of one table's writes with the values that they replace. Each row is its own
+// baseline, so it does not matter that popular rows are larger than others, or that a load is followed by training.
+// It is not safe for concurrent use.
+type ScaleWatch struct {
+	// unsampled counts the writes since the last one in sampleEvery.
+	unsampled int
+	// free is what is left of freeSamples in the second that began at freeSince.
+	free      int
+	freeSince time.Duration
+	begun     bool
+	// ratios is a ring of the last samples, of which there have been count in all.
+	ratios [window]float64
+	count  int
+}
+
+// Observe samples a batch that is about to be published, and reports whether the table is changing scale.
+func (w *ScaleWatch) Observe(now time.Duration, b batch.Batch, published Published) (_ Jump, jumped bool) {
+	if len(b.IDs) == 0 || !holdsWeights(b.Table, b.IDs[0]) {
+		return Jump{}, false
+	}
+	before := w.count
+	if b.Table.Dense() && b.Table.Format() != row.Int8 {
+		w.sampleLayer(b, published)
+	} else {
+		w.sampleRows(b, w.allowance(now, len(b.IDs)), published)
+	}
+	if w.count == before || w.count < window {
+		return Jump{}, false
+	}
+	sorted := w.ratios
+	slices.Sort(sorted[:])
+	median := sorted[window/2]
+	return Jump{At: now, Factor: median}, median >= jumpFactor || median <= 1.0/jumpFactor
+}
+
+// allowance returns how many of some writes to sample.
+func (w *ScaleWatch) allowance(now time.Duration, writes int) int {
+	if !w.begun || now-w.freeSince >= time.Second {
+		w.begun, w.freeSince, w.free = true, now, freeSamples
+	}
+	free := min(w.free, writes, window)
+	w.free -= free
+	w.unsampled += writes
+	earned := w.unsampled / sampleEvery
+	w.unsampled %= sampleEvery
+	return min(max(free, earned), window)
+}
+
+func (w *ScaleWatch) sampleRows(b batch.Batch, count int, published Published) {
+	if count == 0 {
+		return
+	}
+	position := func(sample int) int { return sample * len(b.IDs) / count }
+	keys := make([]row.Key, count)
+	for sample := range keys {
+		keys[sample] = b.Table.Key(b.IDs[position(sample)])
+	}
+	published(b.Table, keys, func(sample int, old []byte) { w.add(b.Table.Format(), b.Value(position(sample)), old) })
+}
+
+func (w *ScaleWatch) sampleLayer(b batch.Batch, published Published) {
+	published(b.Table, []row.Key{b.Table.Key(b.IDs[0])}, func(_ int, old []byte) {
+		if len(old) != len(b.Values) {
+			return
+		}
+		pieces := (len(old) + layerPieceBytes - 1) / layerPieceBytes
+		count := min(pieces, window)
+		for sample := range count {
+			start := sample * pieces / count * layerPieceBytes
+			end := min(start+layerPieceBytes, len(old))
+			w.add(b.Table.Format(), b.Values[start:end], old[start:end])
+		}
+	})
+}
+
+// add leaves out a row that is new, or was all zeros: its first steps are no change of scale.
+func (w *ScaleWatch) add(format row.Format, value, old []byte) {
+	oldNorm := distance(format, old, nil)
+	if oldNorm > 0 {
+		w.ratios[w.count%window] = distance(format, value, nil) / oldNorm
+		w.count++
+	}
+}
