@@ -162,6 +162,9 @@ func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
 }
 
 func publishError(err error) error {
+	if stopped := asRolledBack(err); stopped != nil {
+		return stopped
+	}
 	if status.Code(err) == codes.FailedPrecondition {
 		return fmt.Errorf("%w (%s)", ErrFenced, status.Convert(err).Message())
 	}

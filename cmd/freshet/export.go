@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
@@ -13,6 +15,7 @@ import (
 type exportCommand struct {
 	originFlags
 	snapshotFlags
+	At pastTime `placeholder:"TIME" help:"Export the rows as they were at one recent time, such as 5m or 14:05, rounded down to a minute."`
 }
 
 // snapshotFlags are shared by the commands that write a snapshot.
@@ -20,10 +23,13 @@ type snapshotFlags struct {
 	Folder   localPath `arg:"" help:"The local folder to write the snapshot in."`
 	Table    []string  `placeholder:"NAME" help:"Only this table. Otherwise all."`
 	FileSize string    `default:"64MiB" help:"About how large each file is. Six are in memory at a time."`
+
+	// at is snapshot.Export.At.
+	at time.Time
 }
 
 func (*exportCommand) Help() string {
-	return "The snapshot has all that was published before the export began. If a trainer is running, its rows are from different moments. " +
+	return "The snapshot has all that was published before the export began. If a trainer is running, its rows are from different moments, unless you give --at. " +
 		"After an interruption, give the same folder to go on."
 }
 
@@ -36,7 +42,23 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
-	return c.write(ctx, origin, nil)
+	if c.At.point == nil {
+		return c.write(ctx, origin, nil)
+	}
+	limited, cancel := context.WithTimeout(ctx, rollbackCallTimeout)
+	defer cancel()
+	rounded, err := origin.PlanRollback(limited, &freshetv1.PlanRollbackRequest{To: c.At.point, OnlyTime: true})
+	if err != nil {
+		return err
+	}
+	c.at = rounded.To.AsTime()
+	past, err := snapshot.NewPast(ctx, origin, c.at, c.Table)
+	if err != nil {
+		return err
+	}
+	defer past.Close()
+	fmt.Printf("Exporting the rows as of %s.\n", formatTimestamp(rounded.To))
+	return c.write(ctx, past, nil)
 }
 
 func (c *snapshotFlags) fileBytes() (int64, error) {
@@ -58,7 +80,7 @@ func (c *snapshotFlags) write(ctx context.Context, source snapshot.Source, salva
 		return err
 	}
 	progress, stop := showProgress()
-	manifest, err := snapshot.Export{Origin: source, Folder: folder, Tables: c.Table, FileBytes: fileBytes, Progress: progress, Salvage: salvage}.Run(ctx)
+	manifest, err := snapshot.Export{Origin: source, Folder: folder, Tables: c.Table, FileBytes: fileBytes, Progress: progress, Salvage: salvage, At: c.at}.Run(ctx)
 	stop()
 	if err != nil {
 		return err

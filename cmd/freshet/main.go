@@ -29,8 +29,9 @@ type commandLine struct {
 	Hosts     hostsCommand     `cmd:"" group:"Tools:" help:"List a region's hosts, and why any is not ready."`
 	Verify    verifyCommand    `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
 	Explain   explainCommand   `cmd:"" group:"Tools:" help:"Show a row's version at the origin and in each region, and when it is due."`
-	Import    importCommand    `cmd:"" group:"Tools:" help:"Load tables from safetensors files, or roll back to a snapshot."`
+	Import    importCommand    `cmd:"" group:"Tools:" help:"Load tables from safetensors files, or go back to a snapshot."`
 	Export    exportCommand    `cmd:"" group:"Tools:" help:"Write a snapshot of the tables as safetensors files."`
+	Rollback  rollbackCommand  `cmd:"" group:"Tools:" help:"Undo recent training: give every row its value of some minutes ago."`
 	Salvage   salvageCommand   `cmd:"" group:"Tools:" help:"Write a snapshot from the folders of stopped nodes, if the origin's data is gone."`
 	Redelete  redeleteCommand  `cmd:"" group:"Tools:" help:"Make again the deletes that a salvage knows of and the origin has lost."`
 	Drop      dropCommand      `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`

@@ -52,6 +52,13 @@ var access = map[string]roles{
 	"/freshet.v1.ReleaseService/PromoteRelease":  operators,
 	"/freshet.v1.ReleaseService/RetireRelease":   operators,
 
+	"/freshet.v1.RollbackService/PlanRollback":  publishers,
+	"/freshet.v1.RollbackService/BeginRollback": operators,
+	"/freshet.v1.RollbackService/GetRollback":   watchers,
+	"/freshet.v1.RollbackService/ResumeWriters": operators,
+	"/freshet.v1.RollbackService/ReadHistory":   forwarders,
+	"/freshet.v1.RollbackService/RollBackGroup": origins,
+
 	"/freshet.v1.TableService/List":       publishers,
 	"/freshet.v1.TableService/ListTables": publishers,
 	"/freshet.v1.TableService/Drop":       operators,

@@ -90,6 +90,9 @@ type Origin struct {
 	// then share one copy's delays. Set it when the training site's uplink is narrower than its links together. See journal/routes.md.
 	Egress Rate // limit on all that leaves the site; zero for none
 	Nodes  []Node
+	// History is how far back a release can be rolled, or zero for not at all. `history: off` saves the disk and
+	// the CPU that docs/rollback.md gives. Choose it only if exports are enough to go back to. See journal/rolling-back.md.
+	History time.Duration
 	// Networks has the addresses of the site's machines. Nodes serve no caller outside them, since
 	// its calls might cross a link outside the budget. If there are none, the subnets of Nodes stand in.
 	Networks []netip.Prefix

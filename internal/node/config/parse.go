@@ -25,6 +25,7 @@ const (
 	defaultTarget     = 10 * time.Minute
 	defaultBound      = 15 * time.Minute
 	defaultAuditEvery = time.Hour
+	defaultHistory    = 30 * time.Minute
 )
 
 // Load reads and checks the file at path.
@@ -155,12 +156,13 @@ func parseTables(f field) []Table {
 }
 
 func (p parser) origin(f field) Origin {
-	fields := f.section("site", "egress", "nodes", "networks")
+	fields := f.section("site", "egress", "nodes", "networks", "history")
 	return Origin{
 		Site:   p.sites.add(fields["site"], optional(fields["site"], "origin", parseName)),
 		Egress: optional(fields["egress"], 0, parseBudget),
 		Nodes:  p.nodeList(fields["nodes"].list(3, "so that two can hold each publish while one is down")),
 
+		History:  optional(fields["history"], defaultHistory, parseBound),
 		Networks: networkList(fields["networks"]),
 	}
 }

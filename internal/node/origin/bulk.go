@@ -57,16 +57,37 @@ func (b *bulkService) Reserve(ctx context.Context, request *freshetv1.ReserveReq
 	} else if request.Training {
 		return &freshetv1.ReserveResponse{Rows: request.Rows, Live: true}, nil
 	}
+	if request.Finished {
+		b.finish(request.Load)
+		return &freshetv1.ReserveResponse{}, nil
+	}
+	return b.grant(ctx, wanted)
+}
+
+// reserveForRollback is Reserve for the rows that a rollback restores. They are urgent only if rankers read the release.
+func (b *bulkService) reserveForRollback(ctx context.Context, release string, wanted pacing.Request) (*freshetv1.ReserveResponse, error) {
+	if !b.followTerm() {
+		return nil, asStatus(group.ErrNotLeader)
+	}
+	wanted.Urgent = b.origin.replica.Catalog().IsLive(release)
+	return b.grant(ctx, wanted)
+}
+
+func (b *bulkService) finish(load uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.pacer != nil {
+		b.pacer.Finish(load)
+	}
+}
+
+func (b *bulkService) grant(ctx context.Context, wanted pacing.Request) (*freshetv1.ReserveResponse, error) {
 	if err := b.refresh(ctx); err != nil {
 		return nil, asStatus(err)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if request.Finished {
-		b.pacer.Finish(request.Load)
-		return &freshetv1.ReserveResponse{}, nil
-	}
-	if !b.pacer.Knows(request.Load) && !b.regionsHaveRows {
+	if !b.pacer.Knows(wanted.Load) && !b.regionsHaveRows {
 		tables, _ := b.origin.replica.TablesHeld()
 		wanted.ClusterEmpty = len(tables) == 0
 	}

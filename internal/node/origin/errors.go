@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/undo"
 )
 
 // asStatus gives an error the code that publish.proto promises for it.
@@ -27,6 +28,10 @@ func asStatus(err error) error {
 	case errors.Is(err, ledger.ErrFenced):
 		code = codes.FailedPrecondition
 	case errors.Is(err, ledger.ErrEarly), errors.Is(err, errExpired), errors.Is(err, errCallEnded):
+		code = codes.Aborted
+	case errors.Is(err, ledger.ErrStopped), errors.Is(err, ledger.ErrNotUndoable), errors.Is(err, undo.ErrGap):
+		code = codes.FailedPrecondition
+	case errors.Is(err, ledger.ErrSuperseded):
 		code = codes.Aborted
 	case errors.Is(err, ledger.ErrLate):
 		code = codes.OutOfRange

@@ -26,6 +26,7 @@ func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origi
 	monitor := status.NewOrigin(node,
 		status.OriginOptions{Config: o.withAllRelays, Catalog: o.replica.Catalog, Groups: o.reportGroups, Tables: tables.report, Loads: bulk.report, Enrolment: o.enrolment.report, Audit: o.groups.audit, Connect: others.connect}, listener.GRPC)
 	bulk.monitor = monitor
+	o.bulk = bulk
 	freshetv1.RegisterBulkServiceServer(listener.GRPC, bulk)
 	limits := o.watcher.Current().Staleness
 	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
@@ -35,7 +36,7 @@ func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origi
 
 // trouble returns what an operator should put right, or nil.
 func (o *origin) trouble() error {
-	return errors.Join(o.watcher.Refusal(), o.catalogTrouble(), o.newcomers.trouble())
+	return errors.Join(o.watcher.Refusal(), o.catalogTrouble(), o.newcomers.trouble(), o.history.Trouble(time.Now()), o.rollbackTrouble())
 }
 
 // reportGroups tells the monitor about the groups in which this node has a seat.

@@ -40,6 +40,9 @@ type history struct {
 
 	holder   *process
 	leaseEnd time.Duration
+
+	// operator, unless nil, rolls the group back now and then.
+	operator *operator
 }
 
 type step struct {
@@ -160,6 +163,7 @@ func (w *watcher) Apply(now time.Duration, entry []byte) (uint64, error) {
 	} else if w.Count > uint64(len(h.steps)) {
 		h.steps = append(h.steps, step{w.Chain, h.now})
 		h.first(entry, version, err)
+		h.operator.check(w)
 	} else if h.steps[w.Count-1].chain != w.Chain {
 		h.violate("%s overwrote entry %d of group %d, which was first applied at %v", w.process.name, w.Count, h.group, h.steps[w.Count-1].at)
 	}

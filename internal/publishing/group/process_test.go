@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/undo"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -57,6 +58,7 @@ type process struct {
 	*machine
 	node     *group.Node
 	watchers []*watcher
+	undo     *undo.Store
 	lanes    map[group.Lane][]job
 	started  time.Duration
 	// Its clock has its own zero, and runs up to 1% fast or slow.
@@ -98,6 +100,7 @@ func (m *machine) start() {
 		p.watchers = append(p.watchers, &watcher{Ledger: ledger.New(rows, m.shape, h.group), history: h, process: p})
 		options.Machines = append(options.Machines, p.watchers[h.group])
 	}
+	p.openUndoLogs()
 	m.note("%s starts", m.name)
 	var err error
 	if p.node, err = group.Open(p.clock(), options); err != nil {

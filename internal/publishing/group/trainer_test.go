@@ -111,7 +111,7 @@ func (t *trainer) arrive(p *process, r *request, stamp ledger.Stamp) {
 func (t *trainer) answer(r *request, version uint64, err error) {
 	i := slices.Index(t.unacknowledged, r)
 	switch {
-	case errors.Is(err, ledger.ErrFenced):
+	case errors.Is(err, ledger.ErrFenced), errors.Is(err, ledger.ErrStopped):
 		t.fenced = true
 	case errors.Is(err, ledger.ErrReused), errors.Is(err, ledger.ErrLate) && i >= 0:
 		t.violate("%v was refused for good: %v", r.Stamp, err)

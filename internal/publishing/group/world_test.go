@@ -39,6 +39,8 @@ type world struct {
 	trainers  []*trainer
 	// rescues, unless nil, does the checking in place of histories.
 	rescues *rescues
+	// keepsHistory gives each process undo logs; see rollback_test.go.
+	keepsHistory bool
 	// wounded is the one machine whose disk has failed it, until its groups are whole again.
 	wounded *machine
 	calm    bool // no more faults

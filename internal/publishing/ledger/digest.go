@@ -71,7 +71,7 @@ func (l *Ledger) beginDigest(body []byte) error {
 	if l.exact {
 		l.running = group.Digest{Round: binary.LittleEndian.Uint64(body), Sum: uint64(l.version)}
 		if len(body) == 10 {
-			l.running.Sum += l.writers.digest()
+			l.running.Sum += l.writers.digest() + l.currentRollbacks().digest()
 		}
 		l.dueAt, l.due, l.hurried = 0, row.Range{Bits: int(body[8])}, false
 		l.planPiece(0, 0)
@@ -165,6 +165,7 @@ func (l *Ledger) commit(now time.Duration, at int, version row.Version) {
 		return sum
 	}
 	before := sumOwed()
+	l.copies[at].SetUndoLog(l.undo)
 	l.copies[at].Commit(now, version, l.writes[at])
 	l.running.Sum += before - sumOwed()
 }

@@ -97,6 +97,8 @@ type publish struct {
 	rows []byte
 	// skipUnchanged, bulk and rescue are its Flags.
 	skipUnchanged, bulk, rescue bool
+	// restoring says that it is part of a rollback.
+	restoring bool
 }
 
 func (s Stamp) begin(kind byte, wall time.Time, h head) ([]byte, error) {

@@ -47,7 +47,9 @@ type summary struct {
 	// ForgottenEpoch is writers.forgottenEpoch.
 	ForgottenEpoch uint64 `json:",omitempty"`
 	// Changes is nil in the oldest images.
-	Changes *changes
+	Changes   *changes
+	Rollbacks *rollbacks `json:",omitempty"`
+	Dating    *dating    `json:",omitempty"`
 }
 
 func (s *summary) lineageSum() history.Sum {
@@ -59,6 +61,8 @@ func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Changes = new(l.changes)
+	frozen.Rollbacks = l.rollbacks.Load()
+	frozen.Dating = l.dating.Load()
 	frozen.Lineage = l.refusals.Save()
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
@@ -91,6 +95,7 @@ func (m *image) Save(w io.Writer) error {
 	if errors.Is(err, rowset.ErrDamaged) {
 		return group.ErrMemory
 	}
+	m.ledger.undo.Sync()
 	return err
 }
 
@@ -114,6 +119,8 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.setVersion(saved.Version)
 	l.setChanges(changesOf(&saved))
 	l.grids.Store(&saved.Grids)
+	l.rollbacks.Store(saved.Rollbacks)
+	l.dating.Store(saved.Dating)
 	l.writers = newWriters(saved.Writers)
 	l.writers.setForgottenEpoch(saved.ForgottenEpoch)
 	l.record(saved.Catalog)
@@ -122,6 +129,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 			return fmt.Errorf("partition %v: %w", l.copyID(i), err)
 		}
 	}
+	l.resumeRecording()
 	l.setHistory(saved.History, saved.NextTerm)
 	l.refusals.Load(history.Position{History: saved.History, Highest: saved.Version}, saved.Lineage)
 	l.reviewClaims(now)

@@ -51,6 +51,7 @@ func (l *Ledger) issue(version row.Version) bool {
 	if l.nextTerm != 0 {
 		l.setHistory(l.history.Begin(history.Term{ID: l.nextTerm, After: l.version}), 0)
 	}
+	l.beginRecording(version)
 	l.setVersion(version)
 	l.refusals.Issue(l.history, version)
 	return !l.versionDamaged()

@@ -28,6 +28,11 @@ type Request struct {
 	// Standby says that the rows are of a release that is live nowhere. Share, unless zero, is the most of a link that it may take.
 	Standby bool
 	Share   float64
+	// Urgent says that the rows undo bad training, whose writers are stopped. They do not wait for a region that is behind or cut off,
+	// and are held only to the most that may be in flight. That is less than the writers could have added meanwhile.
+	Urgent bool
+	// BytesPublished, if it is known, is all that the load has published, under this leader and earlier ones.
+	BytesPublished *int
 }
 
 // Load is an import, or a model's first publish.
@@ -79,7 +84,7 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 	if !load.First && rows > 0 {
 		load.waiting = true
 		size := float64(request.RowBytes + rowOverhead)
-		room, tightest := p.room(now)
+		room, tightest := p.room(now, request.Urgent)
 		if request.Standby {
 			room, tightest = p.standbyRoom(now, request, room, tightest)
 		}
@@ -122,8 +127,10 @@ func (p *Pacer) loadOf(now time.Duration, request Request) *Load {
 	if known := p.loads[request.Load]; known != nil {
 		return known
 	}
-	// A load's first request is for no rows. So this one began under another leader, or has long been silent.
-	if request.Rows > 0 && !p.tookOver {
+	if request.BytesPublished != nil {
+		p.grants = append(p.grants, grant{by: now, bytes: float64(*request.BytesPublished)})
+	} else if request.Rows > 0 && !p.tookOver {
+		// A load's first request is for no rows. So this one began under another leader, or has long been silent.
 		p.assumeFullWindow(now)
 		p.tookOver = true
 	}

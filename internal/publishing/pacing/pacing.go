@@ -93,12 +93,16 @@ func (p *Pacer) RetryAfter() time.Duration {
 }
 
 // room returns the bytes that every region can take now, and the region that can take the fewest.
-func (p *Pacer) room(now time.Duration) (bytes float64, tightest string) {
+func (p *Pacer) room(now time.Duration, urgent bool) (bytes float64, tightest string) {
 	bytes = math.Inf(1)
 	for _, region := range p.regions {
 		unpaid := max(0, p.paidUntil[region.Name]-now)
 		burst := (p.bound/burstsInBound - overdrive*unpaid).Seconds() * region.BytesPerSecond
-		if free := min(p.window(now, region), burst); free < bytes {
+		window := p.window(now, region)
+		if urgent {
+			window = p.widestWindow(region)
+		}
+		if free := min(window, burst); free < bytes {
 			bytes, tightest = free, region.Name
 		}
 	}
@@ -116,8 +120,14 @@ func (p *Pacer) window(now time.Duration, region Region) float64 {
 		backlog := region.BacklogBytes + p.grantedAfter(region.BacklogAt)
 		bytes = max(bytes, backlogShare*carriedIn(limit)-backlog)
 	}
-	// Half of the limit keeps any link full. The other half allows for one that carries far less than was thought.
-	return min(bytes, carriedIn(limit/2)-inFlight)
+	return min(bytes, p.widestWindow(region))
+}
+
+// widestWindow is window for a region that has time to spare. Half of the limit keeps any
+// link full. The other half allows for one that carries far less than was thought.
+func (p *Pacer) widestWindow(region Region) float64 {
+	half := Limit(p.target, p.bound) / 2
+	return half.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region.CompleteAt)
 }
 
 // assumeFullWindow stands in for the grants of an earlier leader, which may have filled the narrowest window just now.

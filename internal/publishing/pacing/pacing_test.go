@@ -184,3 +184,20 @@ func TestLoadsAreListedWithAnEstimateUntilTheyEnd(t *testing.T) {
 		t.Errorf("still listed: %v", left)
 	}
 }
+
+func TestARollbackWaitsOnlyForWhatIsInFlight(t *testing.T) {
+	granted := func(request Request) (bytes float64) {
+		p := New()
+		for now := time.Hour; now < time.Hour+3*time.Minute; now += time.Second {
+			p.Observe(target, bound, []Region{regionAt("cut off", time.Hour-11*time.Minute, linkRate)})
+			request.Rows, request.RowBytes = 1<<30, rowBytes
+			rows, _ := p.Reserve(now, request)
+			bytes += 256 * float64(rows)
+		}
+		return bytes / linkRate
+	}
+	fresh, resumed := granted(Request{Urgent: true, BytesPublished: new(0)}), granted(Request{Urgent: true, BytesPublished: new(int(100 * linkRate))})
+	if load := granted(Request{}); load != 0 || int(fresh) != 264 || int(resumed) != 164 {
+		t.Errorf("in seconds of the link, a load got %v, a rollback %v, and one that had published 100 got %v", load, fresh, resumed)
+	}
+}

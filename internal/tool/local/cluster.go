@@ -44,6 +44,8 @@ type Plan struct {
 	TLS      bool
 	// Addresses gives some nodes theirs, by name. The others get free ones.
 	Addresses map[string]string
+	// History, unless zero, is origin.history.
+	History time.Duration
 	// NoInit leaves `freshet init` to the caller.
 	NoInit bool
 	// Settings is the configuration apart from its origin, regions and links.
@@ -122,7 +124,8 @@ func (c *Cluster) Run(name string, output io.Writer, arguments ...string) (*Proc
 
 var configTemplate = template.Must(template.New("").Parse(`{{.Settings}}
 origin:
-  site: {{.Site}}
+  site: {{.Site}}{{with .History}}
+  history: {{.}}{{end}}
   nodes:{{range .Origins}}
     - {name: {{.Name}}, address: "{{.Address}}"}{{end}}
 regions:{{range $region, $relays := .Relays}}
@@ -136,7 +139,7 @@ links:{{range $region, $budget := .Budgets}}
 func (c *Cluster) writeConfig() error {
 	var text strings.Builder
 	if err := configTemplate.Execute(&text, map[string]any{
-		"Settings": c.plan.Settings, "Site": OriginSite, "Origins": c.Origins, "Relays": c.Relays, "Budgets": c.budgets,
+		"History": c.plan.History, "Settings": c.plan.Settings, "Site": OriginSite, "Origins": c.Origins, "Relays": c.Relays, "Budgets": c.budgets,
 	}); err != nil {
 		return err
 	}

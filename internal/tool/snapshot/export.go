@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -43,6 +44,8 @@ type Export struct {
 	Progress  *Progress
 	// Salvage is set if Origin is some data folders.
 	Salvage *Salvage
+	// At is set if Origin is a Past, and is its time.
+	At time.Time
 }
 
 // Run writes the files that the folder lacks, and then the manifest.
@@ -197,6 +200,10 @@ func (e Export) inherit(name string, from uint64) (piece Piece, usable bool, _ e
 		return piece, false, nil
 	case piece.Cluster != e.cluster():
 		err = fmt.Errorf("it is from cluster %s", piece.Cluster)
+	case piece.At.IsZero() && !e.At.IsZero():
+		err = errors.New("it was exported without --at")
+	case !piece.At.Equal(e.At):
+		err = fmt.Errorf("it needs --at %s", piece.At.Format(time.RFC3339))
 	case header.Metadata[salvagedKey] != "":
 		err = errors.New("it was salvaged, and not exported")
 	}
@@ -208,7 +215,7 @@ func (e Export) inherit(name string, from uint64) (piece Piece, usable bool, _ e
 }
 
 func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint64, share float64) (Piece, error) {
-	piece := Piece{Cluster: e.cluster(), File: name, Table: s.table.Name, From: from, Next: from}
+	piece := Piece{Cluster: e.cluster(), File: name, Table: s.table.Name, From: from, Next: from, At: e.At}
 	var requests []*freshetv1.ListRequest
 	var pages []*freshetv1.ListResponse
 	for len(pages) == 0 || piece.Next != 0 && piece.Bytes < e.FileBytes {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -56,6 +57,8 @@ type Piece struct {
 	// Each row is in the state that it had at some version from First to Last.
 	First uint64 `json:"first_version,string"`
 	Last  uint64 `json:"last_version,string"`
+	// At, unless zero, is the one time as of which all rows are.
+	At time.Time `json:"at,omitzero"`
 	// Terms has the last terms up to Last, as ID:AFTER with spaces between. Earlier versions of Freshet did not record them.
 	Terms string `json:"terms,omitempty"`
 	// From is where in the partition's listing it begins. Next is where that goes on, or zero if this is its last piece.

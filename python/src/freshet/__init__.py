@@ -5,7 +5,7 @@ A trainer uses a Publisher, and a ranker a Reader. freshet.torch and freshet.tor
 
 from freshet import forks as forks  # first, so that it sees whether the program has imported grpc
 from freshet.batch import Batch
-from freshet.errors import FencedError, FreshetError, GuardError, NotReadyError
+from freshet.errors import FencedError, FreshetError, GuardError, NotReadyError, RolledBackError
 from freshet.formats import Format, decode, encode
 from freshet.grid import Grid
 from freshet.publisher import Publisher, Receipt
@@ -25,6 +25,7 @@ __all__ = [
     "Publisher",
     "Reader",
     "Receipt",
+    "RolledBackError",
     "Rows",
     "Table",
     "UnansweredError",

@@ -40,6 +40,10 @@ class GuardError(FreshetError):
         return printable(self.args[0])
 
 
+class RolledBackError(FreshetError):
+    """An operator has rolled the table's release back. This Publisher will never publish to that release again."""
+
+
 class NotReadyError(FreshetError):
     """A host cannot prove that its rows are within the bound. It passes once the host has caught up."""
 

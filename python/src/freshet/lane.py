@@ -17,7 +17,7 @@ import grpc
 
 from freshet.answers import acknowledgement_intact
 from freshet.batch import intact, set_sequence, stamp_intact
-from freshet.errors import FencedError, FreshetError, explain, transient
+from freshet.errors import FencedError, FreshetError, RolledBackError, explain, transient
 from freshet.guards import guard_error
 from freshet.interrupts import Condition
 from freshet.leaders import Leaders
@@ -398,5 +398,7 @@ class Lane:
 
 def _refusal(error: grpc.RpcError) -> FreshetError:
     if error.code() == grpc.StatusCode.FAILED_PRECONDITION:
+        if (error.details() or "").startswith("a rollback has stopped this writer"):
+            return RolledBackError(error.details())
         return FencedError(f"another publisher has taken over this writer: stop this trainer ({error.details()})")
     return guard_error(error) or FreshetError(f"the origin refused: {explain(error)}")

@@ -1,0 +1,115 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/undo"
+)
+
+// mostClockSkew is how far a group's versions may be from the clock of the node that has chosen a restore point.
+const mostClockSkew = 30 * time.Second
+
+// RollBackGroup is part of the RollbackService.
+func (s *rollbackService) RollBackGroup(ctx context.Context, request *freshetv1.RollBackGroupRequest) (*freshetv1.RollBackGroupResponse, error) {
+	o := s.origin
+	if err := o.checkGroup(request.Group); err != nil {
+		return nil, invalid(err)
+	}
+	number := int(request.Group)
+	view, err := o.confirmedView(ctx, number)
+	if err == nil {
+		err = o.checkNotBehind(number)
+	}
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	response := &freshetv1.RollBackGroupResponse{}
+	switch request.Step {
+	case freshetv1.RollBackGroupRequest_STEP_CHECK, freshetv1.RollBackGroupRequest_STEP_COUNT:
+		err = s.examineHistory(ctx, view, request, response)
+	case freshetv1.RollBackGroupRequest_STEP_STOP, freshetv1.RollBackGroupRequest_STEP_RESUME:
+		resumed := request.Step == freshetv1.RollBackGroupRequest_STEP_RESUME
+		_, err = o.proposeAndWait(ctx, number, ledger.StopEntry(request.Release, request.Id, request.To.AsTime(), resumed))
+	case freshetv1.RollBackGroupRequest_STEP_RESTORE:
+		response.Restored, err = s.restoreSome(ctx, view, request)
+	}
+	stop := o.ledgers[number].Stop(request.Release)
+	response.Done = describeCounts(stop.Counts)
+	response.Finished = stop.ID == request.Id && stop.Finished()
+	response.WritersStopped = stop.ID != 0 && !stop.Resumed
+	return response, asStatus(err)
+}
+
+func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, request *freshetv1.RollBackGroupRequest, response *freshetv1.RollBackGroupResponse) error {
+	o, number := s.origin, int(request.Group)
+	takeVersion, _ := ledger.OpenEntry(time.Now(), ledger.Stamp{}) // only a stamp can be wrong
+	taken, err := o.proposeAndWait(ctx, number, takeVersion)
+	if err != nil {
+		return err
+	}
+	response.Version = taken
+	newest := row.Version(taken)
+	query, err := view.Query(undo.PointAt(request.To.AsTime(), newest), newest, o.ledgers[number].TablesOf(request.Release))
+	if err != nil {
+		return err
+	}
+	if request.Step == freshetv1.RollBackGroupRequest_STEP_CHECK {
+		query.Tables = nil
+	}
+	counts, err := view.Count(s.source(ctx, number), query)
+	response.Tables = map[uint64]*freshetv1.RollbackCounts{}
+	for table, counted := range counts {
+		response.Tables[uint64(table)] = describeCounts(*counted)
+	}
+	return err
+}
+
+// checkClock refuses a group whose versions are not dated by our clock, as after a leader's has run ahead. It would go back to another time than the others.
+func checkClock(number int, version row.Version, asked, answered time.Time) error {
+	dated := version.Time()
+	if dated.After(asked.Add(-mostClockSkew)) && dated.Before(answered.Add(mostClockSkew)) {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "group %d dates its changes %s, and it is %s: set the origin nodes' clocks right, or import an export",
+		number, formatTime(dated), formatTime(answered))
+}
+
+func (s *rollbackService) restoreSome(ctx context.Context, view ledger.View, request *freshetv1.RollBackGroupRequest) (*freshetv1.RollbackCounts, error) {
+	o, number := s.origin, int(request.Group)
+	stop := o.ledgers[number].Stop(request.Release)
+	switch {
+	case stop.ID != request.Id:
+		return nil, status.Errorf(codes.FailedPrecondition, "group %d has lost its record of the rollback: see `freshet status`", number)
+	case request.MaxBytes == 0:
+		return nil, invalid(errors.New("max_bytes: give at least 1"))
+	case stop.Finished():
+		return nil, nil
+	}
+	entry, counts, err := view.RestoreEntry(time.Now(), stop, s.source(ctx, number), int(min(request.MaxBytes, restoreStepBytes)))
+	if err != nil {
+		return nil, err
+	}
+	_, err = o.proposeAndWait(ctx, number, entry)
+	return describeCounts(counts), err
+}
+
+func describeCounts(c ledger.Counts) *freshetv1.RollbackCounts {
+	return &freshetv1.RollbackCounts{Restored: c.Restored, Deleted: c.Deleted, Bytes: c.Bytes}
+}
+
+func countsOf(c *freshetv1.RollbackCounts) ledger.Counts {
+	return ledger.Counts{Restored: c.GetRestored(), Deleted: c.GetDeleted(), Bytes: c.GetBytes()}
+}
+
+// linkBytes returns about what some rows take on a link, uncoded.
+func linkBytes(c ledger.Counts) int {
+	return int(c.Bytes + ledger.RowOverhead*(c.Restored+c.Deleted))
+}

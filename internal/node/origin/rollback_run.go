@@ -1,0 +1,265 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/pacing"
+)
+
+const (
+	followRollbacksEvery = 50 * time.Millisecond
+	// restoreStepBytes is the most that one group restores in one entry, but for a dense layer.
+	restoreStepBytes = 1 << 20
+	// A rollback has failed once the groups have refused it so many times, with rollbackRetryPause between.
+	rollbackRefusals   = 5
+	rollbackRetryPause = time.Second
+)
+
+// rollbackRun takes a recorded rollback from one phase to the next. It keeps nothing that the next leader of group 0 would need.
+type rollbackRun struct {
+	service *rollbackService
+	record  ledger.Rollback
+	cancel  context.CancelFunc
+
+	mu sync.Mutex
+	// done is what each group has restored.
+	done             []ledger.Counts
+	trouble, pacedBy string
+
+	// pacing lets one group at a time wait for room, and guards credit: the bytes that the pacer has granted, less those spent.
+	pacing sync.Mutex
+	credit int
+	load   uint64
+}
+
+// run keeps a rollbackRun going for each unfinished record while this node leads group 0, until ctx ends.
+func (s *rollbackService) run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for range clock.Ticks(ctx, followRollbacksEvery) {
+		records := s.origin.ledgers[0].Rollbacks()
+		if _, leads := (*s.origin.terms.Load())[0]; !leads {
+			records = nil
+		}
+		s.mu.Lock()
+		maps.DeleteFunc(s.runs, func(release string, run *rollbackRun) bool {
+			outdated := records[release] != run.record
+			if outdated {
+				run.cancel()
+			}
+			return outdated
+		})
+		for release, record := range records {
+			if s.runs[release] == nil && (record.Phase.Running() || record.Phase == ledger.Resuming) {
+				life, cancel := context.WithCancel(ctx)
+				run := &rollbackRun{service: s, record: record, cancel: cancel, done: make([]ledger.Counts, s.origin.shape.Groups)}
+				s.runs[release] = run
+				running.Go(func() { run.advance(life) })
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+// advance tries until the next phase is recorded, or ctx ends.
+func (r *rollbackRun) advance(ctx context.Context) {
+	for refusals := 0; ctx.Err() == nil; clock.Sleep(ctx, rollbackRetryPause) {
+		next, err := r.finishPhase(ctx)
+		if status.Code(err) == codes.FailedPrecondition && r.record.Phase.Running() {
+			refusals++
+		}
+		if err != nil && refusals >= rollbackRefusals {
+			next = r.failed(err)
+			err = nil
+		}
+		if err == nil {
+			_, err = r.service.origin.proposeAndWait(ctx, 0, ledger.RollbackEntry(r.record, next))
+		}
+		if err == nil {
+			return
+		}
+		r.mu.Lock()
+		r.trouble = status.Convert(err).Message()
+		r.mu.Unlock()
+	}
+}
+
+func (r *rollbackRun) failed(cause error) ledger.Rollback {
+	failed, rows := r.record, "no row was changed"
+	if r.record.Phase == ledger.Restoring {
+		rows = "only some rows were restored"
+	}
+	failed.Phase = ledger.Failed
+	failed.Failure = fmt.Sprintf("%s: %s", rows, status.Convert(cause).Message())
+	return failed
+}
+
+func (r *rollbackRun) finishPhase(ctx context.Context) (next ledger.Rollback, err error) {
+	next = r.record
+	switch r.record.Phase {
+	case ledger.Stopping:
+		next.Phase = ledger.Restoring
+		next.Total, err = r.stopAndCount(ctx)
+	case ledger.Restoring:
+		next.Phase = ledger.Done
+		err = r.restore(ctx)
+		next.Total = r.restored()
+	case ledger.Resuming:
+		next.Phase = ledger.Resumed
+		_, err = r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_RESUME, r.record)
+	}
+	return next, err
+}
+
+func (r *rollbackRun) stopAndCount(ctx context.Context) (total ledger.Counts, _ error) {
+	if _, err := r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_STOP, r.record); err != nil {
+		return total, err
+	}
+	answers, err := r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, r.record)
+	for _, answer := range answers {
+		for _, counts := range answer.GetTables() {
+			total = total.Plus(countsOf(counts))
+		}
+	}
+	return total, err
+}
+
+func (r *rollbackRun) restore(ctx context.Context) error {
+	answers, err := r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_UNSPECIFIED, r.record)
+	if err != nil {
+		return err
+	}
+	for number, answer := range answers {
+		r.hear(number, answer)
+	}
+	r.load = rand.Uint64()
+	defer r.service.origin.bulk.finish(r.load)
+	groups, ctx := errgroup.WithContext(ctx)
+	for number, answer := range answers {
+		if !answer.Finished {
+			groups.Go(func() error { return r.restoreGroup(ctx, number) })
+		}
+	}
+	return groups.Wait()
+}
+
+func (r *rollbackRun) restoreGroup(ctx context.Context, number int) error {
+	for unspent := 0; ; {
+		granted, err := r.awaitRoom(ctx, unspent)
+		if err != nil {
+			return err
+		}
+		request := groupRequest(number, freshetv1.RollBackGroupRequest_STEP_RESTORE, r.record)
+		request.MaxBytes = uint32(granted)
+		answer, err := r.service.askGroup(ctx, request)
+		if err != nil {
+			return err
+		}
+		r.hear(number, answer)
+		if answer.Finished {
+			return nil
+		}
+		unspent = granted - linkBytes(countsOf(answer.Restored)) // negative after a dense layer
+	}
+}
+
+// awaitRoom takes back what was left of a group's last grant, and returns the next once the regions have room for it.
+func (r *rollbackRun) awaitRoom(ctx context.Context, unspent int) (granted int, _ error) {
+	r.pacing.Lock()
+	defer r.pacing.Unlock()
+	total := r.record.Total
+	usualRow := max(linkBytes(total)/int(max(total.Restored+total.Deleted, 1)), ledger.RowOverhead)
+	r.credit += unspent
+	for r.credit <= 0 {
+		restored := linkBytes(r.restored())
+		// Asking for no more than is left keeps a small rollback from using up the room of a large one.
+		wanted := min(restoreStepBytes, (linkBytes(total)-restored)/len(r.done)) - r.credit
+		response, err := r.service.origin.bulk.reserveForRollback(ctx, r.record.Release, pacing.Request{
+			Load: r.load, Name: "rollback of " + r.record.Release, Rows: max(wanted/usualRow, 0) + 1, RowBytes: usualRow - ledger.RowOverhead,
+			Progress: min(float64(restored)/float64(linkBytes(total)+1), 1), BytesPublished: &restored,
+		})
+		if err != nil {
+			return 0, err
+		}
+		r.credit += int(response.Rows) * usualRow
+		if response.PacedBy != "" {
+			r.mu.Lock()
+			r.pacedBy = response.PacedBy
+			r.mu.Unlock()
+		}
+		if !clock.Sleep(ctx, response.RetryAfter.AsDuration()) {
+			return 0, ctx.Err()
+		}
+	}
+	granted = min(r.credit, restoreStepBytes)
+	r.credit -= granted
+	return granted, nil
+}
+
+func (r *rollbackRun) hear(number int, answer *freshetv1.RollBackGroupResponse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.done[number] = countsOf(answer.Done)
+	r.trouble = ""
+}
+
+func (r *rollbackRun) restored() (sum ledger.Counts) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, counts := range r.done {
+		sum = sum.Plus(counts)
+	}
+	return sum
+}
+
+func (r *rollbackRun) describe(into *freshetv1.Rollback) {
+	into.Done = describeCounts(r.restored())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	into.Trouble = r.trouble
+	into.PacedBy = r.pacedBy
+}
+
+func groupRequest(number int, step freshetv1.RollBackGroupRequest_Step, r ledger.Rollback) *freshetv1.RollBackGroupRequest {
+	return &freshetv1.RollBackGroupRequest{Group: uint32(number), Step: step, Release: r.Release, Id: r.ID, To: &timestamppb.Timestamp{Seconds: r.To}}
+}
+
+// askGroups has every group's leader take a step, and returns their answers by group.
+func (s *rollbackService) askGroups(ctx context.Context, step freshetv1.RollBackGroupRequest_Step, r ledger.Rollback) ([]*freshetv1.RollBackGroupResponse, error) {
+	answers := make([]*freshetv1.RollBackGroupResponse, s.origin.shape.Groups)
+	calls, ctx := errgroup.WithContext(ctx)
+	for number := range answers {
+		calls.Go(func() (err error) {
+			answers[number], err = s.askGroup(ctx, groupRequest(number, step, r))
+			return err
+		})
+	}
+	return answers, calls.Wait()
+}
+
+func (s *rollbackService) askGroup(ctx context.Context, request *freshetv1.RollBackGroupRequest) (answer *freshetv1.RollBackGroupResponse, err error) {
+	err = s.origin.leaders.Do(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) (err error) {
+		asked := time.Now()
+		answer, err = freshetv1.NewRollbackServiceClient(leader).RollBackGroup(ctx, request)
+		if err != nil || answer.Version == 0 {
+			return err
+		}
+		return checkClock(int(request.Group), row.Version(answer.Version), asked, time.Now())
+	})
+	return answer, err
+}

@@ -1,0 +1,164 @@
+package undo
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+// troubleLasts is how long Trouble goes on reporting a failure that has not recurred.
+const troubleLasts = 2 * time.Minute
+
+var errNoRoom = errors.New("its disk is nearly full")
+
+// Store is the undo logs of one node. It is safe for concurrent use.
+//
+// No failure of the disk comes out of it as an error: history gives way to publishing, and a reader finds the gap.
+type Store struct {
+	folder disk.FS
+	logs   []*Log
+	// length and period are durations, and are zero while history is off.
+	length, period atomic.Int64
+	queuedBytes    atomic.Int64
+	// noRoom says that the disk lacks its reserve even with no history, so that blocks are dropped.
+	noRoom atomic.Bool
+	// failed is the latest failure since Maintain last ran, and trouble the latest that it has seen.
+	failed  atomic.Pointer[error]
+	trouble atomic.Pointer[trouble]
+}
+
+type trouble struct {
+	err error
+	at  time.Time
+}
+
+// Open finds the logs of some groups in a folder. It records nothing until SetLength.
+func Open(folder disk.FS, groups int) (*Store, error) {
+	s := &Store{folder: folder}
+	for group := range groups {
+		s.logs = append(s.logs, &Log{store: s, exactFrom: never, files: files{folder: folder, group: group}})
+	}
+	names, err := folder.List()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		var group, serial int
+		var end int64
+		_, err := fmt.Sscanf(name, segmentName, &group, &end, &serial)
+		if err != nil || group < 0 || group >= groups {
+			continue
+		}
+		f := &s.logs[group].files
+		found := &segment{name: name, end: time.Unix(end, 0)}
+		s.noteFailure(f.use(found, func(file disk.File) (err error) {
+			found.bytes, err = file.Size()
+			return err
+		}))
+		f.segments = append(f.segments, found)
+		f.serial = max(f.serial, serial)
+	}
+	return s, nil
+}
+
+// Log returns a group's log.
+func (s *Store) Log(group int) *Log { return s.logs[group] }
+
+// SetLength says how long records are kept. Zero records none.
+func (s *Store) SetLength(length time.Duration) {
+	s.length.Store(int64(length))
+	if length == 0 {
+		s.period.Store(0)
+	} else {
+		s.period.Store(int64(Period(length)))
+	}
+}
+
+// Period returns the time between restore points, or zero if history is off.
+func (s *Store) Period() time.Duration { return time.Duration(s.period.Load()) }
+
+// Maintain writes what has been recorded, and deletes what is too old. It also deletes the oldest
+// records for as long as the disk has less than reserve bytes free. Call it many times a second, from one goroutine.
+func (s *Store) Maintain(wall time.Time, reserve int64) {
+	s.makeRoom(reserve + s.queuedBytes.Load())
+	for _, l := range s.logs {
+		if !l.files.mu.TryLock() {
+			continue // a sync may take long, and the other logs must not wait for it
+		}
+		l.flush(false)
+		s.noteFailure(l.files.removeUpTo(l.keptFrom(wall, time.Duration(s.length.Load()))))
+		l.files.mu.Unlock()
+	}
+	if failed := s.failed.Swap(nil); failed != nil {
+		s.trouble.Store(&trouble{*failed, wall})
+	}
+}
+
+func (s *Store) makeRoom(wanted int64) {
+	for {
+		free, err := s.folder.Free()
+		if err == nil && free >= wanted {
+			s.noRoom.Store(false)
+			return
+		}
+		s.noteFailure(errNoRoom)
+		_, oldestEnd := s.usage()
+		if oldestEnd.IsZero() {
+			s.noRoom.Store(true)
+			return
+		}
+		for _, l := range s.logs {
+			l.files.mu.Lock()
+			s.noteFailure(l.files.removeUpTo(oldestEnd))
+			l.files.mu.Unlock()
+		}
+	}
+}
+
+// Bytes returns how much of the disk the logs take.
+func (s *Store) Bytes() int64 {
+	bytes, _ := s.usage()
+	return bytes
+}
+
+func (s *Store) usage() (bytes int64, oldestEnd time.Time) {
+	for _, l := range s.logs {
+		l.files.mu.Lock()
+		for _, found := range l.files.segments {
+			bytes += found.bytes
+			if oldestEnd.IsZero() || found.end.Before(oldestEnd) {
+				oldestEnd = found.end
+			}
+		}
+		l.files.mu.Unlock()
+	}
+	return bytes, oldestEnd
+}
+
+func (s *Store) noteFailure(err error) {
+	if err != nil {
+		s.failed.Store(&err)
+	}
+}
+
+// Trouble returns why the node has lately lost history that it should have kept, or nil.
+func (s *Store) Trouble(wall time.Time) error {
+	latest := s.trouble.Load()
+	if latest == nil || s.Period() == 0 || wall.Sub(latest.at) > troubleLasts {
+		return nil
+	}
+	return fmt.Errorf("it cannot keep all of origin.history, so a rollback may be refused: %w", latest.err)
+}
+
+// Close makes all that has been recorded durable.
+func (s *Store) Close() {
+	for _, l := range s.logs {
+		l.Sync()
+		l.files.mu.Lock()
+		l.files.endSegment()
+		l.files.mu.Unlock()
+	}
+}

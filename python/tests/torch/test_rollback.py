@@ -1,0 +1,81 @@
+"""A rollback stops a mirror, and gives rankers a tower that they can load."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+import torch
+from torch import nn
+
+import freshet.torch
+from freshet import Publisher, Reader, RolledBackError
+from freshet.local import Cluster
+
+TABLES = [
+    {"name": "users", "format": "fp32", "dimension": 4, "precision": 2**-10},
+    {"name": "tower", "format": "fp32", "dense": True},
+]
+#: The seconds between the restore points of a history of 4 minutes.
+PERIOD = 6
+
+
+def reconfigure(cluster, change):
+    config = json.loads(cluster.config.read_text())
+    change(config)
+    cluster.config.write_text(json.dumps(config))
+    for origin in cluster.origins:
+        origin.running.send_signal(signal.SIGHUP)
+
+
+def rollback(cluster, *arguments):
+    return subprocess.run(["freshet", "rollback", "--config", cluster.config, *arguments], check=False).returncode == 0
+
+
+def next_restore_point():
+    point = ((time.time() + 1) // PERIOD + 1) * PERIOD  # The nodes get a second more to take the new setting.
+    time.sleep(max(point - time.time(), 0))
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(point))
+
+
+def test_a_rollback_stops_the_mirror_and_restores_a_tower_and_rows_of_an_earlier_grid(eventually):
+    modules = {"users": nn.Embedding(8, 4), "tower": nn.Linear(4, 4)}
+    good_tower, served_tower = modules["tower"].weight.detach().clone(), nn.Linear(4, 4)
+    with (
+        Cluster(TABLES) as cluster,
+        Publisher(cluster.origin_addresses, "trainer") as publisher,
+        Reader(cluster.relay_addresses) as reader,
+    ):
+        reconfigure(cluster, lambda config: config["origin"].update(history="4m"))
+        mirror = freshet.torch.attach(publisher, [], modules)
+        mirror.flush()
+
+        def users():
+            return reader.lookup("users", range(8)).values.tobytes()
+
+        def serves_tower(weight):
+            freshet.torch.load_dense(reader, "tower", served_tower)
+            return served_tower.weight.equal(weight)
+
+        eventually(lambda: reader.lookup("users", range(8)).found.all())
+        good_users, point = users(), next_restore_point()
+        reconfigure(cluster, lambda config: config["tables"][0].update(precision=0.5))
+        with torch.no_grad():
+            for module in modules.values():
+                module.weight += 100
+        mirror.flush()
+        eventually(lambda: users() != good_users and serves_tower(modules["tower"].weight))
+
+        assert rollback(cluster, "--to", point)
+        eventually(lambda: users() == good_users and serves_tower(good_tower))
+        with pytest.raises(RolledBackError, match="--resume-writers"):
+            mirror.close()  # It has nothing new to publish, and must still not say that the cluster has its weights.
+        with Publisher(cluster.origin_addresses, "restarted") as restarted, pytest.raises(RolledBackError):
+            freshet.torch.attach(restarted, [], modules).close()
+
+        assert rollback(cluster, "--resume-writers")
+        with pytest.raises(RolledBackError, match="start the trainer again"):
+            publisher.delete("users", [0])
+        with Publisher(cluster.origin_addresses, "trainer") as successor:
+            successor.delete("users", [0])
