@@ -170,6 +170,7 @@ func TestARollbackReadsTheHistoryOfAMemberThatHasMovedAndIsRefusedWithoutIt(t *t
 	_, err := c.AddOrigin()
 	c.must(err)
 	drained := c.Origins[0]
+	c.awaitCommand("rebalance")
 	c.awaitCommand("drain", drained.Name)
 
 	// The other two get empty disks in turn, and so take snapshots.
