@@ -119,14 +119,6 @@ func (c *crowd) readBack(batch client.Batch) error {
 	return err
 }
 
-// BenchmarkIntakeOpen starts 1,024 trainers together.
-func BenchmarkIntakeOpen(b *testing.B) {
-	c := startCrowd(b)
-	began := time.Now()
-	c.open(1024)
-	b.ReportMetric(time.Since(began).Seconds(), "open-s")
-}
-
 // BenchmarkIntakeCost writes the same 256,000 rows again and again, flat out, in large batches and in small ones.
 func BenchmarkIntakeCost(b *testing.B) {
 	for _, trainers := range []int{4, 256} {

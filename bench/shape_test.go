@@ -26,6 +26,15 @@ var (
 // BenchmarkFullShape starts as many processes as docs/sizing.md prescribes, but for having one plain host in each shard, with a tiny model.
 // It measures what the shape alone costs: the time to found it, its CPU when idle, and a publish that touches every group.
 func BenchmarkFullShape(b *testing.B) {
+	c := startFullShape(b)
+	c.measureIdle()
+	ctx, cancel := context.WithTimeout(b.Context(), time.Minute+*idleFor)
+	defer cancel()
+	c.measurePublishes(ctx)
+}
+
+// startFullShape reports how long it takes until every node is ready.
+func startFullShape(b *testing.B) *cluster {
 	c := &cluster{b: b}
 	c.regions = []string{"europe", "asia", "america", "oceania"}[:*regions]
 	binary, began := freshet(b), time.Now()
@@ -36,14 +45,13 @@ func BenchmarkFullShape(b *testing.B) {
 	})
 	must(b, err)
 	b.Cleanup(c.Stop)
-	ctx, cancel := context.WithTimeout(b.Context(), 2*(time.Minute+*idleFor))
+	ctx, cancel := context.WithTimeout(b.Context(), 2*time.Minute)
 	defer cancel()
 	must(b, c.AwaitReady(ctx))
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(time.Since(began).Seconds(), "ready-s")
 	b.Logf("%d processes are ready after %v", len(c.Processes()), time.Since(began))
-	c.measureIdle()
-	c.measurePublishes(ctx)
+	return c
 }
 
 func (c *cluster) measureIdle() {
