@@ -102,6 +102,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.RollbackService/ReadHistory", "trainer operator origin"},
 			{origin, "v1.RollbackService/RollBackGroup", "origin"},
 			{origin, "v1.BulkService/Reserve", "trainer operator"},
+			{origin, "v1.WriterService/ReportMirror", "trainer operator"},
 			{origin, "v1.TableService/ListTables", "trainer operator"},
 			{origin, "v1.TableService/Drop", "operator"},
 			{origin, "v1.TableService/Rescue", "operator"},

@@ -192,7 +192,9 @@ type StatusResponse struct {
 	// Present while a load is paced: how long a cut the regions can still outlast, at least.
 	CutMarginWhileLoading *durationpb.Duration `protobuf:"bytes,81,opt,name=cut_margin_while_loading,json=cutMarginWhileLoading,proto3" json:"cut_margin_while_loading,omitempty"`
 	// Those that hold rows, oldest first. Empty until one is created.
-	Releases      []*ReleaseStatus `protobuf:"bytes,82,rep,name=releases,proto3" json:"releases,omitempty"`
+	Releases []*ReleaseStatus `protobuf:"bytes,82,rep,name=releases,proto3" json:"releases,omitempty"`
+	// Those that have published or reported in the last day, by name.
+	Writers       []*WriterStatus `protobuf:"bytes,95,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *StatusResponse) GetCutMarginWhileLoading() *durationpb.Duration {
 func (x *StatusResponse) GetReleases() []*ReleaseStatus {
 	if x != nil {
 		return x.Releases
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetWriters() []*WriterStatus {
+	if x != nil {
+		return x.Writers
 	}
 	return nil
 }
@@ -1268,8 +1277,8 @@ var File_freshet_v1_operator_proto protoreflect.FileDescriptor
 const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
-	"freshet.v1\x1a\x15freshet/v1/bulk.proto\x1a\x18freshet/v1/release.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\xbf\x05\n" +
+	"freshet.v1\x1a\x15freshet/v1/bulk.proto\x1a\x18freshet/v1/release.proto\x1a\x18freshet/v1/writers.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
+	"\rStatusRequest\"\xf3\x05\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1285,7 +1294,8 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x06tables\x18< \x03(\v2\x17.freshet.v1.TableStatusR\x06tables\x12,\n" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x12R\n" +
 	"\x18cut_margin_while_loading\x18Q \x01(\v2\x19.google.protobuf.DurationR\x15cutMarginWhileLoading\x125\n" +
-	"\breleases\x18R \x03(\v2\x19.freshet.v1.ReleaseStatusR\breleases\"\xb8\x02\n" +
+	"\breleases\x18R \x03(\v2\x19.freshet.v1.ReleaseStatusR\breleases\x122\n" +
+	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\"\xb8\x02\n" +
 	"\vTableStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x17\n" +
@@ -1410,6 +1420,7 @@ var file_freshet_v1_operator_proto_goTypes = []any{
 	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
 	(*LoadStatus)(nil),          // 18: freshet.v1.LoadStatus
 	(*ReleaseStatus)(nil),       // 19: freshet.v1.ReleaseStatus
+	(*WriterStatus)(nil),        // 20: freshet.v1.WriterStatus
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
 	17, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
@@ -1424,26 +1435,27 @@ var file_freshet_v1_operator_proto_depIdxs = []int32{
 	18, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
 	17, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
 	19, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
-	17, // 12: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	10, // 13: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	8,  // 14: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	9,  // 15: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 16: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	17, // 17: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	17, // 18: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	17, // 19: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 20: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	16, // 21: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	15, // 22: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 23: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	13, // 24: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 25: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	14, // 26: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	25, // [25:27] is the sub-list for method output_type
-	23, // [23:25] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 12: freshet.v1.StatusResponse.writers:type_name -> freshet.v1.WriterStatus
+	17, // 13: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	10, // 14: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	8,  // 15: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	9,  // 16: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 17: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	17, // 18: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	17, // 19: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	17, // 20: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 21: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	16, // 22: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	15, // 23: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 24: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	13, // 25: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 26: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	14, // 27: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1453,6 +1465,7 @@ func file_freshet_v1_operator_proto_init() {
 	}
 	file_freshet_v1_bulk_proto_init()
 	file_freshet_v1_release_proto_init()
+	file_freshet_v1_writers_proto_init()
 	file_freshet_v1_operator_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -47,6 +47,8 @@ var access = map[string]roles{
 
 	"/freshet.v1.BulkService/Reserve": publishers,
 
+	"/freshet.v1.WriterService/ReportMirror": publishers,
+
 	"/freshet.v1.ReleaseService/CreateRelease":   operators,
 	"/freshet.v1.ReleaseService/CompleteRelease": operators,
 	"/freshet.v1.ReleaseService/PromoteRelease":  operators,

@@ -126,7 +126,8 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 		return err
 	}
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
-	sequence := request.Stamp.GetSequence()
+	stamp := request.Stamp
+	sequence := stamp.GetSequence()
 	finish := func(applied ledger.Outcome) {
 		err := applied.Err
 		done := published{err: err, sequence: sequence}
@@ -138,6 +139,9 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 			done.answer.Checksum = batch.AcknowledgementChecksum(done.answer)
 			o.metrics.rows.Add(float64(rows))
 			o.metrics.latency.Observe((clock.Now() - began).Seconds())
+		}
+		if err == nil && rows > 0 {
+			o.writers.NotePublish(clock.Now(), stamp)
 		}
 		answer(done)
 	}

@@ -82,6 +82,7 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 	m.warnOfEmptyOrigins()
 	m.addTables()
 	m.addLoads()
+	m.addWriters()
 	for _, link := range cluster.Links {
 		m.addLink(link)
 	}

@@ -46,6 +46,8 @@ type OriginOptions struct {
 	Tables func() []*report.Table
 	// Loads describes the bulk work that the node paces.
 	Loads func() []*freshetv1.LoadStatus
+	// Writers is told of each publish that the node acknowledges.
+	Writers *Writers
 	// Enrolment describes the node's cluster id.
 	Enrolment func() *report.Enrolment
 	// Audit compares the members of the groups that the node leads, and then what they feed.
@@ -61,6 +63,7 @@ func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *
 	o.ages.Store(&groupAges{})
 	freshetv1.RegisterOperatorServiceServer(server, o)
 	report.RegisterReportServiceServer(server, o)
+	freshetv1.RegisterWriterServiceServer(server, options.Writers)
 	return o
 }
 
@@ -84,6 +87,9 @@ func (o *Origin) Report(_ context.Context, request *report.ReportRequest) (*repo
 	response := &report.ReportResponse{Sender: o.sender.Load(), Groups: o.options.Groups(), Uptime: inAgeUnits(now - o.started)}
 	response.Enrolment = o.options.Enrolment()
 	response.Loads = o.options.Loads()
+	if request.WithWriters {
+		response.Writers = o.options.Writers.describe(now)
+	}
 	response.Tables, response.WaitingWeight = o.options.Tables(), o.options.Config().Feeds.WaitingWeight
 	state := o.node.Replica.Status(now)
 	response.Releases = o.node.observeReleases(now, state.Copies)
@@ -116,7 +122,7 @@ type statusRound struct {
 
 func (o *Origin) statusRound() (any, error) {
 	began := clock.Now()
-	reports := o.gather(context.Background())
+	reports := askAll(context.Background(), o.options, report.ReportServiceClient.Report, &report.ReportRequest{WithWriters: true})
 	cluster := o.options.Config()
 	status := merge(cluster, reports)
 	warnOfChanges(status, cluster, o.options.Catalog(), reports)

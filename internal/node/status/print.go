@@ -36,6 +36,7 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 	})
 	PrintTables(w, s.Tables)
 	PrintReleases(w, s)
+	printWriters(w, s.Writers)
 	printTable(w, "ORIGIN NODE\tADDRESS\tSTATE\tLEADS GROUPS", s.Origins, func(o *freshetv1.OriginStatus) string {
 		state := "down"
 		if len(o.CutOffFrom) > 0 {

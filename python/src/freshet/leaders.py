@@ -68,6 +68,15 @@ class Leaders:
         for watcher in self._watchers.values():
             watcher.join()
 
+    @property
+    def closed(self) -> bool:
+        return self._closed.is_set()
+
+    def leader(self, group: int) -> Node | None:
+        """As wait_for, but returns None at once if the group has no leader."""
+        with self._changed:
+            return self._leader(group)
+
     def addresses(self) -> list[str]:
         """The nodes that were given, and all that they have named."""
         with self._changed:

@@ -144,6 +144,7 @@ class Mirror:
         """Nothing runs, and the model is not touched, until _start."""
         self._owner = Owner()
         self._release = publisher.release
+        self._lag_reporter = publisher._lag_reporter
         self._device = device
         self._watchdog = watchdog
         self._options = options
@@ -322,6 +323,7 @@ class Mirror:
             self._install_hooks()
             sender.note_change()
             sender.thread.start()
+            self._lag_reporter.add(sender.behind)
             copied = self._copy_everything(self._until_stalled())
             compared = sender.ask_for_round()
             if copied:
@@ -338,6 +340,7 @@ class Mirror:
         self._hooks.close()
         self._device.free_spare_memory()
         self._sender.stop(linger)
+        self._lag_reporter.remove(self._sender.behind, all_published=self._complete)
 
     def _check(self) -> None:
         self._owner.check("mirror")

@@ -25,6 +25,7 @@ from freshet.v1.publish_pb2 import (
     WatchLeadersResponse,
 )
 from freshet.v1.table_pb2 import ListRequest, ListResponse
+from freshet.v1.writers_pb2 import ReportMirrorRequest, ReportMirrorResponse
 
 NodeRole: TypeAlias = Literal["origin", "relay", "host"]
 Answer_co = TypeVar("Answer_co", covariant=True)
@@ -139,6 +140,11 @@ class Node:
     def reserve(self, request: ReserveRequest, timeout: float) -> "grpc.Future[ReserveResponse]":
         with forks.fork_lock():
             call = self._channel.unary_unary(*_method("BulkService/Reserve", ReserveResponse))
+            return call.future(request, timeout, self._pin.header())
+
+    def report_mirror(self, request: ReportMirrorRequest, timeout: float) -> "grpc.Future[ReportMirrorResponse]":
+        with forks.fork_lock():
+            call = self._channel.unary_unary(*_method("WriterService/ReportMirror", ReportMirrorResponse))
             return call.future(request, timeout, self._pin.header())
 
     def watch_leaders(self, client: int) -> Stream[WatchLeadersResponse]:

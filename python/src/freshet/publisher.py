@@ -18,6 +18,7 @@ from freshet.errors import FencedError, FreshetError
 from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.interrupts import close_or_abandon
+from freshet.lag_reporter import LagReporter
 from freshet.lane import Answer, Lane, Part, seconds_until
 from freshet.leaders import Leaders
 from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
@@ -103,6 +104,7 @@ class Publisher:
             self._partitions = description.partitions
             self._lanes = [Lane(group, self._leaders) for group in range(description.groups)]
             self._stamp = self._open(writer)
+            self._lag_reporter = LagReporter(self._leaders, self._stamp)
         except BaseException:
             self.close()
             raise

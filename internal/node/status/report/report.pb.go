@@ -405,6 +405,8 @@ type ReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the sender's name and the enrolment, which cost next to nothing.
 	OnlyEnrolment bool `protobuf:"varint,40,opt,name=only_enrolment,json=onlyEnrolment,proto3" json:"only_enrolment,omitempty"`
+	// There may be thousands, and only status needs them.
+	WithWriters   bool `protobuf:"varint,95,opt,name=with_writers,json=withWriters,proto3" json:"with_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *ReportRequest) GetOnlyEnrolment() bool {
 	return false
 }
 
+func (x *ReportRequest) GetWithWriters() bool {
+	if x != nil {
+		return x.WithWriters
+	}
+	return false
+}
+
 type ReportResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -463,8 +472,9 @@ type ReportResponse struct {
 	// The file's feeds.waiting_weight.
 	WaitingWeight float64 `protobuf:"fixed64,61,opt,name=waiting_weight,json=waitingWeight,proto3" json:"waiting_weight,omitempty"`
 	// Only the leader of group 0 knows these.
-	Loads         []*v1.LoadStatus `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
-	Releases      *Releases        `protobuf:"bytes,81,opt,name=releases,proto3" json:"releases,omitempty"`
+	Loads         []*v1.LoadStatus   `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
+	Releases      *Releases          `protobuf:"bytes,81,opt,name=releases,proto3" json:"releases,omitempty"`
+	Writers       []*v1.WriterStatus `protobuf:"bytes,95,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +575,13 @@ func (x *ReportResponse) GetLoads() []*v1.LoadStatus {
 func (x *ReportResponse) GetReleases() *Releases {
 	if x != nil {
 		return x.Releases
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetWriters() []*v1.WriterStatus {
+	if x != nil {
+		return x.Writers
 	}
 	return nil
 }
@@ -2014,7 +2031,7 @@ var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
-	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\"~\n" +
+	"\freport.proto\x12\x11freshet.report.v1\x1a\x15freshet/v1/bulk.proto\x1a\x19freshet/v1/operator.proto\x1a\x18freshet/v1/writers.proto\"~\n" +
 	"\x0eCatalogRequest\x12#\n" +
 	"\rrecorded_hash\x18\x01 \x01(\x06R\frecordedHash\x12\x1b\n" +
 	"\tfile_hash\x18\x02 \x01(\x06R\bfileHash\x12*\n" +
@@ -2038,9 +2055,10 @@ const file_report_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
-	"\rAuditResponse\"6\n" +
+	"\rAuditResponse\"Y\n" +
 	"\rReportRequest\x12%\n" +
-	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\"\xfa\x03\n" +
+	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\x12!\n" +
+	"\fwith_writers\x18_ \x01(\bR\vwithWriters\"\xae\x04\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
@@ -2051,7 +2069,8 @@ const file_report_proto_rawDesc = "" +
 	"\x06tables\x18< \x03(\v2\x18.freshet.report.v1.TableR\x06tables\x12%\n" +
 	"\x0ewaiting_weight\x18= \x01(\x01R\rwaitingWeight\x12,\n" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x127\n" +
-	"\breleases\x18Q \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\"\xc0\x01\n" +
+	"\breleases\x18Q \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x122\n" +
+	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\"\xc0\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x19\n" +
@@ -2235,7 +2254,8 @@ var file_report_proto_goTypes = []any{
 	(*Host)(nil),            // 22: freshet.report.v1.Host
 	(*Releases)(nil),        // 23: freshet.report.v1.Releases
 	(*v1.LoadStatus)(nil),   // 24: freshet.v1.LoadStatus
-	(v1.UnreadyCause)(0),    // 25: freshet.v1.UnreadyCause
+	(*v1.WriterStatus)(nil), // 25: freshet.v1.WriterStatus
+	(v1.UnreadyCause)(0),    // 26: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
@@ -2247,39 +2267,40 @@ var file_report_proto_depIdxs = []int32{
 	8,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
 	24, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
 	23, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
-	10, // 9: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	9,  // 10: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
-	11, // 11: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	11, // 12: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	13, // 13: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	17, // 14: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	16, // 15: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	15, // 16: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	0,  // 17: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	23, // 18: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
-	20, // 19: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	19, // 20: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	21, // 21: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	21, // 22: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	21, // 23: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	21, // 24: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	20, // 25: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	25, // 26: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	20, // 27: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	25, // 28: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 29: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	23, // 30: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	6,  // 31: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 32: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 33: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	7,  // 34: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 35: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 36: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	34, // [34:37] is the sub-list for method output_type
-	31, // [31:34] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	25, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
+	10, // 10: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	9,  // 11: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
+	11, // 12: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	11, // 13: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	13, // 14: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	17, // 15: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	16, // 16: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	15, // 17: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	0,  // 18: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	23, // 19: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	20, // 20: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	19, // 21: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	21, // 22: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	21, // 23: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	21, // 24: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	21, // 25: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	20, // 26: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	26, // 27: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	20, // 28: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	26, // 29: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 30: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	23, // 31: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	6,  // 32: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 33: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 34: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	7,  // 35: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 36: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 37: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	35, // [35:38] is the sub-list for method output_type
+	32, // [32:35] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
