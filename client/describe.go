@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -89,35 +91,61 @@ func describeOrigin(ctx context.Context, addresses []string, options []grpc.Dial
 	return description, err
 }
 
+// nextOriginAfter is how long a new client waits for one origin node before it asks another too.
+const nextOriginAfter = 250 * time.Millisecond
+
+// describeAnyOrigin is describeOrigin for trainers, which may start in thousands. As a rule it dials one node, at random.
+func describeAnyOrigin(ctx context.Context, addresses []string, options []grpc.DialOption) (*freshetv1.DescribeResponse, error) {
+	shuffled := slices.Clone(addresses)
+	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	connection, description, err := raceOrigins(ctx, shuffled, nextOriginAfter, options, describeOnceConfirmed)
+	if err == nil {
+		connection.Close()
+	}
+	return description, err
+}
+
 // quickestOrigin is describeOrigin, and leaves the connection to that node open.
 func quickestOrigin(ctx context.Context, addresses []string, options []grpc.DialOption, ask describer) (*grpc.ClientConn, *freshetv1.DescribeResponse, error) {
+	return raceOrigins(ctx, addresses, 0, options, ask)
+}
+
+// raceOrigins gives each node a head start on the next, or less if one fails for good meanwhile.
+func raceOrigins(
+	ctx context.Context, addresses []string, headStart time.Duration, options []grpc.DialOption, ask describer,
+) (*grpc.ClientConn, *freshetv1.DescribeResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	reached, failed := make(chan reachedOrigin), make(chan error, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			node, err := reachOrigin(ctx, address, options, ask)
-			if err != nil {
-				failed <- fmt.Errorf("%s: %w", address, err)
-				return
-			}
-			select {
-			case reached <- node:
-			case <-ctx.Done():
-				failed <- node.connection.Close()
-			}
-		}()
+	try := func(address string) {
+		node, err := reachOrigin(ctx, address, options, ask)
+		if err != nil {
+			failed <- fmt.Errorf("%s: %w", address, err)
+			return
+		}
+		select {
+		case reached <- node:
+		case <-ctx.Done():
+			failed <- node.connection.Close()
+		}
 	}
-	failures := []error{errors.New("no origin node answered")}
-	for range addresses {
+	var failures []error
+	for tried := 0; len(failures) < len(addresses); {
+		var tryNext <-chan time.Time
+		if tried < len(addresses) {
+			go try(addresses[tried])
+			tried++
+			tryNext = time.After(headStart)
+		}
 		select {
 		case node := <-reached:
 			return node.connection, node.description, nil
 		case err := <-failed:
 			failures = append(failures, err)
+		case <-tryNext:
 		}
 	}
-	return nil, nil, errors.Join(append(failures, ctx.Err())...)
+	return nil, nil, errors.Join(errors.New("no origin node answered"), errors.Join(failures...), ctx.Err())
 }
 
 type reachedOrigin struct {

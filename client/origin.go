@@ -43,10 +43,11 @@ func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOptio
 		return nil, errors.New("origins: give the address of at least one origin node")
 	}
 	o := &Origin{options: options}
-	description, err := o.describe(ctx, origins)
+	description, err := describeAnyOrigin(ctx, origins, options)
 	if err != nil {
 		return nil, err
 	}
+	o.keep(description)
 	o.shape = partition.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
 	o.fingerprint, o.clusterID = description.Fingerprint, description.ClusterId
 	o.options = inCluster(options, description.ClusterId)
@@ -123,10 +124,14 @@ func (o *Origin) describe(ctx context.Context, addresses []string) (*freshetv1.D
 func (o *Origin) describeBy(ctx context.Context, addresses []string, ask describer) (*freshetv1.DescribeResponse, error) {
 	description, err := describeOrigin(ctx, addresses, o.options, ask)
 	if err == nil {
-		o.description.Store(description)
-		o.tables.Store(new(tablesOf(description)))
+		o.keep(description)
 	}
 	return description, err
+}
+
+func (o *Origin) keep(description *freshetv1.DescribeResponse) {
+	o.description.Store(description)
+	o.tables.Store(new(tablesOf(description)))
 }
 
 func (o *Origin) dial(address string) (*grpc.ClientConn, error) {

@@ -13,6 +13,8 @@ const (
 	// Most failures end with an election, so the pause stays short unless the node says that it is overloaded.
 	longestPause           = 200 * time.Millisecond
 	longestOverloadedPause = 2 * time.Second
+	// longestRedialPause is also how long a node that is back may go unnoticed.
+	longestRedialPause = 500 * time.Millisecond
 	// calmAfter is how long after a failure the next one counts as the first.
 	calmAfter = 5 * time.Second
 )
@@ -22,14 +24,22 @@ type backoff struct {
 	ceiling, failedAt time.Duration
 }
 
-// pause returns how long to wait after a failure.
+// pause returns how long to wait after a call has failed.
 func (b *backoff) pause(now time.Duration, err error) time.Duration {
+	if status.Code(err) == codes.ResourceExhausted {
+		return b.pauseUpTo(now, longestOverloadedPause)
+	}
+	return b.pauseUpTo(now, longestPause)
+}
+
+// redialPause returns how long to wait after a connection has ended, or could not be made.
+func (b *backoff) redialPause(now time.Duration) time.Duration {
+	return b.pauseUpTo(now, longestRedialPause)
+}
+
+func (b *backoff) pauseUpTo(now, longest time.Duration) time.Duration {
 	if now-b.failedAt > calmAfter {
 		b.ceiling = 0
-	}
-	longest := longestPause
-	if status.Code(err) == codes.ResourceExhausted {
-		longest = longestOverloadedPause
 	}
 	b.failedAt = now
 	b.ceiling = min(max(2*b.ceiling, firstPause), longest)

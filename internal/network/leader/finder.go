@@ -26,8 +26,9 @@ import (
 const (
 	// silence is how long a node may say nothing before it is dialled afresh.
 	// After a cut, TCP can take far longer than that to try again.
-	silence     = 4 * time.Second
-	redialPause = 100 * time.Millisecond
+	silence = 4 * time.Second
+	// leaderlessPause is how often a call that waits for a leader checks whether the nodes refuse its client.
+	leaderlessPause = 100 * time.Millisecond
 	// detourAfter is how long a leader must be known of only through other nodes before publishes go
 	// through one. It is above silence, after which those nodes forget a leader that has died.
 	detourAfter = silence + 2*time.Second
@@ -44,6 +45,7 @@ type Finder struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	watchers sync.WaitGroup
+	dials    dialWindow
 	client   uint64 // see freshetv1.WatchLeadersRequest
 
 	mu    sync.Mutex
@@ -123,7 +125,7 @@ func (f *Finder) do(ctx context.Context, to route, call func(context.Context, *g
 			if status.Code(err) == codes.PermissionDenied {
 				return err
 			}
-			pause = time.After(redialPause)
+			pause = time.After(leaderlessPause)
 		} else {
 			attempt, cancel := context.WithCancel(ctx)
 			release := context.AfterFunc(term.ctx, cancel)
@@ -255,27 +257,41 @@ func (f *Finder) Addresses() []string {
 	return slices.Sorted(maps.Keys(f.nodes))
 }
 
+// watchAll begins to follow the nodes that are new. It takes them in random order, so that clients spread over the nodes.
 func (f *Finder) watchAll(addresses []string) {
-	for _, address := range addresses {
+	for _, i := range rand.Perm(len(addresses)) {
+		address := addresses[i]
 		if _, watched := f.nodes[address]; watched {
 			continue
 		}
 		f.nodes[address] = nil
+		turn, endDial := f.dials.join()
 		f.watchers.Go(func() {
-			for f.ctx.Err() == nil {
-				f.watch(address)
-				select {
-				case <-f.ctx.Done():
-				case <-time.After(redialPause):
-				}
+			select {
+			case <-turn:
+				f.follow(address, endDial)
+			case <-f.ctx.Done():
 			}
 		})
 	}
 }
 
+// follow watches a node on one connection after another.
+func (f *Finder) follow(address string, endDial func()) {
+	var redials backoff
+	for f.ctx.Err() == nil {
+		f.watch(address, endDial)
+		endDial()
+		select {
+		case <-f.ctx.Done():
+		case <-time.After(redials.redialPause(Now())):
+		}
+	}
+}
+
 // watch follows one node for as long as one connection lasts. The node then
 // claims nothing, and callers wait for one that does.
-func (f *Finder) watch(address string) {
+func (f *Finder) watch(address string, onAnswer func()) {
 	connection, err := f.dial(address)
 	if err != nil {
 		return
@@ -296,6 +312,7 @@ func (f *Finder) watch(address string) {
 			break
 		}
 		silent.Reset(silence)
+		onAnswer()
 		if news.Unchanged {
 			f.reviewDetours()
 		} else {
