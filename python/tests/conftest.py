@@ -7,6 +7,8 @@ import pytest
 
 from freshet import FreshetError, Publisher, Reader
 from freshet.local import Cluster
+from freshet.node import Node
+from freshet.v1.publish_pb2 import PublishToGroupRequest
 
 TABLES: list[dict[str, object]] = [
     *({"name": format, "format": format, "dimension": 8} for format in ("fp32", "fp16", "bf16", "int8")),
@@ -32,6 +34,23 @@ def publisher(cluster: Cluster) -> Iterator[Publisher]:
 def reader(cluster: Cluster) -> Iterator[Reader]:
     with Reader(cluster.relay_addresses[0], tls=cluster.credentials("reader"), timeout=60) as reader:
         yield reader
+
+
+@pytest.fixture
+def hold_requests(monkeypatch: pytest.MonkeyPatch) -> Callable[[Callable[[Node, PublishToGroupRequest], object]], None]:
+    """Shows a function each request that a publisher sends. The node never gets those for which it returns true."""
+    real = Node.publish_to_node
+
+    def hold_requests(holds: Callable[[Node, PublishToGroupRequest], object]) -> None:
+        def passed(node: Node, messages: Iterator[bytes]) -> Iterator[bytes]:
+            for first in map(PublishToGroupRequest.FromString, messages):
+                requests = [first, *first.more]
+                first.ClearField("more")
+                yield from (request.SerializeToString() for request in requests if not holds(node, request))
+
+        monkeypatch.setattr(Node, "publish_to_node", lambda node, messages: real(node, passed(node, messages)))
+
+    return hold_requests
 
 
 @pytest.fixture

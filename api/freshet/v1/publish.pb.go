@@ -462,7 +462,9 @@ type PublishToGroupRequest struct {
 	// its leader, it passes the whole stream on. See WatchLeadersResponse.reached.
 	PassOn bool `protobuf:"varint,30,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
 	// For PublishToNode: any number, which the answer repeats.
-	Call          uint64 `protobuf:"varint,6,opt,name=call,proto3" json:"call,omitempty"`
+	Call uint64 `protobuf:"varint,6,opt,name=call,proto3" json:"call,omitempty"`
+	// For PublishToNode: further requests, which are taken as if each had followed in a message of its own. They can have no `more`.
+	More          []*PublishToGroupRequest `protobuf:"bytes,95,rep,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +546,13 @@ func (x *PublishToGroupRequest) GetCall() uint64 {
 		return x.Call
 	}
 	return 0
+}
+
+func (x *PublishToGroupRequest) GetMore() []*PublishToGroupRequest {
+	if x != nil {
+		return x.More
+	}
+	return nil
 }
 
 type PublishToNodeResponse struct {
@@ -1265,7 +1274,7 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12*\n" +
-	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xf3\x01\n" +
+	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xaa\x02\n" +
 	"\x15PublishToGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
@@ -1273,7 +1282,8 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x122\n" +
 	"\aexpires\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x17\n" +
 	"\apass_on\x18\x1e \x01(\bR\x06passOn\x12\x12\n" +
-	"\x04call\x18\x06 \x01(\x04R\x04call\"I\n" +
+	"\x04call\x18\x06 \x01(\x04R\x04call\x125\n" +
+	"\x04more\x18_ \x03(\v2!.freshet.v1.PublishToGroupRequestR\x04more\"I\n" +
 	"\x15PublishToNodeResponse\x120\n" +
 	"\aanswers\x18\x01 \x03(\v2\x16.freshet.v1.CallAnswerR\aanswers\"\x95\x01\n" +
 	"\n" +
@@ -1391,35 +1401,36 @@ var file_freshet_v1_publish_proto_depIdxs = []int32{
 	3,  // 5: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
 	2,  // 6: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
 	12, // 7: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
-	8,  // 8: freshet.v1.PublishToNodeResponse.answers:type_name -> freshet.v1.CallAnswer
-	11, // 9: freshet.v1.CallAnswer.published:type_name -> freshet.v1.PublishToGroupResponse
-	9,  // 10: freshet.v1.CallAnswer.refusal:type_name -> freshet.v1.CallRefusal
-	12, // 11: freshet.v1.CallRefusal.now:type_name -> freshet.v1.ClockReading
-	10, // 12: freshet.v1.CallRefusal.violation:type_name -> freshet.v1.GuardViolation
-	12, // 13: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
-	17, // 14: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
-	18, // 15: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
-	19, // 16: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
-	20, // 17: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	21, // 18: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
-	21, // 19: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
-	0,  // 20: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
-	4,  // 21: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
-	6,  // 22: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
-	6,  // 23: freshet.v1.PublishService.PublishToNode:input_type -> freshet.v1.PublishToGroupRequest
-	13, // 24: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
-	15, // 25: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
-	1,  // 26: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
-	5,  // 27: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
-	11, // 28: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
-	7,  // 29: freshet.v1.PublishService.PublishToNode:output_type -> freshet.v1.PublishToNodeResponse
-	14, // 30: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
-	16, // 31: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
-	26, // [26:32] is the sub-list for method output_type
-	20, // [20:26] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 8: freshet.v1.PublishToGroupRequest.more:type_name -> freshet.v1.PublishToGroupRequest
+	8,  // 9: freshet.v1.PublishToNodeResponse.answers:type_name -> freshet.v1.CallAnswer
+	11, // 10: freshet.v1.CallAnswer.published:type_name -> freshet.v1.PublishToGroupResponse
+	9,  // 11: freshet.v1.CallAnswer.refusal:type_name -> freshet.v1.CallRefusal
+	12, // 12: freshet.v1.CallRefusal.now:type_name -> freshet.v1.ClockReading
+	10, // 13: freshet.v1.CallRefusal.violation:type_name -> freshet.v1.GuardViolation
+	12, // 14: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
+	17, // 15: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
+	18, // 16: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
+	19, // 17: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
+	20, // 18: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	21, // 19: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
+	21, // 20: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
+	0,  // 21: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
+	4,  // 22: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
+	6,  // 23: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
+	6,  // 24: freshet.v1.PublishService.PublishToNode:input_type -> freshet.v1.PublishToGroupRequest
+	13, // 25: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
+	15, // 26: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
+	1,  // 27: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
+	5,  // 28: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
+	11, // 29: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
+	7,  // 30: freshet.v1.PublishService.PublishToNode:output_type -> freshet.v1.PublishToNodeResponse
+	14, // 31: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
+	16, // 32: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
+	27, // [27:33] is the sub-list for method output_type
+	21, // [21:27] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_publish_proto_init() }

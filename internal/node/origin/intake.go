@@ -20,7 +20,7 @@ const (
 	// group 0 may take only openingBytes of it, or they would leave no room for the questions to that group.
 	receivedBytes = 256 << 20
 	openingBytes  = receivedBytes / 4
-	// stalledBytes is for the one request with which each such stream waits for room.
+	// stalledBytes is for the one message with which each such stream waits for room.
 	stalledBytes = 1 << 30
 	// readBytes is for the reads that this node answers, and again for those that it passes on.
 	readBytes = 256 << 20
@@ -75,11 +75,6 @@ func (in *intake) reading(local bool, bytes int) (release func(), err error) {
 
 // receive waits until a request's stream has room for it, and then the node. Streams are served in the order in which they came to wait.
 func (in *intake) receive(ctx context.Context, streamRoom *semaphore.Weighted, r *nodeRequest, bytes int) error {
-	unhold, err := hold(in.stalled, bytes)
-	if err != nil {
-		return err
-	}
-	defer unhold()
 	if err := streamRoom.Acquire(ctx, r.bytes); err != nil {
 		return err
 	}

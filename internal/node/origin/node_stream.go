@@ -90,13 +90,37 @@ func (s *nodeStream) read(stream freshetv1.PublishService_PublishToNodeServer) e
 		if err != nil {
 			return err
 		}
-		size := proto.Size(request)
-		r := &nodeRequest{request: request, bytes: min(int64(size+requestOverhead), nodeStreamBytes)}
-		if err := s.origin.intake.receive(s.ctx, s.room, r, size); err != nil {
+		requests := append([]*freshetv1.PublishToGroupRequest{request}, request.More...)
+		request.More = nil
+		if err := s.receive(requests); err != nil {
+			return err
+		}
+	}
+}
+
+// receive queues the requests of one message, each once there is room for it.
+func (s *nodeStream) receive(requests []*freshetv1.PublishToGroupRequest) error {
+	sizes, total := make([]int, len(requests)), 0
+	for i, request := range requests {
+		if len(request.More) > 0 {
+			return invalid(errors.New("more: a request in it has `more` too: list them all in the first"))
+		}
+		sizes[i] = proto.Size(request)
+		total += sizes[i] + requestOverhead
+	}
+	unhold, err := hold(s.origin.intake.stalled, total)
+	if err != nil {
+		return err
+	}
+	defer unhold()
+	for i, request := range requests {
+		r := &nodeRequest{request: request, bytes: min(int64(sizes[i]+requestOverhead), nodeStreamBytes)}
+		if err := s.origin.intake.receive(s.ctx, s.room, r, sizes[i]); err != nil {
 			return err
 		}
 		s.enqueue(r)
 	}
+	return nil
 }
 
 func (s *nodeStream) enqueue(r *nodeRequest) {

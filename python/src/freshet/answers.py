@@ -1,5 +1,7 @@
 """Checks answers against their checksums, as the .proto files define them. One without a checksum fails."""
 
+import struct
+
 import numpy as np
 import xxhash
 from google.protobuf.duration_pb2 import Duration
@@ -43,9 +45,9 @@ def listing_intact(request: ListRequest, page: ListResponse) -> bool:
 
 
 def acknowledgement_intact(answer: PublishToGroupResponse) -> bool:
-    words = np.array([answer.version, answer.sequence, *answer.unchanged, *answer.unchanged_versions], "<u8")
-    checksum = xxhash.xxh3_64_intdigest(words.tobytes()) + answer.now.clock + answer.now.milliseconds
-    return answer.checksum == checksum % 2**64
+    words = [answer.version, answer.sequence, *answer.unchanged, *answer.unchanged_versions]
+    checksum = xxhash.xxh3_64_intdigest(struct.pack(f"<{len(words)}Q", *words))
+    return answer.checksum == (checksum + answer.now.clock + answer.now.milliseconds) % 2**64
 
 
 def _checksum(table: str, heads: bytes, values: bytes | memoryview, *more: int) -> int:

@@ -1,10 +1,11 @@
 """Checks a trainer's rows and splits them by group, so that a batch is refused whole before any part is sent."""
 
 import itertools
+import math
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import Self
+from typing import Any, Self
 
 import numpy as np
 import xxhash
@@ -13,8 +14,9 @@ from numpy.typing import NDArray
 from freshet.arrays import Array, Ids, Positions, as_ids, as_numpy, split
 from freshet.errors import FreshetError
 from freshet.grid import Grid
+from freshet.packed_rows import PackedRows
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.v1.publish_pb2 import Rows, Stamp
+from freshet.v1.publish_pb2 import Stamp
 
 #: Enough to hide the cost of a request, and little enough to pipeline.
 _PART_BYTES = 512 << 10
@@ -67,7 +69,7 @@ class Batch:
     def deleting(cls, table: Table, ids: Array) -> Self:
         return cls(table, _distinct(ids))
 
-    def split(self, partitions: int, groups: int) -> Iterator[tuple[int, Positions]]:
+    def pack(self, partitions: int, groups: int) -> Iterator[tuple[int, Positions, PackedRows]]:
         """Yields each part's group and rows. Groups take turns, so that sending parts in order keeps all busy."""
         step = max(1, _PART_BYTES // (self.table.width + 8))
         parts = [
@@ -75,44 +77,38 @@ class Batch:
             for group, rows in split(self.table.partitions(self.ids, partitions) % np.uint16(groups))
         ]
         for turn in itertools.zip_longest(*parts):
-            yield from filter(None, turn)
+            yield from self._pack_together([part for part in turn if part])
 
-    def fill(self, message: Rows, rows: Positions) -> int:
-        """Puts some rows in a message, and returns about how many bytes they take."""
-        message.table, message.bulk = self.table.name, self.bulk
-        message.paced = self.paced
-        # The checksum is of one copy and the message of another, so that it covers the copying too.
-        ids = self.ids[rows]
-        if self.values is None:
-            message.checksum = _checksum(self.table.name, [], b"", self.ids[rows])
-            message.deletes.extend(ids.tolist())
-            self._check(rows, ids, None)
-            return 8 * len(rows)
-        values = self.values.take(rows, axis=0).tobytes()
-        summed = self.values.take(rows, axis=0)
-        message.checksum = _checksum(self.table.name, self.ids[rows], summed.tobytes(), [])
-        message.ids.extend(ids.tolist())
-        message.values = values
-        self._check(rows, ids, summed)
+    def _pack_together(self, parts: list[tuple[int, Positions]]) -> list[tuple[int, Positions, PackedRows]]:
+        """Makes one copy of the rows, of which each part is a slice.
+
+        The copy is held to the parities only once it is under the parts' checksums, so it is never uncovered.
+        """
+        order = np.concatenate([rows for _, rows in parts])
+        ids = self.ids.take(order).astype("<u8", copy=False)
+        values = None if self.values is None else self.values.take(order, axis=0)
+        columns: dict[str, NDArray[Any]] = {"deletes": ids} if values is None else {"ids": ids, "values": values}
         if self.importance is not None:
-            message.importance.extend(self.importance[rows].tolist())
-        return 8 * len(rows) + len(values)
-
-    def _check(self, rows: Positions, ids: Ids, values: NDArray[np.uint8] | None) -> None:
-        if self.parities is None or not np.array_equal(self.parities[rows], _parities(ids, values)):
+            columns["importance"] = self.importance.take(order).astype("<f4", copy=False)
+        packed, start = [], 0
+        for group, rows in parts:
+            slices = {name: column[start : start + len(rows)].data.cast("B") for name, column in columns.items()}
+            packed.append((group, rows, PackedRows.of(self.table.name, bulk=self.bulk, paced=self.paced, **slices)))
+            start += len(rows)
+        if self.parities is None or not np.array_equal(self.parities.take(order), _parities(ids, values)):
             raise FreshetError(
                 "the batch has changed since it was rounded, and may have been published in part: "
                 "publish its rows again, and if nothing wrote to it, check this machine's memory"
             )
+        return packed
 
 
 def _parities(ids: Ids, values: NDArray[np.uint8] | None) -> Ids:
-    return ids.copy() if values is None else ids ^ np.bitwise_xor.reduce(values, axis=1)
-
-
-def intact(message: Rows) -> bool:
-    """Whether a message's rows still pass their checksum."""
-    return message.checksum in (0, _checksum(message.table, list(message.ids), message.values, list(message.deletes)))
+    """Each row's id plus its bytes, taken as the widest words that they divide into."""
+    if values is None:
+        return ids.copy()
+    words = np.ascontiguousarray(values).view(f"<u{math.gcd(values.shape[1], 8)}")
+    return np.asarray(ids + np.einsum("ij->i", words))
 
 
 def new_stamp(writer: str, epoch: int) -> Stamp:
@@ -132,13 +128,7 @@ def stamp_intact(stamp: Stamp) -> bool:
     return stamp.checksum in (0, (new_stamp(stamp.writer, stamp.epoch).checksum + stamp.sequence) % 2**64)
 
 
-def _checksum(table: str, ids: Ids | list[int], values: bytes, deletes: Ids | list[int]) -> int:
-    """As publish.proto defines it."""
-    fields = (table.encode(), _words(ids), values, _words(deletes))
-    return xxhash.xxh3_64_intdigest(_words([xxhash.xxh3_64_intdigest(data) for data in fields]))
-
-
-def _words(numbers: Ids | list[int]) -> bytes:
+def _words(numbers: list[int]) -> bytes:
     return np.asarray(numbers, "<u8").tobytes()
 
 

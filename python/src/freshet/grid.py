@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from freshet.arrays import Array, Ids, as_ids
-from freshet.formats import Format, as_matrix, encode
+from freshet.formats import Format, as_matrix, encode, encode_blocks
 from freshet.v1 import directory_pb2
 
 #: Each format's smallest positive value, and its largest.
@@ -58,9 +58,16 @@ class Grid:
                 raise ValueError(f"got {len(rows)} rows for {len(checked)} ids: give one row for each id")
             squares = np.einsum("ij,ij->i", rows, rows)
             steps = self._row_steps(format, checked, rows, squares)
-            rounded = _round_to_multiples(rows, steps)
-            _restore_huge(rounded, rows, steps, squares, _LARGEST[format])
-        return encode(format, rounded)
+            limits, suspect = _overflow_limits(steps, squares, _LARGEST[format])
+
+        def rounded_block(block: slice) -> NDArray[np.float32]:
+            rounded = _round_to_multiples(rows[block], steps[block])
+            if suspect[block].any():
+                huge = suspect[block, np.newaxis] & (np.abs(rows[block]) > limits[block, np.newaxis])
+                np.copyto(rounded, rows[block], where=huge)
+            return rounded
+
+        return encode_blocks(format, rows.shape, rounded_block)
 
     def _row_steps(
         self, format: Format, ids: Ids, rows: NDArray[np.float32], squares: NDArray[np.float32]
@@ -100,19 +107,13 @@ def _round_to_multiples(rows: NDArray[np.float32], steps: NDArray[np.float64]) -
     return rounded
 
 
-def _restore_huge(
-    rounded: NDArray[np.float32],
-    rows: NDArray[np.float32],
-    steps: NDArray[np.float64],
-    squares: NDArray[np.float32],
-    largest: float,
-) -> None:
-    """Puts back the weights for which rounding may have overflowed.
+def _overflow_limits(
+    steps: NDArray[np.float64], squares: NDArray[np.float32], largest: float
+) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+    """For each row, the magnitude above which rounding may overflow, and whether any of its weights may be that large.
 
-    Those are the ones beyond the last multiple that the format holds, and those so many steps
+    Such weights are left as they are. They lie beyond the last multiple that the format holds, or so many steps
     from zero that they are multiples already.
     """
     limits = np.minimum(2.0**64 * steps, np.floor(largest / steps) * steps)
-    suspect = np.flatnonzero(~(np.maximum(squares, 2.0**-100) < (limits / 4) ** 2))
-    huge = np.abs(rows[suspect]) > limits[suspect, np.newaxis]
-    rounded[suspect] = np.where(huge, rows[suspect], rounded[suspect])
+    return limits, ~(np.maximum(squares, 2.0**-100) < (limits / 4) ** 2)

@@ -6,33 +6,28 @@ it is in the leader's log or never will be. No copy outlives the part's deadline
 """
 
 import contextlib
+import copy
 import math
 import queue
-import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable
 
 import grpc
 
 from freshet.answers import acknowledgement_intact
-from freshet.batch import intact, set_sequence, stamp_intact
+from freshet.backoff import Backoff
+from freshet.batch import set_sequence, stamp_intact
 from freshet.errors import FencedError, FreshetError, RolledBackError, explain, transient
 from freshet.guards import guard_error
 from freshet.interrupts import Condition
-from freshet.leaders import Leaders
-from freshet.node import Node
-from freshet.v1.publish_pb2 import ClockReading, PublishToGroupRequest, PublishToGroupResponse, Rows
+from freshet.node_stream import Call
+from freshet.packed_rows import PackedRows, Piece
+from freshet.v1.publish_pb2 import ClockReading, PublishToGroupRequest, PublishToGroupResponse, Stamp
 
 #: Below the 64 that the origin remembers, so a retry is always recognised.
 _SEQUENCES = 32
 _BYTES = 16 << 20
-_FIRST_PAUSE = 0.025
-#: Most failures end with an election, so the pause stays short unless the node says that it is overloaded.
-_LONGEST_PAUSE = 0.2
-_LONGEST_OVERLOADED_PAUSE = 2.0
-#: How long after a failure the next one counts as the first.
-_CALM_AFTER = 5.0
 #: How long a stream may owe an answer before its parts go again on a new one. An answer can be lost on a connection
 #: that lives on. The wait doubles each time that it runs out, so a large part on a slow path gets through in the end.
 _STALL_TIMEOUT = 10.0
@@ -96,10 +91,12 @@ class Part:
     """One request, which is retried until it has an answer or its deadline passes."""
 
     def __init__(
-        self, request: PublishToGroupRequest, size: int, deadline: float, withdrawn: threading.Event | None = None
+        self, stamp: Stamp | None, rows: PackedRows | None, deadline: float, withdrawn: threading.Event | None = None
     ) -> None:
-        self.request = request
-        self.size = size
+        """Without rows it opens the writer, and without a stamp either it only takes a version."""
+        self.stamp = copy.copy(stamp)
+        self.rows = rows
+        self.size = rows.size if rows else 0
         self.deadline = deadline
         self.withdrawn = withdrawn
         self.sequence = 0
@@ -110,6 +107,10 @@ class Part:
         #: The same without the newest copy, and when that was sent.
         self.earlier_expired_at = self.sent_at = -math.inf
         self.answer = Answer()
+
+    def intact(self) -> bool:
+        """Whether it still passes its checksums."""
+        return (self.rows is None or self.rows.intact()) and (self.stamp is None or stamp_intact(self.stamp))
 
     def unwanted(self) -> Exception | None:
         """Why it is not to be sent any more, if it is not."""
@@ -125,9 +126,8 @@ class _Cancellation(Part):
     """
 
     def __init__(self, part: Part) -> None:
-        rows = Rows(table=part.request.rows.table)
-        request = PublishToGroupRequest(group=part.request.group, stamp=part.request.stamp, rows=rows)
-        super().__init__(request, 0, math.inf, part.withdrawn)
+        assert part.rows
+        super().__init__(part.stamp, PackedRows.of(part.rows.table), math.inf, part.withdrawn)
         self.sequence, self.was_sent, self.expired_at = part.sequence, True, part.expired_at
 
     def unwanted(self) -> None:
@@ -138,37 +138,23 @@ def seconds_until(deadline: float) -> float | None:
     return None if deadline == math.inf else max(deadline - time.monotonic(), 0)
 
 
-class _Backoff:
-    """Exponential, with jitter, so that publishers which failed together do not come back together."""
-
-    def __init__(self) -> None:
-        self._ceiling = 0.0
-        self._failed_at = -math.inf
-
-    def pause(self, now: float, overloaded: bool) -> float:
-        if now - self._failed_at > _CALM_AFTER:
-            self._ceiling = 0.0
-        self._failed_at = now
-        longest = _LONGEST_OVERLOADED_PAUSE if overloaded else _LONGEST_PAUSE
-        self._ceiling = min(max(2 * self._ceiling, _FIRST_PAUSE), longest)
-        # Not the module's generator: trainers seed that alike, and count on what it draws.
-        return random.SystemRandom().uniform(self._ceiling / 2, self._ceiling)
-
-
 class Lane:
-    """Safe for concurrent use."""
+    """It is a node_stream.Caller, and is safe for concurrent use. A Router gives it one call after another."""
 
-    def __init__(self, group: int, leaders: Leaders) -> None:
-        self._group = group
-        self._leaders = leaders
+    def __init__(self, group: int, wake_router: Callable[[], None]) -> None:
+        self.group = group
+        self._wake_router = wake_router
         self._changed = Condition()  # guards what follows
         self._parts: list[Part] = []  # unacknowledged, by rising sequence
         self._given_up: list[Part] = []  # by close
-        self._sent = 0  # how many of them are on the current stream
-        self._stream = 0  # rises when a stream ends, which stops its sender
+        #: The call that carries them, if there is one.
+        self.call: Call | None = None
+        self._sent = 0  # how many of them it has taken
+        self._backoff = Backoff()
+        self._retry_at = -math.inf  # when the next call may begin
         self._sequence = 0  # the last one given out
         self._stall_timeout = _STALL_TIMEOUT
-        self._owed_since = math.inf  # when the current stream began to owe its next answer
+        self._owed_since = math.inf  # when the call began to owe its next answer
         self._reading, self._read_at = ClockReading(), time.monotonic()  # the leader's clock, and when that came
         self._round_trip = 0.0  # how long the last answer took, with its wait behind the parts before it
         self._failed_expired_at = -math.inf  # the latest expired_at of the parts that have left with an error
@@ -177,8 +163,6 @@ class Lane:
         self._closed = False
         #: Why the origin was last unavailable, unless it has acknowledged a part since.
         self.unavailable: str | None = None
-        self._thread = threading.Thread(target=self._run, name=f"freshet-lane-{group}", daemon=True)
-        self._thread.start()
 
     def push(self, part: Part) -> None:
         """Queues a part once there is room, or else fails it."""
@@ -192,12 +176,23 @@ class Lane:
             elif reason := part.unwanted():  # Under the lock, so no part that was withdrawn follows a later one.
                 part.answer.set_exception(reason)
             else:
-                if part.request.HasField("rows"):
+                if part.rows:
+                    assert part.stamp is not None
                     self._sequence += 1
                     part.sequence = self._sequence
-                    set_sequence(part.request.stamp, part.sequence)
+                    set_sequence(part.stamp, part.sequence)
                 self._parts.append(part)
-                self._changed.notify_all()
+                self._offer_parts()
+
+    def _offer_parts(self) -> None:
+        """A call owes an answer from now on, even if its stream is too stuck to take the request."""
+        if self._sent == len(self._parts):
+            return
+        if self.call:
+            self._owed_since = min(self._owed_since, time.monotonic())
+            self.call.wake()
+        else:
+            self._wake_router()
 
     def drop_withdrawn(self) -> None:
         with self._changed:
@@ -233,12 +228,11 @@ class Lane:
                 self._changed.wait(seconds_until(expired_at))
 
     def close(self) -> None:
-        """Gives up on all parts. The leaders must have been closed."""
+        """Gives up on all parts."""
         with self._changed:
             self._closed = True
             self._changed.notify_all()
-        self._thread.join()
-        with self._changed:
+            self.call, self._sent = None, 0
             while self._parts:
                 self._given_up.append(self._parts.pop())
                 self._given_up[-1].answer.set_exception(FreshetError("the publisher is closed"))
@@ -260,89 +254,88 @@ class Lane:
                     part.answer.set_exception(reason)
                 else:
                     self._fail(part, reason)
+        if not self._parts:
+            self._owed_since = math.inf
 
     def _fail(self, part: Part, error: Exception) -> None:
         self._failed_expired_at = max(self._failed_expired_at, part.expired_at)
         part.answer.set_exception(error, part.expired_at)
 
-    def _run(self) -> None:
-        backoff = _Backoff()
-        while True:
-            overloaded = False
-            with self._changed:
-                self._changed.wait_for(lambda: self._parts or self._closed)
-            try:
-                leader = self._leaders.wait_for(self._group)
-                if leader is None:
-                    return
-                self._publish(leader)
-            except grpc.RpcError as error:
-                self._note_expiry(error)
-                overloaded = error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
-                if error.code() == grpc.StatusCode.UNAVAILABLE:
-                    self.unavailable = error.details()
-                if not transient(error):
-                    self._refuse(error)
-            with self._changed:  # The parts that are left go on a new stream.
-                if self._stalled():
-                    self._stall_timeout *= 2
-                self._sent, self._stream, self._owed_since = 0, self._stream + 1, math.inf
-                self._drop_expired()
-                self._changed.notify_all()
-            time.sleep(backoff.pause(time.monotonic(), overloaded))
+    def next_try(self) -> float:
+        """When it wants a new call. That is never while it has one, or has nothing to send."""
+        with self._changed:
+            return self._retry_at if self._parts and not self.call else math.inf
 
-    def _publish(self, leader: Node) -> None:
-        """Sends all unacknowledged parts, and then new ones, until something fails."""
-        call = leader.pass_on if self._leaders.is_detoured(self._group) else leader.publish_to_group
-        try:
-            answers = call(self._requests(self._stream))
-        except ValueError:  # its connection has just been closed
-            return
-        shared = leader.publishes
-        try:
-            with self._leaders.while_leading(self._group, leader, answers, self._stalled):
-                for answer in answers:
-                    if not acknowledgement_intact(answer) or not self._acknowledge(answer):
-                        return
-        finally:
-            if shared and self._stalled():
-                shared.end_if_silent(_STALL_TIMEOUT)
-            elif shared and shared.stalled:  # Another lane found that, on a path that is slow for all.
-                self._stall_timeout = max(self._stall_timeout, 2 * (time.monotonic() - self._owed_since))
+    def begin_call(self, call: Call) -> None:
+        """The call gets all unacknowledged parts, and then new ones, until something fails."""
+        with self._changed:
+            self.call = call
+            self._offer_parts()
+
+    def check_progress(self, call: Call) -> None:
+        """Ends a call that has owed an answer for too long, and its stream too if no other call has had one."""
+        with self._changed:
+            self._offer_parts()  # A Ctrl-C may have cut a push short.
+            stalled = self._stalled()
+        if stalled:
+            self.end_call(call)
+            call.stream.end_if_silent(_STALL_TIMEOUT)
+
+    def end_call(self, call: Call | None, error: grpc.RpcError | None = None) -> None:
+        """The parts that are left go on a new call, after a pause. call is None if none could be begun."""
+        with self._changed:
+            if call is not self.call:
+                return
+            if error:
+                self._take_error(error)
+            now = time.monotonic()
+            if self._stalled():
+                self._stall_timeout *= 2
+            elif call and call.stream.stalled:  # Another lane found that, on a path that is slow for all.
+                self._stall_timeout = max(self._stall_timeout, 2 * (now - self._owed_since))
+            overloaded = error is not None and error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
+            self._retry_at = now + self._backoff.pause(now, overloaded=overloaded)
+            self.call = None
+            self._sent = 0
+            self._owed_since = math.inf
+            self._drop_expired()
+            self._changed.notify_all()
+        if call:
+            call.stream.forget(call)
+        self._wake_router()
+
+    def _take_error(self, error: grpc.RpcError) -> None:
+        self._note_expiry(error)
+        if error.code() == grpc.StatusCode.UNAVAILABLE:
+            self.unavailable = error.details()
+        if not transient(error):
+            self._refuse(error)
 
     def _stalled(self) -> bool:
-        """Takes no lock, since it is called under that of the leaders."""
         return time.monotonic() - self._owed_since > self._stall_timeout
 
-    def _requests(self, stream: int) -> Iterator[PublishToGroupRequest]:
-        """gRPC runs this on a thread of its own."""
-        while request := self._next(stream):
-            yield request
-
-    def _next(self, stream: int) -> PublishToGroupRequest | None:
+    def next_request(self, call: Call) -> list[Piece] | None:
         with self._changed:
-            while self._stream == stream:
-                self._drop_expired()
-                if self._sending and self._sent < len(self._parts):
-                    # A copy, because the sender of a stream that has ended may still be reading the last one.
-                    request = PublishToGroupRequest()
-                    request.CopyFrom(self._parts[self._sent].request)
-                    request.pass_on = True
-                    # If a change of leader lost the part before, this one must not land and shut it out.
-                    request.after = self._parts[self._sent - 1].sequence if self._sent else 0
-                    self._parts[self._sent].was_sent = True
-                    self._set_expiry(self._parts[self._sent], request)
-                    self._sent += 1
-                    self._owed_since = min(self._owed_since, time.monotonic())
-                    return request
-                self._changed.wait()
-        return None
+            if call is not self.call or not self._sending:
+                return None
+            self._drop_expired()
+            if self._sent == len(self._parts):
+                return None
+            part = self._parts[self._sent]
+            request = PublishToGroupRequest(group=self.group, stamp=part.stamp, pass_on=True, call=call.number)
+            if self._sent:  # If a change of leader lost the part before, this one must not land and shut it out.
+                request.after = self._parts[self._sent - 1].sequence
+            part.was_sent = True
+            self._set_expiry(part, request)
+            self._sent += 1
+            self._offer_parts()
+        return [request.SerializeToString(), *(part.rows.pieces if part.rows else ())]
 
     def _set_expiry(self, part: Part, request: PublishToGroupRequest) -> None:
         """The leader's clock was at least at the reading when that came, so it is past the expiry by expired_at."""
         part.earlier_expired_at = part.expired_at
         part.sent_at = time.monotonic()
-        if request.HasField("rows") and not isinstance(part, _Cancellation):
+        if part.rows and not isinstance(part, _Cancellation):
             life = max(self._stall_timeout, 2 * self._round_trip)
             part.expired_at = max(part.expired_at, min(part.sent_at + life, part.deadline))
             request.expires.CopyFrom(self._reading)
@@ -359,6 +352,12 @@ class Lane:
                     self._reading = ClockReading(clock=clock, milliseconds=milliseconds)
                     self._read_at = time.monotonic()
 
+    def take_answer(self, call: Call, answer: PublishToGroupResponse) -> None:
+        with self._changed:
+            taken = call is self.call and acknowledgement_intact(answer) and self._acknowledge(answer)
+        if not taken:
+            self.end_call(call)
+
     def _acknowledge(self, answer: PublishToGroupResponse) -> bool:
         """Gives an answer to the oldest part. Reports False if it is not that part's, because another was lost."""
         with self._changed:
@@ -372,7 +371,7 @@ class Lane:
             self._round_trip = now - part.sent_at
             self._reading, self._read_at = answer.now, now
             self._stall_timeout = max(_STALL_TIMEOUT, 2 * (now - self._owed_since))
-            self._owed_since = now if self._sent else math.inf
+            self._owed_since = now if self._parts else math.inf
             self._changed.notify_all()
             return True
 
@@ -382,10 +381,9 @@ class Lane:
         with self._changed:
             if self._parts and all(sequence in (0, self._parts[0].sequence) for sequence in named):  # 0: unreadable
                 part = self._parts[0]
-                request = part.request
                 if self._sent:
                     part.expired_at = part.earlier_expired_at
-                if error.code() == grpc.StatusCode.DATA_LOSS and intact(request.rows) and stamp_intact(request.stamp):
+                if error.code() == grpc.StatusCode.DATA_LOSS and part.intact():
                     return  # It was damaged on its way, and goes again.
                 refusal = _refusal(error)
                 if isinstance(refusal, FencedError):

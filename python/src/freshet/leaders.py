@@ -9,21 +9,22 @@ import contextlib
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import grpc
 
+from freshet.backoff import Backoff
 from freshet.credentials import Credentials
+from freshet.dial_window import DialWindow
 from freshet.errors import transient
 from freshet.grid import Grid
 from freshet.interrupts import Condition
-from freshet.node import ClusterPin, Node, Stream
+from freshet.node import ClusterPin, Node, Stream, shuffled
 from freshet.v1.publish_pb2 import WatchLeadersResponse
 
 #: How long a node may say nothing before it is dialled afresh. After a cut, TCP can take far longer to try again.
 _SILENCE = 4.0
-_REDIAL_PAUSE = 0.1
 #: How long a leader must be known of only through other nodes before publishes go through one.
 #: It is above _SILENCE, after which those nodes forget a leader that has died.
 _DETOUR_AFTER = _SILENCE + 2
@@ -37,7 +38,14 @@ class _Watch:
     stream: Stream[WatchLeadersResponse]
     terms: dict[int, int] = field(default_factory=dict)
     reached: dict[int, int] = field(default_factory=dict)  # the terms of the leaders that it reaches
+    grids: dict[str, Grid] = field(default_factory=dict)  # as it has them from the leader of group 0
     heard: float = field(default_factory=time.monotonic)
+
+    def hear(self, news: WatchLeadersResponse) -> None:
+        self.terms = dict(news.terms)
+        self.reached = dict(news.reached)
+        grids = news.reached_grids if self.reached.get(0, 0) > self.terms.get(0, 0) else news.grids
+        self.grids = {table: Grid.told(grid) for table, grid in grids.items()}
 
 
 class Leaders:
@@ -46,6 +54,8 @@ class Leaders:
     def __init__(self, addresses: Iterable[str], credentials: Credentials, pin: ClusterPin | None = None) -> None:
         self._credentials, self._pin = credentials, pin
         self._client = secrets.randbits(64)  # so that a node which is watched twice counts this client once
+        #: Is called when the way to some group may have changed. It must not block.
+        self.on_change: Callable[[], None] = lambda: None
         self._closed = threading.Event()
         self._changed = Condition()  # guards what follows
         self._watches: dict[str, _Watch] = {}
@@ -54,7 +64,8 @@ class Leaders:
         self._grids: dict[str, Grid] = {}  # the last that came from the leader of group 0
         self._hidden_since: dict[int, float] = {}  # since when other nodes have reached a later leader of a group
         self._detoured: set[int] = set()  # the groups for which that has lasted
-        self._calls: dict[Stream[object], tuple[int, Node, Callable[[], bool]]] = {}
+        self._ways: dict[int, Node] = {}  # by group: its leader, or a node that passes calls on to that
+        self._dials = DialWindow()
         with self._changed:
             self._watch_all(addresses)
         threading.Thread(target=self._drop_silent, name="freshet-silence", daemon=True).start()
@@ -74,8 +85,7 @@ class Leaders:
 
     def leader(self, group: int) -> Node | None:
         """As wait_for, but returns None at once if the group has no leader."""
-        with self._changed:
-            return self._leader(group)
+        return self._ways.get(group)
 
     def addresses(self) -> list[str]:
         """The nodes that were given, and all that they have named."""
@@ -99,91 +109,79 @@ class Leaders:
         """Returns the group's leader once it has one, or None once closed. Raises if every node refuses to say."""
         with self._changed:
             while not self._closed.is_set():
-                if leader := self._leader(group):
+                if leader := self.leader(group):
                     return leader
-                refusals = [refusal for refusal in self._refusals.values() if refusal is not None]
-                if len(refusals) == len(self._watchers):
-                    raise refusals[0].with_traceback(None)
+                if refusal := self.refusal():
+                    raise refusal.with_traceback(None)
                 self._changed.wait()
         return None
 
-    @contextlib.contextmanager
-    def while_leading(
-        self, group: int, node: Node, call: Stream[object], stalled: Callable[[], bool]
-    ) -> Iterator[None]:
-        """Cancels a call once its node no longer leads the group, or it has stalled, or else when the block ends."""
+    def refusal(self) -> grpc.RpcError | None:
+        """How a node has turned this client away, if all have."""
         with self._changed:
-            self._calls[call] = group, node, stalled
-            self._announce()
-        try:
-            yield
-        finally:
-            call.cancel()
-            with self._changed:
-                del self._calls[call]
+            refusals = [refusal for refusal in self._refusals.values() if refusal is not None]
+            return refusals[0] if len(refusals) == len(self._watchers) else None
 
-    def _leader(self, group: int) -> Node | None:
-        """The node to publish to: the leader, or one that passes the stream on to it."""
-        announced = [(watch.terms.get(group, 0), True, watch.node) for watch in self._watches.values()]
-        if group in self._detoured:
-            announced += [(watch.reached.get(group, 0), False, watch.node) for watch in self._watches.values()]
-        term, _, node = max(announced, key=lambda each: each[:2], default=(0, False, None))
-        return node if term else None
-
-    def _find_detours(self) -> None:
-        now, watches = time.monotonic(), self._watches.values()
-        self._hidden_since = {
-            group: self._hidden_since.get(group, now)
-            for watch in watches
-            for group, term in watch.reached.items()
-            if all(other.terms.get(group, 0) < term for other in watches)
-        }
+    def _reroute(self) -> None:
+        """Believes the highest term, unless that has long been lower than one that another node reaches."""
+        now = time.monotonic()
+        led = _highest((watch.node, watch.terms) for watch in self._watches.values())
+        reached = _highest((watch.node, watch.reached) for watch in self._watches.values())
+        hidden = [group for group, (term, _) in reached.items() if group not in led or led[group][0] < term]
+        self._hidden_since = {group: self._hidden_since.get(group, now) for group in hidden}
         self._detoured = {group for group, since in self._hidden_since.items() if now - since >= _DETOUR_AFTER}
-
-    def _announce(self) -> None:
-        for call, (group, node, _) in self._calls.items():
-            if self._leader(group) is not node:
-                call.cancel()
+        claims = led | {group: reached[group] for group in self._detoured}
+        ways = {group: node for group, (_, node) in claims.items()}
+        for watch in self._watches.values():
+            if watch.node is ways.get(0):
+                self._grids = watch.grids
+        self._ways = ways
         self._changed.notify_all()
+        self.on_change()
 
     def _watch_all(self, addresses: Iterable[str]) -> None:
-        for address in addresses:
+        """Takes new nodes in random order, so that clients spread over them."""
+        for address in shuffled(addresses):
             if address not in self._watchers and not self._closed.is_set():
-                watcher = threading.Thread(target=self._follow, args=[address], name="freshet-leaders", daemon=True)
+                arguments = address, len(self._watchers)
+                watcher = threading.Thread(target=self._follow, args=arguments, name="freshet-leaders", daemon=True)
                 self._watchers[address] = watcher
                 watcher.start()
 
-    def _follow(self, address: str) -> None:
+    def _follow(self, address: str, place: int) -> None:
+        """Watches a node on one connection after another."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._dials.may_begin(place) or self._closed.is_set())
+        backoff = Backoff()
         while not self._closed.is_set():
             with contextlib.closing(Node(address, "origin", self._credentials.current(), self._pin)) as node:
                 refusal = None
                 try:
-                    self._listen(_Watch(node, node.watch_leaders(self._client)))
+                    self._listen(_Watch(node, node.watch_leaders(self._client)), place)
                 except grpc.RpcError as error:
                     refusal = None if transient(error) else error
                 with self._changed:
                     del self._watches[address]
                     self._refusals[address] = refusal
-                    self._announce()
-            self._closed.wait(0 if node.hung_up else _REDIAL_PAUSE)
+                    self._dials.end(place)
+                    self._reroute()
+            self._closed.wait(0 if node.hung_up else backoff.redial_pause(time.monotonic()))
 
-    def _listen(self, watch: _Watch) -> None:
+    def _listen(self, watch: _Watch, place: int) -> None:
         with self._changed:
             self._watches[watch.node.address] = watch
             if self._closed.is_set():
                 return
         for news in watch.stream:
             with self._changed:
-                self._refusals[watch.node.address] = None
-                before = watch.terms, watch.reached, self._detoured
-                watch.heard, watch.terms, watch.reached = time.monotonic(), dict(news.terms), dict(news.reached)
-                self._watch_all(news.origins)
-                self._find_detours()
-                if (watch.terms, watch.reached, self._detoured) != before:
-                    self._announce()
-                if self._leader(0) is watch.node:
-                    grids = news.reached_grids if watch.reached.get(0, 0) > watch.terms.get(0, 0) else news.grids
-                    self._grids = {table: Grid.told(grid) for table, grid in grids.items()}
+                watch.heard = time.monotonic()
+                if not news.unchanged:
+                    watch.hear(news)
+                    self._refusals[watch.node.address] = None
+                    self._dials.end(place)
+                    self._watch_all(news.origins)
+                if not news.unchanged or self._hidden_since:  # Time alone changes a way only while a leader is hidden.
+                    self._reroute()
 
     def _drop_silent(self) -> None:
         while not self._closed.wait(_SILENCE / 8):
@@ -191,6 +189,13 @@ class Leaders:
                 for watch in self._watches.values():
                     if time.monotonic() - watch.heard > _SILENCE:
                         watch.stream.cancel()
-                for call, (_, _, stalled) in self._calls.items():
-                    if stalled():
-                        call.cancel()
+
+
+def _highest(announced: Iterable[tuple[Node, dict[int, int]]]) -> dict[int, tuple[int, Node]]:
+    """For each group, the highest term that any node gives, and the first node that gives it."""
+    highest: dict[int, tuple[int, Node]] = {}
+    for node, terms in announced:
+        for group, term in terms.items():
+            if group not in highest or highest[group][0] < term:
+                highest[group] = term, node
+    return highest

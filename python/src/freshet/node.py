@@ -1,9 +1,10 @@
 """A connection to one node, and the calls that clients make on it."""
 
+import contextlib
 import hashlib
 import queue
-import threading
-from collections.abc import Callable, Iterator, Sequence
+import random
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 
@@ -11,12 +12,10 @@ import grpc
 
 from freshet import forks
 from freshet.errors import FreshetError, distrust, explain, other_site, transient
-from freshet.node_stream import NodeStream
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
 from freshet.v1.publish_pb2 import (
-    PublishToGroupRequest,
     PublishToGroupResponse,
     PublishToNodeResponse,
     ReadRequest,
@@ -60,6 +59,13 @@ def list_addresses(addresses: str | Sequence[str]) -> list[str]:
     return listed
 
 
+def shuffled(addresses: Iterable[str]) -> list[str]:
+    """It leaves the random module's generator alone, which trainers seed alike."""
+    listed = list(addresses)
+    random.SystemRandom().shuffle(listed)
+    return listed
+
+
 @dataclass
 class ClusterPin:
     """The id of the cluster that a client stays with. Once it is set, nodes of any other refuse the client's calls."""
@@ -90,9 +96,6 @@ class Node:
         self.hung_up = False
         #: Whether it has answered a request for its description by placing the caller in another site.
         self.refused = False
-        #: The stream that carries its publishes.
-        self.publishes: NodeStream | None = None
-        self._publishing = threading.Lock()
         if reason := forks.why_unusable():
             raise FreshetError(reason)
         with forks.fork_lock():
@@ -150,30 +153,27 @@ class Node:
     def watch_leaders(self, client: int) -> Stream[WatchLeadersResponse]:
         with forks.fork_lock():
             call = self._channel.unary_stream(*_method("PublishService/WatchLeaders", WatchLeadersResponse))
-            request = WatchLeadersRequest(client=client)
+            request = WatchLeadersRequest(client=client, only_changes=True)
             return cast(Stream[WatchLeadersResponse], call(request, metadata=self._pin.header()))
 
-    def publish_to_group(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
-        """For a group that the node leads. All such calls share one stream."""
-        with self._publishing:
-            if self.publishes is None or self.publishes.ended:
-                self.publishes = NodeStream(self._publish_to_node)
-            return self.publishes.call(requests)
-
-    def _publish_to_node(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToNodeResponse]:
+    def publish_to_node(self, requests: Iterator[bytes]) -> Stream[PublishToNodeResponse]:
         with forks.fork_lock():
-            call = self._channel.stream_stream(*_method("PublishService/PublishToNode", PublishToNodeResponse))
+            call = self._channel.stream_stream(*_packed_method("PublishService/PublishToNode", PublishToNodeResponse))
             return cast(Stream[PublishToNodeResponse], call(requests, metadata=self._pin.header()))
 
-    def pass_on(self, requests: Iterator[PublishToGroupRequest]) -> Stream[PublishToGroupResponse]:
-        """For a group whose leader only the node reaches."""
+    def publish_to_group(self, requests: Iterator[bytes]) -> Stream[PublishToGroupResponse]:
         with forks.fork_lock():
-            call = self._channel.stream_stream(*_method("PublishService/PublishToGroup", PublishToGroupResponse))
+            call = self._channel.stream_stream(*_packed_method("PublishService/PublishToGroup", PublishToGroupResponse))
             return cast(Stream[PublishToGroupResponse], call(requests, metadata=self._pin.header()))
 
 
 def _method(name: str, answer: Any) -> tuple[str, Any, Any]:
     return f"/freshet.v1.{name}", lambda request: request.SerializeToString(), answer.FromString
+
+
+def _packed_method(name: str, answer: Any) -> tuple[str, Any, Any]:
+    """For requests that are in wire format already."""
+    return f"/freshet.v1.{name}", None, answer.FromString
 
 
 class SilentError(FreshetError):
@@ -186,17 +186,30 @@ def describe(
     *,
     linger: float,
     suffices: Callable[[DescribeResponse], bool] = lambda _: False,
+    head_start: float = 0,
 ) -> list[DescribeResponse]:
-    """Asks all nodes at once, until an answer suffices. After the first it waits only linger seconds for each other."""
+    """Asks the nodes until an answer suffices. After the first it waits only linger seconds for each other.
+
+    Each node is asked head_start seconds after the one before, or sooner if that one has failed.
+    """
     finished: queue.SimpleQueue[grpc.Future[DescribeResponse]] = queue.SimpleQueue()
-    calls = {node.describe(timeout): node for node in nodes}
-    for call in calls:
-        call.add_done_callback(finished.put)
+    calls: dict[grpc.Future[DescribeResponse], Node] = {}
     answers: list[DescribeResponse] = []
     failures, silent = [], False
-    for _ in calls:
+
+    def next_finished() -> "grpc.Future[DescribeResponse]":
+        for node in nodes[len(calls) :]:
+            call = node.describe(timeout)
+            calls[call] = node
+            call.add_done_callback(finished.put)
+            if head_start:
+                with contextlib.suppress(queue.Empty):
+                    return finished.get(timeout=head_start)
+        return finished.get(timeout=linger if answers else None)
+
+    for _ in nodes:
         try:
-            call = finished.get(timeout=linger if answers else None)
+            call = next_finished()
         except queue.Empty:
             break
         node = calls[call]

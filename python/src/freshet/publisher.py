@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from freshet.answers import acknowledgement_intact
 from freshet.arrays import Array, Positions
+from freshet.backoff import Backoff
 from freshet.batch import Batch, new_stamp
 from freshet.credentials import Credentials, Folder
 from freshet.errors import FencedError, FreshetError
@@ -19,18 +20,22 @@ from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.interrupts import close_or_abandon
 from freshet.lag_reporter import LagReporter
-from freshet.lane import Answer, Lane, Part, seconds_until
+from freshet.lane import Answer, Part, seconds_until
 from freshet.leaders import Leaders
-from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
+from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses, shuffled
 from freshet.origin import OriginReader
 from freshet.owner import Owner
+from freshet.packed_rows import PackedRows
 from freshet.releases import BASE, name_in
+from freshet.router import Router
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse, Rows, Stamp
+from freshet.v1.publish_pb2 import PublishToGroupResponse, Stamp
 
 #: How long a table that one origin node does not know is still asked of the others.
 _OTHER_NODES_TIMEOUT = 5.0
+#: How long a new publisher waits for one origin node before it asks another too. Trainers may start in thousands.
+_NEXT_NODE_AFTER = 0.25
 
 
 class Receipt:
@@ -54,7 +59,8 @@ class Receipt:
         publish that begins after the error was raised.
         """
         self._owner.check("Receipt")
-        for pending, _ in self._parts:  # If one part has failed, the others may still be on their way.
+        # If one part has failed, the others may still be on their way. As a rule only the last needs waiting for.
+        for pending, _ in reversed(self._parts):
             with contextlib.suppress(FreshetError, TimeoutError):
                 _wait(pending, self._deadline)
         versions = np.zeros(self._rows, np.uint64)
@@ -96,13 +102,13 @@ class Publisher:
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._tls, self._credentials = tls, Credentials(tls)
         self._pin = ClusterPin()
-        description = self._describe(list_addresses(origins))
+        description = self._describe(shuffled(list_addresses(origins)), head_start=_NEXT_NODE_AFTER)
         self._pin.id = description.cluster_id
         self._leaders = Leaders(list_addresses(origins), self._credentials, self._pin)
-        self._lanes: list[Lane] = []
+        self._router = Router(self._leaders, description.groups)
+        self._lanes = self._router.lanes
+        self._partitions = description.partitions
         try:
-            self._partitions = description.partitions
-            self._lanes = [Lane(group, self._leaders) for group in range(description.groups)]
             self._stamp = self._open(writer)
             self._lag_reporter = LagReporter(self._leaders, self._stamp)
         except BaseException:
@@ -133,8 +139,7 @@ class Publisher:
 
     def _close(self) -> None:
         self._leaders.close()
-        for lane in self._lanes:
-            lane.close()
+        self._router.close()
 
     def table(self, name: str) -> Table:
         """Describes a table. It asks again about a name that it does not know, since tables can be added."""
@@ -201,9 +206,8 @@ class Publisher:
         """Queues rows that are already checked and rounded. A retry sends the same bytes, even on a new grid."""
         self._owner.check("Publisher")
         deadline, parts = self._deadline(), []
-        for group, rows in batch.split(self._partitions, len(self._lanes)):
-            request = PublishToGroupRequest(group=group, stamp=self._stamp)
-            part = Part(request, batch.fill(request.rows, rows), deadline, batch.withdrawn)
+        for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
+            part = Part(self._stamp, packed, deadline, batch.withdrawn)
             self._lanes[group].push(part)
             parts.append((part.answer, rows))
         return Receipt(batch, parts, deadline)
@@ -232,9 +236,9 @@ class Publisher:
 
     def _publish_no_rows(self, table: Table, withdrawn: threading.Event) -> None:
         deadline, answers = self._deadline(), []
-        for group, lane in enumerate(self._lanes):
-            request = PublishToGroupRequest(group=group, stamp=self._stamp, rows=Rows(table=table.name))
-            lane.push(part := Part(request, 0, deadline, withdrawn))
+        for lane in self._lanes:
+            part = Part(self._stamp, PackedRows.of(table.name), deadline, withdrawn)
+            lane.push(part)
             answers.append(part.answer)
         for answer in answers:
             _wait(answer, deadline)
@@ -265,24 +269,23 @@ class Publisher:
         if not 1 <= len(writer.encode()) <= 128:
             raise ValueError(f"writer is {writer!r}: give a name of 1 to 128 bytes")
         deadline = self._deadline()
-        stamp = new_stamp(writer, _wait(self._push(PublishToGroupRequest(), deadline), deadline).version)
-        requests = [PublishToGroupRequest(group=group, stamp=stamp) for group in range(len(self._lanes))]
-        for moved in [self._push(request, deadline) for request in requests]:
+        stamp = new_stamp(writer, _wait(self._push(0, None, deadline), deadline).version)
+        for moved in [self._push(group, stamp, deadline) for group in range(len(self._lanes))]:
             _wait(moved, deadline)
         return stamp
 
-    def _push(self, request: PublishToGroupRequest, deadline: float) -> Answer:
-        part = Part(request, 0, deadline)
-        self._lanes[request.group].push(part)
+    def _push(self, group: int, stamp: Stamp | None, deadline: float) -> Answer:
+        part = Part(stamp, None, deadline)
+        self._lanes[group].push(part)
         return part.answer
 
-    def _describe(self, addresses: list[str], wanted: str | None = None) -> DescribeResponse:
+    def _describe(self, addresses: list[str], wanted: str | None = None, head_start: float = 0) -> DescribeResponse:
         """A node that is cut off from the others has not heard of a new table, so one that lacks it does not decide."""
 
         def suffices(answer: DescribeResponse) -> bool:
             return wanted is None or any(table.name == wanted for table in answer.tables)
 
-        deadline = self._deadline()
+        deadline, backoff = self._deadline(), Backoff()
         with contextlib.ExitStack() as stack:
             nodes = [Node(address, "origin", self._credentials.current(), self._pin) for address in addresses]
             for node in nodes:
@@ -290,11 +293,13 @@ class Publisher:
             while True:
                 try:
                     timeout = min(self.timeout or math.inf, 20)
-                    answers = describe(nodes, timeout, linger=_OTHER_NODES_TIMEOUT, suffices=suffices)
+                    answers = describe(
+                        nodes, timeout, linger=_OTHER_NODES_TIMEOUT, suffices=suffices, head_start=head_start
+                    )
                 except SilentError as error:
                     if time.monotonic() > deadline:
                         raise TimeoutError(str(error)) from None
-                    time.sleep(0.05)
+                    time.sleep(backoff.redial_pause(time.monotonic()))
                 else:
                     # Tables are only ever added.
                     description = max(answers, key=lambda answer: (suffices(answer), len(answer.tables)))

@@ -13,18 +13,16 @@ from freshet.node import Node
 
 
 @pytest.mark.parametrize("ending", ["timeout", "close"])
-def test_a_publish_that_was_given_up_on_does_not_land_late(cluster, monkeypatch, ending):
-    held, real = queue.SimpleQueue(), Node.publish_to_group
+def test_a_publish_that_was_given_up_on_does_not_land_late(cluster, monkeypatch, hold_requests, ending):
+    held = queue.SimpleQueue()
 
-    def without_rows(requests):
-        for request in requests:
-            if request.HasField("rows"):
-                held.put(request)
-            else:
-                yield request
+    def holds(_, request):
+        if request.HasField("rows"):
+            held.put(request)
+        return request.HasField("rows")
 
     monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 4)
-    monkeypatch.setattr(Node, "publish_to_group", lambda node, requests: real(node, without_rows(requests)))
+    hold_requests(holds)
     publisher = Publisher(cluster.origin_addresses[0], ending, tls=cluster.credentials("trainer"))
     publisher.timeout = 2 if ending == "timeout" else None
     receipt = publisher.submit("users", [1], [[1.0] * 8])
@@ -38,6 +36,6 @@ def test_a_publish_that_was_given_up_on_does_not_land_late(cluster, monkeypatch,
     credentials = Credentials(cluster.credentials("trainer")).current()
     with publisher, contextlib.closing(Node(cluster.origin_addresses[0], "origin", credentials)) as node:
         with pytest.raises(grpc.RpcError, match="expires: it has passed"):
-            next(iter(real(node, iter([late]))))
+            next(iter(node.publish_to_group(iter([late.SerializeToString()]))))
         late.expires.milliseconds += 3_600_000  # Nothing else kept it out.
-        assert next(iter(real(node, iter([late])))).version
+        assert next(iter(node.publish_to_group(iter([late.SerializeToString()])))).version

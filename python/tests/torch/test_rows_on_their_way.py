@@ -27,28 +27,28 @@ def cluster():
         yield cluster
 
 
+def send(node, request):
+    return next(iter(node.publish_to_group(iter([request.SerializeToString()]))))
+
+
 @pytest.fixture
-def leave(cluster, monkeypatch):
+def leave(cluster, monkeypatch, hold_requests):
     """Leaves a mirror while its row is held, and with cut_off all that follows. Returns what delivers the row."""
-    held, holding, cut, real = [], threading.Event(), threading.Event(), Node.publish_to_group
+    held, holding, cut = [], threading.Event(), threading.Event()
 
-    def hold(node, requests):
-        def others():
-            for request in requests:
-                if request.stamp.writer == "left" and request.HasField("rows") and (request.rows.ids or cut.is_set()):
-                    held.append(request)
-                    holding.set()
-                else:
-                    yield request
-
-        return real(node, others())
+    def holds(_, request):
+        if request.stamp.writer == "left" and request.HasField("rows") and (request.rows.ids or cut.is_set()):
+            held.append(request)
+            holding.set()
+            return True
+        return False
 
     def deliver():
         """Returns the row's version, 0 if the origin refuses it, or None if the origin did not answer."""
         for address in cluster.origin_addresses:  # Any node passes it on to the leader.
             with contextlib.closing(Node(address, "origin", None)) as node:
                 try:
-                    return next(iter(real(node, iter(held[:1])))).version
+                    return send(node, held[0]).version
                 except grpc.RpcError as error:
                     if error.code() == grpc.StatusCode.ALREADY_EXISTS or has_expired(error):
                         return 0
@@ -70,7 +70,7 @@ def leave(cluster, monkeypatch):
             held[0].expires.milliseconds += 3_600_000
         return deliver
 
-    monkeypatch.setattr(Node, "publish_to_group", hold)
+    hold_requests(holds)
     monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 0.5)  # so that the stream ends before the mirror stops waiting
     with Publisher(cluster.origin_addresses, "left") as publisher:
         yield leave
@@ -98,21 +98,17 @@ def test_a_mirror_that_was_left_writes_over_no_publish_of_another_writer(leave, 
         raise OverwrittenError
 
 
-def test_a_close_that_times_out_waits_until_its_rows_have_expired(publisher, monkeypatch):
-    holding, held, real = threading.Event(), [], Node.publish_to_group
+def test_a_close_that_times_out_waits_until_its_rows_have_expired(publisher, monkeypatch, hold_requests):
+    holding, held = threading.Event(), []
 
-    def hold(node, requests):
-        def others():
-            for request in requests:
-                if request.stamp.writer == "hasty" and request.HasField("rows"):
-                    held.append((node, request))
-                    holding.set()
-                else:
-                    yield request
+    def holds(node, request):
+        if request.stamp.writer == "hasty" and request.HasField("rows"):
+            held.append((node, request))
+            holding.set()
+            return True
+        return False
 
-        return real(node, others())
-
-    monkeypatch.setattr(Node, "publish_to_group", hold)
+    hold_requests(holds)
     monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 3)
     with Publisher(publisher._leaders.addresses(), "hasty") as hasty:
         mirror = freshet.torch.attach(hasty, [], {"users": nn.Embedding(1, 8)})
@@ -121,18 +117,13 @@ def test_a_close_that_times_out_waits_until_its_rows_have_expired(publisher, mon
             mirror.close(timeout=0.01)
         node, request = held[0]
         with pytest.raises(grpc.RpcError, match="expires"):
-            next(iter(real(node, iter([request]))))
+            send(node, request)
 
 
 @pytest.mark.parametrize("trouble", ["another leader's clock", "a slow path"])
-def test_a_row_that_is_refused_as_expired_goes_again(cluster, monkeypatch, trouble):
-    real = Node.publish_to_group
-
-    def delay(node, requests):
-        return real(node, (time.sleep(0.4 * request.HasField("expires")) or request for request in requests))
-
+def test_a_row_that_is_refused_as_expired_goes_again(cluster, monkeypatch, hold_requests, trouble):
     if trouble == "a slow path":
-        monkeypatch.setattr(Node, "publish_to_group", delay)
+        hold_requests(lambda _, request: time.sleep(0.4 * request.HasField("expires")))
         monkeypatch.setattr(freshet.lane, "_STALL_TIMEOUT", 0.3)
         monkeypatch.setattr(freshet.lane.Lane, "_stalled", lambda _: False)
     with Publisher(cluster.origin_addresses, "troubled") as publisher:

@@ -76,7 +76,7 @@ class PublishResponse(_message.Message):
     def __init__(self, versions: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class PublishToGroupRequest(_message.Message):
-    __slots__ = ("group", "rows", "stamp", "after", "expires", "pass_on", "call")
+    __slots__ = ("group", "rows", "stamp", "after", "expires", "pass_on", "call", "more")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
@@ -84,6 +84,7 @@ class PublishToGroupRequest(_message.Message):
     EXPIRES_FIELD_NUMBER: _ClassVar[int]
     PASS_ON_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
+    MORE_FIELD_NUMBER: _ClassVar[int]
     group: int
     rows: Rows
     stamp: Stamp
@@ -91,7 +92,8 @@ class PublishToGroupRequest(_message.Message):
     expires: ClockReading
     pass_on: bool
     call: int
-    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., pass_on: bool = ..., call: _Optional[int] = ...) -> None: ...
+    more: _containers.RepeatedCompositeFieldContainer[PublishToGroupRequest]
+    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., pass_on: bool = ..., call: _Optional[int] = ..., more: _Optional[_Iterable[_Union[PublishToGroupRequest, _Mapping]]] = ...) -> None: ...
 
 class PublishToNodeResponse(_message.Message):
     __slots__ = ("answers",)
