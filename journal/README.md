@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Pacing bulk work](pacing-bulk-work.md)
 - [Releases](releases.md)
 - [Guards](guards.md)
+- [Expiry](expiry.md)
 - [The rebuilt region against its targets](the-region-against-its-targets.md)
 - [Every session begins by comparing](sessions-begin-by-comparing.md)
 - [Marks travel apart from the frontier](proof-of-freshness.md)

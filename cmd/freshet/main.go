@@ -35,6 +35,7 @@ type commandLine struct {
 	Salvage   salvageCommand   `cmd:"" group:"Tools:" help:"Write a snapshot from the folders of stopped nodes, if the origin's data is gone."`
 	Redelete  redeleteCommand  `cmd:"" group:"Tools:" help:"Make again the deletes that a salvage knows of and the origin has lost."`
 	Drop      dropCommand      `cmd:"" group:"Tools:" help:"Delete every row of a retired table, everywhere and for good."`
+	Expire    expireCommand    `cmd:"" group:"Tools:" help:"Let a table's rows expire, when too many have outlived its ttl at once."`
 	Resume    resumeCommand    `cmd:"" group:"Tools:" help:"Have a restarted origin go on without the relays that it waits for."`
 	Rebalance rebalanceCommand `cmd:"" group:"Tools:" help:"Spread the groups evenly over the origin nodes, after adding some."`
 	Drain     drainCommand     `cmd:"" group:"Tools:" help:"Move every group off some origin nodes, so that they can be removed."`

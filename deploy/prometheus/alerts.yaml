@@ -155,6 +155,13 @@ groups:
           summary: "The weights of {{ $labels.table }} have suddenly grown or shrunk tenfold, and hosts serve them."
           runbook: docs/runbook.md#freshetscalechanged
 
+      - alert: FreshetExpiryHeld
+        expr: sum by (site, table) (freshet_table_expiry_held_rows) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Too many rows of {{ $labels.table }} have outlived its ttl at once, so they are kept."
+          runbook: docs/runbook.md#freshetexpiryheld
+
       - alert: FreshetFeedMemoryFull
         expr: sum by (site, to) (freshet_spilled_rows) > 0
         for: 1h

@@ -297,6 +297,21 @@ tests:
       - {alertname: FreshetPublishRefused, eval_time: 25m}
       - {alertname: FreshetScaleChanged, eval_time: 25m}
 
+  - name: expiry is held until an operator lets it go on
+    interval: 1m
+    input_series:
+      - {series: 'freshet_table_expiry_held_rows{site="training", instance="o1", table="items"}', values: 900x4 0x5}
+      - {series: 'freshet_table_expiry_held_rows{site="training", instance="o1", table="users"}', values: 0x10}
+    alert_rule_test:
+      - alertname: FreshetExpiryHeld
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: training, table: items}
+            exp_annotations:
+              summary: "Too many rows of items have outlived its ttl at once, so they are kept."
+              runbook: docs/runbook.md#freshetexpiryheld
+      - {alertname: FreshetExpiryHeld, eval_time: 7m}
+
   - name: rows stay spilled, but not those of a catch-up; a certificate nears its end
     interval: 1m
     input_series:

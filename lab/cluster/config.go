@@ -32,7 +32,9 @@ type Table struct {
 	Dimension int  `yaml:",omitempty"`
 	Dense     bool `yaml:",omitempty"`
 	// Precision is left out for exact, so that a program from before that setting can read the file.
-	Precision string `yaml:",omitempty"`
+	Precision      string        `yaml:",omitempty"`
+	TTL            time.Duration `yaml:"ttl,omitempty"`
+	MaxExpiryShare float64       `yaml:"max_expiry_share,omitempty"`
 }
 
 // Tables lists a workload's tables, in a run that has the given precision.

@@ -30,11 +30,14 @@ const (
 	importedChunk = 2048
 )
 
-// tables returns the workload's tables, and the one to import.
+// tables returns the workload's tables, and those to import and to expire.
 func (s *stage) tables() []cluster.Table {
 	tables := cluster.Tables(s.laws, s.Precision)
 	if s.Import != nil && !s.Import.Release {
 		tables = append(tables, importedTable)
+	}
+	if s.drawsExpiry() {
+		tables = append(tables, expiringTable)
 	}
 	return tables
 }

@@ -227,6 +227,7 @@ func (s *stage) perform(ctx context.Context) error {
 	players.Go(func() error { return s.traffic.Run(playing, s.start, s.Length()) })
 	players.Go(func() error { return s.playFaults(playing) })
 	players.Go(func() error { return s.playImport(playing) })
+	players.Go(func() error { return s.playExpiry(playing) })
 	if err := players.Wait(); err != nil {
 		return err
 	}

@@ -798,7 +798,9 @@ type Grid struct {
 	// A power of two, or zero for no rounding. No row gets a coarser step.
 	Step float64 `protobuf:"fixed64,1,opt,name=step,proto3" json:"step,omitempty"`
 	// The share of rows, from 0 up to but not including 1, that get half of step.
-	FinerShare    float64 `protobuf:"fixed64,2,opt,name=finer_share,json=finerShare,proto3" json:"finer_share,omitempty"`
+	FinerShare float64 `protobuf:"fixed64,2,opt,name=finer_share,json=finerShare,proto3" json:"finer_share,omitempty"`
+	// The table's rows expire. Publish each row that is trained, even if it rounds to the bytes that it had.
+	HasTtl        bool `protobuf:"varint,70,opt,name=has_ttl,json=hasTtl,proto3" json:"has_ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +847,13 @@ func (x *Grid) GetFinerShare() float64 {
 		return x.FinerShare
 	}
 	return 0
+}
+
+func (x *Grid) GetHasTtl() bool {
+	if x != nil {
+		return x.HasTtl
+	}
+	return false
 }
 
 type Node struct {
@@ -1074,11 +1083,12 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\tdimension\x18\x03 \x01(\rR\tdimension\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x123\n" +
 	"\tprecision\x18\x05 \x01(\x0e2\x15.freshet.v1.PrecisionR\tprecision\x12$\n" +
-	"\x04grid\x18\x06 \x01(\v2\x10.freshet.v1.GridR\x04grid\";\n" +
+	"\x04grid\x18\x06 \x01(\v2\x10.freshet.v1.GridR\x04grid\"T\n" +
 	"\x04Grid\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x01R\x04step\x12\x1f\n" +
 	"\vfiner_share\x18\x02 \x01(\x01R\n" +
-	"finerShare\"\xc6\x01\n" +
+	"finerShare\x12\x17\n" +
+	"\ahas_ttl\x18F \x01(\bR\x06hasTtl\"\xc6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +

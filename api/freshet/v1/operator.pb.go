@@ -353,7 +353,9 @@ type TableStatus struct {
 	// rounding's part of the lab's total_error. It is absent until lookups have been reported.
 	LookupRoundingError *float64 `protobuf:"fixed64,6,opt,name=lookup_rounding_error,json=lookupRoundingError,proto3,oneof" json:"lookup_rounding_error,omitempty"`
 	// Whether auto is at the coarsest step allowed and still cannot send every write, so that rows wait.
-	HeldAtLimit   bool `protobuf:"varint,7,opt,name=held_at_limit,json=heldAtLimit,proto3" json:"held_at_limit,omitempty"`
+	HeldAtLimit bool `protobuf:"varint,7,opt,name=held_at_limit,json=heldAtLimit,proto3" json:"held_at_limit,omitempty"`
+	// Set if the table has a ttl.
+	Expiry        *ExpiryStatus `protobuf:"bytes,70,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,83 @@ func (x *TableStatus) GetHeldAtLimit() bool {
 	return false
 }
 
+func (x *TableStatus) GetExpiry() *ExpiryStatus {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+type ExpiryStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ttl   *durationpb.Duration   `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// For how long the table has been trained since it got a ttl.
+	Trained *durationpb.Duration `protobuf:"bytes,2,opt,name=trained,proto3" json:"trained,omitempty"`
+	// Rows that have outlived the ttl and are not deleted yet, and those of them that await `freshet expire`.
+	DueRows       uint64 `protobuf:"varint,3,opt,name=due_rows,json=dueRows,proto3" json:"due_rows,omitempty"`
+	HeldRows      uint64 `protobuf:"varint,4,opt,name=held_rows,json=heldRows,proto3" json:"held_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryStatus) Reset() {
+	*x = ExpiryStatus{}
+	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryStatus) ProtoMessage() {}
+
+func (x *ExpiryStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryStatus.ProtoReflect.Descriptor instead.
+func (*ExpiryStatus) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ExpiryStatus) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *ExpiryStatus) GetTrained() *durationpb.Duration {
+	if x != nil {
+		return x.Trained
+	}
+	return nil
+}
+
+func (x *ExpiryStatus) GetDueRows() uint64 {
+	if x != nil {
+		return x.DueRows
+	}
+	return 0
+}
+
+func (x *ExpiryStatus) GetHeldRows() uint64 {
+	if x != nil {
+		return x.HeldRows
+	}
+	return 0
+}
+
 type OriginStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -450,7 +529,7 @@ type OriginStatus struct {
 
 func (x *OriginStatus) Reset() {
 	*x = OriginStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	mi := &file_freshet_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +541,7 @@ func (x *OriginStatus) String() string {
 func (*OriginStatus) ProtoMessage() {}
 
 func (x *OriginStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	mi := &file_freshet_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +554,7 @@ func (x *OriginStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginStatus.ProtoReflect.Descriptor instead.
 func (*OriginStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OriginStatus) GetName() string {
@@ -522,7 +601,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[4]
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +613,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[4]
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +626,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -605,7 +684,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +696,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +709,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionStatus) GetName() string {
@@ -722,7 +801,7 @@ type UnreadyHosts struct {
 
 func (x *UnreadyHosts) Reset() {
 	*x = UnreadyHosts{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +813,7 @@ func (x *UnreadyHosts) String() string {
 func (*UnreadyHosts) ProtoMessage() {}
 
 func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +826,7 @@ func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadyHosts.ProtoReflect.Descriptor instead.
 func (*UnreadyHosts) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnreadyHosts) GetCause() UnreadyCause {
@@ -783,7 +862,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +874,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +887,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Silence) GetDuration() *durationpb.Duration {
@@ -837,7 +916,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +928,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +941,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -897,7 +976,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +988,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1001,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkStatus) GetFrom() string {
@@ -975,7 +1054,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1066,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1079,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Warning) GetCode() string {
@@ -1039,7 +1118,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1130,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1143,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 type VerifyResponse struct {
@@ -1079,7 +1158,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[12]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1170,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[12]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1183,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerifyResponse) GetAudits() []*Audit {
@@ -1135,7 +1214,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[13]
+	mi := &file_freshet_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1226,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[13]
+	mi := &file_freshet_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1239,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Divergence) GetNode() string {
@@ -1202,7 +1281,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[14]
+	mi := &file_freshet_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1293,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[14]
+	mi := &file_freshet_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1306,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Audit) GetRelay() string {
@@ -1295,7 +1374,7 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x12R\n" +
 	"\x18cut_margin_while_loading\x18Q \x01(\v2\x19.google.protobuf.DurationR\x15cutMarginWhileLoading\x125\n" +
 	"\breleases\x18R \x03(\v2\x19.freshet.v1.ReleaseStatusR\breleases\x122\n" +
-	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\"\xb8\x02\n" +
+	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\"\xea\x02\n" +
 	"\vTableStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x17\n" +
@@ -1304,10 +1383,16 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"finerShare\x12*\n" +
 	"\x0erounding_error\x18\x05 \x01(\x01H\x01R\rroundingError\x88\x01\x01\x127\n" +
 	"\x15lookup_rounding_error\x18\x06 \x01(\x01H\x02R\x13lookupRoundingError\x88\x01\x01\x12\"\n" +
-	"\rheld_at_limit\x18\a \x01(\bR\vheldAtLimitB\a\n" +
+	"\rheld_at_limit\x18\a \x01(\bR\vheldAtLimit\x120\n" +
+	"\x06expiry\x18F \x01(\v2\x18.freshet.v1.ExpiryStatusR\x06expiryB\a\n" +
 	"\x05_stepB\x11\n" +
 	"\x0f_rounding_errorB\x18\n" +
-	"\x16_lookup_rounding_error\"n\n" +
+	"\x16_lookup_rounding_error\"\xa8\x01\n" +
+	"\fExpiryStatus\x12+\n" +
+	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x123\n" +
+	"\atrained\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atrained\x12\x19\n" +
+	"\bdue_rows\x18\x03 \x01(\x04R\adueRows\x12\x1b\n" +
+	"\theld_rows\x18\x04 \x01(\x04R\bheldRows\"n\n" +
 	"\fOriginStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x0e\n" +
@@ -1398,64 +1483,68 @@ func file_freshet_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_freshet_v1_operator_proto_goTypes = []any{
 	(UnreadyCause)(0),           // 0: freshet.v1.UnreadyCause
 	(Severity)(0),               // 1: freshet.v1.Severity
 	(*StatusRequest)(nil),       // 2: freshet.v1.StatusRequest
 	(*StatusResponse)(nil),      // 3: freshet.v1.StatusResponse
 	(*TableStatus)(nil),         // 4: freshet.v1.TableStatus
-	(*OriginStatus)(nil),        // 5: freshet.v1.OriginStatus
-	(*GroupStatus)(nil),         // 6: freshet.v1.GroupStatus
-	(*RegionStatus)(nil),        // 7: freshet.v1.RegionStatus
-	(*UnreadyHosts)(nil),        // 8: freshet.v1.UnreadyHosts
-	(*Silence)(nil),             // 9: freshet.v1.Silence
-	(*CatchUp)(nil),             // 10: freshet.v1.CatchUp
-	(*LinkStatus)(nil),          // 11: freshet.v1.LinkStatus
-	(*Warning)(nil),             // 12: freshet.v1.Warning
-	(*VerifyRequest)(nil),       // 13: freshet.v1.VerifyRequest
-	(*VerifyResponse)(nil),      // 14: freshet.v1.VerifyResponse
-	(*Divergence)(nil),          // 15: freshet.v1.Divergence
-	(*Audit)(nil),               // 16: freshet.v1.Audit
-	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
-	(*LoadStatus)(nil),          // 18: freshet.v1.LoadStatus
-	(*ReleaseStatus)(nil),       // 19: freshet.v1.ReleaseStatus
-	(*WriterStatus)(nil),        // 20: freshet.v1.WriterStatus
+	(*ExpiryStatus)(nil),        // 5: freshet.v1.ExpiryStatus
+	(*OriginStatus)(nil),        // 6: freshet.v1.OriginStatus
+	(*GroupStatus)(nil),         // 7: freshet.v1.GroupStatus
+	(*RegionStatus)(nil),        // 8: freshet.v1.RegionStatus
+	(*UnreadyHosts)(nil),        // 9: freshet.v1.UnreadyHosts
+	(*Silence)(nil),             // 10: freshet.v1.Silence
+	(*CatchUp)(nil),             // 11: freshet.v1.CatchUp
+	(*LinkStatus)(nil),          // 12: freshet.v1.LinkStatus
+	(*Warning)(nil),             // 13: freshet.v1.Warning
+	(*VerifyRequest)(nil),       // 14: freshet.v1.VerifyRequest
+	(*VerifyResponse)(nil),      // 15: freshet.v1.VerifyResponse
+	(*Divergence)(nil),          // 16: freshet.v1.Divergence
+	(*Audit)(nil),               // 17: freshet.v1.Audit
+	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
+	(*LoadStatus)(nil),          // 19: freshet.v1.LoadStatus
+	(*ReleaseStatus)(nil),       // 20: freshet.v1.ReleaseStatus
+	(*WriterStatus)(nil),        // 21: freshet.v1.WriterStatus
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
-	17, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
-	17, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
-	5,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
-	6,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
-	7,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
-	11, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
-	11, // 6: freshet.v1.StatusResponse.egress:type_name -> freshet.v1.LinkStatus
-	12, // 7: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
+	18, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
+	18, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
+	6,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
+	7,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
+	8,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
+	12, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
+	12, // 6: freshet.v1.StatusResponse.egress:type_name -> freshet.v1.LinkStatus
+	13, // 7: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
 	4,  // 8: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
-	18, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
-	17, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
-	19, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
-	20, // 12: freshet.v1.StatusResponse.writers:type_name -> freshet.v1.WriterStatus
-	17, // 13: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	10, // 14: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	8,  // 15: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	9,  // 16: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 17: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	17, // 18: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	17, // 19: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	17, // 20: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 21: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	16, // 22: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	15, // 23: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 24: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	13, // 25: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 26: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	14, // 27: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	26, // [26:28] is the sub-list for method output_type
-	24, // [24:26] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	19, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
+	18, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
+	20, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
+	21, // 12: freshet.v1.StatusResponse.writers:type_name -> freshet.v1.WriterStatus
+	5,  // 13: freshet.v1.TableStatus.expiry:type_name -> freshet.v1.ExpiryStatus
+	18, // 14: freshet.v1.ExpiryStatus.ttl:type_name -> google.protobuf.Duration
+	18, // 15: freshet.v1.ExpiryStatus.trained:type_name -> google.protobuf.Duration
+	18, // 16: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	11, // 17: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	9,  // 18: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	10, // 19: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 20: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	18, // 21: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	18, // 22: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	18, // 23: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 24: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	17, // 25: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	16, // 26: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 27: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	14, // 28: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 29: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	15, // 30: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	29, // [29:31] is the sub-list for method output_type
+	27, // [27:29] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1473,7 +1562,7 @@ func file_freshet_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_operator_proto_rawDesc), len(file_freshet_v1_operator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

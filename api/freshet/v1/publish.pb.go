@@ -825,7 +825,7 @@ type PublishToGroupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of all the request's rows, apart from those in unchanged.
 	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
-	// In a table whose precision is not exact, a write of the bytes that a row
+	// In a table whose precision is not exact, or that has a ttl, a write of the bytes that a row
 	// already has changes nothing. These are such rows' positions in ids.
 	Unchanged []uint32 `protobuf:"varint,2,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// For each of unchanged, the older version that the row keeps.

@@ -72,7 +72,7 @@ func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
 func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type ListTablesRequest struct {
@@ -427,6 +427,112 @@ func (x *DropResponse) GetVersion() uint64 {
 	return 0
 }
 
+type ExpireRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Only count.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireRequest) Reset() {
+	*x = ExpireRequest{}
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireRequest) ProtoMessage() {}
+
+func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireRequest.ProtoReflect.Descriptor instead.
+func (*ExpireRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ExpireRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ExpireRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ExpireRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type ExpireResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many rows were held, when the group last counted them.
+	Rows          uint64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireResponse) Reset() {
+	*x = ExpireResponse{}
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireResponse) ProtoMessage() {}
+
+func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireResponse.ProtoReflect.Descriptor instead.
+func (*ExpireResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExpireResponse) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 type RescueRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -463,7 +569,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +581,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +594,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -620,7 +726,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +738,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +751,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -715,7 +821,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +833,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +846,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReopenRequest) GetGroup() uint32 {
@@ -766,7 +872,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +884,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +897,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReopenResponse) GetWasClosed() bool {
@@ -811,7 +917,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +929,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +942,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -865,7 +971,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +983,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +996,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -927,7 +1033,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1045,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1058,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holding) GetNode() string {
@@ -996,7 +1102,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1114,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1127,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -1078,7 +1184,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1196,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1209,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -1148,7 +1254,13 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
 	"\fDropResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x06R\aversion\"\xfd\x04\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\"T\n" +
+	"\rExpireRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"$\n" +
+	"\x0eExpireResponse\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xfd\x04\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1208,12 +1320,13 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1b\n" +
 	"\tqueued_at\x18\x05 \x01(\tR\bqueuedAt\x120\n" +
-	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\x97\x03\n" +
+	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\xd8\x03\n" +
 	"\fTableService\x12K\n" +
 	"\n" +
 	"ListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x129\n" +
 	"\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x129\n" +
 	"\x04Drop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n" +
+	"\x06Expire\x12\x19.freshet.v1.ExpireRequest\x1a\x1a.freshet.v1.ExpireResponse\x12?\n" +
 	"\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12?\n" +
 	"\x06Reopen\x12\x19.freshet.v1.ReopenRequest\x1a\x1a.freshet.v1.ReopenResponse\x12B\n" +
 	"\aExplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
@@ -1231,7 +1344,7 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_freshet_v1_table_proto_goTypes = []any{
 	(RescueRequest_Doubtful)(0), // 0: freshet.v1.RescueRequest.Doubtful
 	(*ListTablesRequest)(nil),   // 1: freshet.v1.ListTablesRequest
@@ -1240,41 +1353,45 @@ var file_freshet_v1_table_proto_goTypes = []any{
 	(*ListResponse)(nil),        // 4: freshet.v1.ListResponse
 	(*DropRequest)(nil),         // 5: freshet.v1.DropRequest
 	(*DropResponse)(nil),        // 6: freshet.v1.DropResponse
-	(*RescueRequest)(nil),       // 7: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),      // 8: freshet.v1.RescueResponse
-	(*ReopenRequest)(nil),       // 9: freshet.v1.ReopenRequest
-	(*ReopenResponse)(nil),      // 10: freshet.v1.ReopenResponse
-	(*ExplainRequest)(nil),      // 11: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 12: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 13: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 14: freshet.v1.RegionHolding
-	(*RescueRequest_Term)(nil),  // 15: freshet.v1.RescueRequest.Term
-	(*Table)(nil),               // 16: freshet.v1.Table
-	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
+	(*ExpireRequest)(nil),       // 7: freshet.v1.ExpireRequest
+	(*ExpireResponse)(nil),      // 8: freshet.v1.ExpireResponse
+	(*RescueRequest)(nil),       // 9: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),      // 10: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),       // 11: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),      // 12: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),      // 13: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),     // 14: freshet.v1.ExplainResponse
+	(*Holding)(nil),             // 15: freshet.v1.Holding
+	(*RegionHolding)(nil),       // 16: freshet.v1.RegionHolding
+	(*RescueRequest_Term)(nil),  // 17: freshet.v1.RescueRequest.Term
+	(*Table)(nil),               // 18: freshet.v1.Table
+	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	16, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
-	15, // 1: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	15, // 2: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	18, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	17, // 1: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	17, // 2: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
 	0,  // 3: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	13, // 4: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	14, // 5: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	13, // 6: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	17, // 7: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	15, // 4: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	16, // 5: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	15, // 6: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	19, // 7: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
 	1,  // 8: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
 	3,  // 9: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
 	5,  // 10: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	7,  // 11: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	9,  // 12: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	11, // 13: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 14: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	4,  // 15: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	6,  // 16: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	8,  // 17: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	10, // 18: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	12, // 19: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
+	7,  // 11: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	9,  // 12: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	11, // 13: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	13, // 14: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 15: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	4,  // 16: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	6,  // 17: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	8,  // 18: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	10, // 19: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	12, // 20: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	14, // 21: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1292,7 +1409,7 @@ func file_freshet_v1_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	TableService_ListTables_FullMethodName = "/freshet.v1.TableService/ListTables"
 	TableService_List_FullMethodName       = "/freshet.v1.TableService/List"
 	TableService_Drop_FullMethodName       = "/freshet.v1.TableService/Drop"
+	TableService_Expire_FullMethodName     = "/freshet.v1.TableService/Expire"
 	TableService_Rescue_FullMethodName     = "/freshet.v1.TableService/Rescue"
 	TableService_Reopen_FullMethodName     = "/freshet.v1.TableService/Reopen"
 	TableService_Explain_FullMethodName    = "/freshet.v1.TableService/Explain"
@@ -44,6 +45,9 @@ type TableServiceClient interface {
 	// Drop deletes all of a table's rows in one group, under one version. It fails
 	// with FAILED_PRECONDITION unless the leader's configuration says that the table is retired.
 	Drop(ctx context.Context, in *DropRequest, opts ...grpc.CallOption) (*DropResponse, error)
+	// Expire lets one group delete the rows that it holds back, because more than the
+	// table's max_expiry_share have outlived its ttl at once. It is safe to send again.
+	Expire(ctx context.Context, in *ExpireRequest, opts ...grpc.CallOption) (*ExpireResponse, error)
 	// Rescue offers one group rows that were salvaged from data folders. The group publishes those
 	// that it has lost, if nobody has used it since it lost them. Otherwise they are in doubt, and
 	// it publishes only those that the request chooses. It is safe to send again.
@@ -87,6 +91,16 @@ func (c *tableServiceClient) Drop(ctx context.Context, in *DropRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DropResponse)
 	err := c.cc.Invoke(ctx, TableService_Drop_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tableServiceClient) Expire(ctx context.Context, in *ExpireRequest, opts ...grpc.CallOption) (*ExpireResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExpireResponse)
+	err := c.cc.Invoke(ctx, TableService_Expire_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -140,6 +154,9 @@ type TableServiceServer interface {
 	// Drop deletes all of a table's rows in one group, under one version. It fails
 	// with FAILED_PRECONDITION unless the leader's configuration says that the table is retired.
 	Drop(context.Context, *DropRequest) (*DropResponse, error)
+	// Expire lets one group delete the rows that it holds back, because more than the
+	// table's max_expiry_share have outlived its ttl at once. It is safe to send again.
+	Expire(context.Context, *ExpireRequest) (*ExpireResponse, error)
 	// Rescue offers one group rows that were salvaged from data folders. The group publishes those
 	// that it has lost, if nobody has used it since it lost them. Otherwise they are in doubt, and
 	// it publishes only those that the request chooses. It is safe to send again.
@@ -167,6 +184,9 @@ func (UnimplementedTableServiceServer) List(context.Context, *ListRequest) (*Lis
 }
 func (UnimplementedTableServiceServer) Drop(context.Context, *DropRequest) (*DropResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drop not implemented")
+}
+func (UnimplementedTableServiceServer) Expire(context.Context, *ExpireRequest) (*ExpireResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Expire not implemented")
 }
 func (UnimplementedTableServiceServer) Rescue(context.Context, *RescueRequest) (*RescueResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rescue not implemented")
@@ -252,6 +272,24 @@ func _TableService_Drop_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TableService_Expire_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExpireRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableServiceServer).Expire(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableService_Expire_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableServiceServer).Expire(ctx, req.(*ExpireRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TableService_Rescue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RescueRequest)
 	if err := dec(in); err != nil {
@@ -324,6 +362,10 @@ var TableService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Drop",
 			Handler:    _TableService_Drop_Handler,
+		},
+		{
+			MethodName: "Expire",
+			Handler:    _TableService_Expire_Handler,
 		},
 		{
 			MethodName: "Rescue",

@@ -11,7 +11,7 @@ import (
 
 // RemoveUnchanged removes the writes whose rows have had the same bytes since before a version,
 // and calls unchanged for each, with the row's own version. It returns the rest, in place of
-// writes, which must all be to one table. It never removes a delete, nor a write to a row that is at the version rewritten.
+// writes, which must all be to one table. It never removes a delete, nor a write to a row that is at or below the version rewritten.
 func (c *Copy) RemoveUnchanged(version, rewritten row.Version, writes []Write, unchanged func(Write, row.Version)) []Write {
 	if len(writes) == 0 {
 		return writes
@@ -44,7 +44,7 @@ func (c *Copy) RemoveUnchanged(version, rewritten row.Version, writes []Write, u
 				present = rows.Get(table, write.Key)
 			}
 			same := !present.Deleted() && bytes.Equal(present.Value, write.Value)
-			if same && present.Version < version && present.Version != rewritten && !rows.Damaged() {
+			if same && present.Version < version && present.Version > rewritten && !rows.Damaged() {
 				unchanged(write, present.Version)
 			} else {
 				changed = append(changed, write)

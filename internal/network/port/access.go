@@ -45,7 +45,7 @@ var access = map[string]roles{
 	"/freshet.v1.PublishService/PublishToNode":  forwarders,
 	"/freshet.v1.PublishService/WatchLeaders":   slices.Concat(forwarders, roles{trust.Monitor}),
 
-	"/freshet.v1.BulkService/Reserve": publishers,
+	"/freshet.v1.BulkService/Reserve": forwarders,
 
 	"/freshet.v1.WriterService/ReportMirror": publishers,
 
@@ -64,6 +64,7 @@ var access = map[string]roles{
 	"/freshet.v1.TableService/List":       publishers,
 	"/freshet.v1.TableService/ListTables": publishers,
 	"/freshet.v1.TableService/Drop":       operators,
+	"/freshet.v1.TableService/Expire":     operators,
 	"/freshet.v1.TableService/Rescue":     operators,
 	"/freshet.v1.TableService/Reopen":     operators,
 	"/freshet.v1.TableService/Explain":    watchers,
@@ -79,8 +80,9 @@ var access = map[string]roles{
 
 	"/freshet.v1.MembershipService/PlanOverride": operators,
 
-	"/freshet.report.v1.CatalogService/Catalog": origins,
-	"/freshet.report.v1.PoolService/Borrow":     origins,
+	"/freshet.report.v1.CatalogService/Catalog":   origins,
+	"/freshet.report.v1.TrainingService/Training": origins,
+	"/freshet.report.v1.PoolService/Borrow":       origins,
 
 	"/freshet.report.v1.ReportService/Report": origins,
 	"/freshet.report.v1.ReportService/Audit":  origins,

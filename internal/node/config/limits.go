@@ -1,39 +1,61 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
 
+	"github.com/larkfeed/freshet/internal/publishing/expiry"
 	"github.com/larkfeed/freshet/internal/publishing/guard"
 )
 
-// Limits are the settings by which the origin refuses a table's rows. They may change while a node runs.
+// defaultExpiryShare is four times what expires at once from a table in which no id is ever trained twice.
+const defaultExpiryShare = 0.25
+
+// Limits are the settings by which the origin refuses and expires a table's rows. They may change while a node runs.
 type Limits struct {
 	// Guards keep a trainer that has diverged from reaching any host. They are off by default because only the model's owner
 	// knows its usual norms and steps, and a limit that is too low stops training. Set them once those are known. See journal/guards.md.
 	Guards guard.Limits
+	// Expiry frees the memory of ids that are no longer trained. It is off by default because it deletes rows that
+	// rankers may still ask for. Set a ttl where ids come and go. See journal/expiry.md.
+	Expiry expiry.Policy
 }
 
 // parseLimits reads a table's own limits, and under `releases` those of the releases that differ from it.
-func parseLimits(fields map[string]field) (own Limits, byRelease map[string]Limits) {
-	own = overrideLimits(Limits{}, fields)
+func parseLimits(fields map[string]field, dense bool) (own Limits, byRelease map[string]Limits) {
+	own = overrideLimits(Limits{}, fields, dense)
 	taken := firstUses{}
 	for _, item := range fields["releases"].list(0, "") {
-		release := item.section("name", guard.MaxNorm, guard.MaxMove)
+		release := item.section("name", guard.MaxNorm, guard.MaxMove, "ttl", "max_expiry_share")
 		name := taken.add(release["name"], required(release["name"], "v2", parseName))
 		if byRelease == nil {
 			byRelease = map[string]Limits{}
 		}
-		byRelease[name] = overrideLimits(own, release)
+		byRelease[name] = overrideLimits(own, release, dense)
 	}
 	return own, byRelease
 }
 
-func overrideLimits(limits Limits, fields map[string]field) Limits {
+func overrideLimits(limits Limits, fields map[string]field, dense bool) Limits {
 	limits.Guards.MaxNorm = optional(fields[guard.MaxNorm], limits.Guards.MaxNorm, parseGuard)
 	limits.Guards.MaxMove = optional(fields[guard.MaxMove], limits.Guards.MaxMove, parseGuard)
+	limits.Expiry.TTL = optional(fields["ttl"], limits.Expiry.TTL, parseBound)
+	limits.Expiry.MaxShare = optional(fields["max_expiry_share"], limits.Expiry.MaxShare, parseShare)
+	if dense && limits.Expiry.TTL > 0 {
+		fields["ttl"].fail("dense layers do not expire: remove either ttl or dense")
+	}
 	return limits
+}
+
+// ExpiryPolicy returns the policy in force. It is zero for a table that is retired, and for a release's dense table that is named like one with a ttl.
+func (t Table) ExpiryPolicy() expiry.Policy {
+	given := t.Limits.Expiry
+	if given.TTL == 0 || t.Retired || t.Dimension == 0 {
+		return expiry.Policy{}
+	}
+	return expiry.Policy{TTL: given.TTL, MaxShare: cmp.Or(given.MaxShare, defaultExpiryShare)}
 }
 
 // limitsIn returns the limits of the table's namesake in a release.
@@ -66,5 +88,9 @@ func (l Limits) String() string {
 	}
 	add(guard.MaxNorm, l.Guards.MaxNorm)
 	add(guard.MaxMove, l.Guards.MaxMove)
+	if l.Expiry.TTL > 0 {
+		settings = append(settings, "ttl: "+l.Expiry.TTL.String())
+	}
+	add("max_expiry_share", l.Expiry.MaxShare)
 	return strings.Join(settings, ", ")
 }

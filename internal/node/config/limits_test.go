@@ -36,6 +36,9 @@ func TestWrongLimitsAreExplained(t *testing.T) {
 	for limits, want := range map[string]string{
 		"dimension: 8, max_norm: 0":                        `tables[0].max_norm: "0" is not a limit`,
 		"dimension: 8, max_move: NaN":                      `tables[0].max_move: "NaN" is not a limit`,
+		"dense: true, ttl: 1h":                             "tables[0].ttl: dense layers do not expire",
+		"dimension: 8, ttl: 0s":                            "tables[0].ttl: ",
+		"dimension: 8, max_expiry_share: 25":               "tables[0].max_expiry_share: ",
 		"dimension: 8, releases: [{max_norm: 1}]":          "tables[0].releases[0].name: missing",
 		"dimension: 8, releases: [{name: v2}, {name: v2}]": `"v2" is already used`,
 	} {

@@ -135,7 +135,7 @@ func parseTables(f field) []Table {
 	var tables []Table
 	taken := firstUses{}
 	for _, item := range f.list(1, "for the trainer to publish to") {
-		fields := item.section("name", "format", "dimension", "dense", "weight", "retired", "precision", "max_step", "max_norm", "max_move", "releases")
+		fields := item.section("name", "format", "dimension", "dense", "weight", "retired", "precision", "max_step", "max_norm", "max_move", "ttl", "max_expiry_share", "releases")
 		table := Table{
 			Name:    taken.add(fields["name"], required(fields["name"], "items", parseName)),
 			Format:  required(fields["format"], "fp16", row.ParseFormat),
@@ -149,7 +149,7 @@ func parseTables(f field) []Table {
 		}
 		table.Precision = optional(fields["precision"], Precision{}, func(text string) (Precision, error) { return ParsePrecision(text, table.Format) })
 		table.MaxStep = optional(fields["max_step"], 0, func(text string) (float64, error) { return ParseStep(text, table.Format) })
-		table.Limits, table.ReleaseLimits = parseLimits(fields)
+		table.Limits, table.ReleaseLimits = parseLimits(fields, table.Dimension == 0)
 		tables = append(tables, table)
 	}
 	return tables

@@ -22,20 +22,25 @@ func (o *origin) grids() map[string]grid.Grid {
 	return grids
 }
 
-func describeGrids(grids map[string]grid.Grid) map[string]*freshetv1.Grid {
+func (o *origin) describeGrids(grids map[string]grid.Grid) map[string]*freshetv1.Grid {
 	described := make(map[string]*freshetv1.Grid, len(grids))
 	for name, g := range grids {
 		described[name] = &freshetv1.Grid{Step: g.Step, FinerShare: g.FinerShare}
 	}
+	for _, table := range o.watcher.Current().Tables {
+		if g := described[table.Name]; g != nil {
+			g.HasTtl = table.ExpiryPolicy().TTL > 0
+		}
+	}
 	return described
 }
 
-// withFlags marks the entry of a publish to a table whose precision is not exact. Where any table's
+// withFlags marks the entry of a publish to a table whose precision is not exact, or that has a ttl. Where any table's
 // is auto, it marks every bulk publish too, since all tables count as load on the links.
 func (o *origin) withFlags(entry []byte, rows *freshetv1.Rows) []byte {
 	cluster := o.watcher.Current()
 	var flags ledger.Flags
-	if table, err := cluster.Table(rows.Table); err == nil && !table.Precision.Exact() {
+	if table, err := cluster.Table(rows.Table); err == nil && (!table.Precision.Exact() || table.ExpiryPolicy().TTL > 0) {
 		flags |= ledger.SkipUnchanged
 	}
 	if rows.Bulk && slices.ContainsFunc(cluster.Tables, isSteered) {

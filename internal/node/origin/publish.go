@@ -128,6 +128,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
 	stamp := request.Stamp
 	sequence := stamp.GetSequence()
+	trained := trainedTable(request.Rows)
 	finish := func(applied ledger.Outcome) {
 		err := applied.Err
 		done := published{err: err, sequence: sequence}
@@ -137,6 +138,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 				Version: applied.Version, Unchanged: unchanged.Positions, UnchangedVersions: unchanged.Versions, Sequence: sequence,
 			}
 			done.answer.Checksum = batch.AcknowledgementChecksum(done.answer)
+			o.expirer.noteTrained(trained)
 			o.metrics.rows.Add(float64(rows))
 			o.metrics.latency.Observe((clock.Now() - began).Seconds())
 		}

@@ -52,6 +52,7 @@ func (r *tableReporter) report() (tables []*report.Table) {
 	for _, table := range configured {
 		reported := &report.Table{Name: table.Name, Precision: table.Precision.String(), MaxStep: table.MaxStep}
 		reported.Guards = o.reportGuards(table)
+		reported.Expiry = o.expirer.report(table)
 		tables = append(tables, reported)
 		if !knowsGrids {
 			continue

@@ -45,7 +45,7 @@ func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream fre
 func (o *origin) announce() *freshetv1.WatchLeadersResponse {
 	terms, grids := o.leadership()
 	origins := config.Addresses(o.watcher.Current().Origin.Nodes)
-	news := &freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: describeGrids(grids)}
+	news := &freshetv1.WatchLeadersResponse{Terms: terms, Origins: origins, Grids: o.describeGrids(grids)}
 	news.Reached, news.ReachedGrids = o.leaders.Reached()
 	return news
 }

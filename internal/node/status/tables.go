@@ -45,7 +45,9 @@ func (m *merger) addTables() {
 		}
 	}
 	for _, table := range reports[0].Tables {
-		m.status.Tables = append(m.status.Tables, tableStatus(views[table.Name]))
+		described := tableStatus(views[table.Name])
+		described.Expiry = m.expiryStatus(views[table.Name])
+		m.status.Tables = append(m.status.Tables, described)
 		m.warnOfGuards(views[table.Name])
 	}
 	for _, other := range reports[1:] {
@@ -138,6 +140,7 @@ func PrintTables(w io.Writer, tables []*freshetv1.TableStatus) {
 			fmt.Fprintf(w, "Auto holds %s at its coarsest step, and rows still wait. For fresher rows, raise the budget or the table's max_step.\n", table.Name)
 		}
 	}
+	printExpiry(w, tables)
 }
 
 // GridText writes a grid for people.
@@ -183,7 +186,7 @@ type TableCollector struct{ Tables func() []*report.Table }
 
 // Describe is part of [prometheus.Collector].
 func (TableCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{precisionMetric, stepMetric, finerShareMetric, roundingErrorMetric, lookupErrorMetric, heldAtLimitMetric, guardRefusalsMetric, scaleChangedMetric} {
+	for _, description := range []*prometheus.Desc{precisionMetric, stepMetric, finerShareMetric, roundingErrorMetric, lookupErrorMetric, heldAtLimitMetric, guardRefusalsMetric, scaleChangedMetric, expiredRowsMetric, heldRowsMetric} {
 		out <- description
 	}
 }
@@ -192,6 +195,7 @@ func (TableCollector) Describe(out chan<- *prometheus.Desc) {
 func (c TableCollector) Collect(out chan<- prometheus.Metric) {
 	for _, view := range c.Tables() {
 		collectGuards(out, view)
+		collectExpiry(out, view)
 		table := tableStatus([]*report.Table{view})
 		out <- prometheus.MustNewConstMetric(precisionMetric, prometheus.GaugeValue, 1, table.Name, table.Precision)
 		if table.Step == nil {

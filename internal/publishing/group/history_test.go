@@ -37,6 +37,8 @@ type history struct {
 	version  uint64
 	rows     map[row.Key]row.Row
 	latest   map[string]*request // by writer
+	// firstApplied, if set, is told of the first member to apply each entry that succeeds.
+	firstApplied func(*watcher, []byte)
 
 	holder   *process
 	leaseEnd time.Duration
@@ -164,6 +166,9 @@ func (w *watcher) Apply(now time.Duration, entry []byte) (uint64, error) {
 		h.steps = append(h.steps, step{w.Chain, h.now})
 		h.first(entry, version, err)
 		h.operator.check(w)
+		if h.firstApplied != nil && err == nil {
+			h.firstApplied(w, entry)
+		}
 	} else if h.steps[w.Count-1].chain != w.Chain {
 		h.violate("%s overwrote entry %d of group %d, which was first applied at %v", w.process.name, w.Count, h.group, h.steps[w.Count-1].at)
 	}

@@ -46,6 +46,11 @@ func (w *world) begin() {
 }
 
 func (w *world) chaos() {
+	w.playFaults()
+	w.converge()
+}
+
+func (w *world) playFaults() {
 	w.begin()
 	// With all faults at once the groups are mostly down, so each seed has its own few.
 	listed := w.random.Perm(len(faults))[:3+w.random.IntN(10)]
@@ -55,7 +60,6 @@ func (w *world) chaos() {
 	}
 	w.heal()
 	w.run(2 * time.Second)
-	w.converge()
 }
 
 // unwhole says why some group lacks three voters that have all been confirmed as up to date since a moment.

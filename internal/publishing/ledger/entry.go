@@ -99,6 +99,8 @@ type publish struct {
 	skipUnchanged, bulk, rescue bool
 	// restoring says that it is part of a rollback.
 	restoring bool
+	// expiring says that it is the body of a kindExpire.
+	expiring bool
 }
 
 func (s Stamp) begin(kind byte, wall time.Time, h head) ([]byte, error) {

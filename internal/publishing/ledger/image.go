@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/expiry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
@@ -45,7 +46,8 @@ type summary struct {
 	NextTerm uint64             `json:",omitempty"`
 	Grids    []precision.Record `json:",omitempty"`
 	// ForgottenEpoch is writers.forgottenEpoch.
-	ForgottenEpoch uint64 `json:",omitempty"`
+	ForgottenEpoch uint64                     `json:",omitempty"`
+	ExpiryClocks   map[row.Table]expiry.Clock `json:",omitempty"`
 	// Changes is nil in the oldest images.
 	Changes   *changes
 	Rollbacks *rollbacks `json:",omitempty"`
@@ -63,6 +65,7 @@ func (l *Ledger) Freeze() group.Image {
 	frozen.Changes = new(l.changes)
 	frozen.Rollbacks = l.rollbacks.Load()
 	frozen.Dating = l.dating.Load()
+	frozen.ExpiryClocks = l.clocks.save()
 	frozen.Lineage = l.refusals.Save()
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
@@ -121,6 +124,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.grids.Store(&saved.Grids)
 	l.rollbacks.Store(saved.Rollbacks)
 	l.dating.Store(saved.Dating)
+	l.clocks.load(saved.ExpiryClocks)
 	l.writers = newWriters(saved.Writers)
 	l.writers.setForgottenEpoch(saved.ForgottenEpoch)
 	l.record(saved.Catalog)

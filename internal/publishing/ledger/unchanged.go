@@ -14,7 +14,8 @@ import (
 // same rows too. If its row is older than the entry, that is the state which the others compared
 // with. If not, the write loses to the row's version, whatever the comparison would have said.
 //
-// One write is never left alone: a row's first after an override. The rows that the override went on without
+// Two writes are never left alone. One is a row's first after an expiry.Marker, or the row would expire while it is trained.
+// The other is a row's first after an override. The rows that the override went on without
 // may yet come back, and only its version can show them that the row has been published since.
 
 // Flags are what an entry says about a publish to a table whose precision is not exact.
@@ -61,9 +62,17 @@ func (l *Ledger) Unchanged() Unchanged { return l.unchanged }
 //
 // It also answers a retry, without any record of what the original did: a row that is older than
 // the original was left alone by it. A row that has been written since gets the publish's own version.
-func (l *Ledger) removeUnchanged(version row.Version) {
+func (l *Ledger) removeUnchanged(p publish, version row.Version, isRetry bool) {
+	if p.expiring {
+		l.removeUnexpired(p.Table)
+		return
+	}
+	renewUpTo := l.changes.Rewritten
+	if !isRetry { // the original may have come before the last marker, and a retry renews nothing
+		renewUpTo = max(renewUpTo, l.ExpiryClock(p.Table).RenewUpTo())
+	}
 	for i, held := range l.copies {
-		l.writes[i] = held.RemoveUnchanged(version, l.changes.Rewritten, l.writes[i], func(write exporter.Write, kept row.Version) {
+		l.writes[i] = held.RemoveUnchanged(version, renewUpTo, l.writes[i], func(write exporter.Write, kept row.Version) {
 			l.unchanged.Positions = append(l.unchanged.Positions, write.Position)
 			l.unchanged.Versions = append(l.unchanged.Versions, uint64(kept))
 		})

@@ -245,7 +245,7 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 		counted.Rows += int64(len(part.IDs))
 		counted.Bytes += int64(len(part.Values))
 	}
-	return nil
+	return m.renew(ctx, table, rows.IDs, live, differing.IDs)
 }
 
 // announceTower publishes the layout and the tag of a module's weights: those that differ, or else the live ones.

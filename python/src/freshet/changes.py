@@ -183,7 +183,7 @@ class Changes:
 
         On a grid, what counts is whether the trainer's own weights have moved. Whether they still round to what
         the cluster has is for the origin to say. An exact table is spared moves that are too small for its format,
-        until a flush: someone else may have deleted or written the row.
+        until a flush: someone else may have deleted or written the row. With a ttl it is not, or they would expire.
         """
         fingerprints = _fingerprints(weights)
         wanted = fingerprints != self._weights[rows]
@@ -194,7 +194,7 @@ class Changes:
         values = self._encode(rows, weights, grid)
         rounded = _fingerprints(values)
         shows = rounded != self._values[rows]
-        if grid.exact and not flushing and not shows.all():
+        if grid.exact and not grid.has_ttl and not flushing and not shows.all():
             rows, values, fingerprints, rounded = (each[shows] for each in (rows, values, fingerprints, rounded))
         # Rows that go out without having moved are a load, and say nothing of the pace of training.
         before = self._weights[rows]

@@ -4,7 +4,7 @@ The bits below that step are mostly noise, and a link that need not carry them c
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Self
 
 import numpy as np
@@ -29,6 +29,8 @@ class Grid:
     step: float = 0.0
     #: The share of the rows, from 0 up to but not including 1, that get half of step.
     finer_share: float = 0.0
+    #: The table's rows expire. So publish each row that is trained, even if it rounds to the bytes that it had.
+    has_ttl: bool = field(default=False, compare=False, repr=False)
 
     def __post_init__(self) -> None:
         if self.step != 0 and not (math.frexp(self.step)[0] == 0.5 and self.step < 2.0**128):
@@ -40,9 +42,9 @@ class Grid:
     def told(cls, message: directory_pb2.Grid) -> Self:
         """The grid that an origin node gave. One that is not valid is taken for exact, which is always safe."""
         try:
-            return cls(message.step, message.finer_share)
+            return cls(message.step, message.finer_share, message.has_ttl)
         except ValueError:
-            return cls()
+            return cls(has_ttl=message.has_ttl)
 
     @property
     def exact(self) -> bool:

@@ -594,8 +594,10 @@ type Table struct {
 	Precision string  `protobuf:"bytes,2,opt,name=precision,proto3" json:"precision,omitempty"`
 	MaxStep   float64 `protobuf:"fixed64,3,opt,name=max_step,json=maxStep,proto3" json:"max_step,omitempty"`
 	// Only the members of group 0 report this, since its log has the grids.
-	Rounding      *Rounding `protobuf:"bytes,4,opt,name=rounding,proto3" json:"rounding,omitempty"`
-	Guards        *Guards   `protobuf:"bytes,70,opt,name=guards,proto3" json:"guards,omitempty"`
+	Rounding *Rounding `protobuf:"bytes,4,opt,name=rounding,proto3" json:"rounding,omitempty"`
+	Guards   *Guards   `protobuf:"bytes,70,opt,name=guards,proto3" json:"guards,omitempty"`
+	// Set if the table has a ttl.
+	Expiry        *Expiry `protobuf:"bytes,71,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,242 @@ func (x *Table) GetGuards() *Guards {
 	return nil
 }
 
+func (x *Table) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
+}
+
+// Expiry is a table's, in the groups that one node leads.
+type Expiry struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TtlSeconds     float64                `protobuf:"fixed64,1,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	TrainedSeconds float64                `protobuf:"fixed64,2,opt,name=trained_seconds,json=trainedSeconds,proto3" json:"trained_seconds,omitempty"`
+	DueRows        uint64                 `protobuf:"varint,3,opt,name=due_rows,json=dueRows,proto3" json:"due_rows,omitempty"`
+	// The due rows that await an operator, and all the rows of the groups that hold them.
+	HeldRows      uint64 `protobuf:"varint,4,opt,name=held_rows,json=heldRows,proto3" json:"held_rows,omitempty"`
+	HeldAmongRows uint64 `protobuf:"varint,5,opt,name=held_among_rows,json=heldAmongRows,proto3" json:"held_among_rows,omitempty"`
+	// Since the node's start.
+	ExpiredRows   uint64 `protobuf:"varint,6,opt,name=expired_rows,json=expiredRows,proto3" json:"expired_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_report_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Expiry) GetTtlSeconds() float64 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
+func (x *Expiry) GetTrainedSeconds() float64 {
+	if x != nil {
+		return x.TrainedSeconds
+	}
+	return 0
+}
+
+func (x *Expiry) GetDueRows() uint64 {
+	if x != nil {
+		return x.DueRows
+	}
+	return 0
+}
+
+func (x *Expiry) GetHeldRows() uint64 {
+	if x != nil {
+		return x.HeldRows
+	}
+	return 0
+}
+
+func (x *Expiry) GetHeldAmongRows() uint64 {
+	if x != nil {
+		return x.HeldAmongRows
+	}
+	return 0
+}
+
+func (x *Expiry) GetExpiredRows() uint64 {
+	if x != nil {
+		return x.ExpiredRows
+	}
+	return 0
+}
+
+type TrainingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrainingRequest) Reset() {
+	*x = TrainingRequest{}
+	mi := &file_report_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrainingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrainingRequest) ProtoMessage() {}
+
+func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
+func (*TrainingRequest) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{9}
+}
+
+type TrainingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tables that have a ttl in the node's file, by name.
+	Tables        map[string]*TableTraining `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrainingResponse) Reset() {
+	*x = TrainingResponse{}
+	mi := &file_report_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrainingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrainingResponse) ProtoMessage() {}
+
+func (x *TrainingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrainingResponse.ProtoReflect.Descriptor instead.
+func (*TrainingResponse) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TrainingResponse) GetTables() map[string]*TableTraining {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type TableTraining struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TtlNanoseconds int64                  `protobuf:"varint,1,opt,name=ttl_nanoseconds,json=ttlNanoseconds,proto3" json:"ttl_nanoseconds,omitempty"`
+	MaxShare       float64                `protobuf:"fixed64,2,opt,name=max_share,json=maxShare,proto3" json:"max_share,omitempty"`
+	// How long ago the node last acknowledged a trainer's rows of the table, if it has since its start.
+	IdleNanoseconds *int64 `protobuf:"varint,3,opt,name=idle_nanoseconds,json=idleNanoseconds,proto3,oneof" json:"idle_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TableTraining) Reset() {
+	*x = TableTraining{}
+	mi := &file_report_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableTraining) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableTraining) ProtoMessage() {}
+
+func (x *TableTraining) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableTraining.ProtoReflect.Descriptor instead.
+func (*TableTraining) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TableTraining) GetTtlNanoseconds() int64 {
+	if x != nil {
+		return x.TtlNanoseconds
+	}
+	return 0
+}
+
+func (x *TableTraining) GetMaxShare() float64 {
+	if x != nil {
+		return x.MaxShare
+	}
+	return 0
+}
+
+func (x *TableTraining) GetIdleNanoseconds() int64 {
+	if x != nil && x.IdleNanoseconds != nil {
+		return *x.IdleNanoseconds
+	}
+	return 0
+}
+
 // Guards is what one node has seen of the publishes to a table.
 type Guards struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -683,7 +921,7 @@ type Guards struct {
 
 func (x *Guards) Reset() {
 	*x = Guards{}
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +933,7 @@ func (x *Guards) String() string {
 func (*Guards) ProtoMessage() {}
 
 func (x *Guards) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +946,7 @@ func (x *Guards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guards.ProtoReflect.Descriptor instead.
 func (*Guards) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{8}
+	return file_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Guards) GetLimits() string {
@@ -770,7 +1008,7 @@ type Rounding struct {
 
 func (x *Rounding) Reset() {
 	*x = Rounding{}
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +1020,7 @@ func (x *Rounding) String() string {
 func (*Rounding) ProtoMessage() {}
 
 func (x *Rounding) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +1033,7 @@ func (x *Rounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rounding.ProtoReflect.Descriptor instead.
 func (*Rounding) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{9}
+	return file_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rounding) GetStep() float64 {
@@ -852,7 +1090,7 @@ type ErrorSums struct {
 
 func (x *ErrorSums) Reset() {
 	*x = ErrorSums{}
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1102,7 @@ func (x *ErrorSums) String() string {
 func (*ErrorSums) ProtoMessage() {}
 
 func (x *ErrorSums) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1115,7 @@ func (x *ErrorSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorSums.ProtoReflect.Descriptor instead.
 func (*ErrorSums) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{10}
+	return file_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ErrorSums) GetCount() float64 {
@@ -916,7 +1154,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1166,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1179,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{11}
+	return file_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Enrolment) GetClusterId() string {
@@ -975,7 +1213,7 @@ type RefusedRelay struct {
 
 func (x *RefusedRelay) Reset() {
 	*x = RefusedRelay{}
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1225,7 @@ func (x *RefusedRelay) String() string {
 func (*RefusedRelay) ProtoMessage() {}
 
 func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1238,7 @@ func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRelay.ProtoReflect.Descriptor instead.
 func (*RefusedRelay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{12}
+	return file_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RefusedRelay) GetName() string {
@@ -1055,7 +1293,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1305,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1318,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{13}
+	return file_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -1221,7 +1459,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1471,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1484,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{14}
+	return file_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sender) GetName() string {
@@ -1303,7 +1541,7 @@ type Sickness struct {
 
 func (x *Sickness) Reset() {
 	*x = Sickness{}
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1553,7 @@ func (x *Sickness) String() string {
 func (*Sickness) ProtoMessage() {}
 
 func (x *Sickness) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1566,7 @@ func (x *Sickness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sickness.ProtoReflect.Descriptor instead.
 func (*Sickness) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{15}
+	return file_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sickness) GetNode() string {
@@ -1371,7 +1609,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1621,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1634,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{16}
+	return file_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Link) GetTo() string {
@@ -1507,7 +1745,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1757,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1770,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{17}
+	return file_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -1663,7 +1901,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1913,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1926,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{18}
+	return file_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -1739,7 +1977,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1989,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2002,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{19}
+	return file_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -1794,7 +2032,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[20]
+	mi := &file_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2044,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[20]
+	mi := &file_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +2057,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{20}
+	return file_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -1865,7 +2103,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[21]
+	mi := &file_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2115,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[21]
+	mi := &file_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2128,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{21}
+	return file_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -1978,7 +2216,7 @@ type Releases struct {
 
 func (x *Releases) Reset() {
 	*x = Releases{}
-	mi := &file_report_proto_msgTypes[22]
+	mi := &file_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2228,7 @@ func (x *Releases) String() string {
 func (*Releases) ProtoMessage() {}
 
 func (x *Releases) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[22]
+	mi := &file_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2241,7 @@ func (x *Releases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Releases.ProtoReflect.Descriptor instead.
 func (*Releases) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{22}
+	return file_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Releases) GetHeld() []string {
@@ -2070,13 +2308,33 @@ const file_report_proto_rawDesc = "" +
 	"\x0ewaiting_weight\x18= \x01(\x01R\rwaitingWeight\x12,\n" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x127\n" +
 	"\breleases\x18Q \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x122\n" +
-	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\"\xc0\x01\n" +
+	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\"\xf3\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x19\n" +
 	"\bmax_step\x18\x03 \x01(\x01R\amaxStep\x127\n" +
 	"\brounding\x18\x04 \x01(\v2\x1b.freshet.report.v1.RoundingR\brounding\x121\n" +
-	"\x06guards\x18F \x01(\v2\x19.freshet.report.v1.GuardsR\x06guards\"\xfc\x01\n" +
+	"\x06guards\x18F \x01(\v2\x19.freshet.report.v1.GuardsR\x06guards\x121\n" +
+	"\x06expiry\x18G \x01(\v2\x19.freshet.report.v1.ExpiryR\x06expiry\"\xd5\x01\n" +
+	"\x06Expiry\x12\x1f\n" +
+	"\vttl_seconds\x18\x01 \x01(\x01R\n" +
+	"ttlSeconds\x12'\n" +
+	"\x0ftrained_seconds\x18\x02 \x01(\x01R\x0etrainedSeconds\x12\x19\n" +
+	"\bdue_rows\x18\x03 \x01(\x04R\adueRows\x12\x1b\n" +
+	"\theld_rows\x18\x04 \x01(\x04R\bheldRows\x12&\n" +
+	"\x0fheld_among_rows\x18\x05 \x01(\x04R\rheldAmongRows\x12!\n" +
+	"\fexpired_rows\x18\x06 \x01(\x04R\vexpiredRows\"\x11\n" +
+	"\x0fTrainingRequest\"\xb8\x01\n" +
+	"\x10TrainingResponse\x12G\n" +
+	"\x06tables\x18\x01 \x03(\v2/.freshet.report.v1.TrainingResponse.TablesEntryR\x06tables\x1a[\n" +
+	"\vTablesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .freshet.report.v1.TableTrainingR\x05value:\x028\x01\"\x9a\x01\n" +
+	"\rTableTraining\x12'\n" +
+	"\x0fttl_nanoseconds\x18\x01 \x01(\x03R\x0ettlNanoseconds\x12\x1b\n" +
+	"\tmax_share\x18\x02 \x01(\x01R\bmaxShare\x12.\n" +
+	"\x10idle_nanoseconds\x18\x03 \x01(\x03H\x00R\x0fidleNanoseconds\x88\x01\x01B\x13\n" +
+	"\x11_idle_nanoseconds\"\xfc\x01\n" +
 	"\x06Guards\x12\x16\n" +
 	"\x06limits\x18\x01 \x01(\tR\x06limits\x12\x1a\n" +
 	"\brefusals\x18\x02 \x01(\x04R\brefusals\x12!\n" +
@@ -2212,7 +2470,9 @@ const file_report_proto_rawDesc = "" +
 	"\x06Report\x12 .freshet.report.v1.ReportRequest\x1a!.freshet.report.v1.ReportResponse\x12J\n" +
 	"\x05Audit\x12\x1f.freshet.report.v1.AuditRequest\x1a .freshet.report.v1.AuditResponse2b\n" +
 	"\x0eCatalogService\x12P\n" +
-	"\aCatalog\x12!.freshet.report.v1.CatalogRequest\x1a\".freshet.report.v1.CatalogResponseB9Z7github.com/larkfeed/freshet/internal/node/status/reportb\x06proto3"
+	"\aCatalog\x12!.freshet.report.v1.CatalogRequest\x1a\".freshet.report.v1.CatalogResponse2f\n" +
+	"\x0fTrainingService\x12S\n" +
+	"\bTraining\x12\".freshet.report.v1.TrainingRequest\x1a#.freshet.report.v1.TrainingResponseB9Z7github.com/larkfeed/freshet/internal/node/status/reportb\x06proto3"
 
 var (
 	file_report_proto_rawDescOnce sync.Once
@@ -2227,80 +2487,90 @@ func file_report_proto_rawDescGZIP() []byte {
 }
 
 var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_report_proto_goTypes = []any{
-	(Keeping)(0),            // 0: freshet.report.v1.Keeping
-	(*CatalogRequest)(nil),  // 1: freshet.report.v1.CatalogRequest
-	(*CatalogResponse)(nil), // 2: freshet.report.v1.CatalogResponse
-	(*LoggedCatalog)(nil),   // 3: freshet.report.v1.LoggedCatalog
-	(*AuditRequest)(nil),    // 4: freshet.report.v1.AuditRequest
-	(*AuditResponse)(nil),   // 5: freshet.report.v1.AuditResponse
-	(*ReportRequest)(nil),   // 6: freshet.report.v1.ReportRequest
-	(*ReportResponse)(nil),  // 7: freshet.report.v1.ReportResponse
-	(*Table)(nil),           // 8: freshet.report.v1.Table
-	(*Guards)(nil),          // 9: freshet.report.v1.Guards
-	(*Rounding)(nil),        // 10: freshet.report.v1.Rounding
-	(*ErrorSums)(nil),       // 11: freshet.report.v1.ErrorSums
-	(*Enrolment)(nil),       // 12: freshet.report.v1.Enrolment
-	(*RefusedRelay)(nil),    // 13: freshet.report.v1.RefusedRelay
-	(*Group)(nil),           // 14: freshet.report.v1.Group
-	(*Sender)(nil),          // 15: freshet.report.v1.Sender
-	(*Sickness)(nil),        // 16: freshet.report.v1.Sickness
-	(*Link)(nil),            // 17: freshet.report.v1.Link
-	(*Relay)(nil),           // 18: freshet.report.v1.Relay
-	(*HostCounts)(nil),      // 19: freshet.report.v1.HostCounts
-	(*Audits)(nil),          // 20: freshet.report.v1.Audits
-	(*Trouble)(nil),         // 21: freshet.report.v1.Trouble
-	(*Host)(nil),            // 22: freshet.report.v1.Host
-	(*Releases)(nil),        // 23: freshet.report.v1.Releases
-	(*v1.LoadStatus)(nil),   // 24: freshet.v1.LoadStatus
-	(*v1.WriterStatus)(nil), // 25: freshet.v1.WriterStatus
-	(v1.UnreadyCause)(0),    // 26: freshet.v1.UnreadyCause
+	(Keeping)(0),             // 0: freshet.report.v1.Keeping
+	(*CatalogRequest)(nil),   // 1: freshet.report.v1.CatalogRequest
+	(*CatalogResponse)(nil),  // 2: freshet.report.v1.CatalogResponse
+	(*LoggedCatalog)(nil),    // 3: freshet.report.v1.LoggedCatalog
+	(*AuditRequest)(nil),     // 4: freshet.report.v1.AuditRequest
+	(*AuditResponse)(nil),    // 5: freshet.report.v1.AuditResponse
+	(*ReportRequest)(nil),    // 6: freshet.report.v1.ReportRequest
+	(*ReportResponse)(nil),   // 7: freshet.report.v1.ReportResponse
+	(*Table)(nil),            // 8: freshet.report.v1.Table
+	(*Expiry)(nil),           // 9: freshet.report.v1.Expiry
+	(*TrainingRequest)(nil),  // 10: freshet.report.v1.TrainingRequest
+	(*TrainingResponse)(nil), // 11: freshet.report.v1.TrainingResponse
+	(*TableTraining)(nil),    // 12: freshet.report.v1.TableTraining
+	(*Guards)(nil),           // 13: freshet.report.v1.Guards
+	(*Rounding)(nil),         // 14: freshet.report.v1.Rounding
+	(*ErrorSums)(nil),        // 15: freshet.report.v1.ErrorSums
+	(*Enrolment)(nil),        // 16: freshet.report.v1.Enrolment
+	(*RefusedRelay)(nil),     // 17: freshet.report.v1.RefusedRelay
+	(*Group)(nil),            // 18: freshet.report.v1.Group
+	(*Sender)(nil),           // 19: freshet.report.v1.Sender
+	(*Sickness)(nil),         // 20: freshet.report.v1.Sickness
+	(*Link)(nil),             // 21: freshet.report.v1.Link
+	(*Relay)(nil),            // 22: freshet.report.v1.Relay
+	(*HostCounts)(nil),       // 23: freshet.report.v1.HostCounts
+	(*Audits)(nil),           // 24: freshet.report.v1.Audits
+	(*Trouble)(nil),          // 25: freshet.report.v1.Trouble
+	(*Host)(nil),             // 26: freshet.report.v1.Host
+	(*Releases)(nil),         // 27: freshet.report.v1.Releases
+	nil,                      // 28: freshet.report.v1.TrainingResponse.TablesEntry
+	(*v1.LoadStatus)(nil),    // 29: freshet.v1.LoadStatus
+	(*v1.WriterStatus)(nil),  // 30: freshet.v1.WriterStatus
+	(v1.UnreadyCause)(0),     // 31: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
-	15, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	14, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	18, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	18, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	12, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
+	19, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	18, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	22, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	22, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	16, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
 	8,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	24, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
-	23, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
-	25, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
-	10, // 10: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	9,  // 11: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
-	11, // 12: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	11, // 13: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	13, // 14: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	17, // 15: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	16, // 16: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	15, // 17: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	0,  // 18: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	23, // 19: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
-	20, // 20: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	19, // 21: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	21, // 22: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	21, // 23: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	21, // 24: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	21, // 25: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	20, // 26: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	26, // 27: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	20, // 28: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	26, // 29: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 30: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	23, // 31: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	6,  // 32: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 33: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 34: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	7,  // 35: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 36: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 37: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	35, // [35:38] is the sub-list for method output_type
-	32, // [32:35] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	29, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	27, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
+	30, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
+	14, // 10: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	13, // 11: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
+	9,  // 12: freshet.report.v1.Table.expiry:type_name -> freshet.report.v1.Expiry
+	28, // 13: freshet.report.v1.TrainingResponse.tables:type_name -> freshet.report.v1.TrainingResponse.TablesEntry
+	15, // 14: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	15, // 15: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	17, // 16: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	21, // 17: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	20, // 18: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	19, // 19: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	0,  // 20: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	27, // 21: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	24, // 22: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	23, // 23: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	25, // 24: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	25, // 25: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	25, // 26: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	25, // 27: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	24, // 28: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	31, // 29: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	24, // 30: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	31, // 31: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 32: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	27, // 33: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	12, // 34: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
+	6,  // 35: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 36: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 37: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	10, // 38: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
+	7,  // 39: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 40: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 41: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	11, // 42: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
+	39, // [39:43] is the sub-list for method output_type
+	35, // [35:39] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -2308,17 +2578,18 @@ func file_report_proto_init() {
 	if File_report_proto != nil {
 		return
 	}
-	file_report_proto_msgTypes[8].OneofWrappers = []any{}
-	file_report_proto_msgTypes[22].OneofWrappers = []any{}
+	file_report_proto_msgTypes[11].OneofWrappers = []any{}
+	file_report_proto_msgTypes[12].OneofWrappers = []any{}
+	file_report_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   28,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_report_proto_goTypes,
 		DependencyIndexes: file_report_proto_depIdxs,

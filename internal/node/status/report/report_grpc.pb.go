@@ -272,3 +272,109 @@ var CatalogService_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "report.proto",
 }
+
+const (
+	TrainingService_Training_FullMethodName = "/freshet.report.v1.TrainingService/Training"
+)
+
+// TrainingServiceClient is the client API for TrainingService service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// TrainingService lets origin nodes agree on the tables' ttls, and on when their clocks run; see package expiry.
+type TrainingServiceClient interface {
+	Training(ctx context.Context, in *TrainingRequest, opts ...grpc.CallOption) (*TrainingResponse, error)
+}
+
+type trainingServiceClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewTrainingServiceClient(cc grpc.ClientConnInterface) TrainingServiceClient {
+	return &trainingServiceClient{cc}
+}
+
+func (c *trainingServiceClient) Training(ctx context.Context, in *TrainingRequest, opts ...grpc.CallOption) (*TrainingResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrainingResponse)
+	err := c.cc.Invoke(ctx, TrainingService_Training_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// TrainingServiceServer is the server API for TrainingService service.
+// All implementations must embed UnimplementedTrainingServiceServer
+// for forward compatibility.
+//
+// TrainingService lets origin nodes agree on the tables' ttls, and on when their clocks run; see package expiry.
+type TrainingServiceServer interface {
+	Training(context.Context, *TrainingRequest) (*TrainingResponse, error)
+	mustEmbedUnimplementedTrainingServiceServer()
+}
+
+// UnimplementedTrainingServiceServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedTrainingServiceServer struct{}
+
+func (UnimplementedTrainingServiceServer) Training(context.Context, *TrainingRequest) (*TrainingResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Training not implemented")
+}
+func (UnimplementedTrainingServiceServer) mustEmbedUnimplementedTrainingServiceServer() {}
+func (UnimplementedTrainingServiceServer) testEmbeddedByValue()                         {}
+
+// UnsafeTrainingServiceServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to TrainingServiceServer will
+// result in compilation errors.
+type UnsafeTrainingServiceServer interface {
+	mustEmbedUnimplementedTrainingServiceServer()
+}
+
+func RegisterTrainingServiceServer(s grpc.ServiceRegistrar, srv TrainingServiceServer) {
+	// If the following call panics, it indicates UnimplementedTrainingServiceServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&TrainingService_ServiceDesc, srv)
+}
+
+func _TrainingService_Training_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrainingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TrainingServiceServer).Training(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TrainingService_Training_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TrainingServiceServer).Training(ctx, req.(*TrainingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// TrainingService_ServiceDesc is the grpc.ServiceDesc for TrainingService service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var TrainingService_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "freshet.report.v1.TrainingService",
+	HandlerType: (*TrainingServiceServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Training",
+			Handler:    _TrainingService_Training_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "report.proto",
+}

@@ -158,12 +158,14 @@ class Table(_message.Message):
     def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ..., retired: bool = ..., precision: _Optional[_Union[Precision, str]] = ..., grid: _Optional[_Union[Grid, _Mapping]] = ...) -> None: ...
 
 class Grid(_message.Message):
-    __slots__ = ("step", "finer_share")
+    __slots__ = ("step", "finer_share", "has_ttl")
     STEP_FIELD_NUMBER: _ClassVar[int]
     FINER_SHARE_FIELD_NUMBER: _ClassVar[int]
+    HAS_TTL_FIELD_NUMBER: _ClassVar[int]
     step: float
     finer_share: float
-    def __init__(self, step: _Optional[float] = ..., finer_share: _Optional[float] = ...) -> None: ...
+    has_ttl: bool
+    def __init__(self, step: _Optional[float] = ..., finer_share: _Optional[float] = ..., has_ttl: bool = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("name", "address", "shard_index", "shard_count", "serves", "transition")

@@ -66,6 +66,22 @@ class DropResponse(_message.Message):
     version: int
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
+class ExpireRequest(_message.Message):
+    __slots__ = ("table", "group", "dry_run")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    group: int
+    dry_run: bool
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., dry_run: bool = ...) -> None: ...
+
+class ExpireResponse(_message.Message):
+    __slots__ = ("rows",)
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    rows: int
+    def __init__(self, rows: _Optional[int] = ...) -> None: ...
+
 class RescueRequest(_message.Message):
     __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "checksum")
     class Doubtful(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):

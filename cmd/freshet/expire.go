@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+type expireCommand struct {
+	originFlags
+	Table string `arg:"" help:"The table's name."`
+	// AcceptDataLoss lets the rows go, which frees their memory. It is off by default because so many rows at once
+	// may mean that a trainer is missing. Give it once that is ruled out. See journal/expiry.md.
+	AcceptDataLoss bool `help:"Confirm that the rows are to be deleted. Without it they are only counted."`
+}
+
+func (*expireCommand) Help() string {
+	return "Rows expire by themselves, unless more than the table's max_expiry_share outlive its ttl at once. " +
+		"Status then says so. This lets those rows go, but for any that are published meanwhile."
+}
+
+func (c *expireCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	origin, err := c.dialOrigin(ctx)
+	if err != nil {
+		return err
+	}
+	defer origin.Close()
+	rows, err := origin.Expire(ctx, c.Table, !c.AcceptDataLoss)
+	count := humanize.Comma(int64(rows))
+	switch {
+	case err != nil:
+		return err
+	case rows == 0:
+		fmt.Printf("No rows of %s are held.\n", c.Table)
+	case !c.AcceptDataLoss:
+		return fmt.Errorf("%s rows of %s have outlived its ttl, and are held: to delete them, add --accept-data-loss", count, c.Table)
+	default:
+		fmt.Printf("%s rows of %s will be deleted, at the pace that the links allow.\n", count, c.Table)
+	}
+	return nil
+}
