@@ -131,7 +131,7 @@ func (s *Sender) RowDemand(now time.Duration) priority.Demand {
 	f := s.feed
 	pacer, paces := f.order.queue.(priority.Pacer)
 	switch {
-	case f.hasUnsentShared():
+	case f.hasUnsentShared() && (!f.hasPendingRows() || f.Frontier() == f.sharedFloor()):
 		_, bytes := f.partition.shared.Backlog(f.shared.cursor)
 		return f.partition.planner.Demand(f.partition.shared.Oldest(f.shared.cursor).Born, max(bytes, 1))
 	case !f.hasPendingRows() || f.order.policy == priority.TopK: // which has no deadlines

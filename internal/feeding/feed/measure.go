@@ -22,6 +22,7 @@ func (o *order) changed(c *change, ticket backlog.Ticket, pending bool) {
 	if o.standby {
 		return
 	}
+	o.inflow.changes++
 	entry := o.backlog.At(ticket)
 	skipped, taken := uint8(0), true
 	if pending && entry.Base.Kept() && c.Importance == 0 && !c.new.Deleted() && !c.old.Deleted() {
@@ -32,6 +33,10 @@ func (o *order) changed(c *change, ticket backlog.Ticket, pending bool) {
 	}
 	item := o.measure(c, entry)
 	item.Skipped = skipped
+	if !pending {
+		o.inflow.sized++
+		o.inflow.bytes += item.Bytes
+	}
 	if entry.Floor > c.floor {
 		item.Born = o.born(entry.Floor)
 	}

@@ -31,6 +31,8 @@ type order struct {
 	queuesAll bool
 	// hints are marks from the receiver, for floors that are older than all of ours; see dating.go.
 	hints frontier.Timeline
+	// inflow counts the changes since the feed last asked whether it could share; see draining.go.
+	inflow inflow
 }
 
 func (o *order) standBy() {
@@ -82,6 +84,7 @@ func (o *order) requeue(now time.Duration, wasDated bool) {
 		o.queuing.Begin(o.backlog)
 	}
 	o.standby = false
+	o.inflow = inflow{}
 	left := o.partition.step
 	o.continueQueuing(now, &left)
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
@@ -12,10 +13,10 @@ import (
 // An origin's feed to a region that keeps up records no rows. It reads the partition's sharing.Log,
 // whose blocks are coded once for all such regions. Dense layers still go through its backlog.
 //
-//	              the backlog is empty
+//	              the backlog is empty, or can drain beside the blocks (draining.go)
 //	 recording  ───────────────────────►  sharing
 //	 (backlog)  ◄───────────────────────  (a cursor in the log)
-//	              a change has waited too long, the log is full,
+//	              the link has no room for the blocks, the log is full,
 //	              the session ends, or a comparison needs the belief
 //
 // Each partition decides for itself, and at every turn. Going back loses nothing, since the log has the bases.
@@ -29,17 +30,20 @@ const (
 	waitsPerTarget = 200
 	// shortestWait is the least of that limit. A busy machine holds up a connection for as long, whatever room its link has.
 	shortestWait = 100 * time.Millisecond
+	// A session may stay over the age limit for latenessInLimits of those limits, unless its link is overloaded.
+	latenessInLimits = 8
+	// longestBlock is how much of a session's time a block may take, if it is over two turns. Turns alone
+	// are no measure: on a wide link they change severalfold with the number of partitions that are waiting.
+	longestBlock = 100 * time.Millisecond
 	// longestNoteWait is the age limit of a follower, whose leader may have died or lost its notes.
 	longestNoteWait = 2 * time.Second
 	// mostSharedChanges bounds the time for which a feed that stops sharing holds the partition's lock.
-	mostSharedChanges = 32 << 10
+	mostSharedChanges = 64 << 10
 	// mostSharedBytes bounds a log of wide rows. No log takes over a quarter of its partition's part of the feeds' memory.
-	mostSharedBytes = 16 << 20
+	mostSharedBytes = 32 << 20
 )
 
 // sharedState is a feed's part in the partition's sharing.Log.
-//
-// Invariant: while a feed with a session is sharing, its backlog has only dense layers.
 type sharedState struct {
 	// allowed is from Options.Shared.
 	allowed bool
@@ -48,8 +52,15 @@ type sharedState struct {
 	cursor sharing.Cursor
 	// turnBytes is the size of message that the session was last asked for.
 	turnBytes int
-	// stoppedAt is what sharedFloor was when a session last stopped sharing, until a note has said so.
+	// stoppedAt is what sharedFloor was when a session first stopped sharing since the last note, or zero.
 	stoppedAt row.Version
+	// lateSince is when the oldest unsent change passed the age limit, if some change has been over it ever since, and otherwise zero.
+	lateSince time.Duration
+	// drain and probeInterval are for a backlog beside the blocks; see draining.go.
+	drain         drain
+	probeInterval time.Duration
+	// hurried is when the receiver last asked for its backlog ahead of the deadlines.
+	hurried time.Duration
 }
 
 // Sharing reports whether the feed's rows are kept in the partition's shared log, and not in its backlog.
@@ -91,20 +102,32 @@ func (p *Partition) addShared(c *change) {
 
 func (f *Feed) startSharing() {
 	f.shared.active = true
+	f.shared.lateSince = 0
 	f.shared.cursor = f.partition.shared.End()
 }
 
-// chooseSharing starts to share, if the receiver has been sent exactly the rows that this copy holds.
+// chooseSharing starts to share, if the backlog is empty or can drain beside the blocks.
 func (s *Sender) chooseSharing(now time.Duration, pace Pace, scratch *Scratch) {
 	f, p := s.feed, s.feed.partition
+	if !f.hasPendingRows() {
+		f.shared.drain = drain{}
+		f.shared.probeInterval = 0
+	}
 	if !f.shared.allowed || f.shared.active {
 		return
 	}
-	if s.Comparing() || f.hasPendingRows() || f.damaged() {
+	if s.Comparing() || f.damaged() {
 		return
 	}
 	if len(f.ahead) > 0 || max(f.unknownKeysUpTo, p.Rows.Ceiling()) > p.Rows.Frontier {
 		return // one of the two copies has rows that are yet to be committed here
+	}
+	if f.hasPendingRows() {
+		plan, feasible := f.planDrain(now, pace)
+		if !feasible {
+			return
+		}
+		f.shared.drain = plan
 	}
 	// A new leader may still have feeds that followed the last one's notes. Their cursors could be in the middle of a batch.
 	for _, other := range p.feeds {
@@ -114,6 +137,7 @@ func (s *Sender) chooseSharing(now time.Duration, pace Pace, scratch *Scratch) {
 	}
 	p.codeShared(pace, scratch)
 	f.startSharing()
+	p.lastJoin = f.shared.cursor
 	if f.Frontier() == p.Rows.Frontier {
 		f.deliveries = f.deliveries[:0] // the next note covers them all with one version
 	}
@@ -125,7 +149,7 @@ func (f *Feed) stopSharing(now time.Duration) {
 		return
 	}
 	p := f.partition
-	if f.sender != nil {
+	if f.sender != nil && f.shared.stoppedAt == 0 {
 		f.shared.stoppedAt = f.sharedFloor()
 	}
 	f.shared.active = false
@@ -134,6 +158,9 @@ func (f *Feed) stopSharing(now time.Duration) {
 			break // every session is about to end, and the next comparison finds the rest
 		}
 		ref := priority.Ref{Table: logged.Table, Slot: logged.Slot}
+		if later, pending := f.backlog.Get(ref); pending && later.Floor > logged.Floor {
+			f.forget(ref) // that entry counts on a block that will now not be sent
+		}
 		f.record(&change{
 			Arrival: Arrival{Now: max(now, logged.Logged), Born: logged.Born, Importance: logged.Importance},
 			table:   p.table(ref).ID(),
@@ -143,6 +170,7 @@ func (f *Feed) stopSharing(now time.Duration) {
 			new:     p.row(ref),
 		})
 	}
+	f.order.inflow = inflow{} // those changes came earlier
 	p.trimShared()
 }
 
@@ -192,17 +220,54 @@ func (p *Partition) LimitSharing(now time.Duration) {
 	}
 }
 
+// ageLimit is how long a change may wait for a session in the shared log before it counts as late.
+func (p *Partition) ageLimit() time.Duration {
+	return max(p.planner.Target()/waitsPerTarget, shortestWait)
+}
+
+// stopSharingIfLate ends the sharing of a follower that hears no notes, and of a session that stays late whatever the cause.
 func (f *Feed) stopSharingIfLate(now time.Duration) {
-	if !f.hasUnsentShared() {
+	logged, limit := now, f.partition.ageLimit()
+	if f.hasUnsentShared() {
+		logged = f.partition.shared.Oldest(f.shared.cursor).Logged
+	}
+	switch {
+	case f.sender == nil:
+		if now-logged > longestNoteWait {
+			f.stopSharing(now)
+		}
+	case now-logged <= limit:
+		f.shared.lateSince = 0
+	default:
+		f.shared.lateSince = cmp.Or(f.shared.lateSince, logged+limit)
+		if now-f.shared.lateSince > latenessInLimits*limit {
+			f.fallBack(now)
+		}
+	}
+}
+
+// stopSharingIfOverloaded ends the sharing of a late session if more has arrived than its link could have carried meanwhile.
+//
+// Otherwise the sender or the receiver was held up, most likely for want of CPU. A backlog would
+// take several times as much of that. The next batch merges the changes of the pause, and so catches up.
+func (f *Feed) stopSharingIfOverloaded(now time.Duration, pace Pace) {
+	if !f.hasUnsentShared() || f.shared.lateSince == 0 {
 		return
 	}
-	limit := longestNoteWait
-	if f.sender != nil {
-		limit = max(f.partition.planner.Target()/waitsPerTarget, shortestWait)
+	log := &f.partition.shared
+	_, unsent := log.Backlog(f.shared.cursor)
+	waited := now - log.Oldest(f.shared.cursor).Logged
+	if float64(unsent) > optimism*pace.BytesPerSecond*waited.Seconds() {
+		f.fallBack(now)
 	}
-	if now-f.partition.shared.Oldest(f.shared.cursor).Logged > limit {
-		f.stopSharing(now)
+}
+
+// fallBack is stopSharing for a session that has not kept up.
+func (f *Feed) fallBack(now time.Duration) {
+	if f.hasPendingRows() {
+		f.backOff()
 	}
+	f.stopSharing(now)
 }
 
 // appendShared appends about a message's worth of the shared blocks that the receiver lacks.
@@ -211,7 +276,8 @@ func (s *Sender) appendShared(now time.Duration, pace Pace, scratch *Scratch, ou
 	f, p := s.feed, s.feed.partition
 	f.shared.turnBytes = pace.Bytes
 	f.stopSharingIfLate(now)
-	if !f.hasUnsentShared() {
+	f.stopSharingIfOverloaded(now, pace)
+	if !f.hasUnsentShared() || f.backlogGoesFirst(now) && f.pendingBytes() >= int64(pace.Bytes) {
 		return out
 	}
 	for bytes := 0; bytes < pace.Bytes && f.hasUnsentShared() && !p.shared.Damaged(); {
@@ -221,9 +287,9 @@ func (s *Sender) appendShared(now time.Duration, pace Pace, scratch *Scratch, ou
 			p.codeShared(pace, scratch)
 			continue
 		}
-		if block.Rows > 1 && len(block.Data) > 2*pace.Bytes {
+		if block.Rows > 1 && float64(len(block.Data)) > max(2*float64(pace.Bytes), pace.BytesPerSecond*longestBlock.Seconds()) {
 			// It was cut for a much wider link. On this one it would hold up pings and other partitions for too long.
-			f.stopSharing(now)
+			f.fallBack(now)
 			break
 		}
 		f.shared.cursor = cursor
@@ -263,7 +329,8 @@ type SharedNote struct {
 // TakeSharedNote returns what the next note should say, beside TakeDeliveries.
 func (f *Feed) TakeSharedNote() SharedNote {
 	note := SharedNote{SentUpTo: f.shared.stoppedAt}
-	if f.shared.active && f.sender != nil {
+	// If rows went from the log to the backlog and are still there, the twins must first do the same.
+	if f.shared.active && f.sender != nil && (f.shared.stoppedAt == 0 || !f.hasPendingRows()) {
 		note = SharedNote{SentUpTo: f.sharedFloor(), Sharing: true}
 	}
 	f.shared.stoppedAt = 0

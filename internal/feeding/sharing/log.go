@@ -16,6 +16,7 @@
 // log for that alone: they code nothing, and [Log.Skip] what their leader says that it has sent.
 //
 // Changes must come in order of version, and every other call must come between two versions.
+// If a change is left out, [Log.Code] must be called before the same row's next change is added.
 // Nothing here locks, reads a clock or touches a socket.
 package sharing
 
@@ -100,6 +101,11 @@ func cursorAt(change, block uint64) Cursor {
 }
 
 func (c Cursor) intact() bool { return c.change^c.block == c.parity }
+
+// HasReached reports whether a region has been sent all the blocks before another cursor. It has not if either is damaged.
+func (c Cursor) HasReached(other Cursor) bool {
+	return c.intact() && other.intact() && c.block >= other.block
+}
 
 // Earlier returns the cursor that has been sent less. One that is damaged counts as that.
 func Earlier(a, b Cursor) Cursor {
