@@ -122,12 +122,12 @@ func (d *Decoder) popOnGrid(f *floats) []uint32 {
 	if g == exact {
 		return d.popWords(f, c)
 	}
-	d.midpoints.places = d.midpoints.places[:0]
+	d.midpoints.count = 0
 	if named && f.coarsestGrid(d.all.bases) < g {
 		d.midpoints.find(f.gridRuler(g), d.all.bases)
 	}
 	f.contract(d.all.bases, g)
-	if len(d.midpoints.places) > 0 {
+	if d.midpoints.count > 0 {
 		d.midpoints.takeFrom(f.gridRuler(g), &d.all)
 		s, tables := f.midpointCode(c)
 		d.popSteps(f, &d.midpoints.words, s, tables)

@@ -125,7 +125,7 @@ func (e *Encoder) loadOnGrid(base, value []byte) (sizes, squares float64) {
 
 func (e *Encoder) startRow() {
 	e.all.resize(e.table.Dimension())
-	e.midpoints.places = e.midpoints.places[:0]
+	e.midpoints.count = 0
 	e.lattice, e.parted, e.grid = lattices[e.table.Format()], parting{}, exact
 }
 
@@ -154,7 +154,7 @@ func (e *Encoder) moveToGrid(f *floats, g grid, base []byte) (rounded []byte) {
 	}
 	e.some.resize(len(e.all.bases))
 	copy(e.some.bases, e.all.bases)
-	for _, place := range e.midpoints.places {
+	for place := range e.midpoints.marked.places {
 		e.some.bases[place] = e.all.values[place]
 	}
 	f.expand(e.some.bases, g)
@@ -181,7 +181,7 @@ func (e *Encoder) pushWeights(c choice) {
 	if c.sparse {
 		e.places.push(e.stack, len(e.all.bases))
 	}
-	if len(e.midpoints.places) > 0 {
+	if e.midpoints.count > 0 {
 		s, tables := e.lattice.(*floats).midpointCode(c)
 		e.pushSteps(&e.midpoints.words, s, tables)
 	}

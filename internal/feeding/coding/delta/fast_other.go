@@ -27,6 +27,10 @@ func leansFast(*words, *parts) int                      { return 0 }
 func widenCodesFast([]uint32, []byte) int               { return 0 }
 func narrowCodesFast([]byte, []uint32) int              { return 0 }
 
+func (r ruler) markMidpointsFast(bitmap, []uint32) int { return 0 }
+func separateFast(_, _ []uint32, _ bitmap) bool        { return false }
+func interleaveFast(_, _, _ []uint32, _ bitmap) bool   { return false }
+
 func markStillFast(bitmap, *words, uint32) int              { return 0 }
 func offsetBitsFast([]uint32) (done, sum int)               { return 0, 0 }
 func (l *priceList) sumFast([]uint32, []int32) (int, price) { return 0, price{} }

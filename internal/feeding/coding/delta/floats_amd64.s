@@ -309,3 +309,28 @@ TEXT ·surveyWords(SB), NOSPLIT, $0-56
 	MOVL AX, differing+48(FP)
 	MOVL DX, exponents+52(FP)
 	RETURN
+
+// func markMidpoints(r ruler, marked *uint64, bases *uint32, count int)
+//
+// The bits below the grid move to the top of the lane. In a midpoint, the lowest of them that is set is then the top one.
+TEXT ·markMidpoints(SB), NOSPLIT, $0-40
+	MOVQ marked+16(FP), R8
+	MOVQ bases+24(FP), BASES
+	MOVQ count+32(FP), COUNT
+
+#define SETUP \
+	LOAD_RULER \
+	CONSTANT(32, V13)
+#define BODY \
+	VMOVUPS  AT(BASES), V0         \
+	UNPACK                         \
+	VPSLLVD  MANTISSA_BITS, V2, V3 \
+	VPSUBD   V3, V1, V1            \
+	VPSUBUSW V2, SHIFT, V2         \
+	VPSUBD   V2, V13, V2           \
+	VPSLLVD  V2, V1, V1            \
+	VPSUBD   ONE, V1, V2           \
+	VANDNPS  V1, V2, V1            \
+	STORE_SIGNS(V1, R8)
+#include "loop_amd64.h"
+	RETURN

@@ -9,18 +9,24 @@ import "github.com/larkfeed/freshet/internal/feeding/coding/ans"
 // distribution for both would waste up to half a bit a weight. So the midpoints are taken out
 // of the row, and their steps from the lower value are coded with odds that lean to the upper.
 type midpoints struct {
-	places places
+	// marked has the places of the midpoints, unless their count is zero.
+	marked bitmap
+	count  int
 	words
+	// whole is the result of putBack.
+	whole []uint32
 }
 
-// find lists the midpoints among bases that have not been contracted yet.
+// find marks the midpoints among bases that have not been contracted yet.
 func (m *midpoints) find(r ruler, bases []uint32) {
-	m.places = m.places[:0]
-	for i, base := range bases {
-		if r.isMidpoint(base) {
-			m.places = append(m.places, uint16(i))
+	m.marked.resize(len(bases))
+	clear(m.marked)
+	for i := r.markMidpointsFast(m.marked, bases); i < len(bases); i++ {
+		if r.isMidpoint(bases[i]) {
+			m.marked.set(i)
 		}
 	}
+	m.count = m.marked.count()
 }
 
 // isMidpoint reports whether a word lies in the very middle of its cell.
@@ -35,35 +41,53 @@ func (r ruler) isMidpoint(word uint32) bool {
 
 // takeFrom moves the midpoints out of a contracted row, which keeps its other weights in order.
 func (m *midpoints) takeFrom(r ruler, row *words) {
-	m.resize(len(m.places))
-	taken := 0
-	for i, base := range row.bases {
-		if taken < len(m.places) && int(m.places[taken]) == i {
-			if base>>r.signBit == 0 {
-				base-- // contract rounded it away from zero, and so up
-			}
-			m.bases[taken], m.values[taken] = base, row.values[i]
-			taken++
-		} else {
-			row.bases[i-taken], row.values[i-taken] = base, row.values[i]
-		}
+	if m.count == 0 {
+		return
 	}
-	row.resize(len(row.bases) - taken)
+	m.resize(m.count)
+	separate(m.bases, row.bases, m.marked)
+	separate(m.values, row.values, m.marked)
+	for i, base := range m.bases {
+		m.bases[i] = base - 1 + base>>r.signBit // contract rounded it away from zero, which is up if it is positive
+	}
+	row.resize(len(row.bases) - m.count)
 }
 
-// putBack returns a whole row's values, given those of its other weights. It reuses their capacity.
-func (m *midpoints) putBack(others []uint32) []uint32 {
-	left := len(m.places)
-	values := others[:len(others)+left]
-	for i := len(values) - 1; left > 0; i-- {
-		if int(m.places[left-1]) == i {
-			left--
-			values[i] = m.values[left]
+// separate moves a row's marked words to taken, and its others to its own start.
+func separate(taken, row []uint32, marked bitmap) {
+	if separateFast(taken, row, marked) {
+		return
+	}
+	count := 0
+	for i, word := range row {
+		if marked.has(i) {
+			taken[count] = word
+			count++
 		} else {
-			values[i] = values[i-left]
+			row[i-count] = word
 		}
 	}
-	return values
+}
+
+// putBack returns a whole row's values, given those of its other weights.
+func (m *midpoints) putBack(others []uint32) []uint32 {
+	if m.count == 0 {
+		return others
+	}
+	m.whole = resize(m.whole, len(others)+m.count)
+	if interleaveFast(m.whole, m.values, others, m.marked) {
+		return m.whole
+	}
+	count := 0
+	for i := range m.whole {
+		if m.marked.has(i) {
+			m.whole[i] = m.values[count]
+			count++
+		} else {
+			m.whole[i] = others[i-count]
+		}
+	}
+	return m.whole
 }
 
 var midpointLadders [shapes][levels]lazy[ans.Tables]
