@@ -107,10 +107,14 @@ func (c *Copy) refuseDamaged(s Session) {
 
 // passingOverride reports whether the copy has begun to follow an override, and a receiver with this frontier should wait until it has done so.
 // Its rows have their new versions before its frontier passes the override, and only then does it offer checks (feed/vouch.go).
-// A comparison in between would find every row newer, and send them all. A receiver that has nothing need not wait.
+// A comparison in between would find every row newer, and send them all.
+//
+// A receiver that has nothing waits for a relay too. It would be given lost rows under the override's term, and take its neighbours,
+// which have them under their own, to have followed another log. An origin has no lost rows, and a refill takes no history from its host.
 func (c *Copy) passingOverride(receiver row.Version) bool {
 	restamped := c.Position().Restamped
-	return c.Partition.Rows.Frontier < restamped && receiver != 0 && receiver < restamped
+	harmless := receiver == 0 && c.Options.Self.Role != Relay
+	return c.Partition.Rows.Frontier < restamped && !harmless && receiver < restamped
 }
 
 // attachFeed finds a session its feed. It fails if another relay of the same region has the better bid for that.

@@ -21,3 +21,23 @@ func TestAReceiverHearsOfAnOverrideThoughItsTermWasAnnouncedEarlier(t *testing.T
 		t.Errorf("the receiver is at %+v, so it takes a claim from before the override for a loss", got)
 	}
 }
+
+func TestAnEmptyHostTakesNoRowsFromARelayThatIsPassingAnOverride(t *testing.T) {
+	const override = 1_000_000
+	c, id := newChain(t, "relay"), partition.FirstRelease.Copy(0)
+	c.origin.Copy(id).SetHistory(history.History{Terms: []history.Term{{ID: 8}}, Restamped: override}, false)
+	for range 50 {
+		c.step()
+	}
+	relay := c.relay.Node.Node.Copy(id)
+	relay.TakeHistory(history.History{Terms: []history.Term{{ID: 8}}, Restamped: override})
+	relay.Partition.Rows.RaiseCeiling(override) // as its first restamped row would
+	c.ways = nil
+	host := c.addHost("relay")
+	for range 30 {
+		c.step()
+	}
+	if got := host.Node.Copy(id).Position(); got.Highest != 0 || relay.Partition.Changed == 0 {
+		t.Errorf("the host is at %+v, from a relay that has %d bytes of rows", got, relay.Partition.Changed)
+	}
+}
