@@ -147,9 +147,17 @@ func (w *world) read(n *node, h *history) (held row.Row, position int) {
 	return held, position
 }
 
+// searchFindsDamage reports whether a copy does not find a row, and is Damaged afterwards. Nothing may use such a reading.
+// It happens when the flipped key of another row, which has the same prefix, leads the search astray.
+func (w *world) searchFindsDamage(n *node, h *history) bool {
+	held, absent := n.replica.Copy(partition.FirstRelease.Copy(h.partition)), false
+	held.Read(h.table, h.key, func(r row.Row) { absent = r.Deleted() })
+	return absent && held.Damaged()
+}
+
 // checkHeld holds every role to its frontier, which finds a hole long before a client could.
 func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
-	if w.flipped[heldRow{n, h}] {
+	if w.flipped[heldRow{n, h}] || len(w.flipped) > 0 && w.searchFindsDamage(n, h) {
 		return
 	}
 	if held, position := w.read(n, h); position < h.at(frontier) {
