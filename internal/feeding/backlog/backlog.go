@@ -23,6 +23,8 @@ type Backlog struct {
 	orphans   int
 	// spilled counts the entries whose base is only a hash.
 	spilled int
+	// overflow is the pending rows that have no record. The fields above do not count them.
+	overflow overflow
 	// importances is the sum of what the trainer gave a row's pending changes, by ticket. It is empty until the trainer gives any.
 	importances paged.Array[float32]
 
@@ -32,27 +34,37 @@ type Backlog struct {
 	releasing Walk
 }
 
-// Len returns how many entries there are, orphans included.
-func (b *Backlog) Len() int { return b.rows }
+// Len returns how many rows are pending, orphans included.
+func (b *Backlog) Len() int { return b.rows + b.Overflowed() }
 
 // Bytes returns about what all the entries cost to send.
-func (b *Backlog) Bytes() int64 { return b.bytes }
+func (b *Backlog) Bytes() int64 {
+	return b.bytes + b.OverflowedBytes()
+}
 
 // Spilled returns how many entries have lost their base, or been refused one, for want of memory.
-func (b *Backlog) Spilled() int { return b.spilled }
+func (b *Backlog) Spilled() int { return b.spilled + b.Overflowed() }
 
 // Lowest returns the lowest floor, or limit if that is lower. After a flipped bit it is zero.
 func (b *Backlog) Lowest(limit row.Version) row.Version {
 	if b.store.damaged {
 		return 0
 	}
-	return b.floors.Lowest(limit)
+	return min(b.floors.Lowest(limit), b.overflow.filling.lowest(limit), b.overflow.emptying.lowest(limit))
 }
 
 // Below counts the entries whose floor is under limit.
-func (b *Backlog) Below(limit row.Version) int { return b.floors.Below(limit) }
+func (b *Backlog) Below(limit row.Version) int {
+	rows := b.floors.Below(limit)
+	for _, set := range b.overflow.sets() {
+		if set.lowest(limit) < limit {
+			rows += set.rows
+		}
+	}
+	return rows
+}
 
-// Find returns the ticket of a row, or priority.NoTicket if it is not pending.
+// Find returns the ticket of a row, or priority.NoTicket if it is not pending or has overflowed.
 func (b *Backlog) Find(ref priority.Ref) (ticket Ticket, pending bool) {
 	for ticket, r := range b.pool.chain(ref) {
 		if b.owns(r) {
@@ -65,7 +77,7 @@ func (b *Backlog) Find(ref priority.Ref) (ticket Ticket, pending bool) {
 // Has reports whether a row is pending.
 func (b *Backlog) Has(ref priority.Ref) bool {
 	_, pending := b.Find(ref)
-	return pending
+	return pending || b.HasOverflowed(ref)
 }
 
 // Checked returns the entry of a ticket that was kept elsewhere. If that names none, a bit has flipped, and the store is damaged.
@@ -91,7 +103,7 @@ func (b *Backlog) At(ticket Ticket) Entry { return b.pool.at(ticket).entry() }
 func (b *Backlog) Get(ref priority.Ref) (entry Entry, pending bool) {
 	ticket, pending := b.Find(ref)
 	if !pending {
-		return Entry{}, false
+		return b.overflow.get(b.store, ref)
 	}
 	return b.At(ticket), true
 }
@@ -227,5 +239,5 @@ func (b *Backlog) RepairFloors() {
 func (b *Backlog) trim() (size int64) {
 	const floorBytes = 64
 	b.importances.Trim(b.pool.charged)
-	return int64(b.floors.Len())*floorBytes + b.importances.Bytes()
+	return int64(b.floors.Len())*floorBytes + b.importances.Bytes() + b.overflow.memory()
 }

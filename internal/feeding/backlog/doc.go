@@ -10,7 +10,7 @@
 //	              └─► the value at version 80      └─► the value at version 40
 //
 // A later change to a pending row changes none of this. When memory is short a base is
-// replaced by its hash, and its row then crosses whole. A record is never dropped.
+// replaced by its hash, and its row then crosses whole. When it has no room for a record either, the row is only a bit (overflow.go).
 //
 // Everything that leads to a row's floor has a parity bit. After a flipped bit the [Store] is damaged, and allows no frontier.
 //

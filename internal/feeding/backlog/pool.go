@@ -62,7 +62,8 @@ func (p *pool) chain(ref priority.Ref) iter.Seq2[Ticket, *record] {
 func (p *pool) create(entry *Entry) Ticket {
 	number := p.tickets.take()
 	if number >= p.charged {
-		p.store.account.Charge(int64(p.tickets.end()-p.charged) * recordBytes)
+		const hashAndIndexBytes = 12 // at most; the next trim finds out
+		p.store.account.Charge(int64(p.tickets.end()-p.charged) * (recordBytes + hashAndIndexBytes))
 		p.charged = p.tickets.end()
 	}
 	r := p.records.At(number)
@@ -99,5 +100,5 @@ func (p *pool) trim() (size int64) {
 	p.charged = p.tickets.takeRecentEnd()
 	p.records.Trim(p.charged)
 	p.hashes.Trim(p.charged)
-	return int64(p.charged)*recordBytes + p.hashes.Bytes() + p.index.bytes
+	return p.records.Bytes() + p.hashes.Bytes() + p.index.bytes
 }

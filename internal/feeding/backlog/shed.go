@@ -12,7 +12,7 @@ type Account interface {
 	Charge(bytes int64)
 }
 
-// pressure says how short a node's memory is, and so which bases give way. Records never do.
+// pressure says how short a node's memory is, and so which bases give way.
 type pressure uint8
 
 const (
@@ -63,6 +63,9 @@ func (s *Store) Settle(overdue row.Version, others int64) {
 		}
 	}
 }
+
+// IsCrowded reports whether, at the last Settle, memory was short and the partition's part of it had no room for any base.
+func (s *Store) IsCrowded() bool { return s.pressure != relaxed && s.allowedBases < 0 }
 
 // shed drops bases until the partition is within its part of the memory.
 // It moves those that stay into the gaps, since a slab can give back only its end.

@@ -13,6 +13,8 @@ import (
 func (f *Feed) forget(ref priority.Ref) {
 	if ticket, pending := f.backlog.Find(ref); pending {
 		f.remove(ticket)
+	} else {
+		f.backlog.RemoveOverflowed(ref)
 	}
 }
 
@@ -39,11 +41,23 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	// is 100. Then relay B takes over this feed, with frontier 60. If the entry held nothing above 60, B's
 	// comparison would match and the floor would stay: B would be promised 100 while it lacks the change
 	// at 80. Since the entry says 100, the digests differ, and the floor is worked out again from B's frontier.
-	bytes := f.order.bytesWithoutBase(f.partition.table(ref).ID(), current)
-	entry := backlog.Entry{Ref: ref, Floor: floor, Held: floor, HeldDeleted: held.deleted, Bytes: uint32(bytes)}
-	ticket := f.order.added(f.backlog.Add(&entry, nil), ref)
+	entry := f.entryWithoutBase(ref, floor)
+	entry.HeldDeleted = held.deleted
+	if f.admit(&entry) {
+		f.addWithoutBase(now, entry)
+	}
+}
+
+func (f *Feed) entryWithoutBase(ref priority.Ref, floor row.Version) backlog.Entry {
+	bytes := f.order.bytesWithoutBase(f.partition.table(ref).ID(), f.partition.row(ref))
+	return backlog.Entry{Ref: ref, Floor: floor, Held: floor, Bytes: uint32(bytes)}
+}
+
+// addWithoutBase enters and queues a row that is not pending.
+func (f *Feed) addWithoutBase(now time.Duration, entry backlog.Entry) {
+	ticket := f.order.added(f.backlog.Add(&entry, nil), entry.Ref)
 	if !f.order.standby {
-		f.order.schedule(now, ticket, priority.Item{Ref: ref, Born: f.order.born(floor), Bytes: bytes})
+		f.order.schedule(now, ticket, priority.Item{Ref: entry.Ref, Born: f.order.born(entry.Floor), Bytes: int(entry.Bytes)})
 	}
 }
 

@@ -73,6 +73,9 @@ func (f *Feed) planDrain(now time.Duration, pace Pace) (plan drain, feasible boo
 	if f.shared.hurried != 0 && oldest <= f.shared.hurried {
 		return drain{}, false // hosts refuse lookups until those rows have come
 	}
+	if f.backlog.Overflowed() > 0 {
+		return drain{}, false // the inflow has missed those rows
+	}
 	length := (oldest + target - now) / drainParts
 	if length <= 0 || measured.sized == 0 {
 		return drain{}, false

@@ -19,6 +19,7 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 	}
 	for _, feed := range p.feeds {
 		feed.ahead = nil
+		feed.backlog.ForgetOverflowedOf(table.Number) // the next comparison finds any that outlive the drop
 		if table.Newest() <= version {
 			feed.walks.beginSweeping()
 		} else {

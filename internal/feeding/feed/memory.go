@@ -7,7 +7,7 @@ import (
 )
 
 // Memory limits what all of a node's feeds keep of the rows that their receivers lack: entries, places in
-// queues, and bases. Near the limit bases give way (package backlog). Entries never do, so they alone can exceed it.
+// queues, and bases. Near the limit bases give way (package backlog). At the limit entries do (overflow.go).
 //
 // A partition is charged for the room that it has made, used or not, since that
 // is what is resident. Most growth is charged at once, and the rest by [Partition.Settle].
@@ -95,14 +95,23 @@ func (a *account) set(used, rows int64) {
 // is short, the bases of rows that have been pending since before overdue give way first.
 func (p *Partition) Settle(overdue row.Version) {
 	others, bases := p.backlogs.Trim()
+	if others > 0 {
+		others += p.planner.MeterBytes() // which serves only to order the backlogs
+	}
 	others += p.log.bytes + p.shared.Shrink() + p.borrowed
 	for _, f := range p.feeds {
 		others += f.order.queue.Trim() + int64(len(f.ahead))*goMapBytes
+		f.chargedEntries = f.entries()
 		f.backlog.Connected = f.sender != nil
 	}
 	rows, _, bytes := p.Rows.Size()
 	p.account.set(others+bases, max(bytes, int64(rows)*leastRowBytes))
 	p.backlogs.Settle(overdue, others)
+	for _, f := range p.feeds {
+		if f.sender == nil && p.backlogs.IsCrowded() {
+			f.walks.beginEvicting(overdue)
+		}
+	}
 	left := p.step
 	p.backlogs.Step(&left)
 }

@@ -43,22 +43,21 @@ func countWithoutBase(f *Feed) (rows int) {
 }
 
 func TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack(t *testing.T) {
-	const rows = 60_000
-	// Bases would take another 15 MB.
-	t.Run("room for the entries", func(t *testing.T) { cutOffFourFeeds(t, rows, rows*leastLimitForRow, rows*leastLimitForRow) })
-	// Entries never give way, so they alone exceed this limit.
-	t.Run("too little room", func(t *testing.T) { cutOffFourFeeds(t, rows, 8<<20, rows*160) })
+	// Entries alone would take 13 MB, and bases another 15.
+	for name, limit := range map[string]int64{"room for the entries": 60_000 * 256, "room for most": 8 << 20, "room for few": 3 << 20} {
+		t.Run(name, func(t *testing.T) { cutOffFourFeeds(t, limit, true) })
+	}
+	t.Run("all between two calls of Settle", func(t *testing.T) { cutOffFourFeeds(t, 8<<20, false) })
 }
 
-// leastLimitForRow is what the documents say that feeds.memory needs, if it is to hold with four regions.
-const leastLimitForRow = 256
-
-func cutOffFourFeeds(t *testing.T, rows uint64, limit, mostGrown int64) {
+func cutOffFourFeeds(t *testing.T, limit int64, settles bool) {
+	const rows = 60_000
 	p := newDeltaPair(t)
 	p.from.account.memory.Fixed = limit
 	p.publish(0, rows)
 	p.session(1)
 	p.from.Settle(0)
+	p.from.Settle(0) // which frees the first load's entries, so that the cut cannot reuse them unweighed
 	var cut []*Feed
 	for range 3 {
 		cut = append(cut, p.from.NewFeed(Options{Policy: priority.Priority, Delta: true}))
@@ -67,14 +66,14 @@ func cutOffFourFeeds(t *testing.T, rows uint64, limit, mostGrown int64) {
 	before := weigh(p.from)
 	for first := uint64(0); first < rows; first += 100 {
 		p.publish(first, 100)
-		if first%2000 == 0 {
+		if settles && first%2000 == 0 {
 			p.from.Settle(0)
 		}
 	}
-	if grown := weigh(p.from) - before; grown > mostGrown || grown < limit/2 {
+	if grown := weigh(p.from) - before; grown > limit || grown < limit/2 {
 		t.Errorf("feeds took %d bytes, with a limit of %d", grown, limit)
 	}
-	if pending, _ := p.feed.Backlog(); pending != int(rows) || p.feed.Spilled() == 0 || p.feed.Frontier() != 1 {
+	if pending, _ := p.feed.Backlog(); pending != rows || p.feed.Spilled() == 0 || p.feed.Frontier() != 1 {
 		t.Errorf("%d rows are pending, %d spilled, and the frontier is %d", pending, p.feed.Spilled(), p.feed.Frontier())
 	}
 	for _, feed := range cut {
@@ -137,6 +136,28 @@ func TestARegionThatIsCutOffLeavesTheOthersTheirBases(t *testing.T) {
 	}
 	if cut.Spilled() == 0 {
 		t.Error("the limit was never reached")
+	}
+}
+
+func TestARegionThatIsCutOffLeavesTheOthersRoomForEntries(t *testing.T) {
+	const rows, step = 40_000, 100 // whose entries would take 3 MB
+	p := newDeltaPair(t)
+	p.from.account.memory.Fixed = 1 << 20
+	p.publish(0, rows)
+	p.session(1)
+	p.from.Settle(0)
+	p.from.Settle(0)
+	cut := p.from.NewFeed(Options{Delta: true})
+	send, overflowed := p.open(), 0
+	for first := uint64(0); first < rows; first += step {
+		p.publish(first, step)
+		overflowed += p.feed.backlog.Overflowed()
+		send()
+		p.from.Settle(p.from.Rows.Frontier - 1)
+		p.from.Step(0)
+	}
+	if pending, _ := cut.Backlog(); overflowed > 0 || pending != rows || cut.Frontier() != 1 {
+		t.Errorf("%d rows overflowed for the region that keeps up. The other lacks %d, from version %d", overflowed, pending, cut.Frontier())
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 //	sweeping     DropTable   a session's rows
 //	queuing      Open        nothing: rows that are queued already may leave
 //	shedding     Settle      nothing
+//	evicting     Settle      nothing
 //	releasing    Close       nothing
 //
 // The first two change the belief without proof. That is safe only ahead of a comparison: an entry
@@ -40,6 +41,9 @@ func (p *Partition) SetStep(entries int) {
 type walks struct {
 	feed                            *Feed
 	imitating, catchingUp, sweeping backlog.Walk
+	// evicting lets the rows overflow whose floor is under evictsBelow.
+	evicting    backlog.Walk
+	evictsBelow row.Version
 	// imitated is the backlog that is being imitated, and caughtUpTo the frontier that was last given to catchUp.
 	imitated   *backlog.Backlog
 	caughtUpTo row.Version
@@ -76,6 +80,7 @@ func (w *walks) step(now time.Duration, left *backlog.Work) {
 	w.continueCatchingUp(left)
 	w.continueSweeping(left)
 	w.feed.order.continueQueuing(now, left)
+	w.continueEvicting(left)
 }
 
 // guessing reports whether the belief is still being changed without proof.
@@ -112,6 +117,7 @@ func (w *walks) continueImitating(now time.Duration, left *backlog.Work) {
 // sent it those rows, probably their newest values. If not, the comparison finds out.
 func (w *walks) catchUp(frontier row.Version) {
 	w.caughtUpTo = frontier
+	w.feed.backlog.ForgetOverflowedBelow(frontier)
 	w.catchingUp.Begin(w.feed.backlog)
 	left := w.feed.partition.step
 	w.continueCatchingUp(&left)

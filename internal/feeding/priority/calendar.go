@@ -1,6 +1,9 @@
 package priority
 
-import "math"
+import (
+	"math"
+	"unsafe"
+)
 
 // calendar orders rows by a whole number, their key, and those with equal keys by arrival.
 // It is one plain queue for each of the last size keys up to the latest that it was given.
@@ -166,4 +169,9 @@ func (c *calendar) clear() {
 	}
 }
 
-func (c *calendar) memory() int64 { return int64(c.supply.used) * chunkBytes }
+func (c *calendar) memory() int64 {
+	if c.entries == 0 {
+		return 0
+	}
+	return int64(c.supply.used+c.supply.spares)*chunkBytes + c.size*int64(unsafe.Sizeof(fifo{}))
+}

@@ -70,6 +70,14 @@ func (p *Planner) Written(now time.Duration, ref Ref) {
 	}
 }
 
+// MeterBytes returns the memory in which rows' writes are counted.
+func (p *Planner) MeterBytes() (bytes int64) {
+	for i := range p.writes.tables {
+		bytes += p.writes.tables[i].Bytes()
+	}
+	return bytes
+}
+
 // Forget frees what is known of the rows of a table that has none left.
 func (p *Planner) Forget(table uint32) {
 	p.table(table).slots = 0
