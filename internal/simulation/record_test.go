@@ -150,7 +150,7 @@ func (w *world) read(n *node, h *history) (held row.Row, position int) {
 // searchFindsDamage reports whether a copy does not find a row, and is Damaged afterwards. Nothing may use such a reading.
 // It happens when the flipped key of another row, which has the same prefix, leads the search astray.
 func (w *world) searchFindsDamage(n *node, h *history) bool {
-	held, absent := n.replica.Copy(partition.FirstRelease.Copy(h.partition)), false
+	held, absent := n.replica.Copy(partition.BaseModel.Copy(h.partition)), false
 	held.Read(h.table, h.key, func(r row.Row) { absent = r.Deleted() })
 	return absent && held.Damaged()
 }

@@ -24,7 +24,7 @@ func TestAReceiverHearsOfAnOverrideThoughItsTermWasAnnouncedEarlier(t *testing.T
 
 func TestAnEmptyHostTakesNoRowsFromARelayThatIsPassingAnOverride(t *testing.T) {
 	const override = 1_000_000
-	c, id := newChain(t, "relay"), partition.FirstRelease.Copy(0)
+	c, id := newChain(t, "relay"), partition.BaseModel.Copy(0)
 	c.origin.Copy(id).SetHistory(history.History{Terms: []history.Term{{ID: 8}}, Restamped: override}, false)
 	for range 50 {
 		c.step()
