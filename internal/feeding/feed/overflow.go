@@ -5,7 +5,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/backlog"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/internal/storage/paged"
 )
 
 // Bases give way first when memory is short, and entries last. A row for whose entry there is no room overflows
@@ -16,8 +15,9 @@ const (
 	queuedBytes = 48
 	// reserveParts leaves one part in so many of the limit for what is charged only at the next Settle.
 	reserveParts = 32
-	// A feed that sends at all has a page of entries, so it may always fill that: one entry for each bytesForSureEntry of the limit.
-	bytesForSureEntry = 64
+	// Whatever the other feeds have taken, a feed may have one entry for each bytesForSureEntry of the limit, up to
+	// mostSureEntries. That is about 128 KB, and lets a receiver that keeps up have its rows in order of priority.
+	bytesForSureEntry, mostSureEntries = 24, 1024
 	// mostReadmitted bounds the work of one turn.
 	mostReadmitted = 2048
 )
@@ -29,7 +29,7 @@ func (f *Feed) entries() int { return f.backlog.Len() - f.backlog.Overflowed() }
 func (f *Feed) hasRoomForEntry() bool {
 	account := &f.partition.account
 	limit := account.Limit()
-	if int64(f.entries()) < min(paged.PageSize, limit/bytesForSureEntry) {
+	if int64(f.entries()) < min(mostSureEntries, limit/bytesForSureEntry) {
 		return true
 	}
 	free := limit - account.Used()
