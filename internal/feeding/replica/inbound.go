@@ -222,7 +222,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	}
 	c.followHistory(sender, before.Highest)
 	if c.Partition.Rows.History.Restamped > before.Restamped {
-		c.EndOutboundIf(func(out *Outbound) bool { return c.passingOverride(out.OpeningFrontier) })
+		c.EndOutboundIf(c.passingOverride)
 	}
 	// Not before: by the old history, the new marks could seem to settle a doubt.
 	if progress := message.GetProgress(); progress != nil && err == nil {

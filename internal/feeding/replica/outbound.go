@@ -84,7 +84,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	out.receiverHighest = theirs.Highest
 	c.hearSubscriber(now, s.Peer, request, theirs)
 	mustWait := c.Unverified() && !request.TakesUnverified
-	if s.Peer.Removed() || mustWait || !c.Policy.Admit(now, s.Peer, request, theirs) || c.passingOverride(out.OpeningFrontier) || !out.attachFeed(now) {
+	if s.Peer.Removed() || mustWait || !c.Policy.Admit(now, s.Peer, request, theirs) || c.passingOverride(out) || !out.attachFeed(now) {
 		s.Post(endMessage())
 		return
 	}
@@ -105,15 +105,15 @@ func (c *Copy) refuseDamaged(s Session) {
 	s.Post(endMessage())
 }
 
-// passingOverride reports whether the copy has begun to follow an override, and a receiver with this frontier should wait until it has done so.
+// passingOverride reports whether the copy has begun to follow an override, and a session's receiver should wait until it has done so.
 // Its rows have their new versions before its frontier passes the override, and only then does it offer checks (feed/vouch.go).
 // A comparison in between would find every row newer, and send them all.
 //
 // A receiver that has nothing waits for a relay too. It would be given lost rows under the override's term, and take its neighbours,
 // which have them under their own, to have followed another log. An origin has no lost rows, and a refill takes no history from its host.
-func (c *Copy) passingOverride(receiver row.Version) bool {
-	restamped := c.Position().Restamped
-	harmless := receiver == 0 && c.Options.Self.Role != Relay
+func (c *Copy) passingOverride(out *Outbound) bool {
+	receiver, restamped := out.OpeningFrontier, c.Position().Restamped
+	harmless := receiver == 0 && (c.Node.hooks.MakesMarks || out.Peer.direction == Upstream)
 	return c.Partition.Rows.Frontier < restamped && !harmless && receiver < restamped
 }
 
