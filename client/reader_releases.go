@@ -27,9 +27,11 @@ func (t Table) Release() string { return catalog.ReleaseOf(t.Name) }
 // one Reader mix training runs. For one from [NewReader] it is the release that was live then.
 func (r *Reader) Release() string { return r.release }
 
-// Live returns a reader of the release that is live in the region now. Call it once for each request that you rank.
+// Live returns a reader of its model's release that is live in the region now. Call it once for each request that you rank.
 // It makes no call, shares r's connections, and need not be closed.
-func (r *Reader) Live() *Reader { return r.InRelease(r.routes.Load().releases.live()) }
+func (r *Reader) Live() *Reader {
+	return r.InRelease(r.routes.Load().releases.liveInPlaceOf(r.release))
+}
 
 // InRelease is like Live for any release that the region has, such as a canary.
 func (r *Reader) InRelease(name string) *Reader {
@@ -124,14 +126,8 @@ func (d *discovery) awaitLiveRelease(ctx context.Context, view *routes) (*routes
 	return view, nil
 }
 
-func (r releases) live() string {
-	for _, release := range r.all {
-		if slices.Contains(release.LiveIn, r.region) {
-			return release.Name
-		}
-	}
-	return catalog.BaseRelease
-}
+// live returns the base model's live release.
+func (r releases) live() string { return r.liveInPlaceOf(catalog.BaseRelease) }
 
 // check spares the hosts a lookup that all of them would refuse.
 func (r releases) check(name string) error {
@@ -143,7 +139,7 @@ func (r releases) check(name string) error {
 	case r.all[i].State == freshetv1.ReleaseState_RELEASE_STATE_LOADING:
 		return fmt.Errorf("release %s is still loading: see `freshet release list`", name)
 	case r.all[i].State != freshetv1.ReleaseState_RELEASE_STATE_COMPLETE:
-		return fmt.Errorf("release %s was retired: use Reader.Live, which gives %s", name, r.live())
+		return fmt.Errorf("release %s was retired: use Reader.Live, which gives %s", name, r.liveInPlaceOf(name))
 	}
 	return nil
 }
@@ -152,9 +148,8 @@ func (r releases) refreshEvery() time.Duration {
 	if !r.confirmed {
 		return refreshBeforeSwitch
 	}
-	live := r.live()
 	for _, release := range r.all {
-		if release.Name != live && !catalog.ReleaseState(release.State).Ended() {
+		if !slices.Contains(release.LiveIn, r.region) && !catalog.ReleaseState(release.State).Ended() {
 			return refreshBeforeSwitch
 		}
 	}

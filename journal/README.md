@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A copy is named by release and partition](a-copys-id.md)
 - [Pacing bulk work](pacing-bulk-work.md)
 - [Releases](releases.md)
+- [Several models](several-models.md)
 - [Guards](guards.md)
 - [Expiry](expiry.md)
 - [The rebuilt region against its targets](the-region-against-its-targets.md)

@@ -1,5 +1,7 @@
 # A copy is named by release and partition
 
+The id has since come to name a [model](several-models.md), and releases are tables within a copy.
+
 ## The problem
 
 A node held one copy of a partition, so `partition.ID` named both the place and the copy. To hold two training runs of a model side by side,

@@ -64,3 +64,4 @@ So it starts on `base`, remembers that this was a presumption, and refuses for g
 An A/B test can be two complete releases, read with `in_release`. But they share the bound, so an arm that overloads the link stops both.
 A model with its own target, bound and readiness needs its own frontier, which is the first option above. Its copies would then hold that model's releases as tables,
 so `CopyID` would name the model, and copies would come and go with models and not with every retraining. The commands, the catalog's records and the readers would stay as they are.
+That is [how it was built](several-models.md).

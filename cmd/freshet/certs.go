@@ -23,7 +23,7 @@ type certsCommand struct {
 }
 
 func (*certsCommand) Help() string {
-	return "Makes a folder for each origin node, each relay, each region's hosts and each kind of client. " +
+	return "Makes a folder for each origin node, each relay, each region's hosts, each kind of client and each model's trainers. " +
 		"Copy each to where it is used, and name it with --tls. Run this again to add nodes or to renew: it replaces no key, " +
 		"and nodes take up new files without a restart."
 }
@@ -87,6 +87,11 @@ func (c *certsCommand) identities(cluster *config.Config) ([]trust.Identity, err
 	}
 	for _, role := range trust.Clients {
 		add(role, "", "")
+	}
+	if len(cluster.Models) > 0 {
+		for _, model := range cluster.AllModels() {
+			identities = append(identities, trust.Identity{Cluster: cluster.Cluster, Role: trust.Trainer, Model: model.Name.String()})
+		}
 	}
 	return identities, nil
 }

@@ -15,7 +15,9 @@ import (
 type exportCommand struct {
 	originFlags
 	snapshotFlags
-	At pastTime `placeholder:"TIME" help:"Export the rows as they were at one recent time, such as 5m or 14:05, rounded down to a minute."`
+	At      pastTime `placeholder:"TIME" help:"Export the rows as they were at one recent time, such as 5m or 14:05, rounded down to a minute."`
+	Model   string   `placeholder:"NAME" help:"Only this model, with all its releases."`
+	Release string   `placeholder:"NAME" help:"Only this release."`
 }
 
 // snapshotFlags are shared by the commands that write a snapshot.
@@ -42,6 +44,10 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
+	c.Table, err = snapshot.TablesToExport(ctx, origin, c.Model, c.Release, c.Table)
+	if err != nil {
+		return err
+	}
 	if c.At.point == nil {
 		return c.write(ctx, origin, nil)
 	}

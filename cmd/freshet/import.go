@@ -10,13 +10,18 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
+// usualImporter is the default of --writer.
+const usualImporter = "freshet-import"
+
 type importCommand struct {
 	originFlags
 	Paths      []localPath         `arg:"" name:"path" help:"Safetensors files, their index, a folder of them, or a folder that an export made."`
+	Model      string              `placeholder:"NAME" help:"Import into the first release of this model."`
 	Release    string              `placeholder:"NAME" help:"Import into the tables of this release."`
 	Table      []string            `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
 	Rename     map[string]string   `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`
@@ -60,6 +65,13 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer origin.Close()
+	c.Release, err = snapshot.ReleaseToImport(origin, c.Model, c.Release)
+	if err != nil {
+		return err
+	}
+	if model := origin.ModelOf(c.Release); c.Writer == usualImporter && (c.Model != "" || model != partition.BaseModel.String()) {
+		c.Writer = model + "/" + c.Writer // as a certificate for that model requires
+	}
 	progress, stop := showProgress()
 	job := snapshot.Import{
 		Origin: origin, Release: c.Release, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,

@@ -12,6 +12,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status"
 )
 
@@ -30,7 +31,7 @@ type releaseCommand struct {
 // releaseFlags are shared by the commands that change one release.
 type releaseFlags struct {
 	originFlags
-	Name string `arg:"" help:"The release's name. That of the configuration's own tables is base."`
+	Name string `arg:"" help:"The release's name. A model's first release has that model's name, such as base."`
 }
 
 func (f *releaseFlags) withOrigin(ctx context.Context, use func(context.Context, *client.Origin) error) error {
@@ -50,6 +51,7 @@ func (f *releaseFlags) withOrigin(ctx context.Context, use func(context.Context,
 
 type releaseCreateCommand struct {
 	releaseFlags
+	Model   string   `placeholder:"NAME" help:"The model that was retrained, if it is not the base one."`
 	Table   []string `placeholder:"NAME=FORMAT:DIMENSION" help:"Add a table, or give one another shape, as in items=fp16:64 or tower=fp32:dense."`
 	Without []string `placeholder:"TABLE" help:"Leave out a table of the live release."`
 	// Share keeps the live release fresher while this one loads. There is no limit by default, because pacing
@@ -63,7 +65,7 @@ func (c *releaseCreateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	request := &freshetv1.CreateReleaseRequest{Name: c.Name, Without: c.Without, Share: share, Force: c.Force}
+	request := &freshetv1.CreateReleaseRequest{Name: c.Name, Model: c.Model, Without: c.Without, Share: share, Force: c.Force}
 	for _, text := range c.Table {
 		table, err := parseTableShape(text)
 		if err != nil {
@@ -92,13 +94,9 @@ func parseShare(text string) (float64, error) {
 	if text == "" {
 		return 0, nil
 	}
-	number, isPercent := strings.CutSuffix(strings.TrimSpace(text), "%")
-	share, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-	if isPercent {
-		share /= 100
-	}
-	if inRange := share > 0 && share <= 1; err != nil || !inRange {
-		return 0, fmt.Errorf("--share: %q is no part of a link: give one such as 10%% or 0.1", text)
+	share, err := config.ParseLinkShare(text)
+	if err != nil {
+		return 0, fmt.Errorf("--share: %w", err)
 	}
 	return share, nil
 }

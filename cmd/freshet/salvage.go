@@ -17,6 +17,7 @@ type salvageCommand struct {
 	snapshotFlags
 	Config  string      `required:"" placeholder:"FILE" help:"The configuration that the cluster ran with."`
 	Data    []localPath `required:"" placeholder:"FOLDER" help:"The data folder of a stopped node. Give enough of them to have every partition. One may be an export of the same cluster."`
+	Model   string      `placeholder:"NAME" help:"Which model to salvage, if the cluster has several."`
 	Release []string    `placeholder:"NAME" help:"Only for a folder that has no catalog: a release that the cluster had. Also give TABLE@NAME for each of its tables that the configuration lacks."`
 	// Partial saves what is left when some partitions are in no folder. That gain has no figure. It is off by default so that a
 	// forgotten folder is an error, and not a salvage with holes. Turn it on once those partitions are known to be gone. See
@@ -42,7 +43,7 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 		}
 		folders = append(folders, folder)
 	}
-	source, err := salvage.Open(cluster, folders, slog.Default(), c.Release...)
+	source, err := salvage.OpenModel(cluster, c.Model, folders, slog.Default(), c.Release...)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,18 @@ groups:
           summary: "{{ $labels.site }} is {{ $value | humanizeDuration }} behind. At the bound it refuses lookups: move its traffic."
           runbook: docs/runbook.md#freshetboundnear
 
+      # The rules above are the base model's.
+      - alert: FreshetModelBoundNear
+        expr: |
+          max by (site, model) (
+            freshet_model_frontier_age_seconds{job="freshet-relay", model!="base"} < +Inf
+            or quantile by (site, model) (0.5, freshet_model_frontier_age_seconds{job="freshet-host", model!="base"} < +Inf)
+          ) > min by (site, model) ((freshet_model_staleness_bound_seconds > 0) + freshet_model_staleness_target_seconds) / 2
+        labels: {severity: critical}
+        annotations:
+          summary: "Model {{ $labels.model }} is {{ $value | humanizeDuration }} behind in {{ $labels.site }}. At its bound its lookups are refused."
+          runbook: docs/runbook.md#freshetmodelboundnear
+
       # A relay that is still loading its disk has no connections, and knows of no hosts.
       - alert: FreshetRowsUnserved
         expr: max by (site) (freshet_partitions_unserved > 0 and freshet_link_connections > 0)

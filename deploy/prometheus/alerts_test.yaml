@@ -29,6 +29,24 @@ tests:
               summary: "eu is 13m 0s behind. At the bound it refuses lookups: move its traffic."
               runbook: docs/runbook.md#freshetboundnear
 
+  - name: each model goes by its own bound
+    interval: 1m
+    input_series:
+      - {series: 'freshet_model_staleness_target_seconds{site="eu", model="ads"}', values: 120x5}
+      - {series: 'freshet_model_staleness_bound_seconds{site="eu", model="ads"}', values: 300x5}
+      - {series: 'freshet_model_staleness_target_seconds{site="eu", model="video"}', values: 600x5}
+      - {series: 'freshet_model_staleness_bound_seconds{site="eu", model="video"}', values: 900x5}
+      - {series: 'freshet_model_frontier_age_seconds{job="freshet-relay", site="eu", model="ads"}', values: 240x5}
+      - {series: 'freshet_model_frontier_age_seconds{job="freshet-relay", site="eu", model="video"}', values: 240x5}
+    alert_rule_test:
+      - alertname: FreshetModelBoundNear
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: eu, model: ads}
+            exp_annotations:
+              summary: "Model ads is 4m 0s behind in eu. At its bound its lookups are refused."
+              runbook: docs/runbook.md#freshetmodelboundnear
+
   - name: hosts without relays raise the alarm, but not one host alone, nor a region with no bound
     interval: 1m
     input_series:

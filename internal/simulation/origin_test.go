@@ -66,7 +66,7 @@ func (w *world) maybeAudit(n *node) {
 
 func (n *node) audit() {
 	for _, p := range partition.All(partitions) {
-		n.exporter.Copy(partition.BaseModel.Copy(p)).Audit()
+		n.exporter.Copy(n.copyID(p)).Audit()
 	}
 }
 
@@ -106,7 +106,7 @@ func (w *world) issue(version row.Version) {
 func (w *world) follow(n *node) {
 	now := w.clock(n)
 	for _, p := range partition.All(partitions) {
-		held := n.exporter.Copy(partition.BaseModel.Copy(p))
+		held := n.exporter.Copy(n.copyID(p))
 		held.SetLeading(n == w.leader)
 		if w.leader != nil {
 			held.Confirm(w.version, now)
@@ -132,7 +132,7 @@ func (w *world) applyLog(n *node, end int) {
 			continue // package group keeps Raft's empty entries from the copies
 		}
 		if e.note != nil {
-			n.exporter.Copy(partition.BaseModel.Copy(e.noteFor)).ApplyNote(w.clock(n), e.note)
+			n.exporter.Copy(n.copyID(e.noteFor)).ApplyNote(w.clock(n), e.note)
 			continue
 		}
 		if e.key != nil {
@@ -153,14 +153,14 @@ func (w *world) applyLog(n *node, end int) {
 		n.lineage.Issue(e.terms, e.version)
 		w.issued[e.version] = true
 		for p, writes := range e.writes {
-			n.exporter.Copy(partition.BaseModel.Copy(partition.ID(p))).SetHistory(e.terms, false)
+			n.exporter.Copy(n.copyID(partition.ID(p))).SetHistory(e.terms, false)
 			if e.override {
-				n.exporter.Copy(partition.BaseModel.Copy(partition.ID(p))).CommitOverride(e.version)
+				n.exporter.Copy(n.copyID(partition.ID(p))).CommitOverride(e.version)
 			}
 			if e.drop != 0 {
-				n.exporter.Copy(partition.BaseModel.Copy(partition.ID(p))).CommitDrop(w.clock(n), e.version, e.drop)
+				n.exporter.Copy(n.copyID(partition.ID(p))).CommitDrop(w.clock(n), e.version, e.drop)
 			}
-			n.exporter.Copy(partition.BaseModel.Copy(partition.ID(p))).Commit(w.clock(n), e.version, writes)
+			n.exporter.Copy(n.copyID(partition.ID(p))).Commit(w.clock(n), e.version, writes)
 		}
 		if e.transitions != nil {
 			n.register(e.transitions)

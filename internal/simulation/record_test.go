@@ -132,7 +132,7 @@ func (w *world) checkLeaps(n *node, copies []replica.CopyStatus) {
 // read returns a node's state of a row, and its position in the history.
 // It fails unless that state was published.
 func (w *world) read(n *node, h *history) (held row.Row, position int) {
-	n.replica.Copy(partition.BaseModel.Copy(h.partition)).Read(h.table, h.key, func(r row.Row) {
+	n.replica.Copy(n.copyID(h.partition)).Read(h.table, h.key, func(r row.Row) {
 		held, held.Value = r, slices.Clone(r.Value)
 	})
 	position = h.at(held.Version)
@@ -167,7 +167,7 @@ func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
 
 func (w *world) checkServed(n *node, h *history) {
 	clock := func() time.Duration { return w.lookupClock(n) }
-	if n.serving.NewReader().Lookup(clock, partition.BaseModel, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
+	if n.serving.NewReader().Lookup(clock, n.copyID(h.partition).Model, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
 		return
 	}
 	w.answers++
@@ -181,7 +181,7 @@ func (w *world) checkAnswer(n *node, h *history) {
 	case n.Role == replica.Host:
 		w.checkServed(n, h)
 	case w.flipped[heldRow{n, h}]: // only a lookup would notice the damage, and refuse
-	case n.Role == replica.Relay && n.serving.Copy(partition.BaseModel.Copy(h.partition)).Ready(w.lookupClock(n)) == nil:
+	case n.Role == replica.Relay && n.serving.Copy(n.copyID(h.partition)).Ready(w.lookupClock(n)) == nil:
 		w.checkPromises(n, h)
 	}
 }
@@ -193,7 +193,7 @@ func (w *world) checkPromises(n *node, h *history) {
 		w.fatalf("%s went back from version %d to %d of %v", n.Name, h.served[n], held.Version, h)
 	}
 	h.served[n] = held.Version
-	if position+1 < len(h.states) && w.now-h.states[position+1].published > bound && n.Site != w.unaware {
+	if position+1 < len(h.states) && w.now-h.states[position+1].published > n.boundOf(h) && n.Site != w.unaware {
 		w.fatalf("%s served %v when it was %v stale", n.Name, h, w.now-h.states[position+1].published)
 	}
 }

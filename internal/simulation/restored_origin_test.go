@@ -110,7 +110,7 @@ func (w *world) reviewClaims(n *node) {
 		w.fatalf("%s finds that it is behind %v, though it has lost nothing", n.Name, n.lineage.Ahead(now))
 	}
 	for _, p := range partition.All(partitions) {
-		n.exporter.Copy(partition.BaseModel.Copy(p)).SetWitnesses(now, doubts, halted || n.lineage.Unwitnessed() != nil)
+		n.exporter.Copy(n.copyID(p)).SetWitnesses(now, doubts, halted || n.lineage.Unwitnessed() != nil)
 	}
 	n.lineage.SetFeeding(w.seals && n == w.leader)
 	if w.seals && n == w.leader && n.lineage.WantsKey() {

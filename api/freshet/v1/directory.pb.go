@@ -403,7 +403,7 @@ type DescribeResponse struct {
 	Hosts []*Host `protobuf:"bytes,13,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// On a relay, if asked for. By these a host refuses the callers that the relay would.
 	Sites []*Site `protobuf:"bytes,76,rep,name=sites,proto3" json:"sites,omitempty"`
-	// Oldest first, and empty until one is created. Believe the answer with the highest revision that you have seen.
+	// Oldest first, and empty until a release or a model is added. Believe the answer with the highest revision that you have seen.
 	Releases         []*Release `protobuf:"bytes,80,rep,name=releases,proto3" json:"releases,omitempty"`
 	ReleasesRevision uint64     `protobuf:"varint,81,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
 	// Set by a relay or host that has not caught up with the origin since it started. Its disk may be from before a switch.
@@ -575,14 +575,16 @@ func (x *DescribeResponse) GetReleasesUnconfirmed() bool {
 	return false
 }
 
-// Release is one training run of the model. Its tables are named like "items@v2", but those of the release "base" have no
-// suffix. To rank a request, choose the release that is live in your region, and look up only its tables.
+// Release is one training run of a model. Its tables are named like "items@v2", but those of the release "base" have no
+// suffix. To rank a request, choose your model's release that is live in your region, and look up only its tables.
 type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	State ReleaseState           `protobuf:"varint,2,opt,name=state,proto3,enum=freshet.v1.ReleaseState" json:"state,omitempty"`
 	// The regions that serve it.
-	LiveIn        []string `protobuf:"bytes,3,rep,name=live_in,json=liveIn,proto3" json:"live_in,omitempty"`
+	LiveIn []string `protobuf:"bytes,3,rep,name=live_in,json=liveIn,proto3" json:"live_in,omitempty"`
+	// Empty for the base model. Any other model's first release has that model's name.
+	Model         string `protobuf:"bytes,120,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +638,13 @@ func (x *Release) GetLiveIn() []string {
 		return x.LiveIn
 	}
 	return nil
+}
+
+func (x *Release) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
 }
 
 // Site says where a site's machines are, as prefixes such as "10.1.0.0/16".
@@ -1068,11 +1077,12 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x05sites\x18L \x03(\v2\x10.freshet.v1.SiteR\x05sites\x12/\n" +
 	"\breleases\x18P \x03(\v2\x13.freshet.v1.ReleaseR\breleases\x12+\n" +
 	"\x11releases_revision\x18Q \x01(\x04R\x10releasesRevision\x121\n" +
-	"\x14releases_unconfirmed\x18R \x01(\bR\x13releasesUnconfirmed\"f\n" +
+	"\x14releases_unconfirmed\x18R \x01(\bR\x13releasesUnconfirmed\"|\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.freshet.v1.ReleaseStateR\x05state\x12\x17\n" +
-	"\alive_in\x18\x03 \x03(\tR\x06liveIn\"P\n" +
+	"\alive_in\x18\x03 \x03(\tR\x06liveIn\x12\x14\n" +
+	"\x05model\x18x \x01(\tR\x05model\"P\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bnetworks\x18\x02 \x03(\tR\bnetworks\x12\x18\n" +

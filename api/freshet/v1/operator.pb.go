@@ -194,7 +194,9 @@ type StatusResponse struct {
 	// Those that hold rows, oldest first. Empty until one is created.
 	Releases []*ReleaseStatus `protobuf:"bytes,82,rep,name=releases,proto3" json:"releases,omitempty"`
 	// Those that have published or reported in the last day, by name.
-	Writers       []*WriterStatus `protobuf:"bytes,95,rep,name=writers,proto3" json:"writers,omitempty"`
+	Writers []*WriterStatus `protobuf:"bytes,95,rep,name=writers,proto3" json:"writers,omitempty"`
+	// Empty in a cluster with one model. The target, the bound and the regions' rows and ages above are the base model's.
+	Models        []*ModelStatus `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,93 @@ func (x *StatusResponse) GetWriters() []*WriterStatus {
 	return nil
 }
 
+func (x *StatusResponse) GetModels() []*ModelStatus {
+	if x != nil {
+		return x.Models
+	}
+	return nil
+}
+
+// ModelStatus says how fresh one model is in each region.
+type ModelStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its part of every link, from 0 to 1.
+	Share  float64              `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	Target *durationpb.Duration `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	// Zero if the bound is switched off.
+	Bound *durationpb.Duration `protobuf:"bytes,4,opt,name=bound,proto3" json:"bound,omitempty"`
+	// The counts of relays and hosts are the same for every model.
+	Regions       []*RegionStatus `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModelStatus) Reset() {
+	*x = ModelStatus{}
+	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModelStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModelStatus) ProtoMessage() {}
+
+func (x *ModelStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModelStatus.ProtoReflect.Descriptor instead.
+func (*ModelStatus) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ModelStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ModelStatus) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *ModelStatus) GetTarget() *durationpb.Duration {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *ModelStatus) GetBound() *durationpb.Duration {
+	if x != nil {
+		return x.Bound
+	}
+	return nil
+}
+
+func (x *ModelStatus) GetRegions() []*RegionStatus {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
 // TableStatus says how a table is rounded, and what that costs.
 type TableStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -362,7 +451,7 @@ type TableStatus struct {
 
 func (x *TableStatus) Reset() {
 	*x = TableStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	mi := &file_freshet_v1_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +463,7 @@ func (x *TableStatus) String() string {
 func (*TableStatus) ProtoMessage() {}
 
 func (x *TableStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[2]
+	mi := &file_freshet_v1_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +476,7 @@ func (x *TableStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableStatus.ProtoReflect.Descriptor instead.
 func (*TableStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TableStatus) GetName() string {
@@ -460,7 +549,7 @@ type ExpiryStatus struct {
 
 func (x *ExpiryStatus) Reset() {
 	*x = ExpiryStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	mi := &file_freshet_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +561,7 @@ func (x *ExpiryStatus) String() string {
 func (*ExpiryStatus) ProtoMessage() {}
 
 func (x *ExpiryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[3]
+	mi := &file_freshet_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +574,7 @@ func (x *ExpiryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryStatus.ProtoReflect.Descriptor instead.
 func (*ExpiryStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExpiryStatus) GetTtl() *durationpb.Duration {
@@ -529,7 +618,7 @@ type OriginStatus struct {
 
 func (x *OriginStatus) Reset() {
 	*x = OriginStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[4]
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +630,7 @@ func (x *OriginStatus) String() string {
 func (*OriginStatus) ProtoMessage() {}
 
 func (x *OriginStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[4]
+	mi := &file_freshet_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +643,7 @@ func (x *OriginStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginStatus.ProtoReflect.Descriptor instead.
 func (*OriginStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OriginStatus) GetName() string {
@@ -601,7 +690,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +702,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[5]
+	mi := &file_freshet_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +715,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GroupStatus) GetGroup() uint32 {
@@ -684,7 +773,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +785,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[6]
+	mi := &file_freshet_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +798,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegionStatus) GetName() string {
@@ -801,7 +890,7 @@ type UnreadyHosts struct {
 
 func (x *UnreadyHosts) Reset() {
 	*x = UnreadyHosts{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +902,7 @@ func (x *UnreadyHosts) String() string {
 func (*UnreadyHosts) ProtoMessage() {}
 
 func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[7]
+	mi := &file_freshet_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +915,7 @@ func (x *UnreadyHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadyHosts.ProtoReflect.Descriptor instead.
 func (*UnreadyHosts) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnreadyHosts) GetCause() UnreadyCause {
@@ -862,7 +951,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +963,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[8]
+	mi := &file_freshet_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +976,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Silence) GetDuration() *durationpb.Duration {
@@ -916,7 +1005,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1017,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[9]
+	mi := &file_freshet_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1030,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -976,7 +1065,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1077,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[10]
+	mi := &file_freshet_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1090,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LinkStatus) GetFrom() string {
@@ -1041,6 +1130,8 @@ func (x *LinkStatus) GetUnconfirmedBy() []string {
 
 type Warning struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the cluster has several models, and the warning holds for only this one.
+	Model string `protobuf:"bytes,120,opt,name=model,proto3" json:"model,omitempty"`
 	// Stable, for programs. docs/api.md lists the codes.
 	Code     string   `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Severity Severity `protobuf:"varint,2,opt,name=severity,proto3,enum=freshet.v1.Severity" json:"severity,omitempty"`
@@ -1054,7 +1145,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1157,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[11]
+	mi := &file_freshet_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1170,14 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Warning) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
 }
 
 func (x *Warning) GetCode() string {
@@ -1118,7 +1216,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[12]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1228,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[12]
+	mi := &file_freshet_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1241,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 type VerifyResponse struct {
@@ -1158,7 +1256,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[13]
+	mi := &file_freshet_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1268,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[13]
+	mi := &file_freshet_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1281,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerifyResponse) GetAudits() []*Audit {
@@ -1214,7 +1312,7 @@ type Divergence struct {
 
 func (x *Divergence) Reset() {
 	*x = Divergence{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[14]
+	mi := &file_freshet_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1324,7 @@ func (x *Divergence) String() string {
 func (*Divergence) ProtoMessage() {}
 
 func (x *Divergence) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[14]
+	mi := &file_freshet_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1337,7 @@ func (x *Divergence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Divergence.ProtoReflect.Descriptor instead.
 func (*Divergence) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Divergence) GetNode() string {
@@ -1281,7 +1379,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_freshet_v1_operator_proto_msgTypes[15]
+	mi := &file_freshet_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1391,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_operator_proto_msgTypes[15]
+	mi := &file_freshet_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1404,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Audit) GetRelay() string {
@@ -1357,7 +1455,7 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
 	"freshet.v1\x1a\x15freshet/v1/bulk.proto\x1a\x18freshet/v1/release.proto\x1a\x18freshet/v1/writers.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\xf3\x05\n" +
+	"\rStatusRequest\"\xa4\x06\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1374,7 +1472,14 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x12R\n" +
 	"\x18cut_margin_while_loading\x18Q \x01(\v2\x19.google.protobuf.DurationR\x15cutMarginWhileLoading\x125\n" +
 	"\breleases\x18R \x03(\v2\x19.freshet.v1.ReleaseStatusR\breleases\x122\n" +
-	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\"\xea\x02\n" +
+	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\x12/\n" +
+	"\x06models\x18x \x03(\v2\x17.freshet.v1.ModelStatusR\x06models\"\xcf\x01\n" +
+	"\vModelStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x121\n" +
+	"\x06target\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06target\x12/\n" +
+	"\x05bound\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05bound\x122\n" +
+	"\aregions\x18\x05 \x03(\v2\x18.freshet.v1.RegionStatusR\aregions\"\xea\x02\n" +
 	"\vTableStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x17\n" +
@@ -1434,8 +1539,9 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x123\n" +
 	"\x16budget_bits_per_second\x18\x03 \x01(\x01R\x13budgetBitsPerSecond\x12/\n" +
 	"\x14used_bits_per_second\x18\x04 \x01(\x01R\x11usedBitsPerSecond\x12%\n" +
-	"\x0eunconfirmed_by\x18\x05 \x03(\tR\runconfirmedBy\"}\n" +
-	"\aWarning\x12\x12\n" +
+	"\x0eunconfirmed_by\x18\x05 \x03(\tR\runconfirmedBy\"\x93\x01\n" +
+	"\aWarning\x12\x14\n" +
+	"\x05model\x18x \x01(\tR\x05model\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x120\n" +
 	"\bseverity\x18\x02 \x01(\x0e2\x14.freshet.v1.SeverityR\bseverity\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x12\n" +
@@ -1483,68 +1589,73 @@ func file_freshet_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_freshet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_freshet_v1_operator_proto_goTypes = []any{
 	(UnreadyCause)(0),           // 0: freshet.v1.UnreadyCause
 	(Severity)(0),               // 1: freshet.v1.Severity
 	(*StatusRequest)(nil),       // 2: freshet.v1.StatusRequest
 	(*StatusResponse)(nil),      // 3: freshet.v1.StatusResponse
-	(*TableStatus)(nil),         // 4: freshet.v1.TableStatus
-	(*ExpiryStatus)(nil),        // 5: freshet.v1.ExpiryStatus
-	(*OriginStatus)(nil),        // 6: freshet.v1.OriginStatus
-	(*GroupStatus)(nil),         // 7: freshet.v1.GroupStatus
-	(*RegionStatus)(nil),        // 8: freshet.v1.RegionStatus
-	(*UnreadyHosts)(nil),        // 9: freshet.v1.UnreadyHosts
-	(*Silence)(nil),             // 10: freshet.v1.Silence
-	(*CatchUp)(nil),             // 11: freshet.v1.CatchUp
-	(*LinkStatus)(nil),          // 12: freshet.v1.LinkStatus
-	(*Warning)(nil),             // 13: freshet.v1.Warning
-	(*VerifyRequest)(nil),       // 14: freshet.v1.VerifyRequest
-	(*VerifyResponse)(nil),      // 15: freshet.v1.VerifyResponse
-	(*Divergence)(nil),          // 16: freshet.v1.Divergence
-	(*Audit)(nil),               // 17: freshet.v1.Audit
-	(*durationpb.Duration)(nil), // 18: google.protobuf.Duration
-	(*LoadStatus)(nil),          // 19: freshet.v1.LoadStatus
-	(*ReleaseStatus)(nil),       // 20: freshet.v1.ReleaseStatus
-	(*WriterStatus)(nil),        // 21: freshet.v1.WriterStatus
+	(*ModelStatus)(nil),         // 4: freshet.v1.ModelStatus
+	(*TableStatus)(nil),         // 5: freshet.v1.TableStatus
+	(*ExpiryStatus)(nil),        // 6: freshet.v1.ExpiryStatus
+	(*OriginStatus)(nil),        // 7: freshet.v1.OriginStatus
+	(*GroupStatus)(nil),         // 8: freshet.v1.GroupStatus
+	(*RegionStatus)(nil),        // 9: freshet.v1.RegionStatus
+	(*UnreadyHosts)(nil),        // 10: freshet.v1.UnreadyHosts
+	(*Silence)(nil),             // 11: freshet.v1.Silence
+	(*CatchUp)(nil),             // 12: freshet.v1.CatchUp
+	(*LinkStatus)(nil),          // 13: freshet.v1.LinkStatus
+	(*Warning)(nil),             // 14: freshet.v1.Warning
+	(*VerifyRequest)(nil),       // 15: freshet.v1.VerifyRequest
+	(*VerifyResponse)(nil),      // 16: freshet.v1.VerifyResponse
+	(*Divergence)(nil),          // 17: freshet.v1.Divergence
+	(*Audit)(nil),               // 18: freshet.v1.Audit
+	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
+	(*LoadStatus)(nil),          // 20: freshet.v1.LoadStatus
+	(*ReleaseStatus)(nil),       // 21: freshet.v1.ReleaseStatus
+	(*WriterStatus)(nil),        // 22: freshet.v1.WriterStatus
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
-	18, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
-	18, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
-	6,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
-	7,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
-	8,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
-	12, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
-	12, // 6: freshet.v1.StatusResponse.egress:type_name -> freshet.v1.LinkStatus
-	13, // 7: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
-	4,  // 8: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
-	19, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
-	18, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
-	20, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
-	21, // 12: freshet.v1.StatusResponse.writers:type_name -> freshet.v1.WriterStatus
-	5,  // 13: freshet.v1.TableStatus.expiry:type_name -> freshet.v1.ExpiryStatus
-	18, // 14: freshet.v1.ExpiryStatus.ttl:type_name -> google.protobuf.Duration
-	18, // 15: freshet.v1.ExpiryStatus.trained:type_name -> google.protobuf.Duration
-	18, // 16: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	11, // 17: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	9,  // 18: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	10, // 19: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 20: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	18, // 21: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	18, // 22: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	18, // 23: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 24: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	17, // 25: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	16, // 26: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 27: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	14, // 28: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 29: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	15, // 30: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	29, // [29:31] is the sub-list for method output_type
-	27, // [27:29] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	19, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
+	19, // 1: freshet.v1.StatusResponse.bound:type_name -> google.protobuf.Duration
+	7,  // 2: freshet.v1.StatusResponse.origins:type_name -> freshet.v1.OriginStatus
+	8,  // 3: freshet.v1.StatusResponse.groups:type_name -> freshet.v1.GroupStatus
+	9,  // 4: freshet.v1.StatusResponse.regions:type_name -> freshet.v1.RegionStatus
+	13, // 5: freshet.v1.StatusResponse.links:type_name -> freshet.v1.LinkStatus
+	13, // 6: freshet.v1.StatusResponse.egress:type_name -> freshet.v1.LinkStatus
+	14, // 7: freshet.v1.StatusResponse.warnings:type_name -> freshet.v1.Warning
+	5,  // 8: freshet.v1.StatusResponse.tables:type_name -> freshet.v1.TableStatus
+	20, // 9: freshet.v1.StatusResponse.loads:type_name -> freshet.v1.LoadStatus
+	19, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
+	21, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
+	22, // 12: freshet.v1.StatusResponse.writers:type_name -> freshet.v1.WriterStatus
+	4,  // 13: freshet.v1.StatusResponse.models:type_name -> freshet.v1.ModelStatus
+	19, // 14: freshet.v1.ModelStatus.target:type_name -> google.protobuf.Duration
+	19, // 15: freshet.v1.ModelStatus.bound:type_name -> google.protobuf.Duration
+	9,  // 16: freshet.v1.ModelStatus.regions:type_name -> freshet.v1.RegionStatus
+	6,  // 17: freshet.v1.TableStatus.expiry:type_name -> freshet.v1.ExpiryStatus
+	19, // 18: freshet.v1.ExpiryStatus.ttl:type_name -> google.protobuf.Duration
+	19, // 19: freshet.v1.ExpiryStatus.trained:type_name -> google.protobuf.Duration
+	19, // 20: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	12, // 21: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	10, // 22: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	11, // 23: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 24: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	19, // 25: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	19, // 26: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	19, // 27: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 28: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	18, // 29: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	17, // 30: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 31: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	15, // 32: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 33: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	16, // 34: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	33, // [33:35] is the sub-list for method output_type
+	31, // [31:33] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1555,14 +1666,14 @@ func file_freshet_v1_operator_proto_init() {
 	file_freshet_v1_bulk_proto_init()
 	file_freshet_v1_release_proto_init()
 	file_freshet_v1_writers_proto_init()
-	file_freshet_v1_operator_proto_msgTypes[2].OneofWrappers = []any{}
+	file_freshet_v1_operator_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_operator_proto_rawDesc), len(file_freshet_v1_operator_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

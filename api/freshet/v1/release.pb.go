@@ -24,14 +24,16 @@ const (
 type CreateReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The release has the tables of the newest live one, apart from those in `without`. These are added, or
+	// The release has the tables of its model's newest live one, apart from those in `without`. These are added, or
 	// replace those of the same name. Only name, format and dimension count.
 	Tables  []*Table `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
 	Without []string `protobuf:"bytes,3,rep,name=without,proto3" json:"without,omitempty"`
 	// The most of a link that loading it may take, from 0 to 1. Zero: all that the deadlines can spare.
 	Share float64 `protobuf:"fixed64,4,opt,name=share,proto3" json:"share,omitempty"`
 	// Create it even if some node seems to lack the memory. Loading still pauses before any runs out.
-	Force         bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
+	// Empty or "base" for the base model.
+	Model         string `protobuf:"bytes,120,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *CreateReleaseRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *CreateReleaseRequest) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
 }
 
 type CreateReleaseResponse struct {
@@ -494,10 +503,12 @@ func (x *RetireReleaseResponse) GetTables() []string {
 }
 
 type ReleaseStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	State         ReleaseState           `protobuf:"varint,2,opt,name=state,proto3,enum=freshet.v1.ReleaseState" json:"state,omitempty"`
-	Regions       []*RegionRelease       `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State   ReleaseState           `protobuf:"varint,2,opt,name=state,proto3,enum=freshet.v1.ReleaseState" json:"state,omitempty"`
+	Regions []*RegionRelease       `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
+	// Empty in a cluster with one model.
+	Model         string `protobuf:"bytes,120,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +562,13 @@ func (x *ReleaseStatus) GetRegions() []*RegionRelease {
 		return x.Regions
 	}
 	return nil
+}
+
+func (x *ReleaseStatus) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
 }
 
 // RegionRelease is how far one release is in one region.
@@ -647,13 +665,14 @@ var File_freshet_v1_release_proto protoreflect.FileDescriptor
 const file_freshet_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"\x18freshet/v1/release.proto\x12\n" +
-	"freshet.v1\x1a\x1afreshet/v1/directory.proto\"\x9b\x01\n" +
+	"freshet.v1\x1a\x1afreshet/v1/directory.proto\"\xb1\x01\n" +
 	"\x14CreateReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x06tables\x18\x02 \x03(\v2\x11.freshet.v1.TableR\x06tables\x12\x18\n" +
 	"\awithout\x18\x03 \x03(\tR\awithout\x12\x14\n" +
 	"\x05share\x18\x04 \x01(\x01R\x05share\x12\x14\n" +
-	"\x05force\x18\x05 \x01(\bR\x05force\"\xae\x01\n" +
+	"\x05force\x18\x05 \x01(\bR\x05force\x12\x14\n" +
+	"\x05model\x18x \x01(\tR\x05model\"\xae\x01\n" +
 	"\x15CreateReleaseResponse\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12%\n" +
 	"\x0eexpected_bytes\x18\x02 \x01(\x04R\rexpectedBytes\x12\"\n" +
@@ -679,11 +698,12 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x18\n" +
 	"\adropped\x18\x04 \x01(\bR\adropped\"/\n" +
 	"\x15RetireReleaseResponse\x12\x16\n" +
-	"\x06tables\x18\x01 \x03(\tR\x06tables\"\x88\x01\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\"\x9e\x01\n" +
 	"\rReleaseStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.freshet.v1.ReleaseStateR\x05state\x123\n" +
-	"\aregions\x18\x03 \x03(\v2\x19.freshet.v1.RegionReleaseR\aregions\"\x91\x01\n" +
+	"\aregions\x18\x03 \x03(\v2\x19.freshet.v1.RegionReleaseR\aregions\x12\x14\n" +
+	"\x05model\x18x \x01(\tR\x05model\"\x91\x01\n" +
 	"\rRegionRelease\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x12\n" +

@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // breaks is the past of the connections to one node.
@@ -59,13 +60,20 @@ func (l *loads) add(sender replica.Identity, age time.Duration) {
 	l.nodes[sender.Name], l.sites[sender.Site] = with(l.nodes[sender.Name]), with(l.sites[sender.Site])
 }
 
-// traffic is what a relay's copies share in choosing their routes. It is Tick's own.
+// traffic is what a relay's copies of one model share in choosing their routes. It is Tick's own.
 type traffic struct {
 	// last is as of the last tick, and counted is this tick's so far.
 	last, counted loads
 	// slowUntil is by the nodes that were left for being slow. With its load gone, one would look fast.
 	slowUntil     map[string]time.Duration
 	nextDiversion time.Duration
+}
+
+func (n *Node) trafficOf(model partition.Model) *traffic {
+	if n.traffic[model] == nil {
+		n.traffic[model] = &traffic{slowUntil: map[string]time.Duration{}}
+	}
+	return n.traffic[model]
 }
 
 func (t *traffic) endTick() { t.last, t.counted = t.counted, loads{} }
@@ -90,7 +98,7 @@ func (c *relayCopy) congestedFrom(now time.Duration, sender *replica.Peer) bool 
 // divert counts the copy in its sender's load, and moves it to the route's alternative once that advice has stood.
 func (c *relayCopy) divert(now time.Duration, current *replica.Inbound, choice route.Choice) {
 	alternative := choice.Alternative
-	shared, target := &c.node.traffic, c.Options.Target
+	shared, target := c.node.trafficOf(c.ID.Model), c.Options.Target
 	seen := route.Import{Age: c.roughAge(now), Advised: c.importing() && alternative != ""}
 	if current != nil {
 		sender := current.Peer

@@ -45,8 +45,9 @@ type Node struct {
 	Senders *share.Senders
 	Loans   *share.Loans
 
-	options  Options
-	traffic  traffic
+	options Options
+	// traffic is by model, since one that is late by its own fault says nothing of the routes of another.
+	traffic  map[partition.Model]*traffic
 	flaps    flaps
 	claimant claimant
 	// outLinks is by site. Only Tick uses it.
@@ -63,7 +64,7 @@ func New(options Options) *Node {
 		Loans:    share.NewLoans(options.Self.Name, options.Lenders),
 		options:  options,
 		outLinks: map[string]*outLink{},
-		traffic:  traffic{slowUntil: map[string]time.Duration{}},
+		traffic:  map[partition.Model]*traffic{},
 		flaps:    flaps{target: options.Target, byNode: map[string]breaks{}},
 	}
 	n.Node = serving.NewNode(options.Options, replica.Hooks{
@@ -90,7 +91,9 @@ func direction(remote replica.Identity) replica.Direction {
 }
 
 func (n *Node) afterTick(now time.Duration) {
-	n.traffic.endTick()
+	for _, each := range n.traffic {
+		each.endTick()
+	}
 	n.listClaims(now)
 	for base := range n.Copies {
 		base.Policy.(*relayCopy).countOwnLookups(now)

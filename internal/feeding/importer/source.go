@@ -213,7 +213,7 @@ func (c *relayCopy) offerBy(now time.Duration, peer *replica.Peer) route.Offer {
 	return route.Offer{
 		Site: peer.Remote.Site, Hops: offer.Hops(c.ID), Age: age,
 		Congested: c.congestedFrom(now, peer),
-		Silence:   peer.Silence(now), Flapping: c.node.flaps.isFlapping(now, peer), Load: c.node.traffic.loadOf(now, peer.Remote),
+		Silence:   peer.Silence(now), Flapping: c.node.flaps.isFlapping(now, peer), Load: c.node.trafficOf(c.ID.Model).loadOf(now, peer.Remote),
 	}
 }
 

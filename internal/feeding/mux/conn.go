@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/health"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // Endpoint is the node at this end of a connection. No lock of the Conn is held while it is called.
@@ -49,6 +50,10 @@ type Options struct {
 	Partitions int
 	// Target is the staleness target.
 	Target time.Duration
+	// Models lists the cluster's, and Share returns one's part of the links, above 0 and at most 1.
+	// They must take no lock. Without them there is one model.
+	Models func() []partition.Model
+	Share  func(partition.Model) float64
 }
 
 // Conn is one end of a connection. Receive and Next may run at the same time, but neither beside itself.
@@ -69,9 +74,8 @@ type Conn struct {
 	joined []byte
 
 	// Only Next uses these.
-	credit layerCredit
-	// lastLayers had the last turn for layers.
-	lastLayers *Stream
+	// served is that of the class that had the last turn, as of that turn's start.
+	served float64
 	// promisedAge is the proved age of the frontier in the last Progress that was sent. It sizes turns.
 	promisedAge time.Duration
 	// frameEnded is for EndFrame.
@@ -91,9 +95,8 @@ type Conn struct {
 	cutsUntil       time.Duration
 	// favoured is the one stream that is being helped to catch up, or nil; see catchup.go.
 	favoured *Stream
-	// A lane's queue is in order of round, and round is that of its last turn; see queue.go.
-	queues [lanes][]*Stream
-	round  [lanes]uint64
+	// classes has one for each model that has had a stream; see class.go.
+	classes []*class
 	// rate is the connection's share of its link at the last call of Next, which was at framedAt. weight is the last that Weight returned.
 	rate     float64
 	framedAt time.Duration
@@ -245,7 +248,7 @@ func (c *Conn) Post(message *wire.Message) {
 func (c *Conn) PostIfRoom(message *wire.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.outbox)+len(c.optional) < 16+2*c.options.Partitions {
+	if len(c.outbox)+len(c.optional) < 16+2*c.copies() {
 		c.optional = append(c.optional, message)
 		c.wake()
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 )
 
-// Deadlines divide a connection between dense layers and rows. Each stream says what its waiting layers and rows
+// Deadlines divide a model's part of a connection between dense layers and rows. Each stream says what its waiting layers and rows
 // need in order to meet the target, and to meet the bound. While both lanes have work, layers get the most of:
 //
 //   - half of what the rows' target leaves, so that a layer is fresh whenever the link has room;
@@ -43,20 +43,20 @@ type need struct {
 }
 
 // need adds up a lane's demands. The connection's lock is held.
-func (c *Conn) need(lane Lane, now time.Duration) need {
+func (k *class) need(lane Lane, now time.Duration) need {
 	sum := need{by: math.MaxInt64}
-	for _, stream := range c.queues[lane] {
+	for _, stream := range k.queues[lane] {
 		demand := stream.demand[lane]
 		if demand.Bound.Bytes == 0 {
 			continue
 		}
 		// Rows are left until their deadline, so some partition's always need everything for a moment.
-		most := c.rate
+		most := k.rate
 		if lane == RowLane {
-			most /= float64(len(c.queues[lane]))
+			most /= float64(len(k.queues[lane]))
 		}
-		sum.target += demand.Target.Rate(now, most) / c.rate
-		sum.bound += demand.Bound.Rate(now, c.rate) / c.rate
+		sum.target += demand.Target.Rate(now, most) / k.rate
+		sum.bound += demand.Bound.Rate(now, k.rate) / k.rate
 		sum.by = min(sum.by, demand.Bound.By)
 		sum.lost = sum.lost || now >= demand.Lost
 	}
@@ -97,40 +97,40 @@ type layerCredit struct {
 func (l *layerCredit) layersGoFirst() bool { return l.bytes > 0 && l.owedToRows <= 0 }
 
 // divide begins a frame. The connection's lock is held.
-func (c *Conn) divide(now time.Duration) {
-	credit := &c.credit
-	if !c.hasBudget() {
+func (k *class) divide(now, target time.Duration) {
+	credit := &k.credit
+	if !k.hasBudget() {
 		credit.share, credit.owedToRows = 0.5, 0
 		if !credit.primed {
 			credit.primed, credit.bytes = true, maxTurnBytes
 		}
 		return
 	}
-	credit.share = min(layerShare(c.need(RowLane, now), c.need(LayerLane, now)), 1-keptForRows)
-	limit := c.rate * (c.options.Target / 20).Seconds()
+	credit.share = min(layerShare(k.need(RowLane, now), k.need(LayerLane, now)), 1-keptForRows)
+	limit := k.rate * (target / 20).Seconds()
 	if !credit.primed {
 		credit.primed, credit.bytes, credit.earned = true, limit, now
 	}
-	credit.bytes = min(limit, credit.bytes+credit.share*c.rate*(now-credit.earned).Seconds())
+	credit.bytes = min(limit, credit.bytes+credit.share*k.rate*(now-credit.earned).Seconds())
 	credit.earned = now
 }
 
-func (c *Conn) hasBudget() bool { return c.rate > 0 && !math.IsInf(c.rate, 1) }
+func (k *class) hasBudget() bool { return k.rate > 0 && !math.IsInf(k.rate, 1) }
 
 // countTurn takes in a message of a turn. Pieces that went while no row was waiting run up a debt of one turn at most.
-func (c *Conn) countTurn(turn Turn, bytes int) {
-	if c.hasBudget() {
+func (k *class) countTurn(turn Turn, bytes int) {
+	if k.hasBudget() {
 		owed, most := keptForRows*float64(bytes), float64(turn.Pace.Bytes)
 		if turn.Lane == RowLane {
 			owed -= float64(bytes)
 		}
-		c.credit.owedToRows = min(max(c.credit.owedToRows+owed, -most), most)
+		k.credit.owedToRows = min(max(k.credit.owedToRows+owed, -most), most)
 	}
 	switch {
 	case turn.Lane == LayerLane:
-		c.credit.bytes = max(c.credit.bytes-float64(bytes), -float64(turn.Pace.Bytes))
-	case !c.hasBudget():
-		c.credit.bytes = min(c.credit.bytes+float64(bytes), maxTurnBytes)
+		k.credit.bytes = max(k.credit.bytes-float64(bytes), -float64(turn.Pace.Bytes))
+	case !k.hasBudget():
+		k.credit.bytes = min(k.credit.bytes+float64(bytes), maxTurnBytes)
 	}
 }
 
@@ -139,19 +139,19 @@ func (c *Conn) countTurn(turn Turn, bytes int) {
 // by side all arrive as late as the last, with values as old as the first. But a much smaller one does not miss the bound
 // behind a large one, which may take longer than that. It goes ahead only for the bound: many that went ahead for
 // their target could take the whole lane. The connection's lock is held.
-func (c *Conn) neediestLayers(now time.Duration) (place int) {
-	if !c.hasBudget() {
+func (k *class) neediestLayers(now time.Duration) (place int) {
+	if !k.hasBudget() {
 		return 0
 	}
-	queue := c.queues[LayerLane]
-	evenPart := c.credit.share * c.rate / float64(len(queue))
-	if !slices.ContainsFunc(queue, func(s *Stream) bool { return s.demand[LayerLane].Target.Rate(now, c.rate) > evenPart }) {
+	queue := k.queues[LayerLane]
+	evenPart := k.credit.share * k.rate / float64(len(queue))
+	if !slices.ContainsFunc(queue, func(s *Stream) bool { return s.demand[LayerLane].Target.Rate(now, k.rate) > evenPart }) {
 		return 0
 	}
-	place = c.earliestLayers(func(priority.Due) bool { return true })
+	place = k.earliestLayers(func(priority.Due) bool { return true })
 	large := queue[place].demand[LayerLane].Bound.Bytes
-	if small := c.earliestLayers(func(bound priority.Due) bool {
-		return muchSmaller*bound.Bytes < large && bound.Rate(now, c.rate) > evenPart
+	if small := k.earliestLayers(func(bound priority.Due) bool {
+		return muchSmaller*bound.Bytes < large && bound.Rate(now, k.rate) > evenPart
 	}); small >= 0 {
 		return small
 	}
@@ -159,11 +159,11 @@ func (c *Conn) neediestLayers(now time.Duration) (place int) {
 }
 
 // earliestLayers returns the place of the stream with the earliest bound of those that count, or -1. Of equals, the one under way stays.
-func (c *Conn) earliestLayers(counts func(bound priority.Due) bool) int {
+func (k *class) earliestLayers(counts func(bound priority.Due) bool) int {
 	place, earliest := -1, time.Duration(math.MaxInt64)
-	for i, stream := range c.queues[LayerLane] {
+	for i, stream := range k.queues[LayerLane] {
 		bound := stream.demand[LayerLane].Bound
-		if counts(bound) && (place < 0 || bound.By < earliest || bound.By == earliest && stream == c.lastLayers) {
+		if counts(bound) && (place < 0 || bound.By < earliest || bound.By == earliest && stream == k.lastLayers) {
 			place, earliest = i, bound.By
 		}
 	}
@@ -173,13 +173,13 @@ func (c *Conn) earliestLayers(counts func(bound priority.Due) bool) int {
 // layerWeight returns the weight that layers add to a connection's, so that rows on the link's other connections cannot
 // keep them past the bound. It is what the bound needs of them, in units of what each weight has lately got.
 // Layers that have passed the bound add none, or a region that is catching up would take the others' budget. The connection's lock is held.
-func (c *Conn) layerWeight() int {
-	if !c.hasBudget() {
+func (c *Conn) layerWeight(k *class) int {
+	if !k.hasBudget() {
 		return 0
 	}
 	eachGets, most := c.rate/float64(max(c.weight, 1)), float64(max(c.options.Partitions, 8))
 	needed := 0.0
-	for _, stream := range c.queues[LayerLane] {
+	for _, stream := range k.queues[LayerLane] {
 		if demand := stream.demand[LayerLane]; c.framedAt < demand.Lost {
 			needed += demand.Bound.Rate(c.framedAt, most*eachGets)
 		}

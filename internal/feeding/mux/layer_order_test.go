@@ -26,7 +26,7 @@ func TestLayersGoByDeadlineButASmallOneThatIsDueDoesNotWait(t *testing.T) {
 		"small ones by deadline":    {[]*Stream{overdue, layer(800, time.Second/2), layer(900, time.Second/4)}, 2},
 		"one past only its target":  {[]*Stream{layer(100, time.Millisecond), overdue}, 1},
 	} {
-		c := &Conn{rate: 1000, credit: layerCredit{share: 1}, lastLayers: overdue}
+		c := &class{rate: 1000, credit: layerCredit{share: 1}, lastLayers: overdue}
 		c.queues[LayerLane] = each.queue
 		if got := c.neediestLayers(0); got != each.want {
 			t.Errorf("%s: the turn goes to place %d, and should go to %d", name, got, each.want)

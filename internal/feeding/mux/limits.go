@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // Trust flows down. Whatever a receiver says, its sender keeps only a bounded amount of it, and
@@ -68,14 +69,16 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 		return err
 	}
 	for _, message := range frame.Messages {
+		if len(message.Model) > partition.MaxModelName {
+			return errors.New("a message names a model whose name is too long")
+		}
 		reads := message.GetReads()
 		if rows := max(len(reads.GetPrefixGaps()), len(reads.GetCounts())); rows > tally.MaxReport {
 			return fmt.Errorf("a report of reads names %d rows, and the limit is %d", rows, tally.MaxReport)
 		}
 	}
-	partitions, offer := c.options.Partitions, frame.Offer
-	if max(len(offer.GetFeeds()), len(offer.GetHears()), len(offer.GetHops()), len(offer.GetAges())) > partitions {
-		return errors.New("it offers more partitions than there are")
+	if err := c.checkOffer(frame.Offer, partition.MaxModels-1); err != nil {
+		return err
 	}
 	said := frame.Health
 	if names := len(said.GetSiblings()) + len(said.GetComplaints()) + len(said.GetVerdicts()) + len(said.GetHearsay()); names*bytesForEachName > c.options.MaxReport {
@@ -85,6 +88,29 @@ func (c *Conn) decodeFrame(encoded []byte, frame *wire.Frame) error {
 		return fmt.Errorf("its report has %d bytes, and the limit is %d", len(frame.Report), c.options.MaxReport)
 	}
 	return nil
+}
+
+func (c *Conn) checkOffer(offer *wire.Offer, mostOthers int) error {
+	if max(len(offer.GetFeeds()), len(offer.GetHears()), len(offer.GetHops()), len(offer.GetAges())) > c.options.Partitions {
+		return errors.New("it offers more partitions than there are")
+	}
+	if len(offer.GetOthers()) > mostOthers || len(offer.GetModel()) > partition.MaxModelName {
+		return errors.New("it offers models that no cluster can have")
+	}
+	for _, other := range offer.GetOthers() {
+		if err := c.checkOffer(other, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copies returns the most that either end can hold.
+func (c *Conn) copies() int {
+	if c.options.Models == nil {
+		return c.options.Partitions
+	}
+	return c.options.Partitions * len(c.options.Models())
 }
 
 // restingOnSeals are the fields that a relay may act on only once its seals are saved: any
@@ -121,5 +147,5 @@ func (c *Conn) ClaimsIn(encoded []byte) (_ *wire.Claims, restsOnSeals bool) {
 func (c *Conn) outboxOverflows() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.outbox) > 1024+128*c.options.Partitions
+	return len(c.outbox) > 1024+128*c.copies()
 }

@@ -29,8 +29,9 @@ func (c *Conn) Pressure(now time.Duration) (pressure Pressure) {
 			age = now - stream.promisedAsOf
 		}
 		pressure.Age = max(pressure.Age, age)
-	}
-	for _, stream := range c.queues[LayerLane] {
+		if !stream.waiting[LayerLane] {
+			continue
+		}
 		due := stream.demand[LayerLane].Target
 		pressure.LayerBytes += due.Bytes
 		pressure.LayerRate += due.Rate(now, math.Inf(1))

@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -20,7 +21,7 @@ const (
 	lanes
 )
 
-// A connection's streams take turns of equal size, and so share its budget evenly, unless some are late.
+// A model's streams take turns of equal size, and so share its part of a connection evenly, unless some are late.
 //
 // Turns go in order of round, which is a count and not a time. A stream that joins a queue
 // gets its turn evenWait rounds later. Once its rows are past the target, that wait halves
@@ -44,6 +45,7 @@ type Stream struct {
 	Copy partition.CopyID
 
 	conn    *Conn
+	class   *class
 	session Session
 	// waiting says whether the stream is in each lane's queue, and round when its turn there comes.
 	waiting [lanes]bool
@@ -64,7 +66,8 @@ type Stream struct {
 func (c *Conn) Attach(id partition.CopyID, session Session) *Stream {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	stream := &Stream{Copy: id, conn: c, session: session}
+	stream := &Stream{Copy: id, conn: c, class: c.classOf(id.Model), session: session}
+	stream.class.streams++
 	c.streams = append(c.streams, stream)
 	return stream
 }
@@ -78,9 +81,10 @@ func (s *Stream) Detach() {
 		c.favoured = nil
 	}
 	isThis := func(other *Stream) bool { return other == s }
+	s.class.streams--
 	c.streams = slices.DeleteFunc(c.streams, isThis)
 	for lane := range lanes {
-		c.queues[lane] = slices.DeleteFunc(c.queues[lane], isThis)
+		s.class.queues[lane] = slices.DeleteFunc(s.class.queues[lane], isThis)
 	}
 }
 
@@ -107,26 +111,42 @@ func (s *Stream) SetLateness(steps int, onlyWayOut bool) {
 
 // Weight returns the connection's claim on budgets that it shares: one for each partition that is waiting
 // to send. A late one counts for more if this is its only way out, since its backlog is then every region's.
+// A model that shares the links with others claims just its share, however late it is.
 func (c *Conn) Weight() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	claims := 0.0
+	for _, k := range c.classes {
+		if c.shareOf(k.model) == 1 {
+			claims += float64(c.weightOfOnlyModel(k))
+		} else if k.hasWork() {
+			claims += c.claimOf(k)
+		}
+	}
+	c.weight = max(int(math.Ceil(claims)), c.padding)
+	return c.weight
+}
+
+func (c *Conn) weightOfOnlyModel(k *class) int {
 	weight := 0
-	for _, stream := range c.queues[RowLane] {
+	for _, stream := range k.queues[RowLane] {
 		if stream.onlyWayOut {
 			weight += 1 << (stream.late / 2) // gently, or the pings of other connections would wait too long
 		} else {
 			weight++
 		}
 	}
-	c.weight = max(weight, len(c.queues[LayerLane]), c.padding) + c.layerWeight()
-	return c.weight
+	return max(weight, len(k.queues[LayerLane]), c.padding) + c.layerWeight(k)
 }
 
-// waiting returns how many partitions are waiting to send.
-func (c *Conn) waiting() int {
+// waiting returns how many copies are waiting to send.
+func (c *Conn) waiting() (copies int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return max(len(c.queues[RowLane]), len(c.queues[LayerLane]))
+	for _, k := range c.classes {
+		copies += max(len(k.queues[RowLane]), len(k.queues[LayerLane]))
+	}
+	return copies
 }
 
 // enqueue needs the connection's lock.
@@ -138,48 +158,49 @@ func (c *Conn) enqueue(stream *Stream, lane Lane) {
 	if lane == RowLane {
 		stream.queuedAt = c.framedAt
 	}
-	stream.round[lane] = c.round[lane] + stream.wait()
-	queue := c.queues[lane]
+	k := stream.class
+	stream.round[lane] = k.round[lane] + stream.wait()
+	queue := k.queues[lane]
 	place := sort.Search(len(queue), func(i int) bool { return queue[i].round[lane] > stream.round[lane] })
-	c.queues[lane] = slices.Insert(queue, place, stream)
+	k.queues[lane] = slices.Insert(queue, place, stream)
 	c.wake()
 }
 
 // dequeue returns the stream whose turn it is, or nil, and fills in that turn.
-func (c *Conn) dequeue(turn *Turn, bytesPerSecond float64) *Stream {
+func (c *Conn) dequeue(turn *Turn) *Stream {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	rows, layers := len(c.queues[RowLane]), len(c.queues[LayerLane])
-	switch {
-	case layers > 0 && (rows == 0 || c.credit.layersGoFirst()):
-		turn.Lane = LayerLane
-	case rows > 0:
-		turn.Lane = RowLane
-	default:
+	k := c.nextClass()
+	if k == nil {
 		return nil
 	}
-	turn.Pace.BytesPerSecond = bytesPerSecond / float64(max(1, rows))
-	if layers > 0 {
-		turn.Pace.BytesPerSecond *= 1 - c.credit.share
+	rows, layers := len(k.queues[RowLane]), len(k.queues[LayerLane])
+	turn.Lane = RowLane
+	if layers > 0 && (rows == 0 || k.credit.layersGoFirst()) {
+		turn.Lane = LayerLane
 	}
-	queue := c.queues[turn.Lane]
+	turn.Pace.BytesPerSecond = k.rate / float64(max(1, rows))
+	if layers > 0 {
+		turn.Pace.BytesPerSecond *= 1 - k.credit.share
+	}
+	queue := k.queues[turn.Lane]
 	if turn.Lane == LayerLane {
-		c.moveToFront(LayerLane, c.neediestLayers(turn.Now))
-		c.lastLayers = queue[0]
+		k.moveToFront(LayerLane, k.neediestLayers(turn.Now))
+		k.lastLayers = queue[0]
 	} else if layers > 0 {
-		c.moveToFront(RowLane, c.starvedRows(turn.Now))
+		k.moveToFront(RowLane, k.starvedRows(turn.Now, c.options.Target))
 	}
 	stream := queue[0]
 	queue[0] = nil
-	c.queues[turn.Lane] = queue[1:]
+	k.queues[turn.Lane] = queue[1:]
 	stream.waiting[turn.Lane] = false
-	c.round[turn.Lane] = stream.round[turn.Lane]
+	k.round[turn.Lane] = stream.round[turn.Lane]
 	return stream
 }
 
 // moveToFront gives a stream the first place and that place's round, so the queue stays in order. The connection's lock is held.
-func (c *Conn) moveToFront(lane Lane, place int) {
-	queue := c.queues[lane]
+func (k *class) moveToFront(lane Lane, place int) {
+	queue := k.queues[lane]
 	stream := queue[place]
 	stream.round[lane] = queue[0].round[lane]
 	copy(queue[1:], queue[:place])
@@ -190,9 +211,9 @@ func (c *Conn) moveToFront(lane Lane, place int) {
 //
 // Layers that are due may leave rows a turn a second, and late streams take dozens of those for each that another gets.
 // A session that has just opened is not known to be late. Its receiver would give it up before it had sent its Start. The connection's lock is held.
-func (c *Conn) starvedRows(now time.Duration) (place int) {
-	earliest := now - c.options.Target/10
-	for i, stream := range c.queues[RowLane] {
+func (k *class) starvedRows(now, target time.Duration) (place int) {
+	earliest := now - target/10
+	for i, stream := range k.queues[RowLane] {
 		if stream.queuedAt < earliest {
 			place, earliest = i, stream.queuedAt
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/catalog"
@@ -24,8 +23,6 @@ type knownCatalog struct {
 	// learning is held through a change, and is taken before any other lock.
 	learning sync.Mutex
 	current  atomic.Pointer[catalog.Catalog]
-	// bound is the current one's, three times. It stays in memory for months, and most flips of a bit would raise it.
-	bound atomic.Pointer[[3]time.Duration]
 	// signed is the current one, as it is sent. lost and notary are explained in signed.go.
 	signed atomic.Pointer[signedCatalog]
 	lost   atomic.Pointer[[]*signedCatalog]
@@ -43,14 +40,6 @@ func (n *Node) Holders(p partition.ID) (holders placement.Holders, known bool) {
 		return (*all)[p], true
 	}
 	return holders, false
-}
-
-// Bound returns the staleness bound in force, or zero for none.
-func (n *Node) Bound() time.Duration {
-	if b := n.catalog.bound.Load(); b != nil {
-		return b[0]&b[1] | b[0]&b[2] | b[1]&b[2] // each bit by majority
-	}
-	return n.options.Bound
 }
 
 // Learn adds to what an origin node knows. The news must have been committed to the origin's log.
@@ -89,7 +78,7 @@ func (n *Node) learnLocked(news *signedCatalog) {
 	}
 	n.catalog.holders.Store(holders)
 	n.catalog.signed.Store(news)
-	n.catalog.bound.Store(&[3]time.Duration{merged.Bound, merged.Bound, merged.Bound})
+	n.takeBounds(merged)
 	n.catalog.current.Store(merged)
 	n.forgetLost(merged)
 	if n.hooks.CatalogChanged != nil {
@@ -125,7 +114,7 @@ func (n *Node) prepareTables() {
 	}
 }
 
-// prepareTables gives the copy every recorded table, with its weight. It needs even those of which
+// prepareTables gives the copy every recorded table of its model, with its weight. It needs even those of which
 // it has no rows: a sender compares only its own tables, and a receiver may have rows that were deleted since.
 func (c *Copy) prepareTables() {
 	c.Node.mu.Lock()
@@ -133,9 +122,11 @@ func (c *Copy) prepareTables() {
 	c.Node.mu.Unlock()
 	recorded := c.Node.Catalog()
 	for _, name := range recorded.Names() {
-		c.Partition.Rows.Table(recorded.Tables[name])
+		if recorded.ModelOfTable(name) == c.ID.Model {
+			c.Partition.Rows.Table(recorded.Tables[name])
+		}
 	}
-	if recorded == nil { // the node's own file is then the best guess, and an empty table changes no answer
+	if recorded == nil && len(c.Options.Models) == 0 { // the node's own file is then the best guess, and an empty table changes no answer
 		for _, table := range slices.Sorted(maps.Keys(weights)) {
 			c.Partition.Rows.Table(table)
 		}

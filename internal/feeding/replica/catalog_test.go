@@ -74,13 +74,13 @@ func TestARelayHandsBackALostCatalogAndTakesNoRowsUnderAFork(t *testing.T) {
 	p.publish(5)
 	p.run(t, 10, untouched)
 	frontier := func() row.Version { return p.relay.Copy(partition.BaseModel.Copy(0)).Partition.Rows.Frontier }
-	if frontier() != 0 || p.relay.Bound() != 0 || p.origin.Bound() != time.Hour {
-		t.Errorf("the relay is at %d with a bound of %v, and the origin's is %v", frontier(), p.relay.Bound(), p.origin.Bound())
+	if frontier() != 0 || p.relay.Bound(partition.BaseModel) != 0 || p.origin.Bound(partition.BaseModel) != time.Hour {
+		t.Errorf("the relay is at %d with a bound of %v, and the origin's is %v", frontier(), p.relay.Bound(partition.BaseModel), p.origin.Bound(partition.BaseModel))
 	}
 	p.origin.Learn(withBound(p.origin.Catalog(), time.Hour, p.origin.LostCatalogs()...))
 	p.run(t, 10, untouched)
-	if frontier() != 5 || p.relay.Bound() != time.Hour || len(p.origin.LostCatalogs())+len(p.relay.LostCatalogs()) > 0 {
-		t.Errorf("the relay is at %d with a bound of %v", frontier(), p.relay.Bound())
+	if frontier() != 5 || p.relay.Bound(partition.BaseModel) != time.Hour || len(p.origin.LostCatalogs())+len(p.relay.LostCatalogs()) > 0 {
+		t.Errorf("the relay is at %d with a bound of %v", frontier(), p.relay.Bound(partition.BaseModel))
 	}
 }
 
@@ -115,8 +115,8 @@ func TestAForgedCatalogIsTakenInNeitherDirection(t *testing.T) {
 	forged := withBound(p.origin.Catalog(), 0).Encode()
 	sibling := p.relay.Connect(p.now, replica.Identity{Name: "sibling", Site: "east", Role: replica.Relay}, func() {})
 	signature := p.relay.SignedCatalog().Signature
-	if receiveFrame(sibling, p.now, &wire.Frame{Catalog: forged, CatalogSignature: signature}) == nil || p.relay.Bound() != time.Minute {
-		t.Errorf("a sibling was heard out, and the bound is %v", p.relay.Bound())
+	if receiveFrame(sibling, p.now, &wire.Frame{Catalog: forged, CatalogSignature: signature}) == nil || p.relay.Bound(partition.BaseModel) != time.Minute {
+		t.Errorf("a sibling was heard out, and the bound is %v", p.relay.Bound(partition.BaseModel))
 	}
 	_ = receiveFrame(p.toRelay, p.now, &wire.Frame{ReturnedCatalog: &wire.SignedCatalog{Catalog: forged, Signature: signature}})
 	if len(p.origin.LostCatalogs()) > 0 {

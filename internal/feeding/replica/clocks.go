@@ -63,10 +63,10 @@ func (n *Node) noteOldestProof(now time.Duration) {
 	oldest := now
 	for c := range n.Copies {
 		c.RLock()
-		oldest = min(oldest, c.AsOf())
+		oldest = min(oldest, max(c.AsOf(), now-c.BoundInForce()))
 		c.RUnlock()
 	}
-	n.freezes.SetOldestProof(max(oldest, now-n.Bound()))
+	n.freezes.SetOldestProof(oldest)
 }
 
 // noteMark tells the detector that the peer has brought a copy's marks up to some time.

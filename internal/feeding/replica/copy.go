@@ -24,6 +24,7 @@ type Copy struct {
 	ID      partition.CopyID
 	Log     *slog.Logger
 	Policy  Policy
+	model   *heldModel
 
 	// remoteTurn is held around the lock for the work of sessions with other sites. During a comparison each of those
 	// wants the lock all the time, for milliseconds. So a commit or a lookup waits for one of them, and not for each in turn.
@@ -56,10 +57,13 @@ type Copy struct {
 	partialLayer feed.PartialLayer
 }
 
-func newCopy(now time.Duration, node *Node, id partition.CopyID) *Copy {
+func newCopy(now time.Duration, node *Node, model *heldModel, id partition.CopyID) *Copy {
 	c := &Copy{
-		Node: node, Options: &node.options, ID: id, Log: node.options.Log.With("partition", id.Partition),
+		Node: node, Options: model.options, ID: id, model: model, Log: node.options.Log.With("partition", id.Partition),
 		retryAt: map[*Peer]time.Duration{}, stalls: map[*Peer]int{},
+	}
+	if id.Model != partition.BaseModel {
+		c.Log = c.Log.With("model", id.Model)
 	}
 	c.Contents = c.NewContents(rowset.New())
 	c.prepareTables()
@@ -195,4 +199,4 @@ func ageSince(now, since time.Duration) time.Duration {
 }
 
 // Bound is the staleness bound, or a stand-in where that is switched off.
-func (c *Copy) Bound() time.Duration { return max(c.Node.Bound(), c.Options.Target*3/2) }
+func (c *Copy) Bound() time.Duration { return max(c.BoundInForce(), c.Options.Target*3/2) }

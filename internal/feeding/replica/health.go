@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/health"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // checkupEvery is how often a node judges its connections. It also limits how often its report can change.
@@ -217,18 +218,20 @@ func (h *checkups) trouble(now time.Duration, remoteRelays []health.Peer) health
 	return health.Well
 }
 
-// isReady reports whether the node could import each of its partitions, and answer for it.
+// isReady reports whether the node could import each of its partitions, and answer for it. One model
+// is enough, since another may be late on every relay alike.
 func (n *Node) isReady(now time.Duration) bool {
+	ready := slices.Clone(n.Models())
 	for c := range n.Copies {
 		var status CopyStatus
 		c.RLock()
 		c.Policy.Describe(now, &status)
 		c.RUnlock()
 		if !status.MayImport || status.NotReady != nil {
-			return false
+			ready = slices.DeleteFunc(ready, func(model partition.Model) bool { return model == c.ID.Model })
 		}
 	}
-	return true
+	return len(ready) > 0
 }
 
 // suspects returns which of a region's relays some sender has found sick: as this node has heard from the

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -24,6 +25,8 @@ type Options struct {
 	// A change should arrive within Target, and must within Bound. A Bound of zero is none.
 	// The catalog's bound prevails, once it is known.
 	Target, Bound time.Duration
+	// Models has those of the node's file, if it has one. The above are the base model's.
+	Models map[partition.Model]catalog.ModelSettings
 
 	// Policy and Delta say how feeds send across sites. FeedMemory is feed.Memory's Fixed.
 	Policy     priority.Policy
@@ -53,8 +56,8 @@ type Node struct {
 	options   Options
 	hooks     Hooks
 	memory    feed.Memory
-	copies    []atomic.Pointer[Copy] // see slot
-	sessions  atomic.Uint64          // the last session number used
+	models    atomic.Pointer[heldModels]
+	sessions  atomic.Uint64 // the last session number used
 	offer     atomic.Pointer[Offer]
 	reach     atomic.Int32
 	catalog   knownCatalog
@@ -80,7 +83,9 @@ type Node struct {
 // New returns a node that holds no partition yet. Each role's package has a constructor that calls it.
 func New(options Options, hooks Hooks) *Node {
 	options.Log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
-	n := &Node{options: options, hooks: hooks, copies: make([]atomic.Pointer[Copy], options.Partitions)}
+	n := &Node{options: options, hooks: hooks}
+	n.models.Store(&heldModels{})
+	n.addModel(partition.BaseModel, nil)
 	n.memory.Fixed = options.FeedMemory
 	n.offer.Store(&Offer{})
 	n.checkups.init(options)
@@ -95,12 +100,12 @@ func (n *Node) Options() Options { return n.options }
 func (n *Node) NewSessionNumber() uint64 { return n.sessions.Add(1) }
 
 // Hold returns the node's copy of a partition, starting an empty one if it has none.
-// The id must be of the first release, and of one of the cluster's partitions.
+// The id must be of one of the cluster's partitions.
 func (n *Node) Hold(now time.Duration, id partition.CopyID) *Copy {
 	if held := n.Copy(id); held != nil {
 		return held
 	}
-	c := newCopy(now, n, id)
+	c := newCopy(now, n, n.addModel(id.Model, n.Catalog()), id)
 	n.slot(id).Store(c)
 	return c
 }
@@ -114,13 +119,13 @@ func (n *Node) Copy(id partition.CopyID) *Copy {
 	return slot.Load()
 }
 
-// slot returns where the node keeps a copy, or nil if the cluster has no such release or partition.
-// A lookup comes here for each partition that it touches, which is nearly for each row, so this uses no map and no lock.
+// slot returns where the node keeps a copy, or nil if the cluster has no such model or partition.
 func (n *Node) slot(id partition.CopyID) *atomic.Pointer[Copy] {
-	if id.Model != partition.BaseModel || int(id.Partition) >= len(n.copies) {
+	m := n.model(id.Model)
+	if m == nil || int(id.Partition) >= len(m.copies) {
 		return nil
 	}
-	return &n.copies[id.Partition]
+	return &m.copies[id.Partition]
 }
 
 // CloseCopy frees a partition's copy, if the node has one. Calls on that copy do nothing afterwards.
@@ -140,11 +145,13 @@ func (n *Node) Close() {
 	}
 }
 
-// Copies yields the copies that the node holds, in order of partition.
+// Copies yields the copies that the node holds, model after model, each in order of partition.
 func (n *Node) Copies(yield func(*Copy) bool) {
-	for i := range n.copies {
-		if c := n.copies[i].Load(); c != nil && !yield(c) {
-			return
+	for _, m := range n.models.Load().all {
+		for i := range m.copies {
+			if c := m.copies[i].Load(); c != nil && !yield(c) {
+				return
+			}
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 	reportsPart     = 0.05
 	thinReportEvery = 2 * time.Second
 	// MaxHostReport is the size of a host's largest report, which is a few lines of text.
-	// A relay's has some figures for each partition as well.
+	// A relay's has some figures for each copy as well.
 	MaxHostReport        = 4 << 10
 	maxRelayReport       = 32 << 10
 	reportPartitionBytes = 32
@@ -103,8 +103,8 @@ func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	p.clocks.epoch = n.freezes.Epoch(now)
 	options := mux.Options{
 		Name: remote.Name, Incarnation: remote.Incarnation,
-		Partitions: n.options.Partitions, Target: n.options.Target,
-		MaxReport: maxRelayReport + reportPartitionBytes*n.options.Partitions,
+		Partitions: n.options.Partitions, Target: n.options.Target, Models: n.Models, Share: n.shareOf,
+		MaxReport: maxRelayReport + reportPartitionBytes*n.options.Partitions*partition.MaxModels,
 	}
 	// Any node of a region may answer lookups. Between sites, small frames would cost too many bytes.
 	options.Serving = remote.Role == Host || remote.Role == Relay && p.Local()
@@ -185,7 +185,7 @@ func (p *Peer) offerToSend(withPing bool) *wire.Offer {
 	lacksAges := p.Remote.Role == Relay && p.offerSent != p.node.offer.Load()
 	if p.lacksRoutes() || withPing && lacksAges {
 		p.offerSent = p.node.offer.Load()
-		return p.offerSent.message()
+		return p.offerSent.message(p.node.Models())
 	}
 	return nil
 }

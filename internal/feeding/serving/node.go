@@ -21,7 +21,7 @@
 // ahead of their deadlines; see hostCopy.hurry.
 //
 // A restored copy is [Ready] while its frontier's proved age is within the bound, and otherwise [Stale].
-// The host is ready when all its copies are, and every lookup checks again after it has read its rows (lookup.go).
+// A model is ready when all its copies are (models.go), and every lookup checks again after it has read its rows (lookup.go).
 //
 // Relays are restored by the same rule. It does not ask what was sent to whom, by which relay or in which region.
 // Two shortcuts that did so took hosts backward; see journal/one-rule-for-a-restart.md.
@@ -49,6 +49,9 @@ type Node struct {
 	*replica.Node
 	// lookups counts them, to vary which rows are sampled.
 	lookups atomic.Uint64
+	// started is when the node first held a copy. It and hasBeenReady are for Ready.
+	started      atomic.Pointer[time.Duration]
+	hasBeenReady atomic.Bool
 }
 
 // NewNode returns a node that holds no partition yet. Each policy that the hooks make must embed a *Copy.
@@ -58,21 +61,12 @@ func NewNode(options replica.Options, hooks replica.Hooks) *Node {
 
 // Hold returns the node's copy of a partition, starting an empty one if it has none.
 func (n *Node) Hold(now time.Duration, id partition.CopyID) *Copy {
+	n.started.CompareAndSwap(nil, &now)
 	return copyOf(n.Node.Hold(now, id))
 }
 
 // Copy returns the node's copy of a partition, or nil.
 func (n *Node) Copy(id partition.CopyID) *Copy { return copyOf(n.Node.Copy(id)) }
-
-// Ready returns nil if every copy may answer, and otherwise the first *NotReady.
-func (n *Node) Ready(now time.Duration) error {
-	for base := range n.Copies {
-		if err := copyOf(base).Ready(now); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // Copy is a copy that can answer lookups. It is the part of a replica.Policy that hosts and relays share.
 //

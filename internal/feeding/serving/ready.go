@@ -71,7 +71,7 @@ func (c *Copy) State(now time.Duration) State {
 		return Repairing
 	case c.recovery != restored:
 		return Restoring
-	case !c.gate.Admits(now-c.AsOf(), c.Node.Bound()):
+	case !c.gate.Admits(now-c.AsOf(), c.BoundInForce()):
 		return Stale
 	default:
 		return Ready
@@ -91,7 +91,7 @@ func (c *Copy) HandleProgress(now time.Duration, _ *replica.Inbound) { c.Observe
 // Nor does it count until rows from a disk have been compared by value; see replica/verify.go.
 func (c *Copy) Observe(now time.Duration) {
 	asOf := c.AsOf()
-	c.gate.Observe(now-asOf, c.Node.Bound())
+	c.gate.Observe(now-asOf, c.BoundInForce())
 	if c.recovery == restored || asOf < c.started {
 		return
 	}
@@ -150,7 +150,7 @@ const NoExpiry = time.Duration(math.MaxInt64)
 // expiry returns when what a ready copy holds now may pass the bound. It leaves 0.4% of the bound
 // for the drift of the clocks that measure the frontier's age, and of the client's.
 func (c *Copy) expiry() time.Duration {
-	bound := c.Node.Bound()
+	bound := c.BoundInForce()
 	if bound == 0 {
 		return NoExpiry
 	}

@@ -46,6 +46,7 @@ func (c *Catalog) Amend(poll Poll) *Catalog {
 	for _, lost := range poll.Lost {
 		next = max(next, lost.Revision+1)
 	}
+	amended.amendModels(poll, next)
 	amended.addTables(poll)
 	amended.amendBound(c, poll, next)
 
@@ -77,12 +78,13 @@ func (c *Catalog) draft() *Catalog {
 	}
 	draft.Tables, draft.Relays, draft.Changes = copyOf(draft.Tables), copyOf(draft.Relays), copyOf(draft.Changes)
 	draft.Releases, draft.Switches = maps.Clone(draft.Releases), maps.Clone(draft.Switches)
+	draft.Models = maps.Clone(draft.Models)
 	return draft
 }
 
 // copyOf never returns nil.
-func copyOf[V any](original map[string]V) map[string]V {
-	copied := map[string]V{}
+func copyOf[K comparable, V any](original map[K]V) map[K]V {
+	copied := map[K]V{}
 	maps.Copy(copied, original)
 	return copied
 }
@@ -90,6 +92,9 @@ func copyOf[V any](original map[string]V) map[string]V {
 func (c *Catalog) addTables(poll Poll) {
 	for _, file := range poll.Files {
 		for _, name := range file.Names() {
+			if !c.IsFirstRelease(ReleaseOf(name)) {
+				continue // its model is not recorded
+			}
 			table := file.Tables[name]
 			if _, recorded := c.Table(name); recorded || !poll.agrees(func(other *Catalog) bool { return other.Tables[name] == table }) {
 				continue
@@ -108,7 +113,7 @@ func (c *Catalog) amendBound(before *Catalog, poll Poll, revision uint64) {
 	}
 	switch {
 	case before == nil:
-	case c.Bound != before.Bound:
+	case c.Bound != before.Bound || c.changesModelBound(before):
 		c.LongestBound, c.BoundSince = before.AnyBound(), revision
 	case c.LongestBound == 0:
 	case !before.stamped():

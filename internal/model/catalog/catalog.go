@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -37,7 +38,7 @@ type Catalog struct {
 	// Lineage names the newest catalogs that this one descends from, in order, and then itself.
 	Lineage []Stamp `json:",omitempty"`
 	Settings
-	// Releases has each release by name, and Switches each region's live one. Both are empty until a release is created; see releases.go.
+	// Releases has each release by name, and Switches the live ones; see switchKey. Both are empty until a release or a model is added; see releases.go.
 	Releases map[string]Release `json:",omitempty"`
 	Switches map[string]Switch  `json:",omitempty"`
 }
@@ -46,6 +47,8 @@ type Catalog struct {
 type Settings struct {
 	// Bound is how stale a host may be before it refuses. Zero is no limit.
 	Bound time.Duration
+	// Models has every model but the base one, whose bound is the above; see models.go.
+	Models map[partition.Model]ModelSettings `json:",omitempty"`
 	// Relays lists each region's relays. Their shards and their order decide which of them hold a partition.
 	Relays map[string]placement.List
 	// Changes has the rest of each region's placement.Membership, if its relays have ever changed.
@@ -61,14 +64,16 @@ type Settings struct {
 
 func (s Settings) equal(other Settings) bool {
 	return s.Bound == other.Bound && s.LongestBound == other.LongestBound && maps.EqualFunc(s.Relays, other.Relays, slices.Equal) &&
-		maps.EqualFunc(s.Changes, other.Changes, placement.Change.Equal)
+		maps.EqualFunc(s.Changes, other.Changes, placement.Change.Equal) && maps.Equal(s.Models, other.Models)
 }
 
 // Forever stands for a bound that is switched off, where bounds are compared.
 const Forever = time.Duration(math.MaxInt64)
 
 // AnyBound returns the longest bound that some node may be going by.
-func (c *Catalog) AnyBound() time.Duration { return max(cmp.Or(c.Bound, Forever), c.LongestBound) }
+func (c *Catalog) AnyBound() time.Duration {
+	return max(cmp.Or(c.Bound, Forever), c.longestModelBound(), c.LongestBound)
+}
 
 // Membership returns what is recorded of a region's relays.
 func (c *Catalog) Membership(region string) (membership placement.Membership, recorded bool) {
@@ -170,6 +175,9 @@ func Decode(encoded []byte) (*Catalog, error) {
 		if !table.Valid() || !table.Named(name) {
 			return nil, fmt.Errorf("malformed catalog: %v cannot be table %q", table, name)
 		}
+	}
+	if err := c.checkModels(); err != nil {
+		return nil, fmt.Errorf("malformed catalog: %w", err)
 	}
 	for region := range c.Relays {
 		membership, _ := c.Membership(region)

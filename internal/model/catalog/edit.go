@@ -9,13 +9,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 const (
-	// MaxReleases is how many releases may hold rows at a time.
-	MaxReleases  = 8
-	maxTableName = 128
+	// MaxReleases is how many releases of one model may hold rows at a time.
+	MaxReleases = 8
+	// MaxTableName is the length of the longest full name.
+	MaxTableName = 128
 )
 
 var (
@@ -36,9 +38,9 @@ func (c *Catalog) Edit(leastRevision uint64, change func(Edit) error) (*Catalog,
 	before.Releases, before.Switches = copyOf(c.Releases), copyOf(c.Switches)
 	// What was implied is spelt out, so that a switch of one region moves no other.
 	before.Releases[BaseRelease], _ = c.Release(BaseRelease)
-	for _, region := range c.Regions() {
-		if _, recorded := c.Switches[region]; !recorded {
-			before.Switches[region] = Switch{Live: c.Live(region)}
+	for _, model := range c.ModelNames() {
+		for _, region := range c.Regions() {
+			before.Switches[switchKey(model, region)] = c.SwitchOf(model, region)
 		}
 	}
 	e := Edit{draft: before.draft(), revision: max(c.Revision+1, leastRevision)}
@@ -58,8 +60,11 @@ type Shape struct {
 	Dimension int
 }
 
-// Create adds a release that is Loading, given its tables by their short names.
-func (e Edit) Create(name string, shapes map[string]Shape, share float64) error {
+// Create gives a model a release that is Loading, given its tables by their short names.
+func (e Edit) Create(model partition.Model, name string, shapes map[string]Shape, share float64) error {
+	if !e.draft.HasModel(model) {
+		return fmt.Errorf("there is no model %q: use one of %v, or add it to the configuration", model, e.draft.ModelNames())
+	}
 	if !releaseName.MatchString(name) {
 		return fmt.Errorf("%q cannot name a release: use up to 32 letters, digits, hyphens and underscores", name)
 	}
@@ -71,7 +76,10 @@ func (e Edit) Create(name string, shapes map[string]Shape, share float64) error 
 		return err
 	}
 	release, exists := e.draft.Releases[name]
+	ofAnotherModel := func(other string) bool { return e.draft.ModelOfRelease(other) != model }
 	switch {
+	case exists && release.Model != model:
+		return fmt.Errorf("model %s has a release %s, and no two may have one name: choose another, such as %s-%[2]s", release.Model, name, model)
 	case exists && release.State != Loading:
 		return fmt.Errorf("there has been a release %s already: choose another name", name)
 	case exists && !maps.Equal(tables, e.draft.TablesOf(name)):
@@ -80,7 +88,7 @@ func (e Edit) Create(name string, shapes map[string]Shape, share float64) error 
 		release.Share = share
 		e.draft.Releases[name] = release
 		return nil
-	case len(e.holdingRows()) >= MaxReleases:
+	case len(slices.DeleteFunc(e.holdingRows(), ofAnotherModel)) >= MaxReleases:
 		return fmt.Errorf("there are %d releases already: retire one first", MaxReleases)
 	case len(e.draft.Tables)+len(tables) > MaxTables:
 		return fmt.Errorf("a cluster can have had at most %d tables, in all its releases", MaxTables)
@@ -88,7 +96,7 @@ func (e Edit) Create(name string, shapes map[string]Shape, share float64) error 
 	for short, id := range tables {
 		e.draft.Tables[NameIn(name, short)] = id
 	}
-	e.draft.Releases[name] = Release{State: Loading, Created: e.revision, Share: share}
+	e.draft.Releases[name] = Release{State: Loading, Model: model, Created: e.revision, Share: share}
 	return nil
 }
 
@@ -100,8 +108,8 @@ func tablesIn(release string, shapes map[string]Shape) (map[string]row.Table, er
 	for short, shape := range shapes {
 		name := NameIn(release, short)
 		switch {
-		case !tableName.MatchString(short) || len(name) > maxTableName:
-			return nil, fmt.Errorf("%q cannot name a table: use letters, digits, dots, hyphens and underscores, at most %d with the release's name", short, maxTableName-1)
+		case !tableName.MatchString(short) || len(name) > MaxTableName:
+			return nil, fmt.Errorf("%q cannot name a table: use letters, digits, dots, hyphens and underscores, at most %d with the release's name", short, MaxTableName-1)
 		case shape.Format < row.FP32 || shape.Format > row.Int8:
 			return nil, fmt.Errorf("table %s has no format: use fp32, fp16, bf16 or int8", short)
 		case shape.Dimension < 0 || shape.Dimension > row.MaxDimension:
@@ -130,10 +138,11 @@ func (e Edit) Promote(name, region string, ready, orLater bool) error {
 	if err != nil {
 		return err
 	}
-	present, isRegion := e.draft.Switches[region]
+	key := switchKey(release.Model, region)
+	present, isRegion := e.draft.Switches[key]
 	wanted := present
 	switch {
-	case !isRegion:
+	case !isRegion || strings.Contains(region, releaseSeparator):
 		return fmt.Errorf("there is no region %q: use one of %s", region, strings.Join(e.draft.Regions(), ", "))
 	case present.Live == name, ready && release.State == Complete:
 		wanted.Live, wanted.Next = name, ""
@@ -146,7 +155,7 @@ func (e Edit) Promote(name, region string, ready, orLater bool) error {
 	}
 	if wanted != present {
 		wanted.Revision = e.revision
-		e.draft.Switches[region] = wanted
+		e.draft.Switches[key] = wanted
 	}
 	return nil
 }
@@ -160,10 +169,10 @@ func (e Edit) Retire(name string) error {
 	if regions := e.draft.LiveIn(name); len(regions) > 0 {
 		return fmt.Errorf("release %s is live in %s: promote another one there first", name, strings.Join(regions, ", "))
 	}
-	e.draft.Releases[name] = Release{State: Retiring, Created: release.Created}
-	for region, present := range e.draft.Switches {
+	e.draft.Releases[name] = Release{State: Retiring, Model: release.Model, Created: release.Created}
+	for key, present := range e.draft.Switches {
 		if present.Next == name {
-			e.draft.Switches[region] = Switch{Live: present.Live, Revision: e.revision}
+			e.draft.Switches[key] = Switch{Live: present.Live, Revision: e.revision}
 		}
 	}
 	return nil
@@ -186,7 +195,7 @@ func (e Edit) Dropped(name string) error {
 	if !release.State.Ended() {
 		return fmt.Errorf("release %s is in use: retire it first", name)
 	}
-	e.draft.Releases[name] = Release{State: Retired, Created: release.Created}
+	e.draft.Releases[name] = Release{State: Retired, Model: release.Model, Created: release.Created}
 	return nil
 }
 

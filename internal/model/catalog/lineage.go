@@ -99,6 +99,7 @@ func (c *Catalog) absorb(lost *Catalog, shared, revision uint64, poll Poll) {
 			c.Tables[name] = theirs
 		}
 	}
+	c.absorbModels(lost)
 	c.absorbReleases(lost)
 	if lost.AnyBound() > c.AnyBound() {
 		c.LongestBound = lost.AnyBound()

@@ -6,18 +6,19 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// A release is one training run of the model. It has tables of its own, named like "items@v2", so whatever
-// tells tables apart tells releases apart too. Each region has one live release, which its rankers should read.
+// A release is one training run of a model. It has tables of its own, named like "items@v2", so whatever
+// tells tables apart tells releases apart too. Each region has one live release of each model, which its rankers should read.
 //
 //	Loading ──► Complete ──► Retiring ──► Retired
 //	   └────────────────────────┘
 //
 // A state never goes back, and a name is never used again. journal/releases.md has the reasons.
 
-// BaseRelease is the release of the tables that the configuration names. It is Complete from the start.
+// BaseRelease is the release of the tables at the top of the configuration. It is Complete from the start.
 const BaseRelease = "base"
 
 const releaseSeparator = "@"
@@ -43,6 +44,8 @@ func (s ReleaseState) Ended() bool { return s >= Retiring }
 // Release is what is recorded of one.
 type Release struct {
 	State ReleaseState
+	// Model never changes.
+	Model partition.Model `json:",omitzero"`
 	// Created is the revision that first had it.
 	Created uint64 `json:",omitzero"`
 	// Share is the most of a link that loading it may take, or zero for all that can be spared.
@@ -135,30 +138,57 @@ func (c *Catalog) TablesOf(release string) map[string]row.Table {
 // Regions lists the regions in alphabetical order.
 func (c *Catalog) Regions() []string { return slices.Sorted(maps.Keys(c.Relays)) }
 
-// Live returns the release that a region serves. One that was added since the last switch begins like the first of the others.
-func (c *Catalog) Live(region string) string {
-	if recorded, found := c.Switches[region]; found {
-		return recorded.Live
+// switchKey is where Switches has a model's switch in a region: "europe" for the base model, or "europe@ads".
+func switchKey(model partition.Model, region string) string { return NameIn(model.String(), region) }
+
+// AllSwitches yields the recorded switches of every model, each with its region.
+func (c *Catalog) AllSwitches(yield func(string, Switch) bool) {
+	for key, recorded := range c.Switches {
+		region, _ := SplitName(key)
+		if !yield(region, recorded) {
+			return
+		}
 	}
-	if others := slices.Sorted(maps.Keys(c.Switches)); len(others) > 0 {
-		return c.Switches[others[0]].Live
+}
+
+// switchesOf returns a model's recorded switches, in the order of their regions.
+func (c *Catalog) switchesOf(model partition.Model) (switches []Switch) {
+	for _, key := range slices.Sorted(maps.Keys(c.Switches)) {
+		if ReleaseOf(key) == model.String() {
+			switches = append(switches, c.Switches[key])
+		}
 	}
-	return BaseRelease
+	return switches
+}
+
+// SwitchOf says which of a model's releases a region serves. One that was added since the last switch begins like the first of the others.
+func (c *Catalog) SwitchOf(model partition.Model, region string) Switch {
+	if recorded, found := c.Switches[switchKey(model, region)]; found {
+		return recorded
+	}
+	if others := c.switchesOf(model); len(others) > 0 {
+		return Switch{Live: others[0].Live}
+	}
+	return Switch{Live: model.String()}
 }
 
 // IsLive reports whether some region serves a release.
 func (c *Catalog) IsLive(release string) bool {
-	for _, recorded := range c.Switches {
+	firstRelease := c.ModelOfRelease(release).String()
+	everSwitched := false
+	for key, recorded := range c.Switches {
 		if recorded.Live == release {
 			return true
 		}
+		everSwitched = everSwitched || ReleaseOf(key) == firstRelease
 	}
-	return len(c.Switches) == 0 && release == BaseRelease
+	return !everSwitched && release == firstRelease
 }
 
 // LiveIn lists the regions that serve a release.
 func (c *Catalog) LiveIn(release string) []string {
-	return slices.DeleteFunc(c.Regions(), func(region string) bool { return c.Live(region) != release })
+	model := c.ModelOfRelease(release)
+	return slices.DeleteFunc(c.Regions(), func(region string) bool { return c.SwitchOf(model, region).Live != release })
 }
 
 // absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
@@ -168,7 +198,8 @@ func (c *Catalog) absorbReleases(lost *Catalog) {
 	}
 	c.Releases, c.Switches = copyOf(c.Releases), copyOf(c.Switches)
 	for name, theirs := range lost.Releases {
-		if theirs.State > c.Releases[name].State {
+		ours, recorded := c.Releases[name]
+		if !recorded || theirs.Model == ours.Model && theirs.State > ours.State {
 			c.Releases[name] = theirs
 		}
 	}

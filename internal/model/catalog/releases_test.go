@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -39,7 +40,7 @@ func edited(t *testing.T, c *Catalog, change func(Edit) error) *Catalog {
 }
 
 func withCompleteV2(t *testing.T, first *Catalog) *Catalog {
-	c := edited(t, first, func(e Edit) error { return e.Create("v2", narrowItems, 0) })
+	c := edited(t, first, func(e Edit) error { return e.Create(partition.BaseModel, "v2", narrowItems, 0) })
 	return edited(t, c, func(e Edit) error { return e.Complete("v2", []row.Version{10, 20}) })
 }
 
@@ -50,7 +51,7 @@ func TestAReleaseGoesLiveRegionByRegion(t *testing.T) {
 	}
 	c = edited(t, c, func(e Edit) error { return e.Promote("v2", "asia", true, false) })
 	c = edited(t, c, func(e Edit) error { return e.Promote("v2", "europe", false, true) })
-	if c.Live("asia") != "v2" || c.Live("europe") != BaseRelease || c.Switches["europe"].Next != "v2" {
+	if c.SwitchOf(partition.BaseModel, "asia").Live != "v2" || c.SwitchOf(partition.BaseModel, "europe").Live != BaseRelease || c.Switches["europe"].Next != "v2" {
 		t.Errorf("the switches are %v", c.Switches)
 	}
 	calledOff := edited(t, c, func(e Edit) error { return e.Promote(BaseRelease, "europe", false, false) })
@@ -60,7 +61,7 @@ func TestAReleaseGoesLiveRegionByRegion(t *testing.T) {
 	c = edited(t, c, func(e Edit) error { return e.Promote("v2", "europe", true, true) })
 	c = edited(t, c, func(e Edit) error { return e.Retire(BaseRelease) })
 	c = edited(t, c, func(e Edit) error { return e.Dropped(BaseRelease) })
-	if c.Live("a new region") != "v2" || !c.StateOfTable("items").Ended() {
+	if c.SwitchOf(partition.BaseModel, "a new region").Live != "v2" || !c.StateOfTable("items").Ended() {
 		t.Errorf("after the retirement: %v, %v", c.Releases, c.Switches)
 	}
 	if c.Amend(filesOfTwoRegions()) != c {
@@ -70,24 +71,28 @@ func TestAReleaseGoesLiveRegionByRegion(t *testing.T) {
 
 func TestWrongEditsAreRefused(t *testing.T) {
 	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
-	c = edited(t, c, func(e Edit) error { return e.Create("v3", narrowItems, 0) })
-	c = edited(t, c, func(e Edit) error { return e.Create("v4", narrowItems, 0) })
+	c = edited(t, c, func(e Edit) error { return e.Create(partition.BaseModel, "v3", narrowItems, 0) })
+	c = edited(t, c, func(e Edit) error { return e.Create(partition.BaseModel, "v4", narrowItems, 0) })
 	c = edited(t, c, func(e Edit) error { return e.Abort("v4") })
 	before := string(c.Encode())
 	for want, change := range map[string]func(Edit) error{
-		"cannot name a release": func(e Edit) error { return e.Create("v2.1", narrowItems, 0) },
-		"cannot name a table":   func(e Edit) error { return e.Create("v5", map[string]Shape{"a@b": {row.FP16, 1}}, 0) },
-		"release base already":  func(e Edit) error { return e.Create(BaseRelease, narrowItems, 0) },
-		"release v4 already":    func(e Edit) error { return e.Create("v4", narrowItems, 0) },
-		"with other tables":     func(e Edit) error { return e.Create("v3", map[string]Shape{"items": {row.FP16, 9}}, 0) },
-		`no release "v9"`:       func(e Edit) error { return e.Promote("v9", "asia", true, true) },
-		`no region "mars"`:      func(e Edit) error { return e.Promote("v2", "mars", true, true) },
-		"not ready in asia":     func(e Edit) error { return e.Promote("v2", "asia", false, false) },
-		"still loading":         func(e Edit) error { return e.Promote("v3", "asia", true, false) },
-		"was retired":           func(e Edit) error { return e.Complete("v4", nil) },
-		"live in asia, europe":  func(e Edit) error { return e.Retire(BaseRelease) },
-		"is complete":           func(e Edit) error { return e.Abort("v2") },
-		"is in use":             func(e Edit) error { return e.Dropped("v2") },
+		"cannot name a release": func(e Edit) error { return e.Create(partition.BaseModel, "v2.1", narrowItems, 0) },
+		"cannot name a table": func(e Edit) error {
+			return e.Create(partition.BaseModel, "v5", map[string]Shape{"a@b": {row.FP16, 1}}, 0)
+		},
+		"release base already": func(e Edit) error { return e.Create(partition.BaseModel, BaseRelease, narrowItems, 0) },
+		"release v4 already":   func(e Edit) error { return e.Create(partition.BaseModel, "v4", narrowItems, 0) },
+		"with other tables": func(e Edit) error {
+			return e.Create(partition.BaseModel, "v3", map[string]Shape{"items": {row.FP16, 9}}, 0)
+		},
+		`no release "v9"`:      func(e Edit) error { return e.Promote("v9", "asia", true, true) },
+		`no region "mars"`:     func(e Edit) error { return e.Promote("v2", "mars", true, true) },
+		"not ready in asia":    func(e Edit) error { return e.Promote("v2", "asia", false, false) },
+		"still loading":        func(e Edit) error { return e.Promote("v3", "asia", true, false) },
+		"was retired":          func(e Edit) error { return e.Complete("v4", nil) },
+		"live in asia, europe": func(e Edit) error { return e.Retire(BaseRelease) },
+		"is complete":          func(e Edit) error { return e.Abort("v2") },
+		"is in use":            func(e Edit) error { return e.Dropped("v2") },
 	} {
 		if _, err := c.Edit(0, change); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -101,12 +106,12 @@ func TestWrongEditsAreRefused(t *testing.T) {
 func TestAnOriginOnABackupUndoesNoSwitch(t *testing.T) {
 	backup := (*Catalog)(nil).Amend(filesOfTwoRegions())
 	lost := edited(t, withCompleteV2(t, backup), func(e Edit) error { return e.Promote("v2", "europe", true, false) })
-	forked := edited(t, backup, func(e Edit) error { return e.Create("v3", narrowItems, 0) })
+	forked := edited(t, backup, func(e Edit) error { return e.Create(partition.BaseModel, "v3", narrowItems, 0) })
 	for _, restored := range []*Catalog{backup, forked} {
 		poll := filesOfTwoRegions()
 		poll.Lost = []*Catalog{lost}
 		merged := restored.Amend(poll)
-		if !merged.Includes(lost) || merged.Live("europe") != "v2" || merged.Live("asia") != BaseRelease || merged.StateOfTable("items@v2") != Complete {
+		if !merged.Includes(lost) || merged.SwitchOf(partition.BaseModel, "europe").Live != "v2" || merged.SwitchOf(partition.BaseModel, "asia").Live != BaseRelease || merged.StateOfTable("items@v2") != Complete {
 			t.Errorf("the successor has %v and %v", merged.Releases, merged.Switches)
 		}
 	}

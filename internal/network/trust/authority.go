@@ -71,6 +71,8 @@ func createAuthority(folder, cluster string) error {
 // Folder returns where a tree has an identity's credentials.
 func Folder(root string, i Identity) string {
 	switch {
+	case i.Model != "":
+		return filepath.Join(root, string(i.Role)+"@"+i.Model)
 	case i.Role != Host:
 		return filepath.Join(root, string(i.Role), i.Name)
 	case i.Name == "":

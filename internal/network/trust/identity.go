@@ -7,12 +7,14 @@
 //	freshet:/CLUSTER/relay/REGION/NAME
 //	freshet:/CLUSTER/host/REGION         any host of the region; add /NAME for one
 //	freshet:/CLUSTER/trainer             or reader, monitor, operator
+//	freshet:/CLUSTER/trainer/MODEL       a trainer of only that model
 //
 // A caller verifies a role and not an address, so nodes can move, and hosts
 // need not be listed. Package port has the table of what each role may call.
 package trust
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -90,10 +92,12 @@ type Identity struct {
 	Cluster    string
 	Role       Role
 	Site, Name string
+	// Model, if set, is the only one that a trainer may publish to.
+	Model string
 }
 
 func (i Identity) String() string {
-	return strings.TrimRight(strings.Join([]string{i.Cluster, string(i.Role), i.Site, i.Name}, "/"), "/")
+	return strings.TrimRight(strings.Join([]string{i.Cluster, string(i.Role), cmp.Or(i.Site, i.Model), i.Name}, "/"), "/")
 }
 
 func (i Identity) uri() *url.URL {
@@ -128,6 +132,9 @@ func parseIdentity(uri *url.URL) (Identity, error) {
 	var words [4]string
 	copy(words[:], strings.Split(strings.TrimPrefix(uri.Path, "/"), "/"))
 	i := Identity{Cluster: words[0], Role: Role(words[1]), Site: words[2], Name: words[3]}
+	if i.Role == Trainer {
+		i.Site, i.Model = "", words[2]
+	}
 	node := slices.Contains(Nodes, i.Role) && i.Site != "" && (i.Name != "" || i.Role == Host)
 	client := slices.Contains(Clients, i.Role) && i.Site == "" && i.Name == ""
 	if i.Cluster == "" || !node && !client || i.uri().String() != uri.String() {

@@ -18,10 +18,10 @@ import (
 func (c *Config) Catalog() *catalog.Catalog {
 	proposed := &catalog.Catalog{
 		Tables:   map[string]row.Table{},
-		Settings: catalog.Settings{Bound: c.Staleness.Bound, Relays: map[string]placement.List{}},
+		Settings: catalog.Settings{Bound: c.Staleness.Bound, Models: c.modelSettings(), Relays: map[string]placement.List{}},
 	}
 	for _, table := range c.Tables {
-		if catalog.ReleaseOf(table.Name) == catalog.BaseRelease {
+		if table.inFirstRelease() {
 			proposed.Tables[table.Name] = table.ID()
 		}
 	}
@@ -43,6 +43,7 @@ func (c *Config) RecordedTable(recorded *catalog.Catalog, name string) (Table, e
 		table = Table{Name: name, Weight: 1}
 	}
 	table.Format, table.Dimension = id.Format(), id.Dimension()
+	table.Model = recorded.ModelOfTable(name)
 	table.Retired = table.Retired || recorded.StateOfTable(name).Ended()
 	return table, nil
 }
@@ -52,7 +53,7 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 	if recorded == nil {
 		return nil
 	}
-	var found []error
+	found := c.disagreementOnModels(recorded)
 	for _, table := range c.Tables {
 		switch id, known := recorded.Table(table.Name); {
 		case !known:
@@ -64,7 +65,7 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 	}
 	inFile := c.tablesByName()
 	for _, name := range recorded.Names() {
-		if inFile[name] == nil && catalog.ReleaseOf(name) == catalog.BaseRelease {
+		if inFile[name] == nil && recorded.IsFirstRelease(catalog.ReleaseOf(name)) {
 			found = append(found, fmt.Errorf("its file lacks table %q, which the origin recorded with %s: add it to the file", name, shapeInWords(recorded.Tables[name])))
 		}
 	}

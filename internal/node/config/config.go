@@ -25,8 +25,10 @@ type Config struct {
 	Staleness  Staleness
 	Feeds      Feeds
 	Tables     []Table
-	Origin     Origin
-	Regions    []Region
+	// Models has every model but the base one, whose staleness is the above.
+	Models  []Model
+	Origin  Origin
+	Regions []Region
 	// Links holds both directions of every link.
 	Links []Link
 }
@@ -60,6 +62,7 @@ type Feeds struct {
 // Table is a table of embedding rows or, with Dimension zero, of dense layers.
 type Table struct {
 	Name      string
+	Model     partition.Model
 	Format    row.Format
 	Dimension int
 	Weight    float64

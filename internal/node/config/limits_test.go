@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -26,7 +27,7 @@ func TestAReleaseHasItsTablesLimitsUnlessItIsGivenOthers(t *testing.T) {
 		"items@v3": "max_norm: 20, max_move: 0.5",
 		"items@v4": "max_norm: 10",
 	} {
-		if got := c.ReleaseTable(name, row.NewTable(name, row.BF16, 16)).Limits.String(); got != want {
+		if got := c.ReleaseTable(partition.BaseModel, name, row.NewTable(name, row.BF16, 16)).Limits.String(); got != want {
 			t.Errorf("%s has {%s}, want {%s}", name, got, want)
 		}
 	}

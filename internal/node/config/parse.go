@@ -64,15 +64,16 @@ func Parse(text []byte) (*Config, error) {
 type parser struct{ sites, nodes, addresses firstUses }
 
 func (p parser) config(f field) *Config {
-	top := f.section("cluster", "partitions", "groups", "staleness", "feeds", "tables", "origin", "regions", "links")
+	top := f.section("cluster", "partitions", "groups", "staleness", "feeds", "tables", "models", "origin", "regions", "links")
 	c := &Config{
 		Cluster:    required(top["cluster"], "ranking", parseName),
 		Partitions: optional(top["partitions"], defaultPartitions, between(1, MaxPartitions)),
 	}
 	c.Groups = optional(top["groups"], min(defaultGroups, c.Partitions), between(1, c.Partitions))
-	c.Staleness = parseStaleness(top["staleness"])
+	c.Staleness = parseStaleness(top["staleness"], Staleness{Target: defaultTarget, Bound: defaultBound})
 	c.Feeds = parseFeeds(top["feeds"], c.Staleness.Bound)
 	c.Tables = parseTables(top["tables"])
+	c.parseModels(top["models"])
 	c.Origin = p.origin(top["origin"])
 	for _, region := range top["regions"].list(1, "for hosts to join") {
 		c.Regions = append(c.Regions, p.region(region, c.Shape()))
@@ -84,11 +85,11 @@ func (p parser) config(f field) *Config {
 	return c
 }
 
-func parseStaleness(f field) Staleness {
+func parseStaleness(f field, usual Staleness) Staleness {
 	fields := f.section("target", "bound")
 	s := Staleness{
-		Target: optional(fields["target"], defaultTarget, parseDuration),
-		Bound:  optional(fields["bound"], defaultBound, parseBound),
+		Target: optional(fields["target"], usual.Target, parseDuration),
+		Bound:  optional(fields["bound"], usual.Bound, parseBound),
 	}
 	if s.Bound != 0 && s.Target >= s.Bound {
 		fields["target"].fail("%s is not below the bound of %s: lower the target, or raise staleness.bound", s.Target, s.Bound)

@@ -5,6 +5,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -16,19 +17,19 @@ func (c *Config) withReleases(recorded *catalog.Catalog) *Config {
 	extended := *c
 	extended.Tables = slices.Clone(c.Tables)
 	for _, name := range recorded.Names() {
-		if catalog.ReleaseOf(name) != catalog.BaseRelease && !recorded.StateOfTable(name).Ended() {
-			extended.Tables = append(extended.Tables, c.ReleaseTable(name, recorded.Tables[name]))
+		if !recorded.IsFirstRelease(catalog.ReleaseOf(name)) && !recorded.StateOfTable(name).Ended() {
+			extended.Tables = append(extended.Tables, c.ReleaseTable(recorded.ModelOfTable(name), name, recorded.Tables[name]))
 		}
 	}
 	return &extended
 }
 
 // ReleaseTable returns the settings of a release's table. It has the weight of the
-// file's table of the same short name, and that table's precision too if they have one format.
-func (c *Config) ReleaseTable(name string, id row.Table) Table {
-	table := Table{Name: name, Format: id.Format(), Dimension: id.Dimension(), Weight: 1}
+// file's table of the same model and short name, and that table's precision too if they have one format.
+func (c *Config) ReleaseTable(model partition.Model, name string, id row.Table) Table {
+	table := Table{Name: name, Model: model, Format: id.Format(), Dimension: id.Dimension(), Weight: 1}
 	short, _ := catalog.SplitName(name)
-	like, err := c.Table(short)
+	like, err := c.Table(catalog.NameIn(model.String(), short))
 	if err != nil {
 		return table
 	}
@@ -49,7 +50,9 @@ func overlayReleases(description *freshetv1.DescribeResponse, recorded *catalog.
 	description.ReleasesRevision = recorded.Revision
 	for _, name := range recorded.ReleaseNames() {
 		state := freshetv1.ReleaseState(recorded.Releases[name].State)
-		description.Releases = append(description.Releases, &freshetv1.Release{Name: name, State: state, LiveIn: recorded.LiveIn(name)})
+		description.Releases = append(description.Releases, &freshetv1.Release{
+			Name: name, Model: string(recorded.ModelOfRelease(name)), State: state, LiveIn: recorded.LiveIn(name),
+		})
 	}
 	for _, table := range description.Tables {
 		table.Retired = table.Retired || recorded.StateOfTable(table.Name).Ended()

@@ -18,6 +18,7 @@ func (c *Config) Replica(role replica.Role, site string, node Node) replica.Opti
 		Groups:     c.Groups,
 		Target:     c.Staleness.Target,
 		Bound:      c.Staleness.Bound,
+		Models:     c.modelSettings(),
 		Policy:     c.Feeds.Policy,
 		TopK:       c.Feeds.TopK,
 		Delta:      c.Feeds.Delta,

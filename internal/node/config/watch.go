@@ -158,12 +158,12 @@ func (c *Config) CanBecome(next *Config) error {
 		name string
 		same bool
 	}{
-		{"staleness", c.Staleness == next.Staleness},
+		{"staleness", c.Staleness == next.Staleness && c.keepsModelsStaleness(next)},
 		{"feeds", c.Feeds.needingRestart() == next.Feeds.needingRestart()},
 		{"origin", c.Origin.Site == next.Origin.Site},
 	} {
 		if !section.same {
-			return errors.New(section.name + ": only budgets, weights, precisions, origin nodes, regions, links, relays and new tables take effect while a node runs: restart it, or undo the change")
+			return errors.New(section.name + ": only budgets, weights, precisions, origin nodes, regions, links, relays, shares, new models and new tables take effect while a node runs: restart it, or undo the change")
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -58,8 +59,7 @@ func (h *host) followRelays(ctx context.Context, node *regional.Node) {
 		// Relays that were all replaced or moved while the host was away cannot tell it so. Any other relay can.
 		// Nor can those that were replaced while they were cut off, whose rows are then past the bound.
 		notReady, known := errors.AsType[*serving.NotReady](refusal)
-		bound := node.Replica.Bound()
-		isPastBound := known && bound > 0 && notReady.Age > bound
+		isPastBound := known && notReady.Age > cmp.Or(node.Replica.Bound(notReady.Copy.Model), catalog.Forever)
 		if hasNews || !isFed || isMisled || isPastBound || !isReady && len(connected) < len(own) {
 			h.directory.askSoon()
 		}

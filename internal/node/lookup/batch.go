@@ -31,7 +31,7 @@ type batch struct {
 }
 
 func (b *batch) reset(clock callClock) {
-	*b = batch{reader: b.reader, clock: clock, model: partition.BaseModel, keys: b.keys[:0], tableOf: b.tableOf[:0]}
+	*b = batch{reader: b.reader, clock: clock, keys: b.keys[:0], tableOf: b.tableOf[:0]}
 }
 
 // read fills in an answer's columns.

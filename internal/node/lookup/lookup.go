@@ -113,6 +113,9 @@ func (s *Service) fill(b *batch, request *freshetv1.LookupManyRequest) error {
 		if err != nil {
 			return err
 		}
+		if err := b.setModel(held.modelOf(name), request.Tables[:t+1]); err != nil {
+			return err
+		}
 		count := int(request.Counts[t])
 		b.rowBytes += count * table.Width()
 		if len(b.keys)+count > freshetv1.MaxLookupRows || b.rowBytes > freshetv1.MaxLookupBytes {
@@ -179,7 +182,7 @@ func (s *Service) Refuse(reason error) error {
 	detail := &freshetv1.NotReady{Host: s.name, Reason: reason.Error()}
 	if notReady, ok := errors.AsType[*serving.NotReady](reason); ok {
 		detail.Partition, detail.Age = uint32(notReady.Copy.Partition), durationpb.New(max(notReady.Age, 0))
-		detail.ReadyPartitions = s.readyPartitions()
+		detail.ReadyPartitions = s.readyPartitions(notReady.Copy.Model)
 	}
 	refusal, err := status.Newf(codes.Unavailable, "host %s is not ready: %v", s.name, reason).WithDetails(detail)
 	if err != nil {
@@ -188,10 +191,10 @@ func (s *Service) Refuse(reason error) error {
 	return refusal.Err()
 }
 
-func (s *Service) readyPartitions() (ready []uint32) {
+func (s *Service) readyPartitions(model partition.Model) (ready []uint32) {
 	if held, now := s.rows.Load(), clock.Now(); held != nil {
 		for _, p := range held.holds {
-			if held.copies[p].Ready(now) == nil {
+			if c, err := held.copyOf(model, p); err == nil && c.Ready(now) == nil {
 				ready = append(ready, uint32(p))
 			}
 		}

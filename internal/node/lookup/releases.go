@@ -13,6 +13,12 @@ import (
 // A host answers from a release only while it has all of it. Otherwise it would say "not found"
 // of rows that are on their way, or that were dropped, and a ranker would take them for zeros.
 
+// arrival names a release. A restored origin may have given its name to another.
+type arrival struct {
+	name    string
+	created uint64
+}
+
 // checkArrived returns a gRPC error unless the shard has had all of a table's release. Call it before reading rows.
 func (s *Service) checkArrived(held *shardRows, known *catalog.Catalog, table string) error {
 	if !known.HasReleases() {
@@ -24,12 +30,15 @@ func (s *Service) checkArrived(held *shardRows, known *catalog.Catalog, table st
 		return errRetired(name)
 	}
 	// A copy that loses rows refuses until it has caught up, so what has arrived once need not be looked for again.
-	if _, arrived := held.arrived.Load(release.Created); arrived && release.State == catalog.Complete {
+	if _, arrived := held.arrived.Load(arrival{name, release.Created}); arrived && release.State == catalog.Complete {
 		return nil
 	}
 	groups := held.Node.Replica.Options().Shape().Groups
 	for _, p := range held.holds {
-		c := held.copies[p]
+		c, err := held.copyOf(release.Model, p)
+		if err != nil {
+			return s.Refuse(err)
+		}
 		c.RLock()
 		frontier := c.Partition.Rows.Frontier
 		c.RUnlock()
@@ -37,7 +46,7 @@ func (s *Service) checkArrived(held *shardRows, known *catalog.Catalog, table st
 			return s.Refuse(fmt.Errorf("it does not have all of release %s yet: see `freshet release list`", name))
 		}
 	}
-	held.arrived.Store(release.Created, true)
+	held.arrived.Store(arrival{name, release.Created}, true)
 	return nil
 }
 

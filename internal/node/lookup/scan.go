@@ -75,7 +75,11 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		}
 		page.Values = page.Values[:0]
 	}
-	next, more, expiry, err := held.copies[at.partition].Scan(callClock.now, table, max(at.key, first), last, limit, func(r row.Row) {
+	source, err := held.copyOf(held.modelOf(request.Table), at.partition)
+	if err != nil {
+		return nil, s.Refuse(err)
+	}
+	next, more, expiry, err := source.Scan(callClock.now, table, max(at.key, first), last, limit, func(r row.Row) {
 		if r.Deleted() {
 			return
 		}

@@ -71,12 +71,12 @@ type Source struct {
 // shardRows is the rows that a service answers from.
 type shardRows struct {
 	Source
-	// copies is indexed by partition, and nil outside the shard.
+	// copies has the base model's. It is indexed by partition, and nil outside the shard.
 	copies  []*serving.Copy
 	holds   []partition.ID
 	batches sync.Pool
 	region  string
-	// arrived has the releases of which the shard has had every row, by the revision that created each.
+	// arrived has the releases of which the shard has had every row, each as an arrival.
 	arrived sync.Map
 }
 

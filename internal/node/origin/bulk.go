@@ -3,6 +3,8 @@ package origin
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +16,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/pacing"
@@ -29,14 +32,20 @@ const (
 // bulkService paces loads while this node leads group 0. No publish waits for it: a load asks first, and then publishes as usual.
 type bulkService struct {
 	freshetv1.UnimplementedBulkServiceServer
-	origin       *origin
-	monitor      *status.Origin
-	observations singleflight.Group
+	origin  *origin
+	monitor *status.Origin
 
 	mu sync.Mutex
-	// pacer is that of a term in which this node has led group 0.
-	pacer *pacing.Pacer
-	term  uint64
+	// pacers are those of a term in which this node has led group 0.
+	pacers map[partition.Model]*modelPacer
+	term   uint64
+}
+
+// modelPacer paces one model's loads, within that model's bound and share of the links. The service's lock guards it.
+type modelPacer struct {
+	*pacing.Pacer
+	model        partition.Model
+	observations singleflight.Group
 	// observedAt is when the pacer was last told of the regions.
 	observedAt      time.Duration
 	regionsHaveRows bool
@@ -61,7 +70,7 @@ func (b *bulkService) Reserve(ctx context.Context, request *freshetv1.ReserveReq
 		b.finish(request.Load)
 		return &freshetv1.ReserveResponse{}, nil
 	}
-	return b.grant(ctx, wanted)
+	return b.grant(ctx, known.ModelOfTable(request.Table), wanted)
 }
 
 // reserveForRollback is Reserve for the rows that a rollback restores. They are urgent only if rankers read the release.
@@ -70,33 +79,49 @@ func (b *bulkService) reserveForRollback(ctx context.Context, release string, wa
 		return nil, asStatus(group.ErrNotLeader)
 	}
 	wanted.Urgent = b.origin.replica.Catalog().IsLive(release)
-	return b.grant(ctx, wanted)
+	return b.grant(ctx, b.origin.replica.Catalog().ModelOfRelease(release), wanted)
+}
+
+func (b *bulkService) grant(ctx context.Context, model partition.Model, wanted pacing.Request) (*freshetv1.ReserveResponse, error) {
+	pacer := b.pacerOf(model)
+	if err := b.refresh(ctx, pacer); err != nil {
+		return nil, asStatus(err)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	// A load's first request names no table, and so goes to the base model's pacer. An import may also go from model to model.
+	for _, other := range b.pacers {
+		if other != pacer {
+			other.HandOver(wanted.Load, pacer.Pacer)
+		}
+	}
+	if !pacer.Knows(wanted.Load) && !pacer.regionsHaveRows {
+		tables, _ := b.origin.replica.TablesHeld()
+		wanted.ClusterEmpty = len(tables) == 0
+	}
+	rows, pacedBy := pacer.Reserve(clock.Now(), wanted)
+	response := &freshetv1.ReserveResponse{Rows: uint32(rows), PacedBy: pacedBy, Live: !wanted.Standby}
+	if rows < wanted.Rows {
+		response.RetryAfter = durationpb.New(pacer.RetryAfter())
+	}
+	return response, nil
+}
+
+func (b *bulkService) pacerOf(model partition.Model) *modelPacer {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.pacers[model] == nil {
+		b.pacers[model] = &modelPacer{Pacer: pacing.New(), model: model, observedAt: clock.Now() - observationExpires}
+	}
+	return b.pacers[model]
 }
 
 func (b *bulkService) finish(load uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.pacer != nil {
-		b.pacer.Finish(load)
+	for _, pacer := range b.pacers {
+		pacer.Finish(load)
 	}
-}
-
-func (b *bulkService) grant(ctx context.Context, wanted pacing.Request) (*freshetv1.ReserveResponse, error) {
-	if err := b.refresh(ctx); err != nil {
-		return nil, asStatus(err)
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if !b.pacer.Knows(wanted.Load) && !b.regionsHaveRows {
-		tables, _ := b.origin.replica.TablesHeld()
-		wanted.ClusterEmpty = len(tables) == 0
-	}
-	rows, pacedBy := b.pacer.Reserve(clock.Now(), wanted)
-	response := &freshetv1.ReserveResponse{Rows: uint32(rows), PacedBy: pacedBy, Live: !wanted.Standby}
-	if rows < wanted.Rows {
-		response.RetryAfter = durationpb.New(b.pacer.RetryAfter())
-	}
-	return response, nil
 }
 
 func pacingRequest(request *freshetv1.ReserveRequest) (pacing.Request, error) {
@@ -120,22 +145,21 @@ func (b *bulkService) followTerm() (leads bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if leads && term > b.term {
-		b.term, b.pacer = term, pacing.New()
-		b.observedAt = clock.Now() - observationExpires
+		b.term, b.pacers = term, map[partition.Model]*modelPacer{}
 	}
 	return leads
 }
 
 // refresh has the regions looked at if that is due. It waits only if the last look is too old to use,
 // since an origin node that is down holds each look up for seconds.
-func (b *bulkService) refresh(ctx context.Context) error {
+func (b *bulkService) refresh(ctx context.Context, pacer *modelPacer) error {
 	b.mu.Lock()
-	age := clock.Now() - b.observedAt
+	age := clock.Now() - pacer.observedAt
 	b.mu.Unlock()
 	if age < observeRegionsEvery {
 		return nil
 	}
-	observed := b.observations.DoChan("", b.observe)
+	observed := pacer.observations.DoChan("", func() (any, error) { return b.observe(pacer) })
 	if age < observationExpires {
 		return nil
 	}
@@ -147,14 +171,15 @@ func (b *bulkService) refresh(ctx context.Context) error {
 	}
 }
 
-func (b *bulkService) observe() (any, error) {
-	regions, hasRows, room := b.monitor.ForPacing(context.Background())
-	limits := b.origin.watcher.Current().Staleness
+func (b *bulkService) observe(pacer *modelPacer) (any, error) {
+	model := b.origin.watcher.Current().RecordedModel(b.origin.replica.Catalog(), pacer.model)
+	regions, hasRows, room := b.monitor.ForPacing(context.Background(), model)
+	limits := model.Staleness
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.pacer.Observe(limits.Target, limits.Bound, regions)
-	b.pacer.ObserveMemory(room.Site, float64(room.Bytes))
-	b.observedAt, b.regionsHaveRows = clock.Now(), hasRows
+	pacer.Observe(limits.Target, limits.Bound, regions)
+	pacer.ObserveMemory(room.Site, float64(room.Bytes))
+	pacer.observedAt, pacer.regionsHaveRows = clock.Now(), hasRows
 	return nil, nil
 }
 
@@ -165,7 +190,11 @@ func (b *bulkService) report() (loads []*freshetv1.LoadStatus) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, load := range b.pacer.Loads(clock.Now()) {
+	var running []pacing.Load
+	for _, model := range slices.Sorted(maps.Keys(b.pacers)) {
+		running = append(running, b.pacers[model].Loads(clock.Now())...)
+	}
+	for _, load := range running {
 		described := &freshetv1.LoadStatus{Name: load.Name, Rows: uint64(load.Rows), PacedBy: load.PacedBy, First: load.First}
 		if load.Progress >= 0 {
 			described.Progress = &load.Progress

@@ -79,19 +79,29 @@ func (o *origin) isRedundant(folder disk.FS, number int) (redundant bool, _ erro
 		o.groups.do(func(node *group.Node, _ time.Duration) { redundant = node.Covers(number, from.Orphan) })
 		return redundant, nil
 	}
+	copies, err := checkpoint.CopiesIn(folder)
+	if err != nil {
+		return false, err
+	}
+	// A folder that lacks a file which it must have proves nothing.
 	for p := partition.ID(number); int(p) < o.shape.Partitions; p += partition.ID(o.shape.Groups) {
-		err := checkpoint.ReadPartition(folder, o.quarantines.owner, o.cluster.ID(), partition.BaseModel.Copy(p), func(r io.Reader) error {
+		if id := partition.BaseModel.Copy(p); !slices.Contains(copies, id) {
+			copies = append(copies, id)
+		}
+	}
+	for _, id := range copies {
+		err := checkpoint.ReadPartition(folder, o.quarantines.owner, o.cluster.ID(), id, func(r io.Reader) error {
 			rows, err := rowset.Load(r)
 			if err != nil {
 				return err
 			}
 			defer rows.Close()
-			redundant = o.ledgers[number].View().Contains(partition.BaseModel.Copy(p), rows)
+			redundant = o.ledgers[number].View().Contains(id, rows)
 			_, err = io.Copy(io.Discard, r) // what the regions lacked
 			return err
 		})
 		if err != nil {
-			return false, fmt.Errorf("partition %d: %w", p, err)
+			return false, fmt.Errorf("partition %v: %w", id, err)
 		}
 		if !redundant {
 			return false, nil

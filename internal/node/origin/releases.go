@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -34,21 +36,25 @@ type releaseService struct {
 
 // CreateRelease is part of the ReleaseService.
 func (s *releaseService) CreateRelease(ctx context.Context, request *freshetv1.CreateReleaseRequest) (*freshetv1.CreateReleaseResponse, error) {
+	model, err := partition.ParseModel(cmp.Or(request.Model, partition.BaseModel.String()))
+	if err != nil {
+		return nil, invalid(err)
+	}
 	response := &freshetv1.CreateReleaseResponse{}
 	room := s.monitor.Room(ctx)
 	if room.Site != "" {
 		response.RoomBytes, response.TightestSite = &room.Bytes, room.Site
 	}
 	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
-		live := s.liveTables(known)
+		live := s.liveTables(known, model)
 		shapes, err := shapesOf(request, live)
 		if err != nil {
 			return err
 		}
-		if err := edit.Create(request.Name, shapes, request.Share); err != nil {
+		if err := edit.Create(model, request.Name, shapes, request.Share); err != nil {
 			return err
 		}
-		response.ExpectedBytes = s.expectedBytes(shapes, live)
+		response.ExpectedBytes = s.expectedBytes(model, shapes, live)
 		_, exists := known.Release(request.Name)
 		fits := room.Site == "" || response.ExpectedBytes <= room.Bytes
 		if fits || exists || request.Force {
@@ -64,11 +70,11 @@ func (s *releaseService) CreateRelease(ctx context.Context, request *freshetv1.C
 	return response, nil
 }
 
-// liveTables returns the tables of the newest release that is live somewhere, by their short names.
-func (s *releaseService) liveTables(known *catalog.Catalog) map[string]row.Table {
-	newest := catalog.BaseRelease
+// liveTables returns the tables of a model's newest release that is live somewhere, by their short names.
+func (s *releaseService) liveTables(known *catalog.Catalog, model partition.Model) map[string]row.Table {
+	newest := model.String()
 	for _, name := range known.ReleaseNames() {
-		if len(known.LiveIn(name)) > 0 {
+		if known.ModelOfRelease(name) == model && len(known.LiveIn(name)) > 0 {
 			newest = name
 		}
 	}
@@ -99,9 +105,12 @@ func shapesOf(request *freshetv1.CreateReleaseRequest, live map[string]row.Table
 }
 
 // expectedBytes gives each table as many rows as its live namesake, going by this node's partitions. Dense layers count for next to nothing.
-func (s *releaseService) expectedBytes(shapes map[string]catalog.Shape, live map[string]row.Table) uint64 {
+func (s *releaseService) expectedBytes(model partition.Model, shapes map[string]catalog.Shape, live map[string]row.Table) uint64 {
 	var bytes, partitions int
 	for c := range s.origin.replica.Copies {
+		if c.ID.Model != model {
+			continue
+		}
 		partitions++
 		c.RLock()
 		for name, shape := range shapes {
@@ -174,9 +183,10 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 	}
 	response := &freshetv1.PromoteReleaseResponse{}
 	for _, region := range s.origin.watcher.Current().RegionNames() {
-		if recorded.Live(region) == request.Name {
+		present := recorded.SwitchOf(recorded.ModelOfRelease(request.Name), region)
+		if present.Live == request.Name {
 			response.LiveIn = append(response.LiveIn, region)
-		} else if recorded.Switches[region].Next == request.Name {
+		} else if present.Next == request.Name {
 			response.Waiting = append(response.Waiting, region)
 		}
 	}
@@ -212,7 +222,7 @@ func (s *releaseService) promoteWhenReady(ctx context.Context) {
 		}
 		attempt, cancel := context.WithTimeout(ctx, recordTimeout)
 		_, _ = s.record(attempt, func(known *catalog.Catalog, edit catalog.Edit) error { // the next tick tries again
-			for region, present := range known.Switches {
+			for region, present := range known.AllSwitches {
 				if present.Next == "" {
 					continue
 				}

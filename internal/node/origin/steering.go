@@ -29,8 +29,10 @@ type steering struct {
 	heldAtLimit atomic.Pointer[[]row.Table]
 
 	// The rest belongs to run.
-	controller *precision.Controller
-	surveys    map[row.Table]*precision.Survey
+	// Each model has its own controller, which goes by that model's target and share. The base model's sets the period.
+	controllers map[partition.Model]*precision.Controller
+	period      time.Duration
+	surveys     map[row.Table]*precision.Survey
 	// turn says which tables were surveyed last.
 	turn int
 	// capacity, in bits a second, is worked out anew when the configuration is another than capacityOf.
@@ -72,13 +74,17 @@ func (s *steering) record(table config.Table) precision.Record {
 }
 
 func (s *steering) run(ctx context.Context) {
-	s.controller = precision.NewController(s.origin.shape, s.origin.watcher.Current().Staleness.Target)
+	s.controllers = map[partition.Model]*precision.Controller{}
+	s.period = s.controllerOf(s.origin.watcher.Current().AllModels()[0]).PeriodLength()
 	began := clock.Now()
-	for now := range clock.Ticks(ctx, s.controller.PeriodLength()) {
+	for now := range clock.Ticks(ctx, s.period) {
 		period := s.sampler.Take()
 		cluster := s.origin.watcher.Current()
 		tables := s.survey(cluster)
-		s.controller.Observe(now-began, period, tables)
+		for _, model := range cluster.AllModels() {
+			own, _ := tablesOf(model.Name, cluster, tables)
+			s.controllerOf(model).Observe(now-began, period, own)
+		}
 		began = now
 		s.decide(ctx, cluster, tables)
 	}
@@ -96,7 +102,7 @@ func (s *steering) survey(cluster *config.Config) (tables []precision.Table) {
 		}
 		survey, record := s.surveys[table.ID()], s.record(table)
 		if i%turns == s.turn || survey.RMS() == 0 {
-			s.addRandomRows(survey, table.ID())
+			s.addRandomRows(survey, table.Model, table.ID())
 		}
 		tables = append(tables, precision.Table{Record: record, Auto: isSteered(table), MaxStep: table.MaxStep, Weight: table.Weight, RMS: survey.RMS()})
 	}
@@ -104,7 +110,7 @@ func (s *steering) survey(cluster *config.Config) (tables []precision.Table) {
 }
 
 // addRandomRows takes a run of rows from one partition after another. Keys are scrambled, so neighbours are unrelated.
-func (s *steering) addRandomRows(survey *precision.Survey, table row.Table) {
+func (s *steering) addRandomRows(survey *precision.Survey, model partition.Model, table row.Table) {
 	const run = 32
 	shape, wanted := s.origin.shape, precision.SurveyRows
 	for _, number := range rand.Perm(shape.Partitions) {
@@ -116,7 +122,7 @@ func (s *steering) addRandomRows(survey *precision.Survey, table row.Table) {
 				wanted--
 			}
 		}
-		s.origin.ledgers[p.Group(shape.Groups)].View().Use(partition.BaseModel.Copy(p), func(held *exporter.Copy) {
+		s.origin.ledgers[p.Group(shape.Groups)].View().Use(model.Copy(p), func(held *exporter.Copy) {
 			held.List(table, row.Key(rand.Uint64()), left, add)
 			held.List(table, 0, left, add) // in case the run reached the last key
 		})
@@ -136,7 +142,7 @@ func (s *steering) decide(ctx context.Context, cluster *config.Config, tables []
 	if len(o.ledgers[0].Grids()) == 0 && !slices.ContainsFunc(tables, isRounded) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.controller.PeriodLength())
+	ctx, cancel := context.WithTimeout(ctx, s.period)
 	defer cancel()
 	// A new leader may only now have applied its predecessor's last decision.
 	if o.groups.barrier(ctx, 0) != nil {
@@ -145,20 +151,14 @@ func (s *steering) decide(ctx context.Context, cluster *config.Config, tables []
 	for i, table := range cluster.Tables {
 		tables[i].Record = s.record(table)
 	}
-	decision := s.controller.Decide(s.settings(cluster), tables)
-	held := decision.HeldAtLimit(tables)
-	s.heldAtLimit.Store(&held)
+	grids := s.chooseGrids(cluster, tables)
 	// The records of tables that this node's file lacks are kept.
 	records := slices.DeleteFunc(slices.Clone(o.ledgers[0].Grids()), func(record precision.Record) bool {
 		return slices.ContainsFunc(tables, func(table precision.Table) bool { return table.Table == record.Table })
 	})
 	for i, table := range tables {
-		if record := table.With(decision.Grids[i]); record.Coarsest > 0 {
+		if record := table.With(grids[i]); record.Coarsest > 0 {
 			records = append(records, record)
-		}
-		if chosen := decision.Grids[i]; chosen != table.Grid {
-			o.log.Info("auto chose a grid", "table", cluster.Tables[i].Name, "step", chosen.Step, "finer_share", chosen.FinerShare,
-				"expected_load", decision.Expected.Load, "expected_rounding", decision.Expected.Rounding, "expected_waiting", decision.Expected.Waiting)
 		}
 	}
 	if !slices.Equal(records, o.ledgers[0].Grids()) {
@@ -166,11 +166,50 @@ func (s *steering) decide(ctx context.Context, cluster *config.Config, tables []
 	}
 }
 
-func (s *steering) settings(cluster *config.Config) precision.Settings {
+// chooseGrids returns the grid that each table should have from now on.
+func (s *steering) chooseGrids(cluster *config.Config, tables []precision.Table) []grid.Grid {
+	grids := make([]grid.Grid, len(tables))
+	var held []row.Table
+	for _, model := range cluster.AllModels() {
+		own, places := tablesOf(model.Name, cluster, tables)
+		decision := s.controllerOf(model).Decide(s.settings(cluster, model), own)
+		held = append(held, decision.HeldAtLimit(own)...)
+		for i, chosen := range decision.Grids {
+			grids[places[i]] = chosen
+			if chosen != own[i].Grid {
+				s.origin.log.Info("auto chose a grid", "table", cluster.Tables[places[i]].Name, "step", chosen.Step, "finer_share", chosen.FinerShare,
+					"expected_load", decision.Expected.Load, "expected_rounding", decision.Expected.Rounding, "expected_waiting", decision.Expected.Waiting)
+			}
+		}
+	}
+	s.heldAtLimit.Store(&held)
+	return grids
+}
+
+func (s *steering) controllerOf(model config.Model) *precision.Controller {
+	if s.controllers[model.Name] == nil {
+		s.controllers[model.Name] = precision.NewController(s.origin.shape, model.Staleness.Target)
+		s.controllers[model.Name].SetPeriodLength(s.period)
+	}
+	return s.controllers[model.Name]
+}
+
+// tablesOf picks a model's tables from those of the configuration, and says where each was.
+func tablesOf(model partition.Model, cluster *config.Config, tables []precision.Table) (own []precision.Table, places []int) {
+	for i, table := range cluster.Tables {
+		if table.Model == model {
+			own = append(own, tables[i])
+			places = append(places, i)
+		}
+	}
+	return own, places
+}
+
+func (s *steering) settings(cluster *config.Config, model config.Model) precision.Settings {
 	if s.capacityOf != cluster {
 		s.capacity, s.capacityOf = route.NewPlan(cluster.Topology()).Capacity(), cluster
 	}
-	return precision.Settings{BitsPerSecond: s.capacity, WaitingWeight: cluster.Feeds.WaitingWeight, Raw: !cluster.Feeds.Delta}
+	return precision.Settings{BitsPerSecond: model.Share * s.capacity, WaitingWeight: cluster.Feeds.WaitingWeight, Raw: !cluster.Feeds.Delta}
 }
 
 func (s *steering) propose(records []precision.Record) {

@@ -63,14 +63,14 @@ func (r *tableReporter) report() (tables []*report.Table) {
 			HeldAtLimit: groupZero.Leading && isSteered(table) && slices.Contains(*o.steering.heldAtLimit.Load(), record.Table),
 		}
 		if record.Coarsest > 0 {
-			sample := r.sample(record, wanted)
+			sample := r.sample(table.Model, record, wanted)
 			reported.Rounding.Stored, reported.Rounding.LookedUp = status.ReportSums(sample.stored), status.ReportSums(sample.lookedUp)
 		}
 	}
 	return tables
 }
 
-func (r *tableReporter) sample(record precision.Record, wanted int) errorSample {
+func (r *tableReporter) sample(model partition.Model, record precision.Record, wanted int) errorSample {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if last, found := r.samples[record.Table]; found && clock.Now()-last.taken < sampleLife {
@@ -79,15 +79,15 @@ func (r *tableReporter) sample(record precision.Record, wanted int) errorSample 
 	if record.Table.Dense() {
 		wanted = denseSampled
 	}
-	sample := errorSample{stored: r.sampleStored(record, wanted), lookedUp: r.sampleLookedUp(record, wanted), taken: clock.Now()}
+	sample := errorSample{stored: r.sampleStored(model, record, wanted), lookedUp: r.sampleLookedUp(model, record, wanted), taken: clock.Now()}
 	r.samples[record.Table] = sample
 	return sample
 }
 
 // sampleStored takes a run of rows from one partition after another. Keys are scrambled, so neighbours are unrelated.
-func (r *tableReporter) sampleStored(record precision.Record, wanted int) (sums precision.ErrorSums) {
+func (r *tableReporter) sampleStored(model partition.Model, record precision.Record, wanted int) (sums precision.ErrorSums) {
 	run := max(wanted/r.origin.shape.Partitions, min(wanted, 32))
-	r.eachCopy(func(held *exporter.Copy) bool {
+	r.eachCopy(model, func(held *exporter.Copy) bool {
 		from, left := row.Key(rand.Uint64()), run
 		add := func(stored row.Row) {
 			left--
@@ -108,10 +108,10 @@ func (r *tableReporter) sampleStored(record precision.Record, wanted int) (sums 
 }
 
 // sampleLookedUp draws on every partition that the node leads, since a few hot rows can make one unlike the others.
-func (r *tableReporter) sampleLookedUp(record precision.Record, wanted int) (sums precision.ErrorSums) {
+func (r *tableReporter) sampleLookedUp(model partition.Model, record precision.Record, wanted int) (sums precision.ErrorSums) {
 	led := len(*r.origin.terms.Load()) * r.origin.shape.Partitions / r.origin.shape.Groups
 	every := 1 + led*tally.RecentPicks/wanted
-	r.eachCopy(func(held *exporter.Copy) bool {
+	r.eachCopy(model, func(held *exporter.Copy) bool {
 		held.LookedUp(record.Table, every, func(read row.Row, lookups float64) {
 			if !read.Deleted() {
 				sums.Add(record, read.Value, lookups*float64(every))
@@ -122,12 +122,12 @@ func (r *tableReporter) sampleLookedUp(record precision.Record, wanted int) (sum
 	return sums
 }
 
-// eachCopy visits the node's copies in random order, until visit returns false.
-func (r *tableReporter) eachCopy(visit func(*exporter.Copy) bool) {
+// eachCopy visits the node's copies of a model in random order, until visit returns false.
+func (r *tableReporter) eachCopy(model partition.Model, visit func(*exporter.Copy) bool) {
 	shape, goOn := r.origin.shape, true
 	for _, number := range rand.Perm(shape.Partitions) {
 		p := partition.ID(number)
-		r.origin.ledgers[p.Group(shape.Groups)].View().Use(partition.BaseModel.Copy(p), func(held *exporter.Copy) { goOn = visit(held) })
+		r.origin.ledgers[p.Group(shape.Groups)].View().Use(model.Copy(p), func(held *exporter.Copy) { goOn = visit(held) })
 		if !goOn {
 			return
 		}

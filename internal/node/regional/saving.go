@@ -62,6 +62,7 @@ func (n *Node) load(ctx context.Context) {
 		return
 	}
 	start := clock.Now()
+	n.holdRememberedModels(marks)
 	n.adjustCopies(func(partition.CopyID) {})
 	if n.options.Saving == SaveAlways {
 		n.holdLeftovers()
@@ -97,6 +98,7 @@ func (n *Node) keepSaved(ctx context.Context) {
 	if n.options.Saving == SaveAtStop {
 		for now := range clock.Ticks(ctx, pollEvery) {
 			n.saveLostRows()
+			n.adjustCopies(n.beginSaving)
 			n.Cache.Expire(now)
 		}
 		return

@@ -28,13 +28,23 @@ func relayEvidence(reports []*report.ReportResponse) map[string]placement.Report
 	for name, said := range newestRelays(reports) {
 		current := placement.Report{Revision: said.CatalogRevision, Current: true, Steady: said.HeardFor >= inAgeUnits(staleReport)}
 		for i, ready := range said.Ready[:min(len(said.Ready), len(said.Partitions))] {
-			if ready {
+			if ready && readyInOtherModels(said, said.Partitions[i]) {
 				current.Ready = append(current.Ready, partition.ID(said.Partitions[i]))
 			}
 		}
 		evidence[name] = current
 	}
 	return evidence
+}
+
+func readyInOtherModels(said *report.Relay, p uint32) bool {
+	for _, copies := range said.Models {
+		i := slices.Index(copies.GetPartitions(), p)
+		if i < 0 || i >= len(copies.Ready) || !copies.Ready[i] {
+			return false
+		}
+	}
+	return true
 }
 
 // warnOfChanges adds to a status how far each change of relays has come, and which relays may be stopped.

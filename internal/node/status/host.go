@@ -20,6 +20,7 @@ func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready fun
 		said := hostReport(shard, ready())
 		said.Trouble, said.Audits = node.trouble(), audits.observe(now, state.Copies)
 		said.Eras, said.Keeping = erasOf(state.Copies), report.Keeping(node.Replica.Keeping())
+		said.UnreadyModels = unreadyModels(state.Copies)
 		said.Releases = node.observeReleases(now, state.Copies)
 		for _, peer := range state.Peers {
 			if isOwn(peer.Name) && (said.CountedBy == "" || peer.Name < said.CountedBy) {

@@ -127,11 +127,11 @@ func (r knownHosts) keeping() (highest report.Keeping) {
 	return highest
 }
 
-// served tells for each partition whether some ready host holds it.
-func (r knownHosts) served(now time.Duration, partitions int) []bool {
+// served tells for each partition whether some host holds it that is ready for a model.
+func (r knownHosts) served(now time.Duration, partitions int, model partition.Model) []bool {
 	shards := map[partition.Shard]bool{}
 	for _, m := range r {
-		if !m.lost(now) && m.report.Refusal == "" {
+		if !m.lost(now) && serves(m.report, model) {
 			shards[partition.Shard{Index: int(m.report.ShardIndex), Count: int(m.report.ShardCount)}] = true
 		}
 	}

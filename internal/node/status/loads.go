@@ -19,11 +19,18 @@ import (
 )
 
 // ForPacing asks the origin nodes what the relays have told them. It returns the regions
-// that loads must wait for, whether any region holds rows, and the nodes' spare memory.
-func (o *Origin) ForPacing(ctx context.Context) (regions []pacing.Region, hasRows bool, room Room) {
+// that a model's loads must wait for, whether any region holds rows, and the nodes' spare memory.
+func (o *Origin) ForPacing(ctx context.Context, model config.Model) (regions []pacing.Region, hasRows bool, room Room) {
 	asked, cluster := clock.Now(), o.options.Config()
 	reports := o.gather(ctx)
-	regions, hasRows = pacingRegions(asked, cluster, reports)
+	regions, _ = pacingRegions(asked, withStalenessOf(model, cluster), reportsOf(model.Name, reports))
+	for _, other := range o.options.Catalog().ModelNames() {
+		_, otherHasRows := pacingRegions(asked, cluster, reportsOf(other, reports))
+		hasRows = hasRows || otherHasRows
+	}
+	for i := range regions {
+		regions[i].BytesPerSecond *= model.Share
+	}
 	return regions, hasRows, newMerger(cluster, reports).room()
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // No metric has a label for a partition or a host, so that the number of
@@ -19,7 +20,7 @@ var (
 	basesMetric      = metric("base_memory_bytes", "Memory that holds old values to code against.")
 	feedsMetric      = metric("feed_memory_bytes", "Memory that feeds take for the rows that wait, bases included.")
 	feedsLimitMetric = metric("feed_memory_limit_bytes", "The most that feeds may take: feeds.memory.")
-	ageMetric        = metric("frontier_age_seconds", "The age of the node's oldest frontier; +Inf while one has no proof.")
+	ageMetric        = metric("frontier_age_seconds", "The age of the node's oldest frontier in the base model; +Inf while one has no proof.")
 	partitionsMetric = metric("partitions", "Partitions held.")
 	importedMetric   = metric("imported_partitions", "Partitions that this node brings into its region.")
 	notReadyMetric   = metric("partitions_not_ready", "Partitions that the node cannot vouch for.")
@@ -50,6 +51,9 @@ func (c Collector) Describe(out chan<- *prometheus.Desc) {
 	} {
 		out <- description
 	}
+	for _, description := range modelMetrics {
+		out <- description
+	}
 }
 
 // Collect is part of [prometheus.Collector].
@@ -58,6 +62,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 	gauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
+	c.collectModels(state.Copies, gauge)
 	var total replica.CopyStatus
 	var age, notReady, imported, rawFeeds float64
 	for _, held := range state.Copies {
@@ -66,7 +71,9 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 		total.Bytes += held.Bytes
 		total.Audits += held.Audits
 		total.Repaired += held.Repaired
-		age = max(age, seconds(held.Age))
+		if held.ID.Model == partition.BaseModel { // alerts compare it with that model's bound
+			age = max(age, seconds(held.Age))
+		}
 		if held.ImportsFrom != "" {
 			imported++
 		}

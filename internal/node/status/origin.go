@@ -125,6 +125,7 @@ func (o *Origin) statusRound() (any, error) {
 	reports := askAll(context.Background(), o.options, report.ReportServiceClient.Report, &report.ReportRequest{WithWriters: true})
 	cluster := o.options.Config()
 	status := merge(cluster, reports)
+	addModels(status, cluster, o.options.Catalog(), reports)
 	warnOfChanges(status, cluster, o.options.Catalog(), reports)
 	status.Releases = describeReleases(cluster, o.options.Catalog(), reports)
 	return statusRound{began, status}, nil

@@ -18,15 +18,12 @@ import (
 
 // Print writes a cluster's status as tables for people.
 func Print(w io.Writer, s *freshetv1.StatusResponse) {
-	bound := "off"
-	if s.Bound.AsDuration() > 0 {
-		bound = Age(s.Bound)
-	}
-	fmt.Fprintf(w, "Cluster %s: staleness target %s, bound %s\n", s.Cluster, Age(s.Target), bound)
+	fmt.Fprintf(w, "Cluster %s: staleness target %s, bound %s\n", s.Cluster, Age(s.Target), boundText(s.Bound))
 	printTable(w, "REGION\tRELAYS UP\tHOSTS READY\tFRONTIER AGE\tOUTLASTS A CUT OF\tROWS\tBACKLOG\tCATCH-UP", s.Regions, func(r *freshetv1.RegionStatus) string {
 		return fmt.Sprintf("%s\t%d/%d\t%d/%d\t%s\t%s\t%s\t%s\t%s", r.Name, r.RelaysUp, r.Relays, r.HostsReady, r.Hosts,
 			Age(r.FrontierAge), outlasts(r, s.Bound.AsDuration()), humanize.Comma(int64(r.Rows)), humanize.Comma(int64(r.BacklogRows)), catchUpText(r.CatchUp))
 	})
+	PrintModels(w, s.Models)
 	links := s.Links
 	if s.Egress != nil {
 		links = append(slices.Clip(links), s.Egress)
@@ -60,7 +57,7 @@ func PrintWarnings(w io.Writer, warnings []*freshetv1.Warning) {
 		fmt.Fprintln(w)
 	}
 	for _, warning := range warnings {
-		fmt.Fprintf(w, "%s %s: %s\n", strings.TrimPrefix(warning.Severity.String(), "SEVERITY_"), warning.Subject, warning.Text)
+		fmt.Fprintf(w, "%s %s: %s\n", strings.TrimPrefix(warning.Severity.String(), "SEVERITY_"), subjectText(warning), warning.Text)
 	}
 }
 
@@ -70,6 +67,13 @@ func Age(age *durationpb.Duration) string {
 		return "unknown"
 	}
 	return roughly(age.AsDuration())
+}
+
+func boundText(bound *durationpb.Duration) string {
+	if bound.AsDuration() == 0 {
+		return "off"
+	}
+	return Age(bound)
 }
 
 func roughly(duration time.Duration) string {

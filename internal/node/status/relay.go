@@ -65,15 +65,26 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	r.hosts.hearAll(now, r.node.Self.Name, state.Peers)
 	audits := r.audits.observe(now, state.Copies)
 	if r.serving != nil {
-		r.hosts.hear(now, r.node.Self.Name, r.node.Self.Address, r.asHost(audits))
+		r.hosts.hear(now, r.node.Self.Name, r.node.Self.Address, r.asHost(audits, state.Copies))
 	}
 	r.hosts.forgetLost(now)
 
 	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name), Keeping: r.hosts.keeping()}
 	said.Eras = r.hosts.lowerEras(now, erasOf(state.Copies), groupsOf(state.Copies))
-	served := r.hosts.served(now, r.partitions)
-	var unserved []partition.ID
-	for _, held := range state.Copies {
+	unserved := r.describeCopies(now, partition.BaseModel, state.Copies, said)
+	r.unserved.Store(&unserved)
+	said.Models = map[string]*report.Relay{}
+	for _, model := range modelsAmong(state.Copies)[1:] {
+		said.Models[model.String()] = &report.Relay{}
+		r.describeCopies(now, model, state.Copies, said.Models[model.String()])
+	}
+	return said
+}
+
+// describeCopies adds those of one model to a report. It returns the partitions that none of the relay's hosts serves.
+func (r *Relay) describeCopies(now time.Duration, model partition.Model, all []replica.CopyStatus, said *report.Relay) (unserved []partition.ID) {
+	served := r.hosts.served(now, r.partitions, model)
+	for _, held := range copiesOf(model, all) {
 		said.Partitions = append(said.Partitions, uint32(held.ID.Partition))
 		said.Ages = append(said.Ages, inAgeUnits(held.Age))
 		said.Rows = append(said.Rows, uint64(held.Rows))
@@ -83,14 +94,14 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 			unserved = append(unserved, held.ID.Partition)
 		}
 	}
-	r.unserved.Store(&unserved)
-	return said
+	return unserved
 }
 
 // asHost returns what a relay that serves would report as a host. Its
 // trouble and its repaired rows are left out, since it reports those as a relay.
-func (r *Relay) asHost(audits *report.Audits) *report.Host {
+func (r *Relay) asHost(audits *report.Audits, copies []replica.CopyStatus) *report.Host {
 	said := hostReport(r.serving.Shard, r.serving.Ready())
+	said.UnreadyModels = unreadyModels(copies)
 	said.CountedBy, said.Audits = r.node.Self.Name, &report.Audits{Age: audits.Age}
 	return said
 }

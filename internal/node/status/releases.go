@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/headroom"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -24,7 +25,8 @@ func (n Node) observeReleases(now time.Duration, copies []replica.CopyStatus) *r
 	for _, name := range known.ReleaseNames() {
 		release := known.Releases[name]
 		lacks := func(c replica.CopyStatus) bool { return !release.HeldAt(c.Group, c.Frontier) }
-		if release.State == catalog.Complete && !slices.ContainsFunc(copies, lacks) {
+		own := copiesOf(release.Model, copies)
+		if release.State == catalog.Complete && len(own) > 0 && !slices.ContainsFunc(own, lacks) {
 			said.Held = append(said.Held, name)
 		}
 	}
@@ -33,7 +35,7 @@ func (n Node) observeReleases(now time.Duration, copies []replica.CopyStatus) *r
 		spareBytes = headroom.SpareBytes
 	}
 	if spare, known := spareBytes(); known && len(copies) > 0 {
-		shareOfRows := float64(len(copies)) / float64(n.Replica.Options().Partitions)
+		shareOfRows := float64(len(copiesOf(partition.BaseModel, copies))) / float64(n.Replica.Options().Partitions)
 		said.RoomMib = new(uint64(spare/shareOfRows) >> 20)
 	}
 	return said
@@ -57,7 +59,9 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 		if known.Releases[name].State != catalog.Complete {
 			continue
 		}
-		lacks := func(h *report.Host) bool { return h.Refusal == "" && !slices.Contains(h.Releases.GetHeld(), name) }
+		lacks := func(h *report.Host) bool {
+			return serves(h, known.ModelOfRelease(name)) && !slices.Contains(h.Releases.GetHeld(), name)
+		}
 		if !slices.ContainsFunc(reporting, lacks) {
 			sum.Held = append(sum.Held, name)
 		}
@@ -119,17 +123,21 @@ func (m *merger) room() (room Room) {
 
 // describeReleases lists those that hold rows.
 func describeReleases(cluster *config.Config, known *catalog.Catalog, reports []*report.ReportResponse) (all []*freshetv1.ReleaseStatus) {
-	m := newMerger(cluster, reports)
 	for _, name := range known.ReleaseNames() {
 		state := known.Releases[name].State
 		if state == catalog.Retired {
 			continue
 		}
 		release := &freshetv1.ReleaseStatus{Name: name, State: freshetv1.ReleaseState(state)}
+		model := known.ModelOfRelease(name)
+		if len(known.Models) > 0 {
+			release.Model = model.String()
+		}
+		m := newMerger(cluster, reportsOf(model, reports))
 		for _, region := range cluster.Regions {
 			there := m.releaseIn(region, name)
-			there.Live = known.Live(region.Name) == name
-			there.Next = known.Switches[region.Name].Next == name
+			there.Live = known.SwitchOf(model, region.Name).Live == name
+			there.Next = known.SwitchOf(model, region.Name).Next == name
 			release.Regions = append(release.Regions, there)
 		}
 		all = append(all, release)
@@ -158,11 +166,17 @@ func (m *merger) releaseIn(region config.Region, name string) *freshetv1.RegionR
 func PrintReleases(w io.Writer, s *freshetv1.StatusResponse) {
 	if len(s.Releases) > 0 {
 		header := "RELEASE\tSTATE"
+		if len(s.Models) > 0 {
+			header = "MODEL\t" + header
+		}
 		for _, there := range s.Releases[0].Regions {
 			header += "\t" + strings.ToUpper(there.Region)
 		}
 		printTable(w, header, s.Releases, func(release *freshetv1.ReleaseStatus) string {
 			line := fmt.Sprintf("%s\t%s", release.Name, strings.ToLower(strings.TrimPrefix(release.State.String(), "RELEASE_STATE_")))
+			if len(s.Models) > 0 {
+				line = release.Model + "\t" + line
+			}
 			for _, there := range release.Regions {
 				line += "\t" + releaseText(release.State, there)
 			}

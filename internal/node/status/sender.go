@@ -1,15 +1,22 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
-// linkTrends turns the counters of a node's links into rates. They are by the site at the far end.
-type linkTrends map[string]*linkTrend
+// linkTrends turns the counters of a node's links into rates.
+type linkTrends map[modelLink]*linkTrend
+
+type modelLink struct {
+	model partition.Model
+	to    string
+}
 
 type linkTrend struct {
 	sent, overdue trend
@@ -22,23 +29,32 @@ type linkTrend struct {
 func (n Node) observeSender(now time.Duration, state replica.Status, links linkTrends) *report.Sender {
 	sender := &report.Sender{Name: n.Self.Name, Trouble: n.trouble(), Sicknesses: n.sicknesses()}
 	sender.EgressBitsPerSecond = n.Exchange.Egress()
-	var feeds []replica.FeedStatus
+	feeds := map[partition.Model][]replica.FeedStatus{}
 	for _, held := range state.Copies {
 		// A follower's feeds only mirror the leader's.
 		if held.Leading || n.Self.Role != replica.Origin {
-			feeds = append(feeds, held.Feeds...)
+			feeds[held.ID.Model] = append(feeds[held.ID.Model], held.Feeds...)
+			sender.Auditing = sender.Auditing || slices.ContainsFunc(held.Feeds, func(feed replica.FeedStatus) bool { return feed.Auditing })
 		}
-	}
-	for _, feed := range feeds {
-		sender.Auditing = sender.Auditing || feed.Auditing
 	}
 	for _, usage := range n.Exchange.Usage() {
-		if links[usage.Site] == nil {
-			links[usage.Site] = &linkTrend{}
+		observe := func(model partition.Model) *report.Link {
+			key := modelLink{model, usage.Site}
+			if links[key] == nil {
+				links[key] = &linkTrend{}
+			}
+			part := links[key].observe(now, usage, feeds[model])
+			if n.Self.Role != replica.Origin {
+				part.IdleBacklogRows = 0 // the origin counts those rows too
+			}
+			return part
 		}
-		part := links[usage.Site].observe(now, usage, feeds)
-		if n.Self.Role != replica.Origin {
-			part.IdleBacklogRows = 0 // the origin counts those rows too
+		part := observe(partition.BaseModel)
+		part.Models = map[string]*report.Link{}
+		for _, model := range modelsAmong(state.Copies)[1:] {
+			own := observe(model)
+			own.To, own.BudgetBitsPerSecond, own.UsedBitsPerSecond = "", 0, 0 // the link has those
+			part.Models[model.String()] = own
 		}
 		sender.Links = append(sender.Links, part)
 	}

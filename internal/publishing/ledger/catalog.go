@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/placement"
 )
@@ -28,18 +30,19 @@ func (l *Ledger) Logged() placement.Logged {
 	return placement.Logged{}
 }
 
-func (l *Ledger) applyCatalog(body []byte) error {
+func (l *Ledger) applyCatalog(now time.Duration, body []byte) error {
 	proposed, err := catalog.Decode(body)
 	if err != nil {
 		return errMalformed
 	}
-	l.record(proposed)
+	l.record(now, proposed)
 	return nil
 }
 
-func (l *Ledger) record(news *catalog.Catalog) {
+func (l *Ledger) record(now time.Duration, news *catalog.Catalog) {
 	merged := l.Catalog().Merge(news)
 	l.node.Learn(merged) // first, so that no row can be published before the feeds know its table
+	l.followModels(now, merged)
 	l.catalog.Store(merged)
 	if merged != nil {
 		l.logged.Store(&placement.Logged{Revision: merged.Revision})

@@ -21,7 +21,7 @@ import (
 //	flagged publish: as a publish, and then | 1 byte: Flags |
 //	grids:   | JSON |
 //	open:    | head | writer |
-//	notes:   | 4 bytes: partition | 4: length | note | ... again for other partitions
+//	notes:   | 4 bytes: copy, see notedAddress | 4: length | note | ... again for other partitions
 //	begin digest: | 8 bytes: round | 1: bits in a range of keys | 1: withWriters |
 //	step digest:  nothing
 //	drop:    | head |

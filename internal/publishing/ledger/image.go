@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/expiry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -38,9 +39,11 @@ type image struct {
 }
 
 type summary struct {
-	Version  row.Version
-	Writers  []writer
-	Catalog  *catalog.Catalog
+	Version row.Version
+	Writers []writer
+	Catalog *catalog.Catalog
+	// Models lists those whose copies follow the base model's, in order.
+	Models   []partition.Model `json:",omitempty"`
 	History  history.History
 	Lineage  lineage.Saved
 	NextTerm uint64             `json:",omitempty"`
@@ -62,6 +65,7 @@ func (s *summary) lineageSum() history.Sum {
 func (l *Ledger) Freeze() group.Image {
 	frozen := summary{Version: l.version, Writers: l.writers.list(), Catalog: l.Catalog(), History: l.history, NextTerm: l.nextTerm, Grids: l.Grids()}
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
+	frozen.Models = l.models[1:]
 	frozen.Changes = new(l.changes)
 	frozen.Rollbacks = l.rollbacks.Load()
 	frozen.Dating = l.dating.Load()
@@ -74,8 +78,8 @@ func (l *Ledger) Freeze() group.Image {
 }
 
 func (m *image) Save(w io.Writer) error {
-	m.ledger.swapping.RLock()
-	defer m.ledger.swapping.RUnlock()
+	m.ledger.dropping.RLock()
+	defer m.ledger.dropping.RUnlock()
 	if m.incarnation != m.ledger.incarnation {
 		return errors.New("the group's rows were replaced before they could be saved")
 	}
@@ -127,7 +131,11 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 	l.clocks.load(saved.ExpiryClocks)
 	l.writers = newWriters(saved.Writers)
 	l.writers.setForgottenEpoch(saved.ForgottenEpoch)
-	l.record(saved.Catalog)
+	l.node.Learn(saved.Catalog) // it has the models' targets
+	for _, model := range saved.Models {
+		l.holdModel(now, model)
+	}
+	l.record(now, saved.Catalog)
 	for i, held := range l.copies {
 		if err := held.Load(now, &sectionReader{r: r}); err != nil {
 			return fmt.Errorf("partition %v: %w", l.copyID(i), err)

@@ -44,6 +44,7 @@ func (g guessedWriters) admits(p publish) bool {
 // guess replaces the ledger's rows by those of an orphan.
 func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, error) {
 	l.Reset(now)
+	l.followModels(now, l.node.Catalog())
 	from := Provenance{Orphan: orphan.Terms}
 	writers := guessedWriters{map[string]uint64{}, map[guessedEpoch]uint64{}, map[guessedPublish]bool{}}
 	for entry, err := range unmerged(orphan.Entries) {
@@ -57,6 +58,7 @@ func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, err
 		case kindFlaggedPublish:
 			p, err = parseFlaggedPublish(entry[1:])
 		default:
+			l.followUncommitted(now, entry)
 			continue
 		}
 		// Rounded up, so that the group's row supersedes a guess only if it is later for sure.

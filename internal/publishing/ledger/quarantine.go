@@ -24,6 +24,7 @@ func (l *Ledger) Quarantine(now time.Duration, state group.QuarantinedState, sav
 		}
 	}
 	for _, entry := range state.Entries {
+		l.followUncommitted(now, entry)
 		// These take no version, and others would learn of them though they may never have been committed.
 		if kind := entry[0]; kind != kindCatalog && kind != kindGrids {
 			_, _ = l.Apply(now, entry) // an entry that is refused changes no row

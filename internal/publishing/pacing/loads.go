@@ -107,6 +107,14 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 // Knows reports whether a load has made a request before.
 func (p *Pacer) Knows(load uint64) bool { return p.loads[load] != nil }
 
+// HandOver has another pacer go on with a load, if this one knows of it. Its rows stay in flight here.
+func (p *Pacer) HandOver(load uint64, to *Pacer) {
+	if known := p.loads[load]; known != nil && len(to.loads) < mostLoads {
+		to.loads[load] = known
+	}
+	p.Finish(load)
+}
+
 // Finish forgets a load. Its rows stay in flight.
 func (p *Pacer) Finish(load uint64) { delete(p.loads, load) }
 

@@ -1,6 +1,7 @@
 package precision
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -73,6 +74,8 @@ type Controller struct {
 	history history
 	// wantedFiner counts the decisions in a row that found more bytes to be worth spending.
 	wantedFiner int
+	// period is from SetPeriodLength.
+	period time.Duration
 }
 
 // NewController returns the controller of a cluster with the given staleness target.
@@ -82,8 +85,11 @@ func NewController(shape partition.Shape, target time.Duration) *Controller {
 
 // PeriodLength returns how often to call Observe, and then Decide.
 func (c *Controller) PeriodLength() time.Duration {
-	return max(c.history.target/tradeoff.ArrivalsPerTarget, shortestPeriod)
+	return cmp.Or(c.period, max(c.history.target/tradeoff.ArrivalsPerTarget, shortestPeriod))
 }
+
+// SetPeriodLength is for a controller that shares its periods with another. Zero stands for the usual length.
+func (c *Controller) SetPeriodLength(length time.Duration) { c.period = length }
 
 // Observe takes in a period of the given length.
 func (c *Controller) Observe(length time.Duration, period Period, tables []Table) {

@@ -11,9 +11,8 @@ import (
 
 // Saved lists the copies of which the folder has a file.
 func (c *Cache) Saved() []partition.CopyID {
-	names, _ := c.folder.List() // Trouble reports a disk that fails
-	all := partition.BaseModel.Copies(partition.All(c.self.Partitions))
-	return slices.DeleteFunc(all, func(id partition.CopyID) bool { return !slices.Contains(names, fileName(id)) })
+	saved, _ := CopiesIn(c.folder) // Trouble reports a disk that fails
+	return slices.DeleteFunc(saved, func(id partition.CopyID) bool { return int(id.Partition) >= c.self.Partitions })
 }
 
 // Add keeps a copy saved from now on. Unlike Load, it puts nothing into the copy.

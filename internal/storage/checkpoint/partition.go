@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -25,6 +27,20 @@ func copyInName(copyID partition.CopyID) string {
 		return fmt.Sprintf("%04d", copyID.Partition)
 	}
 	return fmt.Sprintf("%04d-model-%s", copyID.Partition, copyID.Model)
+}
+
+// CopiesIn lists the copies of which a folder has a file, in order.
+func CopiesIn(folder disk.FS) (copies []partition.CopyID, err error) {
+	names, err := folder.List()
+	for _, name := range names {
+		var id partition.CopyID
+		text := strings.Replace(strings.TrimPrefix(name, filePrefix), "-model-", " of model ", 1)
+		if id.UnmarshalText([]byte(text)) == nil && fileName(id) == name {
+			copies = append(copies, id)
+		}
+	}
+	slices.SortFunc(copies, partition.CopyID.Compare)
+	return copies, err
 }
 
 // label binds a file to its cluster, so that one copied in from another cluster's folder fails its checksums.

@@ -80,7 +80,9 @@ func (d *demo) printView(ctx context.Context) error {
 		fmt.Fprintln(&view, err)
 	} else {
 		d.printRegions(&view, cluster)
+		status.PrintModels(&view, cluster.Models)
 		status.PrintTables(&view, cluster.Tables)
+		status.PrintReleases(&view, cluster)
 		status.PrintWarnings(&view, cluster.Warnings)
 	}
 	if d.Terminal {
@@ -100,7 +102,8 @@ Or, in another terminal:
   curl -X POST %[4]s/demo/europe/off     and later /on; or origin-1, asia-host-2, ...
   go run ./cmd/freshet status --config %[1]s
   go run ./cmd/freshet get %[2]s 7 --relay %[3]s
-  or edit a budget in %[1]s
+  go run ./cmd/freshet release create v2 --config %[1]s
+  or edit a budget, or add a model, in %[1]s
 
 Ctrl-C stops everything and cleans up.
 `

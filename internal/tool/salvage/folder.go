@@ -27,7 +27,7 @@ func (f *Folders) newNode() *exporter.Node {
 // The error is fs.ErrNotExist if the folder has no such copy.
 func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
 	node := f.newNode()
-	copyID := partition.BaseModel.Copy(p)
+	copyID := f.model.Copy(p)
 	held := node.Hold(0, copyID)
 	if err := checkpoint.ReadPartition(folder, f.owner(), f.id, copyID, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
 		node.Close()
@@ -50,7 +50,7 @@ func (f *Folders) reload(described held, p partition.ID) (*exporter.Node, error)
 	if err != nil {
 		return nil, err
 	}
-	rows := node.Copy(partition.BaseModel.Copy(p)).Partition.Rows
+	rows := node.Copy(f.model.Copy(p)).Partition.Rows
 	if rows.Frontier < described.frontier || rows.Ceiling() < described.position.Highest {
 		node.Close()
 		return nil, fmt.Errorf("partition %d of %s has fewer changes than when it was first read: copy the folder to a sound disk, and salvage the copy", p, described.folder)

@@ -118,5 +118,6 @@ func (f *Folders) unpack(number int, member *group.Stopped) (_ disk.FS, err erro
 	if err != nil {
 		return nil, fmt.Errorf("%w: salvaging origin nodes takes room for one more copy of their rows: set TMPDIR to a folder that has it", err)
 	}
+	f.noteModels(folder)
 	return unpacked{folder, member.Folder.String()}, nil
 }

@@ -37,6 +37,9 @@ func (f *Folders) noteCatalog(known *catalog.Catalog) {
 		if catalog.ReleaseOf(name) != catalog.BaseRelease && !slices.Contains(f.releaseTables, name) {
 			f.releaseTables = append(f.releaseTables, name)
 		}
+		if known.ModelOfTable(name) != f.model {
+			f.foreignTables = append(f.foreignTables, name)
+		}
 		if known.StateOfTable(name).Ended() {
 			f.retired[catalog.ReleaseOf(name)] = true
 		}
@@ -46,7 +49,7 @@ func (f *Folders) noteCatalog(known *catalog.Catalog) {
 // addExportedTables adds to the configuration those of which only the export has rows.
 func (f *Folders) addExportedTables() error {
 	for _, name := range f.export.TablesWithRows() {
-		if _, err := f.cluster.Table(name); err == nil {
+		if _, err := f.cluster.Table(name); err == nil || slices.Contains(f.foreignTables, name) {
 			continue
 		}
 		if f.retired[catalog.ReleaseOf(name)] {
@@ -64,7 +67,7 @@ func (f *Folders) addExportedTables() error {
 
 func (f *Folders) addTable(name string, id row.Table) {
 	extended := *f.cluster
-	extended.Tables = append(slices.Clip(extended.Tables), f.cluster.ReleaseTable(name, id))
+	extended.Tables = append(slices.Clip(extended.Tables), f.cluster.ReleaseTable(f.model, name, id))
 	f.cluster = &extended
 }
 
@@ -76,7 +79,8 @@ func releaseTableNames(cluster *config.Config, releases []string) (names []strin
 			continue
 		}
 		for _, table := range cluster.Tables {
-			names = append(names, catalog.NameIn(given, table.Name))
+			short, _ := catalog.SplitName(table.Name)
+			names = append(names, catalog.NameIn(given, short))
 		}
 	}
 	return names
@@ -85,6 +89,9 @@ func releaseTableNames(cluster *config.Config, releases []string) (names []strin
 // addReleaseTables adds to the configuration those of which a copy has rows or tombstones.
 func (f *Folders) addReleaseTables(rows *rowset.Set) {
 	for _, table := range rows.Tables() {
+		if table.Len() > 0 {
+			f.withRows[table.ID()] = true
+		}
 		i := slices.IndexFunc(f.releaseTables, table.ID().Named)
 		if i < 0 || table.Len() == 0 {
 			continue

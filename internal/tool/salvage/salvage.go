@@ -37,11 +37,18 @@ var errDamaged = errors.New("a row was damaged in this machine's memory: salvage
 // list its own. It is a snapshot.Source, and is safe for concurrent use.
 type Folders struct {
 	cluster *config.Config
-	id      clusterid.ID
-	log     *slog.Logger
-	locks   []io.Closer
+	model   partition.Model
+	// models has all of which some folder has a copy.
+	models []partition.Model
+	// withRows has the tables of which some copy has rows or tombstones.
+	withRows map[row.Table]bool
+	id       clusterid.ID
+	log      *slog.Logger
+	locks    []io.Closer
 	// releaseTables has the names that tables outside the configuration may have.
 	releaseTables []string
+	// foreignTables has those that some catalog gives to another model.
+	foreignTables []string
 	// retired has the releases that some folder knows to have ended.
 	retired map[string]bool
 	// export is nil unless one of the folders is one; see export.go.
@@ -96,16 +103,17 @@ type mergedPartition struct {
 type listing struct {
 	table     string
 	partition partition.ID
+	model     partition.Model
 }
 
-func (l listing) copyID() partition.CopyID { return partition.BaseModel.Copy(l.partition) }
+func (l listing) copyID() partition.CopyID { return l.model.Copy(l.partition) }
 
-// Open locks the folders, and reads them through to find the copies of each partition.
-// It fails unless they are of one cluster, and have followed one history. releases.go explains the last argument.
-func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger, releases ...string) (*Folders, error) {
+// open locks the folders, and reads them through to find a model's copies of each partition.
+func open(cluster *config.Config, model partition.Model, folders []disk.FS, log *slog.Logger, releases []string) (*Folders, error) {
 	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*mergedPartition{}}
 	f.deletes = map[listing]snapshot.Deletes{}
 	f.releaseTables = releaseTableNames(cluster, releases)
+	f.model, f.withRows = model, map[row.Table]bool{}
 	f.retired = map[string]bool{}
 	var origins []disk.FS
 	for _, folder := range folders {
@@ -182,6 +190,7 @@ func (f *Folders) admit(folder disk.FS) error {
 
 func (f *Folders) add(folder disk.FS) error {
 	f.readCatalog(folder)
+	f.noteModels(folder)
 	for _, p := range partition.All(f.cluster.Partitions) {
 		switch err := f.consider(folder, p); {
 		case errors.Is(err, disk.ErrDamaged):
@@ -199,7 +208,7 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 		return err
 	}
 	defer node.Close()
-	f.addReleaseTables(node.Copy(partition.BaseModel.Copy(p)).Partition.Rows)
+	f.addReleaseTables(node.Copy(f.model.Copy(p)).Partition.Rows)
 	tables, _ := node.TablesHeld()
 	for _, table := range tables {
 		if !slices.ContainsFunc(f.cluster.Tables, func(listed config.Table) bool { return listed.ID() == table }) {
@@ -207,7 +216,7 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 				"and if the folder has no catalog, --release for each of its releases", table)
 		}
 	}
-	found := describe(folder, node.Copy(partition.BaseModel.Copy(p)).Partition.Rows)
+	found := describe(folder, node.Copy(f.model.Copy(p)).Partition.Rows)
 	if found.from, err = ledger.ReadProvenance(folder); err != nil {
 		return err
 	}
@@ -267,9 +276,12 @@ func (f *Folders) ClusterID() string { return string(f.id) }
 // ConfirmedTables is part of snapshot.Source. Open has checked that no folder has rows of any other.
 func (f *Folders) ConfirmedTables(context.Context) ([]client.Table, error) { return f.Tables(), nil }
 
-// Tables returns those of the configuration.
+// Tables returns the model's.
 func (f *Folders) Tables() (tables []client.Table) {
 	for _, table := range f.cluster.Tables {
+		if !f.covers(table) {
+			continue
+		}
 		described := client.Table{Name: table.Name, Format: client.Format(table.Format), Dimension: table.Dimension}
 		if !table.Precision.Exact() {
 			described.Precision = client.PrecisionAuto // all that an export asks is whether rows were rounded
@@ -286,7 +298,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	if err != nil {
 		return nil, err
 	}
-	id, at := table.ID(), listing{request.Table, partition.ID(request.Partition)}
+	id, at := table.ID(), listing{request.Table, partition.ID(request.Partition), f.model}
 	if !f.holds(at.partition) {
 		empty := &freshetv1.ListResponse{}
 		empty.Checksum = new(answer.Sum).OfList(request, empty)
@@ -334,7 +346,7 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 func (f *Folders) takeDeletes(table string, p int) snapshot.Deletes {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	at := listing{table, partition.ID(p)}
+	at := listing{table, partition.ID(p), f.model}
 	defer delete(f.deletes, at)
 	return f.deletes[at]
 }
@@ -359,7 +371,7 @@ func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
 
 // loadMerged returns a node that holds a partition, with the newest state that any folder has of each row of one table.
 func (f *Folders) loadMerged(p partition.ID, table row.Table) (*mergedPartition, error) {
-	copyID := partition.BaseModel.Copy(p)
+	copyID := f.model.Copy(p)
 	if len(f.copies[p]) == 0 {
 		empty := f.newNode()
 		empty.Hold(0, copyID)

@@ -30,12 +30,21 @@ class Load:
         self._closed = closed
         self._id = secrets.randbits(64)
         self._granted = 0
+        self._is_listed = False  # in the cluster's status
         self._live = {BASE}  # the releases that are believed to be live in some region
         self._began = self._told_at = time.monotonic()
 
     def begin(self) -> None:
         """Call it before publishing anything: a load that begins in an empty cluster is not paced."""
         self._origin.reserve(ReserveRequest(load=self._id, name=self._name))
+        self._is_listed = True
+
+    def end_round(self, model_rows: int, release: str, *, had_all_rows: bool) -> None:
+        """Takes the load out of the cluster's status once it is over. It goes on while the release is live nowhere."""
+        is_over = (had_all_rows or self._granted >= model_rows > 0) and release in self._live
+        if self._is_listed and is_over:
+            self._origin.reserve(ReserveRequest(load=self._id, finished=True))
+            self._is_listed = False
 
     def paces(self, batch: Batch) -> bool:
         """The changes of training are held back only while their release is live nowhere."""
@@ -54,6 +63,8 @@ class Load:
         Before a wait, the caller must publish all the parts that it has been given.
         """
         row_bytes = 0 if batch.values is None else batch.values.shape[1]
+        if not self._is_listed:
+            self.begin()
         done = 0
         while done < len(batch.ids):
             request = ReserveRequest(load=self._id, name=self._name, rows=len(batch.ids) - done, row_bytes=row_bytes)

@@ -92,11 +92,14 @@ class Publisher:
         *,
         tls: Folder | None = None,
         timeout: float | None = 60,
-        release: str = BASE,
+        release: str | None = None,
+        model: str | None = None,
     ) -> None:
+        if release and model:
+            raise ValueError("a release belongs to one model, so give either a release, or a model for its first one")
         self.timeout = timeout
         #: The release whose tables a name such as "items" stands for.
-        self.release = release
+        self.release = release or model or BASE
         self._owner = Owner()
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.

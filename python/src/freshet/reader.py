@@ -94,12 +94,27 @@ class Reader:
         """The release that this reader reads. It never changes."""
         return self._release
 
+    @property
+    def model(self) -> str:
+        """The model that its release belongs to."""
+        return self._routes.releases.model_of(self._release)
+
     def live(self) -> "Reader":
-        """A reader of the release that is live in the region now. Call it once for each request that you rank.
+        """A reader of its model's live release in the region. Call it once for each request that you rank.
 
         It makes no call, shares this reader's connections, and need not be closed.
         """
-        return self._lend(self._routes.releases.live, is_named=False)
+        return self._lend(self._routes.releases.live_in_place_of(self._release), is_named=False)
+
+    def in_model(self, name: str) -> "Reader":
+        """Like live, for any model. That of the tables at the top of the configuration is "base"."""
+        releases = self._routes.releases
+        if name not in releases.models():
+            self._doubt.set()
+            raise ValueError(
+                f"the region knows no model {name!r}: use one of {releases.models()}, or add it to the configuration"
+            )
+        return self._lend(releases.live_in_place_of(name), is_named=False)
 
     def in_release(self, name: str) -> "Reader":
         """Like live, for any release that the region has, such as a canary."""

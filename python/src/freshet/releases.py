@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from freshet.errors import FreshetError
 from freshet.v1.directory_pb2 import RELEASE_STATE_COMPLETE, RELEASE_STATE_LOADING, ROLE_HOST, DescribeResponse
 
-#: The release of the tables that the configuration names.
+#: The model of the tables at the top of the configuration. A model's first release has that model's name.
 BASE = "base"
 
 
@@ -17,6 +17,12 @@ def name_in(release: str, name: str) -> str:
     """The full name of a table in a release. A name that has a release keeps it, and "items@base" is "items"."""
     full_name = name if "@" in name else f"{name}@{release}"
     return full_name.removesuffix(f"@{BASE}")
+
+
+def _live_in_place_of(name: str, description: DescribeResponse) -> str:
+    model = next((each.model for each in description.releases if each.name == name), "" if name == BASE else None)
+    live = (each.name for each in description.releases if each.model == model and description.site in each.live_in)
+    return next(live, name)
 
 
 @dataclass(frozen=True)
@@ -43,11 +49,24 @@ class Releases:
         overrules_host = knows and self.source.role == ROLE_HOST and description.role != ROLE_HOST
         if description.releases_revision <= self.revision and not overrules_host:
             return replace(self, confirmed=confirmed, first_live=self.first_live or (self.live if knows else None))
-        live = next((each.name for each in description.releases if description.site in each.live_in), BASE)
+        live = _live_in_place_of(BASE, description)
         states: dict[str, int] = {each.name: each.state for each in description.releases}
         first_live = self.first_live or (live if knows else None)
         revision = description.releases_revision
         return Releases(revision, live, states or Releases().states, description, confirmed, first_live)
+
+    def live_in_place_of(self, name: str) -> str:
+        """The live release of the model that some release belongs to.
+
+        An unknown one stands for itself, so that its lookups fail, and do not go to another model.
+        """
+        return _live_in_place_of(name, self.source)
+
+    def model_of(self, name: str) -> str:
+        return next((each.model for each in self.source.releases if each.name == name), "") or BASE
+
+    def models(self) -> list[str]:
+        return [BASE, *(each.model for each in self.source.releases if each.name == each.model)]
 
     def in_doubt(self) -> bool:
         """Whether the cluster has releases, and what is known of them may be from before a switch."""
@@ -55,7 +74,7 @@ class Releases:
 
     def may_switch(self) -> bool:
         in_use = sum(state in (RELEASE_STATE_LOADING, RELEASE_STATE_COMPLETE) for state in self.states.values())
-        return in_use > 1 or not self.confirmed
+        return in_use > len(self.models()) or not self.confirmed
 
     def check_presumed(self, name: str) -> None:
         """For a reader that began while no node could confirm its release.
@@ -76,6 +95,7 @@ class Releases:
         if state == RELEASE_STATE_LOADING:
             raise FreshetError(f"release {name} is still loading: see `freshet release list`")
         if state != RELEASE_STATE_COMPLETE:
+            live = self.live_in_place_of(name)
             raise FreshetError(
-                f"release {name} was retired: move to {self.live}, with Reader.live or a freshet.torch.Ranker"
+                f"release {name} was retired: move to {live}, with Reader.live or a freshet.torch.Ranker"
             )

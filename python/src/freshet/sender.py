@@ -414,6 +414,8 @@ class Sender:
                         batches = []
             copies.clear()
         self._send(batches)
+        model_rows = sum(rows for _, _, rows in embeddings)
+        self.load.end_round(model_rows, self._publisher.release, had_all_rows=not as_attached)
         if confirm:  # What the origin has acknowledged counts only if no fence has come since.
             self._confirm()
 

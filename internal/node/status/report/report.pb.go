@@ -1602,7 +1602,9 @@ type Link struct {
 	// The partitions whose feed has a session, and has found out what the region lacks.
 	PartitionsFed uint32 `protobuf:"varint,9,opt,name=partitions_fed,json=partitionsFed,proto3" json:"partitions_fed,omitempty"`
 	// About what backlog_rows will take on the link.
-	BacklogBytes  uint64 `protobuf:"varint,10,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	BacklogBytes uint64 `protobuf:"varint,10,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// The backlog above is the base model's. This has that of each other model.
+	Models        map[string]*Link `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1707,6 +1709,13 @@ func (x *Link) GetBacklogBytes() uint64 {
 	return 0
 }
 
+func (x *Link) GetModels() map[string]*Link {
+	if x != nil {
+		return x.Models
+	}
+	return nil
+}
+
 // Relay crosses a budgeted link every second. Its size depends on the number
 // of partitions and links, and not on the number of hosts.
 type Relay struct {
@@ -1721,6 +1730,8 @@ type Relay struct {
 	Served []bool `protobuf:"varint,5,rep,packed,name=served,proto3" json:"served,omitempty"`
 	// Whether the relay's own copy is restored and fresh.
 	Ready []bool `protobuf:"varint,75,rep,packed,name=ready,proto3" json:"ready,omitempty"`
+	// Those five are the base model's. This has them for each other model.
+	Models map[string]*Relay `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// As for a Host, over its own copies and those of its hosts.
 	Eras []uint32 `protobuf:"varint,78,rep,packed,name=eras,proto3" json:"eras,omitempty"`
 	// The highest of its hosts'.
@@ -1811,6 +1822,13 @@ func (x *Relay) GetServed() []bool {
 func (x *Relay) GetReady() []bool {
 	if x != nil {
 		return x.Ready
+	}
+	return nil
+}
+
+func (x *Relay) GetModels() map[string]*Relay {
+	if x != nil {
+		return x.Models
 	}
 	return nil
 }
@@ -2088,6 +2106,8 @@ type Host struct {
 	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Why it is not ready. Empty if it is.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The models that it refuses, if the cluster has several.
+	UnreadyModels []string `protobuf:"bytes,120,rep,name=unready_models,json=unreadyModels,proto3" json:"unready_models,omitempty"`
 	// The relay that is to count it.
 	CountedBy string          `protobuf:"bytes,4,opt,name=counted_by,json=countedBy,proto3" json:"counted_by,omitempty"`
 	Trouble   string          `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
@@ -2150,6 +2170,13 @@ func (x *Host) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Host) GetUnreadyModels() []string {
+	if x != nil {
+		return x.UnreadyModels
+	}
+	return nil
 }
 
 func (x *Host) GetCountedBy() string {
@@ -2395,7 +2422,7 @@ const file_report_proto_rawDesc = "" +
 	"sicknesses\":\n" +
 	"\bSickness\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
-	"\bevidence\x18\x02 \x01(\tR\bevidence\"\x8e\x03\n" +
+	"\bevidence\x18\x02 \x01(\tR\bevidence\"\x9f\x04\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x123\n" +
 	"\x16budget_bits_per_second\x18\x02 \x01(\x01R\x13budgetBitsPerSecond\x12/\n" +
@@ -2407,7 +2434,11 @@ const file_report_proto_rawDesc = "" +
 	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
 	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\x12#\n" +
 	"\rbacklog_bytes\x18\n" +
-	" \x01(\x04R\fbacklogBytes\"\xce\x04\n" +
+	" \x01(\x04R\fbacklogBytes\x12;\n" +
+	"\x06models\x18x \x03(\v2#.freshet.report.v1.Link.ModelsEntryR\x06models\x1aR\n" +
+	"\vModelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xe1\x05\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -2416,7 +2447,8 @@ const file_report_proto_rawDesc = "" +
 	"\x04ages\x18\x03 \x03(\x11R\x04ages\x12\x12\n" +
 	"\x04rows\x18\x04 \x03(\x04R\x04rows\x12\x16\n" +
 	"\x06served\x18\x05 \x03(\bR\x06served\x12\x14\n" +
-	"\x05ready\x18K \x03(\bR\x05ready\x12\x12\n" +
+	"\x05ready\x18K \x03(\bR\x05ready\x12<\n" +
+	"\x06models\x18x \x03(\v2$.freshet.report.v1.Relay.ModelsEntryR\x06models\x12\x12\n" +
 	"\x04eras\x18N \x03(\rR\x04eras\x124\n" +
 	"\akeeping\x18O \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x127\n" +
 	"\breleases\x18\n" +
@@ -2427,7 +2459,10 @@ const file_report_proto_rawDesc = "" +
 	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x124\n" +
 	"\aforeign\x18( \x01(\v2\x1a.freshet.report.v1.TroubleR\aforeign\x12\x1b\n" +
 	"\theard_ago\x18\b \x01(\x11R\bheardAgo\x12\x1b\n" +
-	"\theard_for\x18\t \x01(\x11R\bheardFor\"\xf6\x01\n" +
+	"\theard_for\x18\t \x01(\x11R\bheardFor\x1aS\n" +
+	"\vModelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.freshet.report.v1.RelayR\x05value:\x028\x01\"\xf6\x01\n" +
 	"\n" +
 	"HostCounts\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\rR\x05ready\x127\n" +
@@ -2441,13 +2476,14 @@ const file_report_proto_rawDesc = "" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\x81\x03\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xa8\x03\n" +
 	"\x04Host\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x1d\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12%\n" +
+	"\x0eunready_models\x18x \x03(\tR\runreadyModels\x12\x1d\n" +
 	"\n" +
 	"counted_by\x18\x04 \x01(\tR\tcountedBy\x12\x18\n" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x121\n" +
@@ -2487,7 +2523,7 @@ func file_report_proto_rawDescGZIP() []byte {
 }
 
 var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_report_proto_goTypes = []any{
 	(Keeping)(0),             // 0: freshet.report.v1.Keeping
 	(*CatalogRequest)(nil),   // 1: freshet.report.v1.CatalogRequest
@@ -2518,9 +2554,11 @@ var file_report_proto_goTypes = []any{
 	(*Host)(nil),             // 26: freshet.report.v1.Host
 	(*Releases)(nil),         // 27: freshet.report.v1.Releases
 	nil,                      // 28: freshet.report.v1.TrainingResponse.TablesEntry
-	(*v1.LoadStatus)(nil),    // 29: freshet.v1.LoadStatus
-	(*v1.WriterStatus)(nil),  // 30: freshet.v1.WriterStatus
-	(v1.UnreadyCause)(0),     // 31: freshet.v1.UnreadyCause
+	nil,                      // 29: freshet.report.v1.Link.ModelsEntry
+	nil,                      // 30: freshet.report.v1.Relay.ModelsEntry
+	(*v1.LoadStatus)(nil),    // 31: freshet.v1.LoadStatus
+	(*v1.WriterStatus)(nil),  // 32: freshet.v1.WriterStatus
+	(v1.UnreadyCause)(0),     // 33: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
@@ -2530,9 +2568,9 @@ var file_report_proto_depIdxs = []int32{
 	22, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
 	16, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
 	8,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	29, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	31, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
 	27, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
-	30, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
+	32, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
 	14, // 10: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
 	13, // 11: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
 	9,  // 12: freshet.report.v1.Table.expiry:type_name -> freshet.report.v1.Expiry
@@ -2542,35 +2580,39 @@ var file_report_proto_depIdxs = []int32{
 	17, // 16: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
 	21, // 17: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
 	20, // 18: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	19, // 19: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	0,  // 20: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	27, // 21: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
-	24, // 22: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	23, // 23: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	25, // 24: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	25, // 25: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	25, // 26: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	25, // 27: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	24, // 28: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	31, // 29: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	24, // 30: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	31, // 31: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 32: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	27, // 33: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	12, // 34: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
-	6,  // 35: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 36: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 37: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	10, // 38: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
-	7,  // 39: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 40: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 41: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	11, // 42: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
-	39, // [39:43] is the sub-list for method output_type
-	35, // [35:39] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	29, // 19: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
+	19, // 20: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	30, // 21: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
+	0,  // 22: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	27, // 23: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	24, // 24: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	23, // 25: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	25, // 26: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	25, // 27: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	25, // 28: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	25, // 29: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	24, // 30: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	33, // 31: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	24, // 32: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	33, // 33: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 34: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	27, // 35: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	12, // 36: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
+	21, // 37: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
+	22, // 38: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
+	6,  // 39: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 40: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 41: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	10, // 42: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
+	7,  // 43: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 44: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 45: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	11, // 46: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
+	43, // [43:47] is the sub-list for method output_type
+	39, // [39:43] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -2587,7 +2629,7 @@ func file_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -1,5 +1,6 @@
 // Polls view.json, and draws it. Whatever is not current is greyed, under a notice that says why.
 
+import { modelsCard, releasesCard } from "./models.js";
 import { regionCard } from "./region.js";
 import { tablesCard } from "./tables.js";
 import { duration, html, plural, show } from "./write.js";
@@ -53,8 +54,12 @@ function draw({ status }) {
   part("cluster").textContent = status.cluster;
   show(part("warnings"), status.warnings.map((warning) =>
     html("li", { class: isCritical(warning) ? "critical" : "warning", "data-code": warning.code },
-      html("b", {}, warning.subject), html("span", {}, warning.text))));
+      html("b", {}, warning.subject, warning.model && `, model ${warning.model}`), html("span", {}, warning.text))));
   show(part("regions"), status.regions.map((region) => regionCard(region, view)));
+  for (const [name, card] of [["models", modelsCard], ["releases", releasesCard]]) {
+    part(name).hidden = !status[name]?.length;
+    show(part(name), part(name).hidden ? [] : [card(status[name])]);
+  }
   part("tables").hidden = status.tables.length === 0;
   show(part("tables"), [tablesCard(status.tables)]);
   show(part("origin"), [originCard(status)]);
