@@ -19,7 +19,7 @@ func (g *group) ask(now time.Duration) {
 	if now < g.askAt {
 		return
 	}
-	g.askAt = now + askIdly
+	g.askAt = g.node.rhythm.askAt
 	if g.member == nil && g.waiting == "" {
 		g.askFromOutside(now)
 		return

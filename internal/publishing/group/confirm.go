@@ -10,8 +10,8 @@ import (
 
 const (
 	// A leader's confirmations renew its lease and date its feeds. A follower's only show that it keeps up.
-	confirmEvery   = 100 * time.Millisecond
-	followEvery    = leaseTime / 2
+	// It asks at the first heartbeat after followEvery, which is every third.
+	followEvery    = 3*beatEvery - TickEvery
 	confirmTimeout = 2 * time.Second
 	// maxConfirmations bounds those that wait for a quorum, and those that wait for the machine.
 	maxConfirmations = 1024
@@ -27,12 +27,15 @@ const (
 type confirmations struct {
 	member *member
 
-	confirmAt time.Duration
-	asked     []confirmation
+	// followAt is the earliest time at which a follower asks again.
+	followAt time.Duration
+	asked    []confirmation
 	// confirmed wait until their index has been handed to the machine.
 	confirmed []confirmation
 	// currentAsOf is the last moment at which the machine is known to have been up to date.
 	currentAsOf time.Duration
+	// untold, unless zero, is a later one, of which the machine will be told when it is next polled. That spares its lane a wake-up.
+	untold time.Duration
 }
 
 type confirmation struct {
@@ -40,6 +43,8 @@ type confirmation struct {
 	asOf          time.Duration
 	// leadership is the member's at asOf, if it had one.
 	leadership *leadership
+	// isRoutine says that it is for Machine.Confirm.
+	isRoutine bool
 	// onQuorum is called at once, onApplied on the machine's lane. Any of the three may be nil.
 	onQuorum, onApplied func(now time.Duration)
 	onFailure           func()
@@ -74,12 +79,16 @@ func (cs *confirmations) tick(now time.Duration) {
 		cs.asked[0].fail()
 		cs.asked = cs.asked[1:]
 	}
-	if now >= cs.confirmAt {
-		cs.confirmAt = now + confirmEvery - TickEvery/2
-		if cs.member.leadership == nil && now-cs.currentAsOf < followEvery {
-			return
-		}
-		cs.barrier(now, func(time.Duration) { cs.member.machine.Confirm(now) }, nil)
+	if l := cs.member.leadership; l != nil && cs.member.node.rhythm.isBeat {
+		l.beat(now)
+	}
+}
+
+// follow is called at a heartbeat, so that a follower's request travels with its response.
+func (cs *confirmations) follow(now time.Duration) {
+	if now >= cs.followAt && now-max(cs.currentAsOf, cs.untold) >= followEvery {
+		cs.followAt = now + beatEvery + TickEvery // the answer comes after the next heartbeat
+		cs.confirm(now, confirmation{isRoutine: true})
 	}
 }
 
@@ -100,7 +109,7 @@ func (cs *confirmations) take(now time.Duration, states []raft.ReadState) {
 			}
 		}
 		c.index = state.Index
-		if c.onApplied != nil {
+		if c.isRoutine || c.onApplied != nil {
 			cs.confirmed = append(cs.confirmed, c)
 		}
 	}
@@ -111,6 +120,10 @@ func (cs *confirmations) deliver() {
 	for len(cs.confirmed) > 0 && cs.confirmed[0].index <= cs.member.handed.Index {
 		c := cs.confirmed[0]
 		cs.confirmed = cs.confirmed[1:]
+		if c.isRoutine {
+			cs.untold = max(cs.untold, c.asOf)
+			continue
+		}
 		cs.member.onMachine(c.onApplied, func(time.Duration) { cs.currentAsOf = max(cs.currentAsOf, c.asOf) })
 	}
 }
@@ -120,6 +133,13 @@ func (cs *confirmations) failAll() {
 		c.fail()
 	}
 	cs.asked, cs.confirmed = nil, nil
+	cs.untold = 0 // the machine may be about to go back to a checkpoint
+}
+
+func (cs *confirmations) takeUntold() time.Duration {
+	asOf := cs.untold
+	cs.untold = 0
+	return asOf
 }
 
 func (l *leadership) renewLease(now, asOf time.Duration) {

@@ -17,13 +17,26 @@ func (m *member) receive(now time.Duration, from string, envelope Message) {
 	if !m.proof.mayHear(now, from, envelope) || !m.screen(now, from, message) {
 		return
 	}
+	if message.GetType() == raftpb.MsgReadIndex {
+		m.leadership.holdForBeat(message)
+		return
+	}
 	m.restartTerms.noteVote(message)
-	_ = m.raft.Step(message) // it refuses only messages from ids that have left
+	m.step(message)
 	m.election.heed(now, message)
 	if message.GetType() == raftpb.MsgHeartbeatResp && m.established() {
 		m.leadership.finishMove(now, from)
 	}
 	m.drive(now)
+	if message.GetType() == raftpb.MsgHeartbeat && m.phase == running && m.leadership == nil {
+		m.confirmations.follow(now)
+		m.drive(now)
+	}
+}
+
+func (m *member) step(message *raftpb.Message) {
+	m.acknowledged = m.isRoutineAcknowledgement(message)
+	_ = m.raft.Step(message) // it refuses only messages from ids that have left
 }
 
 // screen reports whether Raft may see a message.
@@ -86,7 +99,9 @@ func (m *member) drive(now time.Duration) {
 		m.election.observe(now)
 		var afterSync []*raftpb.Message
 		var toApply *raftpb.Message
-		for _, message := range ready.Messages {
+		messages := withoutNeedless(ready.Messages, m.acknowledged)
+		m.acknowledged = false
+		for _, message := range messages {
 			switch {
 			case message.GetType() == raftpb.MsgStorageAppend:
 				afterSync = append(afterSync, message.Responses...)
@@ -112,6 +127,7 @@ func (m *member) drive(now time.Duration) {
 		}
 		m.confirmations.deliver()
 	}
+	m.acknowledged = false
 }
 
 // mustWaitForDisk holds back two kinds of message that Raft would send at once.
@@ -137,7 +153,7 @@ func (m *member) deliver(messages ...*raftpb.Message) {
 	for _, message := range messages {
 		switch kind := message.GetType(); {
 		case message.GetTo() == m.id:
-			_ = m.raft.Step(message) // it refuses only if this id has left
+			m.step(message)
 			continue
 		case m.admission == silent, (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) && !m.electable(message):
 			continue

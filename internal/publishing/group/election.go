@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	heartbeatTicks = 2
 	// A leader steps down when it has heard no quorum for one or two spans of quorumTicks.
 	quorumTicks = 14
 	// leaderSilence is how long followers stand by a leader that says nothing.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -22,6 +23,9 @@ type leadership struct {
 	term      uint64
 	began     time.Duration
 	proposals []proposal
+	// ticksOwed and heldRequests wait for the next beat; see beat.go.
+	ticksOwed    int
+	heldRequests []*raftpb.Message
 	// named says that Options.TermEntry has been proposed, and renaming that another is due; see jump.go.
 	named, renaming bool
 	clock           jumpWatch
@@ -97,7 +101,7 @@ func (l *leadership) lead(now time.Duration) {
 		l.movedAt = now
 		l.resign(now)
 	}
-	m.raft.Tick()
+	l.ticksOwed++
 }
 
 // progress returns Raft's view of the other members. Its order must not matter.

@@ -96,7 +96,7 @@ func (m *member) start(now time.Duration) {
 	var err error
 	m.raft, err = raft.NewRawNode(&raft.Config{
 		ID: m.id, Storage: m.storage, Applied: m.handed.Index, Logger: quietLogger,
-		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
+		ElectionTick: quorumTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		// One append travels while a member syncs another, and all that is proposed meanwhile
 		// shares the next. So the busier a group is, the less an entry costs.

@@ -46,6 +46,8 @@ type member struct {
 	hard     wal.State
 	last     position
 	unsynced int
+	// acknowledged says that Raft has taken a routine acknowledgement since its last Ready; see beat.go.
+	acknowledged bool
 	// outline is of the log up to last.
 	outline outline
 	sums    sums
@@ -180,14 +182,19 @@ func (m *member) poll(now time.Duration) {
 	// A note speaks for one leadership, and must not reach the log in a later one.
 	leadership := m.leadership
 	hurry := leadership != nil && m.condition.Digesting && m.rowCheck.roundAwaited(now)
+	asOf := m.confirmations.takeUntold()
 	var condition Condition
 	m.onMachine(func(now time.Duration) {
+		if asOf != 0 {
+			m.machine.Confirm(asOf)
+		}
 		if hurry {
 			m.machine.HurryDigest()
 		}
 		condition = m.machine.Poll(now)
 	}, func(now time.Duration) {
 		m.polling = false
+		m.confirmations.currentAsOf = max(m.confirmations.currentAsOf, asOf)
 		if m.phase == gone {
 			return
 		}

@@ -27,7 +27,10 @@ type Node struct {
 	// queued goes to disk, under one fsync, when the frame being written is done.
 	queued  []queuedWrite
 	writing bool
-	rounds  rounds
+	// gathering is set during Together.
+	gathering bool
+	rounds    rounds
+	rhythm    rhythm
 	// queuedAt is the first tick that found queued not empty, and writingSince the same for the writes under way.
 	queuedAt, writingSince time.Duration
 	// fitness is what the node says of itself, and toldFitness what it has last said to each other node. See fitness.go.
@@ -101,11 +104,20 @@ func (n *Node) Tick(now time.Duration) {
 	if n.err != nil {
 		return
 	}
+	n.rhythm.tick(now)
 	for _, g := range n.groups {
 		g.tick(now)
 	}
 	n.maybeStartRound(now)
 	n.dateWrites(now)
+}
+
+// Together has the calls of the node that are made within it share one write to the log.
+func (n *Node) Together(calls func()) {
+	n.gathering = true
+	calls()
+	n.gathering = false
+	n.flush()
 }
 
 // Receive takes a message from another node.
@@ -212,7 +224,7 @@ func (n *Node) write(w *wal.Write, then func(now time.Duration, stored []wal.Ent
 }
 
 func (n *Node) flush() {
-	if n.writing || len(n.queued) == 0 {
+	if n.writing || n.gathering || len(n.queued) == 0 {
 		return
 	}
 	queued := n.queued
