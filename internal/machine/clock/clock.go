@@ -39,6 +39,9 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 // started is the moment from which all the process's ticks are counted.
 var started = time.Now()
 
+// UntilTick returns the time until the process's next tick of a period.
+func UntilTick(period time.Duration) time.Duration { return period - time.Since(started)%period }
+
 // Ticks yields the time at once, and then each period until ctx ends. A slow loop skips ticks.
 //
 // Ticks fall on multiples of their period, so the second may be half a period early or late. Loops
@@ -54,7 +57,7 @@ func Ticks(ctx context.Context, period time.Duration) iter.Seq[time.Duration] {
 				return
 			case <-next.C:
 			}
-			next.Reset(period - time.Since(started)%period)
+			next.Reset(UntilTick(period))
 		}
 	}
 }

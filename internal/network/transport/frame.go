@@ -14,11 +14,6 @@ const (
 	headerBytes = 12
 	// maxFrameBytes leaves room for a dense layer.
 	maxFrameBytes = 96 << 20
-
-	// Each end of a connection writes at least every pulseEvery, and hangs up after
-	// silence. After a cut, a new connection is far quicker than TCP's own retries.
-	pulseEvery = 500 * time.Millisecond
-	silence    = 2 * time.Second
 )
 
 var errChecksum = errors.New("a frame fails its checksum")
@@ -64,7 +59,7 @@ func readFrame(r io.Reader) ([]byte, error) {
 // deadlineConn is a connection that fails when the other end stops moving bytes.
 type deadlineConn struct {
 	net.Conn
-	socket  io.Closer
+	socket  *socket
 	timeout time.Duration
 	// release stops the connection from being closed with the transport.
 	release func() bool

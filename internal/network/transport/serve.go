@@ -2,6 +2,8 @@ package transport
 
 import (
 	"bufio"
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/network/cork"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -60,17 +63,34 @@ func (t *Transport) enter() bool {
 
 // upgrade takes the connection from the HTTP server. The dialler sends nothing
 // until it has the answer, so the server has buffered nothing.
-func (t *Transport) upgrade(w http.ResponseWriter, timeout time.Duration) (net.Conn, error) {
+func (t *Transport) upgrade(w http.ResponseWriter, timeout time.Duration) (deadlineConn, error) {
 	raw, _, err := http.NewResponseController(w).Hijack()
 	if err != nil {
-		return nil, err
+		return deadlineConn{}, err
 	}
-	connection := watch(t.ctx, raw, timeout)
+	above, below, err := insertSocket(raw)
+	if err != nil {
+		return deadlineConn{}, errors.Join(err, raw.Close())
+	}
+	connection := watch(t.ctx, above, below, timeout)
 	if _, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
 		protocol, clusterIDHeader, t.options.ClusterID()); err != nil {
-		return nil, errors.Join(err, connection.Close())
+		return deadlineConn{}, errors.Join(err, connection.Close())
 	}
 	return connection, nil
+}
+
+// insertSocket puts a socket at the bottom of a connection that the node's port has accepted.
+func insertSocket(accepted net.Conn) (above net.Conn, below *socket, err error) {
+	secured, isSecured := accepted.(*tls.Conn)
+	if !isSecured {
+		below, err = newSocket(accepted)
+		return below, below, err
+	}
+	middle := secured.NetConn().(*cork.Conn)
+	below, err = newSocket(middle.Conn)
+	middle.Conn = below
+	return secured, below, err
 }
 
 func (t *Transport) serveMessages(w http.ResponseWriter, _ *http.Request, from string) error {
@@ -78,31 +98,46 @@ func (t *Transport) serveMessages(w http.ResponseWriter, _ *http.Request, from s
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	go func() {
-		for writeFrame(connection, nil) == nil {
-			time.Sleep(pulseEvery)
-		}
+	pulses := &pulser{connection: connection.Conn, arrived: make(chan struct{}, 1)}
+	signal(pulses.arrived) // the first pulse sets the first deadline
+	go pulses.run()
+	defer func() {
+		connection.Close()
+		signal(pulses.arrived)
 	}()
-	reader := bufio.NewReaderSize(connection, bufferBytes)
+	reader := bufio.NewReaderSize(pulses, recordBytes)
+	var together []group.Message
 	for {
 		frame, err := readFrame(reader)
 		if err != nil && !errors.Is(err, errChecksum) {
 			return err
 		}
-		if err == nil && len(frame) == 0 {
-			continue
-		}
-		var message group.Message
-		if err == nil {
+		if err == nil && len(frame) > 0 {
+			var message group.Message
 			message, err = group.Decode(frame)
+			together = append(together, message)
 		}
 		if err != nil {
 			t.options.Log.Warn("hanging up on an origin node", "node", from, "error", err)
 			return err
 		}
-		t.options.Receive(from, message)
+		if len(together) > 0 && !frameHasArrived(reader, connection.socket) {
+			t.options.Receive(from, together)
+			clear(together)
+			together = together[:0]
+		}
 	}
+}
+
+// frameHasArrived reports whether the next frame can be read without waiting. In doubt it says no.
+func frameHasArrived(reader *bufio.Reader, below *socket) bool {
+	if reader.Buffered() < headerBytes {
+		return false
+	}
+	header, _ := reader.Peek(headerBytes)
+	// The socket's last record may be cut short, and TLS adds under a hundredth to the others.
+	arrived := reader.Buffered() + max(len(below.unread)*99/100-recordBytes, 0)
+	return headerBytes+int(binary.LittleEndian.Uint32(header)) <= arrived
 }
 
 func (t *Transport) serveSnapshot(w http.ResponseWriter, r *http.Request, from string) error {

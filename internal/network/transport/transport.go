@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/clusterid"
-	"github.com/larkfeed/freshet/internal/network/cork"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -48,7 +47,8 @@ type Options struct {
 	ClusterID func() clusterid.ID
 	// Credentials, unless nil, must be matched by those of an origin node of the name that it claims.
 	Credentials *trust.Credentials
-	Receive     func(from string, message group.Message)
+	// Receive is given messages that arrived together. It must not keep the slice.
+	Receive func(from string, messages []group.Message)
 	// Snapshot returns what streams a group's snapshot.
 	Snapshot func(ctx context.Context, group int) (func(io.Writer) error, error)
 	Log      *slog.Logger
@@ -63,6 +63,8 @@ type Transport struct {
 
 	mu    sync.Mutex
 	peers map[string]*peer
+	// unflushed are the outboxes that Send has begun to fill.
+	unflushed []*outbox
 }
 
 type peer struct {
@@ -103,7 +105,7 @@ func (t *Transport) SetPeers(addresses map[string]string) {
 			continue
 		}
 		ctx, hangUp := context.WithCancel(t.ctx)
-		p := &peer{address: address, hangUp: hangUp, small: newOutbox(bufferBytes), bulk: newOutbox(cork.MostBytes)}
+		p := &peer{address: address, hangUp: hangUp, small: newOutbox(), bulk: newOutbox()}
 		t.peers[name] = p
 		t.active.Go(func() { t.keepSending(ctx, name, address, p.small) })
 		t.active.Go(func() { t.keepSending(ctx, name, address, p.bulk) })
@@ -116,12 +118,31 @@ func (t *Transport) peer(name string) *peer {
 	return t.peers[name]
 }
 
-// Send queues a message. It drops it if the node is out of reach or far behind.
+// Send queues a message until the next Flush. It drops it if the node is out of reach or far behind.
 func (t *Transport) Send(node string, message group.Message) {
-	if p := t.peer(node); p != nil && message.Bulky() {
-		p.bulk.put(message)
-	} else if p != nil {
-		p.small.put(message)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peers[node]
+	if p == nil {
+		return
+	}
+	box := p.small
+	if message.Bulky() {
+		box = p.bulk
+	}
+	if box.put(message) {
+		t.unflushed = append(t.unflushed, box)
+	}
+}
+
+// Flush sends what has been queued, with one write for each connection. It never waits for the network.
+func (t *Transport) Flush() {
+	t.mu.Lock()
+	boxes := t.unflushed
+	t.unflushed = nil
+	t.mu.Unlock()
+	for _, box := range boxes {
+		box.flush()
 	}
 }
 
@@ -143,21 +164,25 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
-func (t *Transport) dial(ctx context.Context, node, address, path string, query url.Values, timeout time.Duration) (net.Conn, io.Reader, error) {
+func (t *Transport) dial(ctx context.Context, node, address, path string, query url.Values, timeout time.Duration) (deadlineConn, io.Reader, error) {
 	own := t.options.ClusterID()
 	if own == clusterid.None {
-		return nil, nil, errors.New("this node has no cluster id yet")
+		return deadlineConn{}, nil, errors.New("this node has no cluster id yet")
 	}
 	// A short timeout, because after a cut a fresh SYN beats the kernel's next retry.
 	raw, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, "tcp", address)
 	if err != nil {
-		return nil, nil, err
+		return deadlineConn{}, nil, err
 	}
-	secured, err := t.secure(ctx, raw, node, timeout)
+	below, err := newSocket(raw)
 	if err != nil {
-		return nil, nil, errors.Join(err, raw.Close())
+		return deadlineConn{}, nil, errors.Join(err, raw.Close())
 	}
-	connection := watch(ctx, secured, timeout)
+	secured, err := t.secure(ctx, below, node, timeout)
+	if err != nil {
+		return deadlineConn{}, nil, errors.Join(err, raw.Close())
+	}
+	connection := watch(ctx, secured, below, timeout)
 	query.Set("cluster", t.options.Cluster)
 	query.Set("from", t.options.Name)
 	query.Set("to", node)
@@ -172,7 +197,7 @@ func (t *Transport) dial(ctx context.Context, node, address, path string, query 
 	}
 	if err != nil {
 		connection.Close()
-		return nil, nil, err
+		return deadlineConn{}, nil, err
 	}
 	return connection, reader, nil
 }
@@ -186,8 +211,7 @@ func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, timeo
 	defer cancel()
 	config := t.options.Credentials.Config()
 	config.ServerName = trust.Origin.ServerName()
-	below := &cork.Conn{Conn: raw}
-	secured := tls.Client(below, config)
+	secured := tls.Client(raw, config)
 	found, err := trust.Handshake(ctx, secured)
 	if err != nil && !trust.Distrusted(err) {
 		return nil, err
@@ -195,16 +219,8 @@ func (t *Transport) secure(ctx context.Context, raw net.Conn, node string, timeo
 	if err := cmp.Or(err, t.vouch(found, node)); err != nil {
 		return nil, refusal(err.Error())
 	}
-	return gathering{secured, below}, nil
+	return secured, nil
 }
-
-// gathering is a TLS connection that makes one system call for each write.
-type gathering struct {
-	*tls.Conn
-	below *cork.Conn
-}
-
-func (g gathering) Write(p []byte) (int, error) { return g.below.Gather(g.Conn, p) }
 
 // vouch returns an error unless a certificate is that of an origin node of this site.
 func (t *Transport) vouch(holder trust.Identity, node string) error {
@@ -240,10 +256,7 @@ func checkClusterID(own clusterid.ID, header http.Header) (problem string) {
 }
 
 // watch closes a connection when ctx ends or it stalls.
-func watch(ctx context.Context, connection net.Conn, timeout time.Duration) net.Conn {
-	socket := connection
-	if secured, ok := connection.(interface{ NetConn() net.Conn }); ok {
-		socket = secured.NetConn() // closing TLS would wait to say goodbye on a connection that is stuck
-	}
-	return deadlineConn{connection, socket, timeout, context.AfterFunc(ctx, func() { socket.Close() })}
+func watch(ctx context.Context, connection net.Conn, below *socket, timeout time.Duration) deadlineConn {
+	// Closing TLS would wait to say goodbye on a connection that is stuck.
+	return deadlineConn{connection, below, timeout, context.AfterFunc(ctx, func() { below.Close() })}
 }

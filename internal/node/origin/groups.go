@@ -11,62 +11,37 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
-// groups is the group.World of a real process: one lock around the node, and a
-// goroutine for each lane.
+// groups is the group.World of a real process: one lock around the node, and workers for its lanes.
+//
+// Whoever has called the node then starts the work and sends the messages that came of it.
 type groups struct {
 	*transport.Transport
-	lanes   map[group.Lane]*workQueue
-	working sync.WaitGroup
+	// idleWorkers wait for an assignment. There are never many more workers than lanes.
+	idleWorkers chan assignment
+	working     sync.WaitGroup
 
-	mu   sync.Mutex
-	node *group.Node
+	mu     sync.Mutex
+	node   *group.Node
+	lanes  lanes
+	closed bool
 }
 
-// workQueue is a queue of work. The node bounds how much it hands out.
-type workQueue struct {
-	mu      sync.Mutex
-	changed sync.Cond
-	jobs    []job
-	closed  bool
-}
-
-type job struct{ work, then func(now time.Duration) }
-
-// open reads the node's log, and starts the lanes.
+// open reads the node's log, and starts to load its groups.
 func (g *groups) open(options group.Options) (err error) {
-	g.lanes = map[group.Lane]*workQueue{}
-	for name := group.CheckpointLane; int(name) < len(options.Machines); name++ {
-		l := &workQueue{}
-		l.changed.L = &l.mu
-		g.lanes[name] = l
-	}
+	g.idleWorkers = make(chan assignment)
+	g.lanes.all = map[group.Lane]*lane{}
 	options.World = g
-	g.node, err = group.Open(clock.Now(), options)
-	if err != nil {
-		return err
-	}
-	for _, l := range g.lanes {
-		g.working.Go(func() {
-			for j, ok := l.next(); ok; j, ok = l.next() {
-				j.work(clock.Now())
-				if j.then != nil {
-					g.do(func(_ *group.Node, now time.Duration) { j.then(now) })
-				}
-			}
-		})
-	}
-	return nil
+	g.do(func(_ *group.Node, now time.Duration) { g.node, err = group.Open(now, options) })
+	return err
 }
 
 // close lets running work finish, and drops the rest as a crash would.
 func (g *groups) close() error {
 	g.Close()
-	for _, l := range g.lanes {
-		l.mu.Lock()
-		l.closed = true
-		l.changed.Signal()
-		l.mu.Unlock()
-	}
+	g.mu.Lock()
+	g.closed = true
+	close(g.idleWorkers)
+	g.mu.Unlock()
 	g.working.Wait()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -75,36 +50,58 @@ func (g *groups) close() error {
 
 // do reads the clock under the lock, so that the node never sees time go back.
 func (g *groups) do(call func(node *group.Node, now time.Duration)) {
+	defer g.Flush()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	call(g.node, clock.Now())
+	for !g.closed && len(g.lanes.due) > 0 {
+		next := assign(g.lanes.takeDue())
+		select {
+		case g.idleWorkers <- next:
+		default:
+			g.working.Go(func() { g.work(next) })
+		}
+	}
+}
+
+// tick is do for a call of group.Node.Tick.
+func (g *groups) tick(call func(node *group.Node, now time.Duration)) {
+	g.do(func(node *group.Node, now time.Duration) { g.lanes.tick(func() { call(node, now) }) })
+}
+
+// work is the life of a worker.
+func (g *groups) work(current assignment) {
+	for current.lane != nil {
+		current.work(clock.Now())
+		g.do(func(_ *group.Node, now time.Duration) {
+			finished := current
+			current = assignment{}
+			if finished.then != nil {
+				finished.then(now)
+			}
+			if !g.closed {
+				current = assign(g.lanes.next(finished.lane))
+			}
+		})
+		if current.lane == nil {
+			current = <-g.idleWorkers
+		}
+	}
 }
 
 // Go is part of group.World.
 func (g *groups) Go(name group.Lane, work, then func(now time.Duration)) {
-	l := g.lanes[name]
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.jobs = append(l.jobs, job{work, then})
-	l.changed.Signal()
+	g.lanes.add(name, job{work, then})
 }
 
-func (l *workQueue) next() (job, bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for len(l.jobs) == 0 && !l.closed {
-		l.changed.Wait()
-	}
-	if l.closed {
-		return job{}, false
-	}
-	j := l.jobs[0]
-	l.jobs[0], l.jobs = job{}, l.jobs[1:]
-	return j, true
-}
-
-func (g *groups) receive(from string, message group.Message) {
-	g.do(func(node *group.Node, now time.Duration) { node.Receive(now, from, message) })
+func (g *groups) receive(from string, messages []group.Message) {
+	g.do(func(node *group.Node, now time.Duration) {
+		node.Together(func() {
+			for _, message := range messages {
+				node.Receive(now, from, message)
+			}
+		})
+	})
 }
 
 func (g *groups) snapshot(ctx context.Context, number int) (_ func(io.Writer) error, err error) {
