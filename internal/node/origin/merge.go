@@ -3,13 +3,11 @@ package origin
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -21,7 +19,7 @@ import (
 const (
 	// mergedBytes is enough to hide the fixed cost of an entry.
 	mergedBytes = 128 << 10
-	// longestGathering bounds what merging adds to a publish's latency when commits are slow.
+	// When commits are slow, gathering ends with the first round after longestGathering. There is one at every tick.
 	longestGathering = 50 * time.Millisecond
 )
 
@@ -33,30 +31,45 @@ type proposal struct {
 	done    func(ledger.Outcome)
 }
 
-// mergeQueue holds one group's proposals in the order of their arrival. One goroutine at a time drains it.
+// mergeQueue holds one group's proposals in the order of their arrival.
 type mergeQueue struct {
-	mu       sync.Mutex
-	waiting  []proposal
-	draining bool
+	mu      sync.Mutex
+	waiting []proposal
+	// Nothing is taken before pausedUntil. pauses counts the pauses, so that what should end one does not end the next.
+	pausedUntil time.Duration
+	pauses      uint64
 }
 
-// add reports whether the caller must start to drain the queue.
-func (q *mergeQueue) add(p proposal) (wasIdle bool) {
+func (q *mergeQueue) add(p proposal) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.waiting = append(q.waiting, p)
-	wasIdle = !q.draining
-	q.draining = true
-	return wasIdle
 }
 
-// take returns the proposals of the next entry. If there are none, the draining has ended.
+// pause lets proposals gather until a time, or until resume is called. That reports whether any have.
+func (q *mergeQueue) pause(until time.Duration) (resume func() bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.pausedUntil = until
+	q.pauses++
+	pause := q.pauses
+	return func() bool {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		if q.pauses == pause {
+			q.pausedUntil = 0
+		}
+		return len(q.waiting) > 0
+	}
+}
+
+// take returns the proposals of the next entry.
 // It refuses those that have expired, so that they cannot take the others with them.
 func (q *mergeQueue) take(now time.Duration) (taken []proposal, isFull bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	size := 0
-	for len(q.waiting) > 0 {
+	for len(q.waiting) > 0 && now >= q.pausedUntil {
 		next := q.waiting[0]
 		if size > 0 && size+len(next.entry) > mergedBytes {
 			return taken, true
@@ -70,7 +83,6 @@ func (q *mergeQueue) take(now time.Duration) (taken []proposal, isFull bool) {
 		taken = append(taken, next)
 		size += len(next.entry)
 	}
-	q.draining = len(taken) > 0
 	return taken, size > mergedBytes/2
 }
 
@@ -78,9 +90,7 @@ func (q *mergeQueue) take(now time.Duration) (taken []proposal, isFull bool) {
 func (q *mergeQueue) refuseAll(err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, p := range q.waiting {
-		p.done(ledger.Outcome{Err: err})
-	}
+	refuse(q.waiting, err)
 	q.waiting = nil
 }
 
@@ -111,34 +121,9 @@ func (o *origin) proposeMerged(ctx context.Context, p proposal) error {
 		release()
 		done(outcome)
 	}
-	if queue := &o.merging[p.group]; queue.add(p) {
-		go o.drainMergeQueue(queue)
-	}
+	o.rounds.queues[p.group].add(p)
+	o.rounds.request()
 	return nil
-}
-
-func (o *origin) drainMergeQueue(queue *mergeQueue) {
-	for {
-		taken, isFull := queue.take(clock.Now())
-		if len(taken) == 0 {
-			return
-		}
-		answered := make(chan struct{})
-		err := o.proposeTogether(context.Background(), taken, func() { close(answered) })
-		if err != nil {
-			for _, p := range taken {
-				p.done(ledger.Outcome{Err: err})
-			}
-			if errors.Is(err, group.ErrBusy) {
-				queue.refuseAll(err)
-			}
-		} else if !isFull {
-			select {
-			case <-answered:
-			case <-time.After(longestGathering):
-			}
-		}
-	}
 }
 
 // proposeTogether puts proposals of one group into one entry. Unless it fails, each is done once, and then answered is called.
@@ -150,7 +135,13 @@ func (o *origin) proposeTogether(ctx context.Context, proposals []proposal, answ
 	number := proposals[0].group
 	o.rescuing[number].RLock()
 	defer o.rescuing[number].RUnlock()
-	return o.proposeBefore(ctx, expires, number, entry, func(result uint64, err error) {
+	return o.proposeBefore(ctx, expires, number, entry, o.answerEach(proposals, answered))
+}
+
+// answerEach returns the function that takes the result of the proposals' entry.
+func (o *origin) answerEach(proposals []proposal, answered func()) func(uint64, error) {
+	number := proposals[0].group
+	return func(result uint64, err error) {
 		defer answered()
 		for i, p := range proposals {
 			switch {
@@ -162,7 +153,7 @@ func (o *origin) proposeTogether(ctx context.Context, proposals []proposal, answ
 				p.done(o.ledgers[number].Outcomes()[i])
 			}
 		}
-	})
+	}
 }
 
 // merge returns one entry for all the proposals, which expires with the first of them.

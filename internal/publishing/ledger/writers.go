@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -52,16 +53,15 @@ type writer struct {
 	sum uint64
 }
 
+// checksum runs four times for each publish, so it hashes the receipts where they lie.
+// They have no padding, and every platform that Freshet builds for is little-endian.
 func (w *writer) checksum() uint64 {
-	var room [2 << 10]byte
-	record := append(binary.LittleEndian.AppendUint64(room[:0], w.Epoch), w.Name...)
-	record = strconv.AppendBool(record, w.Overridden)
-	for _, r := range w.Recent {
-		for _, word := range [...]uint64{r.Sequence, r.Fingerprint, uint64(r.Version)} {
-			record = binary.LittleEndian.AppendUint64(record, word)
-		}
+	receipts := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(w.Recent))), len(w.Recent)*int(unsafe.Sizeof(receipt{})))
+	record := make([]byte, 0, 64)
+	for _, word := range [...]uint64{w.Epoch, uint64(w.Active), xxh3.Hash(w.Name), xxh3.Hash(receipts)} {
+		record = binary.LittleEndian.AppendUint64(record, word)
 	}
-	return xxh3.HashSeed(record, uint64(w.Active))
+	return xxh3.Hash(strconv.AppendBool(record, w.Overridden))
 }
 
 func (w *writer) damaged() bool { return w.sum != w.checksum() }

@@ -1,0 +1,134 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// A batch has a part for every group. So one loop proposes for them all, in *rounds*: the entries of a round
+// share one write to the log, and one to each other node. A round never waits, so the busier the node, the more each one takes.
+type rounds struct {
+	queues    []mergeQueue // by group
+	requested chan struct{}
+}
+
+func newRounds(groups int) rounds {
+	return rounds{queues: make([]mergeQueue, groups), requested: make(chan struct{}, 1)}
+}
+
+// request has a round begin soon. It does not block.
+func (r *rounds) request() {
+	select {
+	case r.requested <- struct{}{}:
+	default:
+	}
+}
+
+// pause is mergeQueue.pause, with a round for what has gathered.
+func (r *rounds) pause(number int, until time.Duration) (resume func()) {
+	resumeQueue := r.queues[number].pause(until)
+	return func() {
+		if resumeQueue() {
+			r.request()
+		}
+	}
+}
+
+// roundEntry is one group's part in a round.
+type roundEntry struct {
+	group     int
+	proposals []proposal
+	entry     []byte
+	expires   *freshetv1.ClockReading
+	// endGathering is called once the entry has been answered or refused.
+	endGathering func()
+	err          error
+}
+
+func (o *origin) runRounds(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.rounds.requested:
+		}
+		for round := o.rounds.take(); len(round) > 0; round = o.rounds.take() {
+			o.proposeRound(round)
+		}
+	}
+}
+
+// take makes the next entry of each group that has proposals, and is not gathering them.
+func (r *rounds) take() (round []*roundEntry) {
+	now := clock.Now()
+	for number := range r.queues {
+		proposals, isFull := r.queues[number].take(now)
+		if len(proposals) == 0 {
+			continue
+		}
+		e := &roundEntry{group: number, proposals: proposals, endGathering: func() {}}
+		e.entry, e.expires, e.err = merge(proposals)
+		if !isFull {
+			e.endGathering = r.pause(number, now+longestGathering)
+		}
+		round = append(round, e)
+	}
+	return round
+}
+
+func (o *origin) proposeRound(round []*roundEntry) {
+	o.groups.do(func(node *group.Node, now time.Duration) {
+		node.Together(func() {
+			for _, e := range round {
+				if e.err == nil {
+					e.err = o.proposeAtOnce(node, now, e)
+				}
+			}
+		})
+	})
+	for _, e := range round {
+		if errors.Is(e.err, group.ErrBusy) {
+			go o.proposePatiently(e, o.rounds.pause(e.group, math.MaxInt64))
+		} else if e.err != nil {
+			refuse(e.proposals, e.err)
+			e.endGathering()
+		}
+	}
+}
+
+// proposeAtOnce runs under the node's lock, and so cannot wait for a rescue.
+func (o *origin) proposeAtOnce(node *group.Node, now time.Duration, e *roundEntry) error {
+	if !o.rescuing[e.group].TryRLock() {
+		return group.ErrBusy
+	}
+	defer o.rescuing[e.group].RUnlock()
+	if err := checkExpiry(e.expires, now); err != nil {
+		return err
+	}
+	return node.Propose(now, e.group, e.entry, o.answerEach(e.proposals, e.endGathering))
+}
+
+// proposePatiently waits for a busy group, beside the rounds. The group's queue is paused meanwhile, which keeps the order.
+func (o *origin) proposePatiently(e *roundEntry, resume func()) {
+	defer resume()
+	err := o.proposeTogether(context.Background(), e.proposals, func() {})
+	if err != nil {
+		refuse(e.proposals, err)
+	}
+	if errors.Is(err, group.ErrBusy) {
+		o.rounds.queues[e.group].refuseAll(err)
+	}
+}
+
+func refuse(proposals []proposal, err error) {
+	for _, p := range proposals {
+		p.done(ledger.Outcome{Err: err})
+	}
+}
