@@ -1,0 +1,8 @@
+//go:build !amd64 || purego
+
+package store
+
+import "github.com/zeebo/xxh3"
+
+// sum is the checksum of a record. It never leaves the process, so it may differ between machines.
+func sum(data []byte) uint32 { return uint32(xxh3.Hash(data)) }
