@@ -17,7 +17,7 @@ import (
 const (
 	adjustEvery = 500 * time.Millisecond
 	// A node that makes little garbage gets only what it makes in collectEvery, and at least leastBytes.
-	collectEvery = 4 * time.Second
+	collectEvery = 32 * time.Second
 	leastBytes   = 1 << 20
 	leastPercent = 10
 	// mostPercent bounds the heap of a burst that comes between two adjustments. It also sets the least heap, which Go makes 4 MiB at 100.

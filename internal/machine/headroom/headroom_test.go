@@ -9,7 +9,7 @@ func TestGarbageFollowsTheRateOfAllocationUpToItsLimit(t *testing.T) {
 		want            int
 	}{
 		"idle":                    {4 * MiB, 0, 25},
-		"four seconds of garbage": {16 * MiB, 1 * MiB, 50},
+		"32 seconds of garbage":   {16 * MiB, MiB / 8, 50},
 		"busy, with a small heap": {1 * MiB, 500 * MiB, mostPercent},
 		"busy":                    {64 * MiB, 500 * MiB, 50},
 		"a large heap":            {1024 * MiB, 500 * MiB, leastPercent},
