@@ -7,6 +7,7 @@
 #   ./make.sh 8be687e0 8be687e0         -port 9971
 #   ./make.sh 8be687e0 8be687e0-rescued -port 9981 -rescues
 #   ./make.sh cb719857 cb719857         -port 9991
+#   ./make.sh 09d9d624 09d9d624         -port 9941
 set -eu
 commit=$1 name=$2
 shift 2
