@@ -7,10 +7,15 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"reflect"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
+	_ "golang.org/x/crypto/x509roots/fallback" // the container image has no authorities of its own, and S3 needs them
+
+	"github.com/larkfeed/freshet/internal/node/config"
 )
 
 type commandLine struct {
@@ -27,6 +32,7 @@ type commandLine struct {
 	Status    statusCommand    `cmd:"" group:"Tools:" help:"Show how fresh each region is, and what is wrong."`
 	Watch     watchCommand     `cmd:"" group:"Tools:" help:"Serve the same as a page for a browser."`
 	Hosts     hostsCommand     `cmd:"" group:"Tools:" help:"List a region's hosts, and why any is not ready."`
+	Probe     probeCommand     `cmd:"" group:"Tools:" help:"Succeed only if a node is live, or ready."`
 	Verify    verifyCommand    `cmd:"" group:"Tools:" help:"Compare every copy with its sender now, and mend what differs."`
 	Explain   explainCommand   `cmd:"" group:"Tools:" help:"Show a row's version at the origin and in each region, and when it is due."`
 	Import    importCommand    `cmd:"" group:"Tools:" help:"Load tables from safetensors files, or go back to a snapshot."`
@@ -60,7 +66,10 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
+	os.Args = withUnsignedIDs(os.Args)
 	command := kong.Parse(&commandLine{},
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), mapper(config.ParseDuration)),
+		kong.TypeMapper(reflect.TypeFor[uint64](), mapper(parseID)),
 		kong.Name("freshet"),
 		kong.Description("Freshet keeps serving hosts in distant regions close to a model in training, within a fixed budget of bandwidth."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
@@ -70,10 +79,13 @@ func main() {
 	command.FatalIfErrorf(plain(command.Run()))
 }
 
-// softwareVersion is the tag or the commit that Go stamped on this build.
+// version is set by the linker, to what tools/version prints.
+var version string
+
+// softwareVersion falls back on the tag or the commit that Go stamped, as `go install` does.
 func softwareVersion() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
+	if build, ok := debug.ReadBuildInfo(); ok && version == "" {
 		return "freshet " + build.Main.Version
 	}
-	return "freshet (unknown)"
+	return "freshet " + version
 }

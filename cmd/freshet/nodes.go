@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/larkfeed/freshet/internal/machine/cpu"
@@ -18,10 +20,10 @@ import (
 
 // listedNodeFlags start a node that the configuration lists.
 type listedNodeFlags struct {
-	Config string    `required:"" placeholder:"FILE" help:"The cluster's configuration. It is read again when it changes."`
-	Name   string    `required:"" help:"This node's name in the configuration."`
-	Data   localPath `required:"" placeholder:"FOLDER" help:"Where this node keeps its data. It is made if need be."`
-	Listen string    `placeholder:"HOST:PORT" help:"Where to listen, if not at the address in the configuration."`
+	Config string    `env:"FRESHET_CONFIG" required:"" placeholder:"FILE" help:"The cluster's configuration. It is read again when it changes."`
+	Name   string    `env:"FRESHET_NAME" required:"" help:"This node's name in the configuration."`
+	Data   localPath `env:"FRESHET_DATA" required:"" placeholder:"FOLDER" help:"Where this node keeps its data. It is made if need be."`
+	Listen string    `env:"FRESHET_LISTEN" placeholder:"HOST:PORT" help:"Where to listen, if not at the address in the configuration."`
 	securityFlags
 	logFlags
 }
@@ -51,19 +53,19 @@ func (c *relayCommand) Run(ctx context.Context) error {
 }
 
 type hostCommand struct {
-	Region    string    `required:"" help:"The region to serve."`
-	Shard     string    `required:"" placeholder:"INDEX/COUNT" help:"The part of the model to hold: 0/1 for all of it, 0/4 to 3/4 for its quarters."`
-	Relay     string    `required:"" placeholder:"HOST:PORT,..." help:"Any relays of the region. They tell the host all else that it needs."`
-	Data      localPath `required:"" placeholder:"FOLDER" help:"Where this host keeps its shard. It is made if need be."`
-	Listen    string    `required:"" placeholder:"HOST:PORT" help:"Where to serve lookups, health and metrics."`
-	Advertise string    `placeholder:"HOST:PORT" help:"Where clients reach this host, if not at --listen."`
-	Name      string    `help:"A name that is unique in the cluster. The default is the certificate's, or else the advertised address."`
+	Region    string    `env:"FRESHET_REGION" required:"" help:"The region to serve."`
+	Shard     string    `env:"FRESHET_SHARD" required:"" placeholder:"INDEX/COUNT" help:"The part of the model to hold: 0/1 for all of it, 0/4 to 3/4 for its quarters, or ordinal/4 to go by the number that ends --name."`
+	Relay     string    `env:"FRESHET_RELAY" required:"" placeholder:"HOST:PORT,..." help:"Any relays of the region. They tell the host all else that it needs."`
+	Data      localPath `env:"FRESHET_DATA" required:"" placeholder:"FOLDER" help:"Where this host keeps its shard. It is made if need be."`
+	Listen    string    `env:"FRESHET_LISTEN" required:"" placeholder:"HOST:PORT" help:"Where to serve lookups, health and metrics."`
+	Advertise string    `env:"FRESHET_ADVERTISE" placeholder:"HOST:PORT" help:"Where clients reach this host, if not at --listen."`
+	Name      string    `env:"FRESHET_NAME" help:"A name that is unique in the cluster. The default is the certificate's, or else the advertised address."`
 	securityFlags
 	logFlags
 }
 
 func (c *hostCommand) Run(ctx context.Context) error {
-	shard, err := partition.ParseShard(c.Shard)
+	shard, err := shardOf(c.Shard, c.Name)
 	if err != nil {
 		return fmt.Errorf("--shard: %w", err)
 	}
@@ -73,6 +75,24 @@ func (c *hostCommand) Run(ctx context.Context) error {
 		Region: c.Region, Shard: shard, Relay: c.Relay, Data: string(c.Data),
 		Listen: c.Listen, Advertise: c.Advertise, Name: c.Name, Security: c.security(log), Log: log,
 	})
+}
+
+// shardOf reads --shard. With "ordinal/4", the hosts named host-2, host-6 and host-10 hold 2/4.
+func shardOf(text, name string) (partition.Shard, error) {
+	count, byOrdinal := strings.CutPrefix(text, "ordinal/")
+	if !byOrdinal {
+		return partition.ParseShard(text)
+	}
+	ordinal, err := strconv.ParseUint(name[strings.LastIndexByte(name, '-')+1:], 10, 31)
+	if err != nil {
+		return partition.Shard{}, fmt.Errorf("%s needs a --name that ends in a number, such as host-7, and not %q", text, name)
+	}
+	shard, err := partition.ParseShard("0/" + count)
+	if err != nil {
+		return shard, fmt.Errorf("%q has no count of shards: write it like ordinal/4", text)
+	}
+	shard.Index = int(ordinal) % shard.Count
+	return shard, nil
 }
 
 // securityFlags are shared by the commands that run a node.
@@ -90,8 +110,8 @@ func (f securityFlags) security(log *slog.Logger) port.Security {
 
 // logFlags are shared by the commands that run a node.
 type logFlags struct {
-	LogFormat string     `enum:"text,json" default:"text" help:"How to write the log to standard error: text or json."`
-	LogLevel  slog.Level `default:"info" help:"The least that is logged: debug, info, warn or error."`
+	LogFormat string     `env:"FRESHET_LOG_FORMAT" enum:"text,json" default:"text" help:"How to write the log to standard error: text or json."`
+	LogLevel  slog.Level `env:"FRESHET_LOG_LEVEL" default:"info" help:"The least that is logged: debug, info, warn or error."`
 }
 
 func (f logFlags) logger() *slog.Logger {

@@ -1,6 +1,9 @@
 package row
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Format is how a table's weights are served. All formats are little-endian.
 type Format uint8
@@ -20,10 +23,12 @@ const int8Trailer = 8
 
 var formatNames = [...]string{FP32: "fp32", FP16: "fp16", BF16: "bf16", Int8: "int8"}
 
+var pyTorchNames = strings.NewReplacer("torch.", "", "bfloat", "bf", "float", "fp", "half", "fp16")
+
 // ParseFormat is the inverse of String.
 func ParseFormat(name string) (Format, error) {
 	for format := FP32; format <= Int8; format++ {
-		if formatNames[format] == name {
+		if formatNames[format] == pyTorchNames.Replace(strings.ToLower(name)) {
 			return format, nil
 		}
 	}

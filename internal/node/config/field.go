@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -51,24 +52,46 @@ func (f field) section(known ...string) map[string]field {
 	for _, key := range known {
 		fields[key] = f.child("."+key, nil)
 	}
-	if !f.present() {
-		return fields
-	}
-	if f.node.Kind != yaml.MappingNode {
-		f.fail("expected lines of KEY: VALUE, where KEY is %s", oneOf(known))
-		return fields
-	}
-	for pair := range slices.Chunk(f.node.Content, 2) {
-		key := pair[0].Value
-		if earlier, ok := fields[key]; !ok {
-			f.child("."+key, pair[0]).fail("unknown field: use %s", oneOf(known))
-		} else if earlier.present() {
-			f.child("."+key, pair[0]).fail("already set on line %d: remove one", earlier.line)
-		} else {
-			fields[key] = f.child("."+key, pair[1])
-		}
+	if f.present() {
+		f.fill(fields, known, map[*yaml.Node]bool{}, map[string]bool{})
 	}
 	return fields
+}
+
+// fill adds the keys of f, and then those of the sections that it merges with `<<: *name`. As in YAML, the first to give a key wins.
+func (f field) fill(fields map[string]field, known []string, visited map[*yaml.Node]bool, given map[string]bool) {
+	if !f.present() || f.node.Kind != yaml.MappingNode {
+		f.fail("expected lines of KEY: VALUE, where KEY is %s", oneOf(known))
+		return
+	}
+	if visited[f.node] {
+		return
+	}
+	visited[f.node] = true
+	overridden := maps.Clone(given)
+	var merged []*yaml.Node
+	for pair := range slices.Chunk(f.node.Content, 2) {
+		key := pair[0].Value
+		earlier, isKnown := fields[key]
+		switch {
+		case key == "<<" && pair[1].Kind == yaml.SequenceNode:
+			merged = append(merged, pair[1].Content...)
+		case key == "<<":
+			merged = append(merged, pair[1])
+		case f.path == "" && strings.HasPrefix(key, "x-"):
+			// As in Compose files, these hold what other sections merge.
+		case !isKnown:
+			f.child("."+key, pair[0]).fail("unknown field: use %s", oneOf(known))
+		case overridden[key]:
+		case earlier.present():
+			f.child("."+key, pair[0]).fail("already set on line %d: remove one", earlier.line)
+		default:
+			fields[key], given[key] = f.child("."+key, pair[1]), true
+		}
+	}
+	for _, node := range merged {
+		f.child("", node).fill(fields, known, visited, given)
+	}
 }
 
 // list returns the items of f, which must number at least least for the reason given.

@@ -57,12 +57,12 @@ func (p Precision) describe() freshetv1.Precision {
 // ParsePrecision reads "exact", "auto" or a step, for a table of the given format.
 func ParsePrecision(text string, format row.Format) (Precision, error) {
 	switch {
-	case text == "exact":
+	case strings.EqualFold(text, "exact"):
 		return Precision{}, nil
 	case format == row.Int8:
 		return Precision{}, fmt.Errorf("%q cannot apply to an int8 table, whose rows each have a scale of their own: "+
 			"use exact, or a table of fp32, fp16 or bf16", text)
-	case text == "auto":
+	case strings.EqualFold(text, "auto"):
 		return Precision{Auto: true}, nil
 	}
 	if _, isNumber := parseNumberOrPower(text); !isNumber {

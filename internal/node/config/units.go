@@ -4,16 +4,36 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
+	"github.com/xhit/go-str2duration/v2"
 )
 
+// shortUnits turns "10 minutes" into "10m". A capital M stays, since it often means months.
+var shortUnits = strings.NewReplacer(" ", "",
+	"seconds", "s", "second", "s", "secs", "s", "sec", "s", "S", "s", "minutes", "m", "minute", "m", "mins", "m", "min", "m",
+	"hours", "h", "hour", "h", "hrs", "h", "hr", "h", "H", "h", "days", "d", "day", "d", "D", "d", "weeks", "w", "week", "w")
+
+// splitNumber matches "1 30m", which would pass for 130 minutes without its space.
+var splitNumber = regexp.MustCompile(`[\d.] +[\d.]`)
+
+// ParseDuration reads a length of time as people write it: "90s", "10min", "1h30m", "1.5 hours" or "30d".
+func ParseDuration(text string) (time.Duration, error) {
+	duration, err := str2duration.ParseDuration(shortUnits.Replace(text))
+	if err != nil || splitNumber.MatchString(text) {
+		return 0, fmt.Errorf("%q is not a duration: write a number and a unit, like 90s, 15m, 6h or 30d", text)
+	}
+	return duration, nil
+}
+
 func parseDuration(text string) (time.Duration, error) {
-	duration, err := time.ParseDuration(text)
+	duration, err := ParseDuration(text)
 	if err != nil || duration < time.Second {
 		return 0, fmt.Errorf("%q is not a duration of a second or more: write it like 90s, 15m or 6h", text)
 	}
@@ -21,7 +41,7 @@ func parseDuration(text string) (time.Duration, error) {
 }
 
 func parseBound(text string) (time.Duration, error) {
-	if text == "off" {
+	if strings.EqualFold(text, "off") {
 		return 0, nil
 	}
 	return parseDuration(text)
@@ -64,10 +84,11 @@ func parseWeight(text string) (float64, error) {
 // either returns a parser that gives true for one word and false for the other.
 func either(yes, no string) func(string) (bool, error) {
 	return func(text string) (bool, error) {
-		if text != yes && text != no {
+		isYes := strings.EqualFold(text, yes)
+		if !isYes && !strings.EqualFold(text, no) {
 			return false, fmt.Errorf("%q is not a choice: use %s or %s", text, yes, no)
 		}
-		return text == yes, nil
+		return isYes, nil
 	}
 }
 
@@ -80,11 +101,31 @@ func parseName(text string) (string, error) {
 	return text, nil
 }
 
-func parseAddress(text string) (string, error) {
+var hostNamePattern = regexp.MustCompile(`^([A-Za-z0-9_-]+\.)*[A-Za-z0-9_-]*[A-Za-z][A-Za-z0-9_-]*\.?$`)
+
+// CheckAddress returns an error that names the cause, unless text is a HOST:PORT that could be dialled.
+func CheckAddress(text string) error {
 	host, port, err := net.SplitHostPort(text)
-	if number, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || number == 0 || number > math.MaxUint16 {
-		return "", fmt.Errorf("%q is not an address: write HOST:PORT, such as 10.0.0.1:7400", text)
+	number, _ := strconv.ParseUint(port, 10, 32)
+	_, notIP := netip.ParseAddr(host)
+	switch {
+	case strings.Contains(text, "$") || strings.Contains(text, "{{"):
+		return fmt.Errorf("%q has a variable that nothing has expanded: put its value in its place", text)
+	case strings.ContainsFunc(text, unicode.IsSpace):
+		return fmt.Errorf("%q has a space in it: remove that", text)
+	case err != nil || host == "" || number == 0 || number > math.MaxUint16:
+		return fmt.Errorf("%q is not an address: write HOST:PORT, such as 10.0.0.1:7400", text)
+	case notIP != nil && !hostNamePattern.MatchString(host):
+		return fmt.Errorf("%q is neither an IP address nor a host's name: check its spelling", host)
 	}
+	return nil
+}
+
+func parseAddress(text string) (string, error) {
+	if err := CheckAddress(text); err != nil {
+		return "", err
+	}
+	host, _, _ := net.SplitHostPort(text)
 	if net.ParseIP(host).IsUnspecified() {
 		return "", fmt.Errorf("other nodes cannot dial %q: give the node's own address here, and pass this one to --listen", text)
 	}

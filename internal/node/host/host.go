@@ -74,7 +74,7 @@ type host struct {
 // Run runs a host until ctx ends, and returns nil after a clean stop.
 func Run(ctx context.Context, options Options) error {
 	for address := range strings.SplitSeq(options.Relay, ",") {
-		if _, _, err := net.SplitHostPort(address); err != nil {
+		if err := config.CheckAddress(withHost(address)); err != nil {
 			return fmt.Errorf("--relay: %w: give the HOST:PORT of any relay of the region", err)
 		}
 	}
@@ -105,11 +105,22 @@ func Run(ctx context.Context, options Options) error {
 	return h.serve(ctx)
 }
 
+// withHost spells out an address such as ":7400".
+func withHost(address string) string {
+	if strings.HasPrefix(address, ":") {
+		return "localhost" + address
+	}
+	return address
+}
+
 // advertised returns the address to give to clients.
 func advertised(chosen, bound string) (string, error) {
 	machine, number, err := net.SplitHostPort(cmp.Or(chosen, bound))
 	if err == nil && (machine == "" || net.ParseIP(machine).IsUnspecified()) {
 		machine, err = os.Hostname()
+	}
+	if err == nil && chosen != "" {
+		err = config.CheckAddress(withHost(chosen))
 	}
 	if err != nil {
 		return "", fmt.Errorf("--advertise: %w: give the HOST:PORT at which clients reach this host", err)
