@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/tool/paths"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
 
@@ -22,7 +22,7 @@ type exportCommand struct {
 
 // snapshotFlags are shared by the commands that write a snapshot.
 type snapshotFlags struct {
-	Folder   localPath `arg:"" help:"The local folder to write the snapshot in."`
+	Folder   modelPath `arg:"" help:"The folder to write the snapshot in: local, or like s3://bucket/folder."`
 	Table    []string  `placeholder:"NAME" help:"Only this table. Otherwise all."`
 	FileSize string    `default:"64MiB" help:"About how large each file is. Six are in memory at a time."`
 
@@ -81,7 +81,7 @@ func (c *snapshotFlags) write(ctx context.Context, source snapshot.Source, salva
 	if err != nil {
 		return err
 	}
-	folder, err := disk.OS(string(c.Folder))
+	folder, err := paths.Folder(string(c.Folder))
 	if err != nil {
 		return err
 	}

@@ -20,8 +20,8 @@ const usualImporter = "freshet-import"
 
 type importCommand struct {
 	originFlags
-	Paths      []localPath         `arg:"" name:"path" help:"Safetensors files, their index, a folder of them, or a folder that an export made."`
 	Model      string              `placeholder:"NAME" help:"Import into the first release of this model."`
+	Paths      []modelPath         `arg:"" name:"path" help:"Safetensors files, their index, or a folder of them, of a distributed checkpoint or of an export. Local, or like s3://bucket/folder."`
 	Release    string              `placeholder:"NAME" help:"Import into the tables of this release."`
 	Table      []string            `placeholder:"NAME" help:"Only this table, ignoring other tensors."`
 	Rename     map[string]string   `placeholder:"TENSOR=NAME" help:"Take a tensor as TABLE.weight, as TABLE.ids, or as TABLE.ID for a dense layer."`

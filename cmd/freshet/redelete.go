@@ -10,7 +10,7 @@ import (
 
 type redeleteCommand struct {
 	originFlags
-	Folder localPath `arg:"" help:"A folder that a salvage made."`
+	Folder modelPath `arg:"" help:"A folder that a salvage made."`
 	Table  []string  `placeholder:"NAME" help:"Only this table."`
 	doubtfulFlag
 	Unknown string `enum:"ask,keep,delete" default:"ask" help:"What to do with rows that the salvage merely lacks, and that the origin may have added itself. Ask keeps them, and fails. Delete also deletes what a trainer has added since."`

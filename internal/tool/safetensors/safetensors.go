@@ -127,3 +127,12 @@ func (h Header) Encode() []byte {
 	text = append(text, strings.Repeat(" ", -len(text)&7)...)
 	return append(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text...)
 }
+
+// Volume returns how many elements a shape has.
+func Volume(shape []int64) int64 {
+	product := int64(1)
+	for _, length := range shape {
+		product *= length
+	}
+	return product
+}

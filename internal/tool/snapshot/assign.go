@@ -32,6 +32,7 @@ func (m Import) findBlocks(sources []*source, tables map[string]client.Table) ([
 	if err := m.checkNames(tensors); err != nil {
 		return nil, err
 	}
+	m.Renames = m.nestedRenames(tensors, tables)
 	a := &assignment{ids: map[inSave][]*tensor{}, modules: map[client.Table][]moduleTensor{}, within: map[string][]*tensor{}}
 	for _, t := range tensors {
 		if !m.ignores(t) {
@@ -141,7 +142,7 @@ func (a *assignment) pairIDs() error {
 func (m Import) checkForeign(foreign []*tensor, tables map[string]client.Table) error {
 	for _, t := range foreign {
 		_, _, namesATable := tableOf(m.nameOf(t), tables, false)
-		if t.tiedTo != nil || len(m.Tables) > 0 && !namesATable {
+		if t.tiedTo != nil || optimizerState.MatchString(m.nameOf(t)) || len(m.Tables) > 0 && !namesATable {
 			continue
 		}
 		renamed := ""

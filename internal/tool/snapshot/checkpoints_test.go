@@ -122,6 +122,8 @@ func rewrite(name string, edit func(string) string) func(string) error {
 	}
 }
 
+func firstHalf(text string) string { return text[:len(text)/2] }
+
 func replace(name, old, new string) func(string) error {
 	return rewrite(name, func(text string) string { return strings.Replace(text, old, new, 1) })
 }
@@ -149,7 +151,7 @@ func link(name, target string) func(string) error {
 
 // beside adds a file with one tensor, whose elements are first, first+1 and so on if it is I64.
 func beside(name, tensorType string, first uint64, shape ...int64) func(string) error {
-	data := make([]byte, volume(shape)*safetensors.ElementBytes(tensorType))
+	data := make([]byte, safetensors.Volume(shape)*safetensors.ElementBytes(tensorType))
 	for i := 0; tensorType == "I64" && i < len(data)/8; i++ {
 		binary.LittleEndian.PutUint64(data[8*i:], first+uint64(i))
 	}
@@ -204,6 +206,10 @@ func TestAModelGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 		tolerance   float64
 	}{
 		"shards, with a tower across two": {saved: attempt{folder: "hub-sharded"}, want: plain},
+		"PyTorch's own format":            {saved: attempt{folder: "dcp-distcp"}, want: plainUsers},
+		"a trainer's whole state":         {saved: attempt{folder: "trainer-distcp"}, want: plain},
+		"TorchRec, with no renames":       {saved: attempt{folder: "torchrec-sharded-distcp"}, want: attempt{folder: "plain", job: bothTables}},
+		"TorchRec's two shards a rank":    {saved: attempt{folder: "torchrec-two-shards-a-rank-distcp"}, want: attempt{folder: "plain", job: bothTables}},
 		"shards, by their index":          {saved: attempt{folder: "hub-sharded", files: []string{indexFile}}, want: plain},
 		"shards, each named":              {saved: attempt{folder: "hub-sharded", files: []string{shardFile(3, 3), shardFile(1, 3), shardFile(2, 3)}}, want: plain},
 		"shards with no index":            {saved: attempt{folder: "hub-sharded", change: remove(indexFile)}, want: plain},
@@ -295,8 +301,14 @@ func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.
 		"a rank of an earlier save": {attempt{folder: "dcp-rows", change: bring("dcp-columns/"+rankFile(3), rankFile(4)), job: Import{Ranks: 4}}, "overlap", "empty folder"},
 		"ranks that shared a file":  {attempt{folder: "dcp-overwritten"}, "users.weight", "save_distributed=True"},
 		"two shards on one rank":    {attempt{folder: "torchrec-two-shards-a-rank", job: Import{Ranks: 1, Renames: bagNames}}, "embedding_bags.", "gather the tensor"},
-		"a folder of .distcp":       {attempt{folder: "dcp-distcp"}, ".distcp", "HuggingFaceStorageWriter"},
-		"a .distcp":                 {attempt{folder: "dcp-distcp", files: []string{"__0_0.distcp"}}, ".distcp", "HuggingFaceStorageWriter"},
+		"a .distcp":                 {attempt{folder: "dcp-distcp", files: []string{"__0_0.distcp"}}, ".distcp", "give the folder"},
+		"no .metadata":              {attempt{folder: "dcp-distcp", change: remove(".metadata")}, ".metadata", "hidden file"},
+		"half a .metadata":          {attempt{folder: "dcp-distcp", change: rewrite(".metadata", firstHalf)}, ".metadata", "copy the folder again"},
+		"no last .distcp":           {attempt{folder: "dcp-distcp", change: remove("__2_0.distcp")}, "__2_0.distcp", "no such file"},
+		"half a .distcp":            {attempt{folder: "dcp-distcp", change: rewrite("__1_0.distcp", firstHalf)}, "users.weight", "copy the file again"},
+		"another save's .distcp":    {attempt{folder: "dcp-distcp", change: bring("dcp-distcp/__0_0.distcp", "__2_0.distcp")}, "users.weight", "whole folder again"},
+		"a transposed tensor":       {attempt{folder: "transposed-distcp"}, "users.weight", "contiguous()"},
+		"two modules of one name":   {attempt{folder: "torchrec-sharded", change: beside("ema.users.weight", "F32", 0, 10, 8), job: threeRanks}, "users.weight", "--rename"},
 		"torch.save":                {attempt{folder: "plain", change: bring("dcp-distcp/__0_0.distcp", "model.pt"), files: []string{"model.pt"}}, "torch.save", "save_file"},
 
 		"a hash table's keys":      {attempt{folder: "hash-table", job: only("users-values", "users")}, "numbered from 0", "--rename users-keys=users.ids"},

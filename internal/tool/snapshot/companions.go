@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
 // A matrix may not be a table by itself. A hash table keeps its keys in another tensor, a quantised table its scales,
@@ -200,7 +202,7 @@ func (b *block) checkLoose(loose []*tensor) error {
 
 // mayBeNumberedBy reports whether some integers may be a list of the rows' ids, or a map from ids to rows.
 func (b *block) mayBeNumberedBy(t *tensor) (bool, error) {
-	count := volume(t.Shape)
+	count := safetensors.Volume(t.Shape)
 	if b.hasARowForEach(t) || count > 1 && idWord.MatchString(lastPart(t.Name)) {
 		return true, nil
 	}
@@ -238,7 +240,7 @@ func areDistinct(t *tensor) (bool, error) {
 
 // hasARowForEach reports whether the weights have as many rows as t has elements.
 func (b *block) hasARowForEach(t *tensor) bool {
-	return len(t.Shape) > 0 && len(b.weights.Shape) > 0 && volume(t.Shape) == b.weights.Shape[0]
+	return len(t.Shape) > 0 && len(b.weights.Shape) > 0 && safetensors.Volume(t.Shape) == b.weights.Shape[0]
 }
 
 func holdsIDs(t *tensor) bool {

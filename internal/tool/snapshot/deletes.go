@@ -24,7 +24,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
-	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
 // Deletes is what salvaged copies knew to be deleted from one table in one partition.
@@ -117,7 +117,7 @@ func (e Export) writeDeletes(s slice) error {
 }
 
 func (m Import) readDeletes(salvage *Salvage, s slice) (deletes Deletes, _ error) {
-	folder, err := disk.ReadOnly(m.Paths[0])
+	folder, err := paths.ReadOnlyFolder(m.Paths[0])
 	if err != nil {
 		return deletes, err
 	}

@@ -16,10 +16,13 @@ import (
 // shardingKey has JSON such as {"users.weight": {"saved_offsets": [500, 0]}}.
 const shardingKey = "DCP_SHARDING_INFO"
 
-func (s *source) isDistributed() bool { return s.header.Metadata[shardingKey] != "" }
+func (s *source) isDistributed() bool { return s.chunks != nil || s.header.Metadata[shardingKey] != "" }
 
 // shards returns the file's tensors, each with its place in the whole.
 func (s *source) shards() ([]shard, error) {
+	if s.chunks != nil {
+		return s.chunkShards(), nil
+	}
 	var sharding map[string]struct {
 		Offsets []int64 `json:"saved_offsets"`
 	}
@@ -38,7 +41,7 @@ func (s *source) shards() ([]shard, error) {
 		if len(corner) != len(t.Shape) || outOfRange {
 			return nil, fmt.Errorf("its %s gives %s the offsets %v, which do not fit the shape %v: save the checkpoint again", shardingKey, t.Name, corner, t.Shape)
 		}
-		shards = append(shards, shard{t, s, corner})
+		shards = append(shards, shard{Tensor: t, source: s, corner: corner})
 	}
 	return shards, nil
 }
@@ -88,7 +91,7 @@ func (s shard) overlaps(other shard) bool {
 func checkRanks(sources []*source, ranks int) error {
 	saves := map[string][]*source{}
 	for _, s := range sources {
-		if s.isDistributed() && s.index == nil {
+		if s.isDistributed() && s.index == nil && s.chunks == nil {
 			saves[s.save()] = append(saves[s.save()], s)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
+	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
 // Exported is a finished export, read as one more copy of its cluster's rows.
@@ -62,7 +62,7 @@ func (e *Exported) TablesWithRows() []string {
 func (e *Exported) TableID(name string) (row.Table, error) {
 	i := slices.IndexFunc(e.manifest.Pieces, func(piece Piece) bool { return piece.Table == name && piece.Rows > 0 })
 	piece := e.manifest.Pieces[i]
-	s := &source{path: filepath.Join(e.folder, piece.File), listed: &piece}
+	s := &source{path: paths.Join(e.folder, piece.File), listed: &piece}
 	if err := s.readHeader(); err != nil {
 		return 0, fmt.Errorf("%s: %w", s.path, err)
 	}
@@ -173,7 +173,7 @@ func (p Piece) Position() history.Position {
 // Read returns all the rows of a piece of a table, in parts that are in the order of their keys.
 func (e *Exported) Read(table client.Table, piece Piece) (_ []Part, err error) {
 	var rows []row.Row
-	s := &source{path: filepath.Join(e.folder, piece.File), listed: &piece}
+	s := &source{path: paths.Join(e.folder, piece.File), listed: &piece}
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%s: %w", s.path, err)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
 // This file decides which files an import reads. Libraries split a model over several files, and leave those of
@@ -23,15 +25,15 @@ type fileSet struct {
 }
 
 // findFiles lists the files, and reads their headers. Of an export it lists only those of some tables, unless tables is empty.
-func findFiles(paths, tables []string) (*fileSet, error) {
+func findFiles(given, tables []string) (*fileSet, error) {
 	files := &fileSet{}
 	var named []*source
-	for _, path := range paths {
-		info, err := os.Stat(path)
+	for _, path := range given {
+		isFolder, err := paths.IsFolder(path)
 		switch {
 		case err != nil:
 			err = explainMissing(path, err)
-		case info.IsDir():
+		case isFolder:
 			err = files.addFolder(path, tables)
 		case filepath.Base(path) == manifestName:
 			err = fmt.Errorf("%s is no safetensors file: give the folder that it is in", path)
@@ -43,7 +45,7 @@ func findFiles(paths, tables []string) (*fileSet, error) {
 		if err != nil {
 			return nil, err
 		}
-		if files.manifest != nil && len(paths) > 1 {
+		if files.manifest != nil && len(given) > 1 {
 			return nil, fmt.Errorf("%s is a whole snapshot: import it by itself", path)
 		}
 	}
@@ -80,6 +82,9 @@ func (f *fileSet) addFolder(folder string, tables []string) error {
 	if err != nil {
 		return err
 	}
+	if len(matching(names, distcpName)) > 0 && len(matching(names, safetensorsName)) == 0 {
+		return f.addDistcp(folder)
+	}
 	if err := checkFolder(folder, names); err != nil {
 		return err
 	}
@@ -87,7 +92,7 @@ func (f *fileSet) addFolder(folder string, tables []string) error {
 		return f.addIndexedFolder(folder, indexes, matching(names, safetensorsName))
 	}
 	for _, name := range matching(names, safetensorsName) {
-		s := newSource(filepath.Join(folder, name))
+		s := newSource(paths.Join(folder, name))
 		if s.readHeader() == nil && s.isExported() {
 			return fmt.Errorf("%s is an export with no %s: run the export again to finish it, or name the files to import", folder, manifestName)
 		}
@@ -100,7 +105,7 @@ func (f *fileSet) addExport(folder string, manifest *Manifest, tables []string) 
 	var sources []*source
 	for i, piece := range manifest.Pieces {
 		if len(tables) == 0 || slices.Contains(tables, piece.Table) {
-			sources = append(sources, &source{path: filepath.Join(folder, piece.File), listed: &manifest.Pieces[i]})
+			sources = append(sources, &source{path: paths.Join(folder, piece.File), listed: &manifest.Pieces[i]})
 		}
 	}
 	// Files from the same stretch of each listing go together, so that neighbours are of different groups.
@@ -114,12 +119,12 @@ func (f *fileSet) addIndexedFolder(folder string, indexes, names []string) error
 	if len(indexes) > 1 {
 		return fmt.Errorf("%s holds several models, with the indexes %s: give the index of the one to import", folder, strings.Join(indexes, " and "))
 	}
-	index, err := readIndex(filepath.Join(folder, indexes[0]))
+	index, err := readIndex(paths.Join(folder, indexes[0]))
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		path := filepath.Join(folder, name)
+		path := paths.Join(folder, name)
 		if !slices.Contains(index.files, path) && !index.supersedes(name) {
 			return fmt.Errorf("%s is not listed in %s, so one of them may be left from an earlier save: give the one to import, or both, in place of the folder", path, index.path)
 		}
@@ -137,21 +142,15 @@ var (
 	pickleName  = regexp.MustCompile(`\.(pt|pth|bin|ckpt)$`)
 )
 
-const (
-	distcpRemedy = "save it with torch.distributed.checkpoint's HuggingFaceStorageWriter, or load it and write it with safetensors.torch.save_file"
-	pickleRemedy = "load it in Python, and write its state dict with safetensors.torch.save_file"
-)
+const pickleRemedy = "load it in Python, and write its state dict with safetensors.torch.save_file"
 
 // checkFolder refuses a folder that is still being copied, or whose model is in another format.
 func checkFolder(folder string, names []string) error {
 	if partial := matching(names, partialName); len(partial) > 0 {
-		return fmt.Errorf("%s is from a copy that has not finished: finish it, or remove that file. If `freshet export` left it, run the export again", filepath.Join(folder, partial[0]))
+		return fmt.Errorf("%s is from a copy that has not finished: finish it, or remove that file. If `freshet export` left it, run the export again", paths.Join(folder, partial[0]))
 	}
 	if len(matching(names, safetensorsName)) > 0 {
 		return nil
-	}
-	if found := matching(names, distcpName); len(found) > 0 {
-		return fmt.Errorf("%s is a distributed checkpoint in PyTorch's own format (%s), which only Python reads: %s", folder, found[0], distcpRemedy)
 	}
 	if found := matching(names, pickleName); len(found) > 0 {
 		return fmt.Errorf("%s has no safetensors file, and only Python reads %s: %s", folder, found[0], pickleRemedy)
@@ -163,14 +162,9 @@ func checkFolder(folder string, names []string) error {
 }
 
 // listFolder leaves out hidden files, such as the ._model.safetensors that macOS adds to a copy.
-func listFolder(folder string) (names []string, _ error) {
-	entries, err := os.ReadDir(folder)
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), ".") {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, err
+func listFolder(folder string) ([]string, error) {
+	names, err := paths.List(folder)
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, ".") }), err
 }
 
 func matching(names []string, pattern *regexp.Regexp) []string {

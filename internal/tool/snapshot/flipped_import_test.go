@@ -28,8 +28,12 @@ func TestAnImportTakesNoRowThatFlippedInItsFileAfterTheCheck(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	info, err := os.Stat(s.path)
+	if err != nil {
+		t.Fatal(err)
+	}
 	data[s.blocks[0].weights.shards[0].Offset] ^= 1
-	if err := errors.Join(os.WriteFile(s.path, data, 0o600), os.Chtimes(s.path, s.info.ModTime(), s.info.ModTime())); err != nil {
+	if err := errors.Join(os.WriteFile(s.path, data, 0o600), os.Chtimes(s.path, info.ModTime(), info.ModTime())); err != nil {
 		t.Fatal(err)
 	}
 	err = files.eachChunk(t.Context(), &Progress{}, func(*source) error { return nil }, func(context.Context, fileRows) error { return nil })

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
 // index is a model.safetensors.index.json, which Hugging Face's libraries and torch.distributed.checkpoint write after a model's files.
@@ -40,7 +42,7 @@ func unmarshalText(text []byte, value any) error {
 
 func readIndex(path string) (*index, error) {
 	x := &index{path: path}
-	text, err := os.ReadFile(path)
+	text, err := paths.ReadFile(path)
 	if err != nil {
 		return nil, explainMissing(path, err)
 	}
@@ -62,7 +64,7 @@ func readIndex(path string) (*index, error) {
 }
 
 func (x *index) fileOf(tensor string) string {
-	return filepath.Join(filepath.Dir(x.path), x.WeightMap[tensor])
+	return paths.Join(paths.Dir(x.path), x.WeightMap[tensor])
 }
 
 // firstTensorIn names one of the tensors that the index puts in one of its files.
@@ -87,7 +89,8 @@ func (f *fileSet) addIndex(path string) error {
 
 func (f *fileSet) addListed(x *index) error {
 	for _, path := range x.files {
-		if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		_, err := paths.IsFolder(path)
+		if errors.Is(explainMissing(path, err), os.ErrNotExist) {
 			return fmt.Errorf("%s puts %s in %q, which is missing: copy that file too", x.path, x.firstTensorIn(path), path)
 		}
 		x.add(newSource(path))
@@ -106,7 +109,7 @@ func (x *index) add(s *source) {
 func (f *fileSet) addNamed(named []*source) error {
 	byPath, folders := map[string]*source{}, map[string]bool{}
 	for _, s := range named {
-		byPath[s.path], folders[filepath.Dir(s.path)] = s, true
+		byPath[s.path], folders[paths.Dir(s.path)] = s, true
 	}
 	f.sources = append(f.sources, named...)
 	for folder := range folders {
@@ -130,7 +133,7 @@ func (f *fileSet) addNamed(named []*source) error {
 func readableIndexes(folder string) (indexes []*index) {
 	names, _ := listFolder(folder)
 	for _, name := range matching(names, indexName) {
-		if x, err := readIndex(filepath.Join(folder, name)); err == nil {
+		if x, err := readIndex(paths.Join(folder, name)); err == nil {
 			indexes = append(indexes, x)
 		}
 	}
@@ -143,7 +146,7 @@ func (x *index) check() error {
 	missing := maps.Clone(x.WeightMap)
 	var tensorBytes, fileBytes int64
 	for _, s := range x.sources {
-		fileBytes += s.info.Size()
+		fileBytes += s.first.Size
 		for _, t := range s.header.Tensors {
 			if x.fileOf(t.Name) != s.path {
 				return fmt.Errorf("%s has %s, which the index does not put there, %s", s.path, t.Name, remedy)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
 // load_dense refuses a module that its table's format or grid has rounded too coarsely, so an import must not replace a
@@ -33,8 +34,8 @@ func (m Import) checkRounding(ctx context.Context, b *block) error {
 	}
 	rounded := map[string][]float32{}
 	for _, t := range b.module {
-		rounded[t.names[0]] = row[:volume(t.Shape)]
-		row = row[volume(t.Shape):]
+		rounded[t.names[0]] = row[:safetensors.Volume(t.Shape)]
+		row = row[safetensors.Volume(t.Shape):]
 	}
 	for _, t := range b.module {
 		if isHarmed(t, rounded, b.table.Format, sharedError) {

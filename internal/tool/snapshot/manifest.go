@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
 const (
@@ -85,8 +84,8 @@ func (m *Manifest) write(folder disk.FS) error {
 
 // readManifest returns nil if the folder has none.
 func readManifest(folder string) (*Manifest, error) {
-	path := filepath.Join(folder, manifestName)
-	text, err := os.ReadFile(path)
+	path := paths.Join(folder, manifestName)
+	text, err := paths.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

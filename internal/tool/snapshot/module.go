@@ -74,7 +74,7 @@ func joinModule(table client.Table, state []moduleTensor) (*block, error) {
 			return nil, t.errorf("would be %s, and so would %s of %s: name only one of the files", t.names[0], state[i-1].Name, state[i-1].source().path)
 		case isFloating(t.tensor):
 			b.module = append(b.module, t)
-			b.weights.Bytes += 4 * volume(t.Shape)
+			b.weights.Bytes += 4 * safetensors.Volume(t.Shape)
 		case !safetensors.IsInteger(t.Type):
 			return nil, t.errorf("is %s: save it as F32, F16 or BF16, with any scales multiplied in", t.Type)
 		case packedWeight.MatchString(t.names[0]):

@@ -4,10 +4,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 
+	"github.com/larkfeed/freshet/internal/tool/distcp"
+	"github.com/larkfeed/freshet/internal/tool/paths"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
@@ -19,13 +19,16 @@ type source struct {
 	// index is the one that lists it, if any does.
 	index  *index
 	series series
-	info   os.FileInfo
+	// first is the file as it was first opened.
+	first *paths.File
+	// chunks takes the place of the header in a .distcp file.
+	chunks []distcp.Chunk
 	header safetensors.Header
 	blocks []*block
 }
 
 func newSource(path string) *source {
-	return &source{path: filepath.Clean(path), series: seriesOf(path)}
+	return &source{path: paths.Clean(path), series: seriesOf(path)}
 }
 
 // save is the same for files that a library wrote together, as parts of one state dict.
@@ -34,7 +37,7 @@ func (s *source) save() string {
 	case s.index != nil:
 		return s.index.path
 	case s.series.stem != "" || s.isDistributed():
-		return filepath.Join(filepath.Dir(s.path), "*"+s.series.stem)
+		return paths.Join(paths.Dir(s.path), "*"+s.series.stem)
 	default:
 		return s.path
 	}
@@ -44,20 +47,16 @@ func (s *source) save() string {
 func (s *source) isExported() bool { return s.header.Metadata[pieceKey] != "" }
 
 // open fails if the file has been replaced or written to since it was first opened.
-func (s *source) open() (*os.File, error) {
-	file, err := os.Open(s.path)
+func (s *source) open() (*paths.File, error) {
+	file, err := paths.Open(s.path)
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if s.info == nil {
-		s.info = info
+	if s.first == nil {
+		s.first = file
 	}
-	if err == nil && (!os.SameFile(info, s.info) || info.Size() != s.info.Size() || !info.ModTime().Equal(s.info.ModTime())) {
-		err = errors.New("it has changed since it was checked")
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
+	if !file.SameAs(s.first) {
+		return nil, errors.Join(errors.New("it has changed since it was checked"), file.Close())
 	}
 	return file, nil
 }
@@ -68,9 +67,12 @@ func (s *source) readHeader() error {
 		return err
 	}
 	defer file.Close()
-	s.header, err = safetensors.Read(file, s.info.Size())
+	if s.chunks != nil {
+		return s.checkChunksFit(file.Size)
+	}
+	s.header, err = safetensors.Read(file, file.Size)
 	if err != nil {
-		return explainOtherFormat(file, err)
+		return s.explainOtherFormat(file, err)
 	}
 	if s.listed == nil {
 		return nil
@@ -98,15 +100,15 @@ func (s *source) verify() error {
 }
 
 // explainOtherFormat says what a file is, if it is one of those that are often taken for safetensors. Otherwise it returns err.
-func explainOtherFormat(file *os.File, err error) error {
+func (s *source) explainOtherFormat(file *paths.File, err error) error {
 	start := make([]byte, 64)
 	length, _ := file.ReadAt(start, 0) // a shorter file gives what it has
 	begins := func(magic string) bool { return strings.HasPrefix(string(start[:length]), magic) }
 	switch {
 	case begins("version https://git-lfs"):
 		return errors.New("it is a Git LFS pointer, and not the file itself: run `git lfs pull`")
-	case distcpName.MatchString(file.Name()):
-		return fmt.Errorf("it is part of a distributed checkpoint in PyTorch's own format: %s", distcpRemedy)
+	case distcpName.MatchString(s.path):
+		return errors.New("it is one rank's part of a distributed checkpoint: give the folder that it is in")
 	case begins("PK\x03\x04"), begins("\x80\x02\x8a"):
 		return fmt.Errorf("it is a zip archive or a pickle, as torch.save writes: %s", pickleRemedy)
 	default:

@@ -27,6 +27,8 @@ type shard struct {
 	source *source
 	// corner is where it begins in the whole tensor, in each dimension.
 	corner []int64
+	// locate is set if the Offset of its values must be looked up.
+	locate func() (int64, error)
 }
 
 // source returns the file that has the tensor, or its first shard.
@@ -35,14 +37,6 @@ func (t *tensor) source() *source { return t.shards[0].source }
 // errorf returns an error that names the tensor and its file.
 func (t *tensor) errorf(format string, args ...any) error {
 	return fmt.Errorf("%s: %s %w", t.source().path, t.Name, fmt.Errorf(format, args...))
-}
-
-func volume(shape []int64) int64 {
-	product := int64(1)
-	for _, length := range shape {
-		product *= length
-	}
-	return product
 }
 
 // inSave is a name within the files that were saved together.
@@ -172,6 +166,11 @@ func (s shard) read(offset, length int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	if s.locate != nil {
+		if s.Offset, err = s.locate(); err != nil {
+			return nil, fmt.Errorf("%s %w", s.Name, err)
+		}
+	}
 	values := make([]byte, length)
 	_, err = file.ReadAt(values, s.Offset+offset)
 	return values, err

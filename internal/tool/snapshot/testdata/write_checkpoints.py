@@ -155,6 +155,10 @@ def write_as_rank(rank, store):
     write("dcp-consolidated", floats, save_distributed=True, enable_consolidation=True)
     write("dcp-overwritten", {"users.weight": distribute_tensor(torch.ones(9, 8), mesh, [Shard(0)])})
     dcp.save({"users.weight": sharded(0)["users.weight"]}, checkpoint_id=ROOT / "dcp-distcp")
+    moments = {name: {"exp_avg": value} for name, value in sharded(0).items() if name.startswith(("users", "tower.0"))}
+    trainer = {"model": sharded(-1), "optimizer": {"state": moments}, "step": 7}
+    dcp.save(trainer, checkpoint_id=ROOT / "trainer-distcp")
+    dcp.save({"users.weight": torch.ones(8, 10).T}, checkpoint_id=ROOT / "transposed-distcp")
 
     sizes, sharder = {"users": 10, "shops": 7}, EmbeddingBagCollectionSharder()
     configs = [torchrec.EmbeddingBagConfig(rows, 8, name, feature_names=[name]) for name, rows in sizes.items()]
@@ -170,6 +174,7 @@ def write_as_rank(rank, store):
                 (row, column), (rows, columns) = shard.metadata.shard_offsets, shard.metadata.shard_sizes
                 shard.tensor.copy_(model()[table].weight.detach()[row : row + rows, column : column + columns])
         write(name, state, save_distributed=True)
+        dcp.save(state, checkpoint_id=ROOT / f"{name}-distcp")
     dist.destroy_process_group()
 
 
@@ -180,7 +185,7 @@ if __name__ == "__main__":
     write_torchrec()
     with tempfile.TemporaryDirectory() as scratch:
         torch.multiprocessing.spawn(write_as_rank, (f"{scratch}/store",), nprocs=3)
-    for pattern in "*/*config.json", "*/README.md", "*/.metadata":  # An import reads none of these.
+    for pattern in "*/*config.json", "*/README.md":  # An import reads none of these.
         for path in ROOT.glob(pattern):
             path.unlink()
     libraries = "torch", "torchrec", "safetensors", "huggingface_hub", "transformers", "peft", "optimum-quanto"

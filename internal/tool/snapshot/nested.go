@@ -1,0 +1,77 @@
+package snapshot
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/larkfeed/freshet/client"
+)
+
+// A state dict names a tensor by its whole path, as in model.sparse.embedding_bags.users.weight or module.tower.0.bias.
+// A table that no tensor names outright takes the module of its name, if the files have just one.
+
+// optimizerState matches what an optimizer's state dict has for each parameter, such as optimizer.state.tower.0.bias.exp_avg.
+var optimizerState = regexp.MustCompile(`(^|\.)\w*optim\w*\.(state|param_groups)\.`)
+
+// nestedRenames returns m.Renames, and the renames that an operator would add for such modules.
+func (m Import) nestedRenames(tensors []*tensor, tables map[string]client.Table) map[string]string {
+	named := map[client.Table]bool{}
+	// modules has the tensors of each module that has a table's name, by what comes before that name.
+	modules := map[client.Table]map[string][]*tensor{}
+	for _, t := range tensors {
+		if m.ignores(t) || t.source().isExported() {
+			continue
+		}
+		if table, found := tableFor(m.nameOf(t), tables); found || m.Renames[t.Name] != "" {
+			named[table] = true
+			continue
+		}
+		if table, prefix, found := m.nestedTable(t, tables); found {
+			if modules[table] == nil {
+				modules[table] = map[string][]*tensor{}
+			}
+			modules[table][prefix] = append(modules[table][prefix], t)
+		}
+	}
+	renames := map[string]string{}
+	maps.Copy(renames, m.Renames)
+	for table, byPrefix := range modules {
+		for prefix, module := range byPrefix {
+			// A tied table needs the operator's word. See checkTies.
+			isTied := table.Dimension > 0 && slices.ContainsFunc(module, func(t *tensor) bool { return t.tiedTo != nil })
+			if named[table] || len(byPrefix) > 1 || isTied {
+				continue
+			}
+			for _, t := range module {
+				renames[t.Name] = t.Name[len(prefix):]
+			}
+		}
+	}
+	return renames
+}
+
+// nestedTable finds the outermost module around a tensor that has a table's name.
+func (m Import) nestedTable(t *tensor, tables map[string]client.Table) (_ client.Table, prefix string, found bool) {
+	if optimizerState.MatchString(t.Name) {
+		return client.Table{}, "", false
+	}
+	for part := range strings.SplitAfterSeq(t.Name, ".") {
+		prefix += part
+		rest := t.Name[len(prefix):]
+		if table, found := tableFor(m.inRelease(rest), tables); found && strings.Contains(rest, ".") {
+			return table, prefix, true
+		}
+	}
+	return client.Table{}, "", false
+}
+
+// tableFor returns the table that a tensor of some name would go to.
+func tableFor(name string, tables map[string]client.Table) (client.Table, bool) {
+	table, part, known := tableOf(name, tables, false)
+	if known && table.Dimension > 0 && (part == "weight" || part == "ids") {
+		return table, true
+	}
+	return moduleOf(name, tables)
+}
