@@ -4,6 +4,7 @@
 
 GENERATED = $(shell find . -name '*.pb.go' | sort)
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+VERSION = $(shell tools/version)
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
 PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup bulk publish table writers)
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
@@ -16,28 +17,32 @@ NEEDS_unit = system-packages
 NEEDS_e2e = system-packages
 NEEDS_lab = system-packages
 NEEDS_alerts = bin/promtool
+NEEDS_deploy = build bin/helm bin/weed
 NEEDS_browser = chromium
 NEEDS_safetensors = .venv/.test
 NEEDS_python = build .venv/.test
 NEEDS_torch = build .venv/.torch
 
-.PHONY: help build test mutants audit verify generate format pin
-.PHONY: test-go test-alerts test-safetensors test-browser test-python test-torch system-packages chromium
+.PHONY: help build dist test mutants audit verify generate format pin
+.PHONY: test-go test-alerts test-safetensors test-browser test-deploy test-python test-torch system-packages chromium
 .PHONY: verify-format verify-lint verify-modules verify-generated verify-platforms verify-python verify-torch
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / {printf "  %-16s %s\n", $$1, $$2}' Makefile
 
 build: ## Build the commands into bin/
-	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -ldflags '-X main.version=$(VERSION)' -o bin/ ./cmd/...
 
-test: $(foreach suite,$(SUITES),$(NEEDS_$(suite))) ## Run the tests. WITH='browser torch' adds those suites; SUITES=, LANE= and RUN= pick some
+dist: .venv/bin/uv bin/helm ## Build the archives, container images, chart and wheel into out/dist, with checksums
+	tools/dist $(PLATFORMS)
+
+test: $(foreach suite,$(SUITES),$(NEEDS_$(suite))) ## Run the tests. WITH='browser deploy torch' adds those suites; SUITES=, LANE= and RUN= pick some
 	PATH="$(CURDIR)/bin:$$PATH" go run ./lanes $(SUITES) $(if $(LANE),--lane $(LANE)) $(if $(RUN),--run '$(value RUN)') $(FLAGS)
 
 test-go: ## Run the tests that need only Go
 	@$(MAKE) --no-print-directory test SUITES='$(GO_SUITES)'
 
-test-alerts test-safetensors test-browser test-python test-torch: test-%:
+test-alerts test-safetensors test-browser test-deploy test-python test-torch: test-%:
 	@$(MAKE) --no-print-directory test SUITES=$*
 
 mutants: ## Plant bugs one at a time, and check that a test catches each. ONLY=NAME picks some, JOBS=N runs N at once
@@ -70,8 +75,9 @@ verify-format: bin/.tools
 	bin/buf format --diff --exit-code
 
 verify-lint: bin/.tools
-	go vet -tags alerts,browser,safetensors,torch ./...
-	bin/staticcheck -tags alerts,browser,safetensors,torch ./...
+	go vet -tags alerts,browser,s3,safetensors,torch ./...
+	bin/staticcheck -tags alerts,browser,s3,safetensors,torch ./...
+	cd tools && go vet ./... && ../bin/staticcheck ./...
 	bin/buf lint
 
 verify-modules:
@@ -116,6 +122,13 @@ bin/.tools: tools/go.mod tools/go.sum
 
 bin/promtool:
 	tools/get-prometheus
+
+bin/helm:
+	tools/get-from-conda helm kubernetes-helm=4.2
+
+# One installer runs at a time.
+bin/weed: | bin/helm
+	tools/get-from-conda weed seaweedfs=4.18
 
 .venv/bin/uv: | system-packages
 	python3 -m venv .venv

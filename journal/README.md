@@ -14,6 +14,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Several models](several-models.md)
 - [Guards](guards.md)
 - [Expiry](expiry.md)
+- [Running on Kubernetes](running-on-kubernetes.md)
+- [Files where users keep them](files-where-users-keep-them.md)
 - [The rebuilt region against its targets](the-region-against-its-targets.md)
 - [Every session begins by comparing](sessions-begin-by-comparing.md)
 - [Marks travel apart from the frontier](proof-of-freshness.md)

@@ -93,6 +93,8 @@ func allSuites() []suite {
 		}},
 		{"alerts", clusters, goTests{packages: e2e, tag: "alerts", run: regexp.MustCompile(`^TestAlerts`)}},
 		{"safetensors", clusters, goTests{packages: e2e, tag: "safetensors", run: regexp.MustCompile(`^TestTheRealSafetensors`)}},
+		{"deploy", clusters, goTests{packages: e2e, tag: "s3", run: regexp.MustCompile(`^TestS3`)}},
+		{"deploy", clusters, commands{"chart": "go -C tools test -count=1 ./chart"}},
 		{"browser", python, goTests{packages: e2e, tag: "browser", run: regexp.MustCompile(`^TestBrowser`)}},
 		{"python", python, pytests("python/tests/client")},
 		{"torch", python, pytests("python/tests/torch")},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -18,8 +19,9 @@ type certsCommand struct {
 	Days   int       `default:"365" help:"How long a new certificate lasts."`
 	// Renew replaces certificates that are not yet due. It is off by default so that running the command again changes no file without
 	// need. Turn it on to give all certificates one new expiry date. Nothing was measured, and there is no journal entry.
-	Renew bool     `help:"Renew every certificate, and not only those with under a third of --days left."`
-	Host  []string `placeholder:"REGION/NAME" help:"Also make credentials for this one host, besides those that a region's hosts share."`
+	Renew   bool     `help:"Renew every certificate, and not only those with under a third of --days left."`
+	Host    []string `placeholder:"REGION/NAME" help:"Also make credentials for this one host, besides those that a region's hosts share."`
+	Secrets string   `placeholder:"SITE" help:"Print this site's credentials as Kubernetes Secrets, for kubectl apply."`
 }
 
 func (*certsCommand) Help() string {
@@ -49,6 +51,10 @@ func (c *certsCommand) Run() error {
 	if c.Renew {
 		keep = math.MaxInt64
 	}
+	report := os.Stdout
+	if c.Secrets != "" {
+		report = os.Stderr
+	}
 	for _, identity := range identities {
 		signed, err := authority.Issue(identity, keep, life)
 		if err != nil {
@@ -58,7 +64,10 @@ func (c *certsCommand) Run() error {
 		if signed {
 			outcome = "signed"
 		}
-		fmt.Printf("%-6s  %s\n", outcome, trust.Folder(string(c.Out), identity))
+		fmt.Fprintf(report, "%-6s  %s\n", outcome, trust.Folder(string(c.Out), identity))
+	}
+	if c.Secrets != "" {
+		return writeSecrets(os.Stdout, string(c.Out), cluster, c.Secrets, identities)
 	}
 	fmt.Printf("Copy each folder to where it is used, and name it with --tls. Keep the authority in %s to yourself.\n", c.Out)
 	return nil

@@ -1,0 +1,6 @@
+apiVersion: v2
+name: freshet
+description: One site of a Freshet cluster, which is either the training site or a region.
+version: 0.1.0
+# For a StatefulSet whose ordinals do not start at 0.
+kubeVersion: ">=1.31.0-0"

@@ -1,0 +1,53 @@
+{{/*
+What the configuration says of this site's listed nodes, as YAML: their role, and the name, first
+ordinal, size and port of their StatefulSet. A pod's name is its node's, so origin-1 to origin-3 make a set called origin.
+*/}}
+{{- define "freshet.site" -}}
+{{- $config := .Values.config | required "config is missing: add --set-file config=freshet.yaml" | fromYaml -}}
+{{- if not $config.origin }}{{ fail "config is no configuration of Freshet: try it with `freshet check`" }}{{ end -}}
+{{- $sites := dict ($config.origin.site | default "origin") (dict "role" "origin" "nodes" $config.origin.nodes "networks" $config.origin.networks) -}}
+{{- range $config.regions }}{{ $_ := set $sites .name (dict "role" "relay" "nodes" .relays "networks" .networks) }}{{ end -}}
+{{- $site := get $sites .Values.site | required (printf "add --set site=NAME, with one of %s" (keys $sites | sortAlpha | join ", ")) -}}
+{{- if not $site.networks }}{{ fail (printf "site %s has no networks, so its nodes would refuse most pods: list the pods' range in the configuration" .Values.site) }}{{ end -}}
+{{- $first := first $site.nodes -}}
+{{- $name := regexReplaceAll "-[0-9]+$" $first.name "" -}}
+{{- $start := regexFind "[0-9]+$" $first.name | atoi -}}
+{{- $port := regexFind "[0-9]+$" $first.address -}}
+{{- $addresses := list -}}
+{{- range $i, $node := $site.nodes -}}
+  {{- $pod := printf "%s-%d" $name (add $start $i) | lower | replace "_" "-" | replace "." "-" -}}
+  {{- if ne $node.name $pod }}{{ fail (printf "node %s must be called %s: a site's nodes are the pods of one StatefulSet, in order" $node.name $pod) }}{{ end -}}
+  {{- if not (hasSuffix (print ":" $port) $node.address) }}{{ fail (printf "node %s must use port %s, as %s does" $node.name $port $first.name) }}{{ end -}}
+  {{- $addresses = append $addresses $node.address -}}
+{{- end -}}
+{{- dict "role" $site.role "name" $name "start" $start "count" (len $site.nodes) "port" $port "addresses" $addresses | toYaml -}}
+{{- end -}}
+
+{{/* Takes the root and a role. */}}
+{{- define "freshet.selector" -}}
+app.kubernetes.io/name: freshet
+app.kubernetes.io/instance: {{ .root.Release.Name | quote }}
+app.kubernetes.io/component: {{ .role }}
+{{- end -}}
+
+{{- define "freshet.pod" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  runAsGroup: 65532
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end -}}
+
+{{- define "freshet.container" -}}
+name: freshet
+image: {{ .Values.image | required "image is missing: push the one that `make dist` builds, and add --set image=NAME" | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end -}}

@@ -1,0 +1,47 @@
+# docs/kubernetes.md goes through an installation.
+
+# The text of the cluster's freshet.yaml: --set-file config=freshet.yaml.
+# It decides how many origin nodes and relays there are, and what their pods are called.
+config: ""
+# Which of its sites this is: the origin's site, or a region's name.
+site: ""
+
+# Where you pushed the image that `make dist` builds.
+image: ""
+imagePullSecrets: []
+
+# The Secrets from `freshet certs --secrets SITE` are called freshet-origin, freshet-relay and so on.
+
+origin:
+  # The training site's origin nodes. docs/sizing.md gives their memory and disks.
+  resources: {}
+  storage: 100Gi
+  storageClass: ""
+  nodeSelector: {}
+  tolerations: []
+
+relays:
+  resources: {}
+  storage: 100Gi
+  storageClass: ""
+  nodeSelector: {}
+  tolerations: []
+
+hosts:
+  # A region's plain hosts. Host number n holds shard n modulo shards.
+  shards: 1
+  copies: 0
+  resources: {}
+  storage: 100Gi
+  storageClass: ""
+  nodeSelector: {}
+  tolerations: []
+
+# No two origin nodes, and no two relays, share a value of this label. Hosts avoid it where they can.
+failureDomain: kubernetes.io/hostname
+
+# These need the Prometheus Operator.
+monitoring:
+  enabled: false
+  # The labels by which your Prometheus selects rules and monitors.
+  labels: {}
