@@ -61,6 +61,8 @@ type region struct {
 
 	mu      sync.Mutex
 	version row.Version
+	// unmarked is the partitions for which the origin makes no more marks.
+	unmarked [partitions]bool
 }
 
 func newRegion(t testing.TB) *region {
@@ -136,6 +138,9 @@ func (r *region) startOrigin(listener *port.Port) {
 		for clock.Sleep(ctx, 50*time.Millisecond) {
 			r.mu.Lock()
 			for _, p := range partition.All(partitions) {
+				if r.unmarked[p] {
+					continue
+				}
 				r.origin.Copy(partition.BaseModel.Copy(p)).Confirm(r.version, clock.Now())
 			}
 			r.mu.Unlock()

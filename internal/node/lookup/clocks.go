@@ -3,11 +3,15 @@ package lookup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/port"
 )
 
@@ -20,34 +24,79 @@ type callClock struct{ jump time.Duration }
 func (c callClock) now() time.Duration { return clock.Now() + c.jump }
 
 // clockFor compares the node's clock with that of a call which has just arrived.
-// If a jump alone would make the node refuse, the call first waits for the next mark from the origin.
-func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMicros int64) (callClock, error) {
+// If a jump alone would make the node refuse the call, it first waits for the next mark from the origin.
+// partitionsRead lists the partitions on which the answer depends.
+func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMicros int64, partitionsRead func(*shardRows) []partition.ID) (callClock, error) {
 	held := s.rows.Load()
 	if held == nil {
 		return callClock{}, s.Refuse(s.waiting())
 	}
 	freezes := held.Node.Replica.Freezes()
 	jump := freezes.ForCaller(port.CallerClock(ctx), arrived, freeze.Micros(callerMicros))
-	if jump.By == 0 || !held.staleOnlyBy(jump.By, arrived) {
+	if jump.By == 0 {
+		return callClock{}, nil
+	}
+	fresh, doubtful := held.sortByJump(partitionsRead(held), jump.By, arrived)
+	if len(doubtful) == 0 {
 		return callClock{jump.By}, nil
 	}
 	for !freezes.Settled(jump) {
-		if jump.Overdue(clock.Now()) || !clock.Sleep(ctx, pollForMarkEvery) {
-			return callClock{}, s.Refuse(fmt.Errorf("the caller's clock or another has jumped %v ahead, so the host may have been frozen, "+
-				"and it has not heard from the origin since: check the link to the origin, and the machines' clocks", jump.By.Round(time.Second)))
+		// A node that is cut off expects no mark. Waiting would use up the time in which the caller can ask again for the fresh partitions.
+		now := clock.Now()
+		cutOff := freezes.CheckedAt() < now-freeze.ProofTimeout
+		givesUp := jump.Overdue(now) || cutOff && len(fresh) > 0
+		if givesUp || !clock.Sleep(ctx, pollForMarkEvery) {
+			return callClock{}, s.refuseForJump(held, doubtful[0], jump.By)
 		}
 	}
 	admission.From(ctx).Requeue()
 	return callClock{}, nil
 }
 
-// staleOnlyBy reports whether some copy is ready, and would not be if a jump were lost time.
-func (r *shardRows) staleOnlyBy(jump, now time.Duration) bool {
+// sortByJump returns those of some partitions that are ready even if a jump is lost time, and those that are ready only if it is not.
+func (r *shardRows) sortByJump(partitions []partition.ID, jump, now time.Duration) (fresh, doubtful []partition.ID) {
 	jump -= r.Node.Replica.Freezes().ForReadiness() // Ready adds that much itself
-	for _, p := range r.holds {
-		if r.copies[p].Ready(now+jump) != nil && r.copies[p].Ready(now) == nil {
-			return true
+	for _, p := range partitions {
+		if r.copies[p].Ready(now+jump) == nil {
+			fresh = append(fresh, p)
+		} else if r.copies[p].Ready(now) == nil {
+			doubtful = append(doubtful, p)
 		}
 	}
-	return false
+	return fresh, doubtful
+}
+
+// refuseForJump names the partitions that are fresh by either clock, so that the caller asks again for those.
+func (s *Service) refuseForJump(held *shardRows, doubtful partition.ID, jump time.Duration) error {
+	detail := &freshetv1.NotReady{Host: s.name, Partition: uint32(doubtful)}
+	detail.Reason = fmt.Sprintf("the caller's clock or another has jumped %v ahead, so the host may have been frozen, "+
+		"and it has not heard from the origin since: check the link to the origin, and the machines' clocks", jump.Round(time.Second))
+	fresh, _ := held.sortByJump(held.holds, jump, clock.Now())
+	for _, p := range fresh {
+		detail.ReadyPartitions = append(detail.ReadyPartitions, uint32(p))
+	}
+	return notReadyError(detail)
+}
+
+func (r *shardRows) allPartitions() []partition.ID { return r.holds }
+
+// partitionsOf returns those of the shard's partitions that have a request's rows.
+// An answer that has no rows, or that says that a table is unknown, speaks for the whole shard.
+func (r *shardRows) partitionsOf(request *freshetv1.LookupManyRequest) []partition.ID {
+	if len(request.Ids) == 0 {
+		return r.holds
+	}
+	isRead := make([]bool, len(r.copies))
+	ids := answer.Unpack(request.Ids)
+	for t, name := range request.Tables {
+		table, recorded := r.Node.Replica.Catalog().Table(name)
+		if !recorded {
+			return r.holds
+		}
+		for _, id := range ids[:request.Counts[t]] {
+			isRead[partition.Of(table.Key(id), len(r.copies))] = true
+		}
+		ids = ids[request.Counts[t]:]
+	}
+	return slices.DeleteFunc(slices.Clone(r.holds), func(p partition.ID) bool { return !isRead[p] })
 }

@@ -62,11 +62,12 @@ func (s *Service) serve(ctx context.Context, sum *answer.Sum, request *freshetv1
 }
 
 func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer.Sum, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
-	callClock, err := s.clockFor(ctx, arrived, request.CallerTimeUs)
-	if err != nil {
+	if err := checkColumns(request); err != nil {
 		return nil, err
 	}
-	if err := checkColumns(request); err != nil {
+	partitionsRead := func(held *shardRows) []partition.ID { return held.partitionsOf(request) }
+	callClock, err := s.clockFor(ctx, arrived, request.CallerTimeUs, partitionsRead)
+	if err != nil {
 		return nil, err
 	}
 	held := s.rows.Load()
@@ -184,11 +185,16 @@ func (s *Service) Refuse(reason error) error {
 		detail.Partition, detail.Age = uint32(notReady.Copy.Partition), durationpb.New(max(notReady.Age, 0))
 		detail.ReadyPartitions = s.readyPartitions(notReady.Copy.Model)
 	}
-	refusal, err := status.Newf(codes.Unavailable, "host %s is not ready: %v", s.name, reason).WithDetails(detail)
+	return notReadyError(detail)
+}
+
+func notReadyError(detail *freshetv1.NotReady) error {
+	plain := status.Newf(codes.Unavailable, "host %s is not ready: %s", detail.Host, detail.Reason)
+	detailed, err := plain.WithDetails(detail)
 	if err != nil {
-		return status.Errorf(codes.Unavailable, "host %s is not ready: %v", s.name, reason)
+		return plain.Err()
 	}
-	return refusal.Err()
+	return detailed.Err()
 }
 
 func (s *Service) readyPartitions(model partition.Model) (ready []uint32) {

@@ -1,0 +1,64 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/freeze"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// The lookup after one that was held up looks like such a jump. Here the host is cut off, and partition 0 is 6 s staler than the rest.
+func TestAJumpOfTheCallersClockCostsOnlyThePartitionsNearTheBound(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	r.publish(items, model(100, 1))
+	options := r.hostOptions(whole)
+	host, _ := r.startHost(options)
+	r.await(r.holds(host, "items", model(100, 1)))
+	var all, fresher []uint64
+	for id := range uint64(100) {
+		all = append(all, id)
+		if partition.Of(items.Key(id), partitions) != 0 {
+			fresher = append(fresher, id)
+		}
+	}
+	connection, err := grpc.NewClient(options.Listen, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	r.check(err)
+	defer connection.Close()
+	lookUp := func(ids []uint64, jump time.Duration) error {
+		request := &freshetv1.LookupRequest{Table: "items", Ids: ids, CallerTimeUs: time.Now().Add(jump).UnixMicro()}
+		_, err := freshetv1.NewLookupServiceClient(connection).Lookup(t.Context(), request)
+		return err
+	}
+	age := func(unmarked [partitions]bool, by time.Duration) {
+		r.mu.Lock()
+		r.unmarked = unmarked
+		r.mu.Unlock()
+		time.Sleep(by)
+	}
+	age([partitions]bool{0: true}, 6*time.Second)
+	age([partitions]bool{true, true, true, true}, freeze.ProofTimeout)
+
+	jump := 14 * time.Minute
+	var asked time.Time
+	for err == nil && jump < 15*time.Minute {
+		jump += time.Second / 4
+		asked = time.Now()
+		err = lookUp(all, jump)
+	}
+	if took := time.Since(asked); took >= freeze.ProofTimeout {
+		t.Errorf("the host waited %v for a mark, though it is cut off", took)
+	}
+	details := status.Convert(err).Details()
+	if len(details) != 1 || !slices.Equal(details[0].(*freshetv1.NotReady).ReadyPartitions, []uint32{1, 2, 3}) {
+		t.Errorf("a jump of %v gave %v, with %v", jump, err, details)
+	}
+	r.check(lookUp(fresher, jump))
+}
