@@ -26,10 +26,11 @@ import (
 )
 
 var (
-	peerPrograms = flag.String("peers", "redis-server", "for BenchmarkRanking: redis-server and valkey-server programs, with commas between")
-	python       = flag.String("python", "", "for BenchmarkRanking: a Python that has freshet, redis and hiredis")
-	writes       = flag.Int("writes", 20_000, "for BenchmarkRanking: the rows that every server is given in a second")
-	turns        = flag.Int("turns", 10, "for BenchmarkRanking: how many turns of 0.3 s each server gets at each request")
+	peerPrograms  = flag.String("peers", "redis-server", "for BenchmarkRanking: redis-server and valkey-server programs, with commas between")
+	python        = flag.String("python", "", "for BenchmarkRanking: a Python that has freshet, redis and hiredis")
+	writes        = flag.Int("writes", 20_000, "for BenchmarkRanking: the rows that every server is given in a second")
+	rankingShards = flag.Int("ranking-shards", 4, "for BenchmarkRanking: how many hosts share the rows")
+	turns         = flag.Int("turns", 10, "for BenchmarkRanking: how many turns of 0.3 s each server gets at each request")
 )
 
 const (
@@ -43,12 +44,13 @@ const (
 // rankingShapes are the requests that are timed: so many tables, with so many ids in each.
 var rankingShapes = [][2]int{{1, 10}, {26, 512}, {100, 1000}}
 
-// ranking is four shards under TLS, and peers that have the same rows without it.
+// ranking is some shards under TLS, and peers that have the same rows without it.
 type ranking struct {
 	*local.Cluster
 	publisher *client.Publisher
 	reader    *client.Reader
 	peers     []rankingPeer
+	echoes    echoes
 }
 
 type rankingPeer struct {
@@ -81,12 +83,13 @@ func startRanking(b *testing.B) *ranking {
 		settings += fmt.Sprintf("  - {name: t%d, format: fp16, dimension: %d}\n", t, rankingRowBytes/2)
 	}
 	cluster, err := local.Start(local.Plan{
-		Binary: freshet(b), Folder: b.TempDir(), Origins: 3, Regions: []string{"europe"}, Shards: 4, Copies: 1,
+		Binary: freshet(b), Folder: b.TempDir(), Origins: 3, Regions: []string{"europe"}, Shards: *rankingShards, Copies: 1,
 		Dedicated: true, Budget: unlimited, TLS: true, Settings: settings,
 	})
 	must(b, err)
 	b.Cleanup(cluster.Stop)
 	r := &ranking{Cluster: cluster}
+	r.echoes = startEchoes(b, cluster, *rankingShards)
 	for program := range strings.SplitSeq(*peerPrograms, ",") {
 		r.peers = append(r.peers, startPeer(b, program))
 	}
@@ -218,11 +221,17 @@ func (r *ranking) timeGo(b *testing.B, tables, ids int) {
 		names = append(names, peer.name)
 		servers = append(servers, peer.lookUp)
 	}
-	milliseconds := make([][]float64, len(servers))
+	var timers []func() float64
+	for _, server := range servers {
+		timers = append(timers, func() float64 { return timeRequest(b, server, drawQueries(tables, ids)) })
+	}
+	names = append(names, "bare TLS")
+	timers = append(timers, func() float64 { return r.echoes.timeRequest(b, tables*ids) })
+	milliseconds := make([][]float64, len(timers))
 	for range *turns {
-		for s, server := range servers {
+		for s, timer := range timers {
 			for end := time.Now().Add(turnLength); time.Now().Before(end); {
-				milliseconds[s] = append(milliseconds[s], timeRequest(b, server, drawQueries(tables, ids)))
+				milliseconds[s] = append(milliseconds[s], timer())
 			}
 		}
 	}

@@ -121,10 +121,15 @@ func (h *Host) LookupMany(ctx context.Context, queries []Query) ([]*Rows, error)
 		return all, err
 	}
 	positions := all.positions()
-	answered, err := lookUp(ctx, h.direct, h.connection, h.view.Load().region, all.question(positions))
+	call := beginCall(ctx, h.direct, h.connection, h.view.Load().region, all.question(positions))
+	if call.sendInline() {
+		call.Await(call.began.Add(maxInlineWait/2), call.began.Add(maxInlineWait))
+	}
+	answered, err := call.finish(ctx)
 	if err != nil {
 		return nil, err
 	}
+	all.allocate()
 	all.take(positions, answered, func(int) bool { return true })
 	answered.recycle()
 	return all, nil
@@ -207,27 +212,58 @@ func (h *Host) describe(ctx context.Context) (*freshetv1.Host, error) {
 	return self, nil
 }
 
-// lookUp uses a direct connection if one is idle. Otherwise it uses gRPC, and has one made for later calls.
-func lookUp(ctx context.Context, pool *direct.Pool, connection *grpc.ClientConn, region string, q question) (hostAnswer, error) {
-	sent := time.Now()
-	q.CallerTimeUs = sent.UnixMicro()
-	response, err := pool.LookupMany(ctx, q.LookupManyRequest)
-	if errors.Is(err, direct.ErrNoConnection) {
-		checked, err := lookUpByGRPC(ctx, connection, region, q)
-		if err == nil {
-			pool.Grow(q.Tables[0])
+// hostCall is a question on its way to one host.
+type hostCall struct {
+	// Call is nil if no direct connection was idle.
+	*direct.Call
+	pool       *direct.Pool
+	connection *grpc.ClientConn
+	region     string
+	question   question
+	began      time.Time
+}
+
+func beginCall(ctx context.Context, pool *direct.Pool, connection *grpc.ClientConn, region string, q question) hostCall {
+	c := hostCall{pool: pool, connection: connection, region: region, question: q, began: time.Now()}
+	if ctx.Err() == nil {
+		q.CallerTimeUs = c.began.UnixMicro()
+		c.Call = pool.Begin(q.LookupManyRequest)
+	}
+	return c
+}
+
+// sendInline reports whether the question could be sent without waiting.
+func (c hostCall) sendInline() bool { return c.Call != nil && c.Send() }
+
+// finish waits for the answer. If there is no direct connection, or it breaks, it uses gRPC, and has one made for later calls.
+func (c hostCall) finish(ctx context.Context) (hostAnswer, error) {
+	if c.Call != nil {
+		checked, err := c.finishDirect(ctx)
+		if !errors.Is(err, direct.ErrNoConnection) {
+			return checked, err
 		}
-		return checked, err
+	}
+	checked, err := lookUpByGRPC(ctx, c.connection, c.region, c.question)
+	if err == nil {
+		c.pool.Grow(c.question.Tables[0])
+	}
+	return checked, err
+}
+
+func (c hostCall) finishDirect(ctx context.Context) (hostAnswer, error) {
+	response, err := c.Finish(ctx)
+	if errors.Is(err, direct.ErrNoConnection) {
+		return hostAnswer{}, err
 	}
 	if err != nil {
-		return hostAnswer{}, hostError(connection, printableStatus(status.Convert(err)))
+		return hostAnswer{}, hostError(c.connection, printableStatus(status.Convert(err)))
 	}
-	if err := checkRegion(new(peer.Peer), response.Region, region); err != nil { // the pool has checked the certificate
-		return hostAnswer{}, hostError(connection, err)
+	if err := checkRegion(new(peer.Peer), response.Region, c.region); err != nil { // the pool has checked the certificate
+		return hostAnswer{}, hostError(c.connection, err)
 	}
 	response.Host = printable(response.Host)
-	checked, err := q.check(sent, response)
-	return checked, hostError(connection, err)
+	checked, err := c.question.check(c.began, response)
+	return checked, hostError(c.connection, err)
 }
 
 func lookUpByGRPC(ctx context.Context, connection *grpc.ClientConn, region string, q question) (hostAnswer, error) {

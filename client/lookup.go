@@ -37,8 +37,17 @@ type lookup struct {
 	turn       int            // picks among equally good hosts
 	unanswered int
 	waiting    []*request
-	finished   chan *request
 	failures   []error
+	// slowAt is when the requests that are waiting count as slow, and slowAfter the time between two such moments.
+	slowAt    time.Time
+	slowAfter time.Duration
+	// inline is the requests that the calling goroutine has sent itself, which it does while sendsInline is set.
+	inline      []*request
+	sendsInline bool
+	// These are for the goroutines of the other requests, and nil until there is one.
+	background    context.Context
+	endBackground context.CancelFunc
+	finished      chan *request
 	// answered is the requests whose rows were taken.
 	answered []*request
 	// sources has, for each row, the request from whose answer it was taken, or nil.
@@ -68,6 +77,7 @@ type request struct {
 	// ageing says that its answer has used up half of its time, so that a newer one is wanted.
 	ageing bool
 
+	call   hostCall
 	answer hostAnswer
 	err    error
 }
@@ -75,19 +85,25 @@ type request struct {
 func newLookup(view *routes, hedgeDelay *hedgeDelay, rows results) *lookup {
 	return &lookup{
 		routes: view, hedgeDelay: hedgeDelay, rows: rows, partitions: rows.partitions(len(view.holders)),
-		turn: rand.Int(), unanswered: rows.count(), finished: make(chan *request), sources: make([]*request, rows.count()),
+		turn: rand.Int(), unanswered: rows.count(), sources: make([]*request, rows.count()),
 	}
 }
 
 func (l *lookup) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	slow := time.NewTicker(l.hedgeDelay.wait(l.rows.heft()))
-	defer slow.Stop()
-
+	defer func() {
+		if l.background != nil {
+			l.endBackground()
+		}
+	}()
+	l.slowAfter = l.hedgeDelay.wait(l.rows.heft())
+	l.slowAt = time.Now().Add(l.slowAfter)
+	l.sendsInline = l.rows.isSmall()
 	l.ask(ctx, l.rows.positions(), &request{})
+	l.sendsInline = false
+	l.rows.allocate() // while the hosts work
+	l.awaitInline(ctx)
 	for again := true; again; {
-		l.wait(ctx, slow.C)
+		l.wait(ctx)
 		again = l.askAgainForExpired(ctx)
 	}
 	if l.unanswered == 0 {
@@ -112,14 +128,15 @@ func (l *lookup) askAgainForExpired(ctx context.Context) (asked bool) {
 	return asked
 }
 
-// wait takes answers until none is needed, or none can come. At each tick of slow it asks other hosts too, and renews old answers.
-func (l *lookup) wait(ctx context.Context, slow <-chan time.Time) {
+// wait takes answers until none is needed, or none can come. After each hedge delay it asks other hosts too, and renews old answers.
+func (l *lookup) wait(ctx context.Context) {
 	for l.unanswered > 0 && slices.ContainsFunc(l.waiting, l.isAwaited) && ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case r := <-l.finished:
 			l.finish(ctx, r)
-		case <-slow:
+		case <-time.After(time.Until(l.slowAt)):
+			l.slowAt = time.Now().Add(l.slowAfter)
 			for _, r := range l.waiting {
 				if !r.hedged {
 					r.host().noteSilence()
@@ -293,18 +310,17 @@ func (l *lookup) call(ctx context.Context, r *request) {
 	}
 	r.wasSilent = r.host().isSilent()
 	l.waiting = append(l.waiting, r)
-	q, finished := l.rows.question(r.positions), l.finished
-	go func() {
-		if firstTry := slices.Index(r.asked, r.host()) == len(r.asked)-1; firstTry {
-			r.answer, r.err = lookUp(ctx, r.host().direct, r.host().connection, r.host().region, q)
-		} else {
-			r.answer, r.err = r.host().lookUpAfresh(ctx, q)
-		}
-		select {
-		case finished <- r:
-		case <-ctx.Done():
-		}
-	}()
+	host, q := r.host(), l.rows.question(r.positions)
+	if askedBefore := slices.Index(r.asked, host) < len(r.asked)-1; askedBefore {
+		l.inBackground(ctx, r, func(ctx context.Context) (hostAnswer, error) { return host.lookUpAfresh(ctx, q) })
+		return
+	}
+	r.call = beginCall(ctx, host.direct, host.connection, host.region, q)
+	if l.sendsInline && r.call.sendInline() {
+		l.inline = append(l.inline, r)
+		return
+	}
+	l.inBackground(ctx, r, r.call.finish)
 }
 
 // lookUpAfresh uses a connection of its own. gRPC fails calls

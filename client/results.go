@@ -25,6 +25,7 @@ type Query struct {
 // first row of the second. Every list of positions is in rising order.
 type results []*Rows
 
+// newResults returns rows that have no columns until allocate is called.
 func newResults(queries []Query, find func(name string) (Table, error)) (results, error) {
 	all := make(results, len(queries))
 	for i, query := range queries {
@@ -32,9 +33,15 @@ func newResults(queries []Query, find func(name string) (Table, error)) (results
 		if err != nil {
 			return nil, err
 		}
-		all[i] = newRows(table, query.IDs)
+		all[i] = &Rows{Table: table, IDs: query.IDs}
 	}
 	return all, nil
+}
+
+func (all results) allocate() {
+	for _, rows := range all {
+		rows.allocate()
+	}
 }
 
 // only is for a lookup of one table.

@@ -27,20 +27,16 @@ type Rows struct {
 	layers [][]byte
 }
 
-func newRows(table Table, ids []uint64) *Rows {
-	rows := &Rows{
-		Table:    table,
-		IDs:      ids,
-		Versions: make([]uint64, len(ids)),
-		Found:    make([]bool, len(ids)),
-		Hosts:    make([]string, len(ids)),
-	}
-	if table.Dimension == 0 {
-		rows.layers = make([][]byte, len(ids))
+// allocate makes the columns, with no row answered.
+func (r *Rows) allocate() {
+	r.Versions = make([]uint64, len(r.IDs))
+	r.Found = make([]bool, len(r.IDs))
+	r.Hosts = make([]string, len(r.IDs))
+	if r.Table.Dimension == 0 {
+		r.layers = make([][]byte, len(r.IDs))
 	} else {
-		rows.Values = make([]byte, len(ids)*table.Width())
+		r.Values = make([]byte, len(r.IDs)*r.Table.Width())
 	}
-	return rows
 }
 
 // Value returns the bytes of the i-th row, or nil if it was not found.

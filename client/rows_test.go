@@ -10,6 +10,12 @@ import (
 	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
+func newRows(table Table, ids []uint64) *Rows {
+	rows := &Rows{Table: table, IDs: ids}
+	rows.allocate()
+	return rows
+}
+
 // FuzzParseRows checks that any answer is either refused, or safe to read and to merge.
 func FuzzParseRows(f *testing.F) {
 	for dimension, lengths := range [][]uint32{{4, 0}, nil} {

@@ -53,7 +53,12 @@ type Table struct {
 }
 
 // Width returns the bytes in a row, or zero for dense layers.
-func (t Table) Width() int { return t.id().Width() }
+func (t Table) Width() int {
+	if t.Dimension == 0 {
+		return 0
+	}
+	return row.Format(t.Format).Bytes(t.Dimension)
+}
 
 func (t Table) id() row.Table { return row.NewTable(t.Name, row.Format(t.Format), t.Dimension) }
 

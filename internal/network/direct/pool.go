@@ -7,13 +7,8 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/trust"
@@ -97,23 +92,32 @@ func (p *Pool) Grow(table string) {
 	}()
 }
 
-// LookupMany makes a call on an idle connection. The error is ErrNoConnection, or the host's own gRPC status.
-func (p *Pool) LookupMany(ctx context.Context, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
-	if p == nil || ctx.Err() != nil {
-		return nil, ErrNoConnection
+// Begin returns a call on an idle connection, or nil if there is none. Nothing is sent yet.
+func (p *Pool) Begin(request *freshetv1.LookupManyRequest) *Call {
+	if p == nil {
+		return nil
 	}
 	c := p.take()
 	if c == nil {
+		return nil
+	}
+	return p.newCall(c, request)
+}
+
+func (p *Pool) newCall(c *connection, request *freshetv1.LookupManyRequest) *Call {
+	call := &Call{pool: p, connection: c}
+	c.frame = append(c.frame[:0], make([]byte, HeaderBytes)...)
+	c.frame, call.broken = Finish(append(c.frame, p.target.ClusterID()...), request)
+	return call
+}
+
+// LookupMany makes a whole call. The error is ErrNoConnection, or the host's own gRPC status.
+func (p *Pool) LookupMany(ctx context.Context, request *freshetv1.LookupManyRequest) (*freshetv1.LookupManyResponse, error) {
+	call := p.Begin(request)
+	if call == nil {
 		return nil, ErrNoConnection
 	}
-	keep := context.AfterFunc(ctx, c.close)
-	response, refusal, err := c.call(p.target.ClusterID(), request)
-	usable := keep() && err == nil
-	p.giveBack(c, usable)
-	if err != nil {
-		return nil, ErrNoConnection
-	}
-	return response, refusal
+	return call.Finish(ctx)
 }
 
 func (p *Pool) take() *connection {
@@ -146,7 +150,7 @@ func (p *Pool) dial(table string) (*connection, error) {
 	life, end := context.WithCancel(p.life)
 	context.AfterFunc(life, func() { _ = socket.Close() })
 	c := &connection{Conn: buffered{socket, bufio.NewReaderSize(socket, readAhead)}, close: end}
-	if err := c.greet(life, p.target, table); err != nil {
+	if err := p.greet(life, c, table); err != nil {
 		c.close()
 		return nil, err
 	}
@@ -165,11 +169,14 @@ type connection struct {
 	close func()
 	// frame is the last request, kept for its memory.
 	frame []byte
+	// readDeadline is the one that the last call has left in force, or zero.
+	readDeadline time.Time
 }
 
 // greet ends with a lookup of no rows. A host judges its caller's clock anew on each connection,
 // and if that is fast the first call waits for a proof of freshness. No real lookup should wait for that.
-func (c *connection) greet(ctx context.Context, target Target, table string) error {
+func (p *Pool) greet(ctx context.Context, c *connection, table string) error {
+	target := p.target
 	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
@@ -191,55 +198,6 @@ func (c *connection) greet(ctx context.Context, target Target, table string) err
 		return err
 	}
 	empty := &freshetv1.LookupManyRequest{Tables: []string{table}, Counts: []uint32{0}, CallerTimeUs: time.Now().UnixMicro()}
-	_, refusal, err := c.call(target.ClusterID(), empty)
-	return errors.Join(refusal, err)
+	_, err := p.newCall(c, empty).outcome(ctx)
+	return err
 }
-
-// call returns the host's answer or its refusal. After any other error the connection is useless.
-func (c *connection) call(clusterID string, request *freshetv1.LookupManyRequest) (_ *freshetv1.LookupManyResponse, refusal, err error) {
-	var header [HeaderBytes]byte
-	c.frame, err = Finish(append(append(c.frame[:0], header[:]...), clusterID...), request)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := c.SetDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, nil, err
-	}
-	if _, err := c.Write(c.frame); err != nil {
-		return nil, nil, err
-	}
-	if _, err := io.ReadFull(c, header[:]); err != nil {
-		return nil, nil, err
-	}
-	valueBytes, messageBytes := Sizes(header[:])
-	if valueBytes == refused {
-		reason := status.New(codes.Unknown, "").Proto()
-		if _, err := c.readBody(0, messageBytes, reason); err != nil {
-			return nil, nil, err
-		}
-		if reason.Code == int32(codes.OK) {
-			return nil, nil, errors.New("a refusal has no code")
-		}
-		return nil, status.ErrorProto(reason), nil
-	}
-	response := new(freshetv1.LookupManyResponse)
-	response.Values, err = c.readBody(valueBytes, messageBytes, response)
-	return response, nil, err
-}
-
-func (c *connection) readBody(valueBytes, messageBytes int, message proto.Message) (values []byte, err error) {
-	size := valueBytes + messageBytes
-	if size > freshetv1.MaxMessageBytes {
-		return nil, errors.New("an answer is too large")
-	}
-	body := slices.Grow(*spare.Get().(*[]byte), size)[:size]
-	if _, err := io.ReadFull(c, body); err != nil {
-		return nil, err
-	}
-	return body[:valueBytes], proto.Unmarshal(body[valueBytes:], message)
-}
-
-var spare = sync.Pool{New: func() any { return new([]byte) }}
-
-// Recycle offers an answer's values, which nothing may use any more, as memory for a later answer.
-func Recycle(values []byte) { spare.Put(new(values[:0])) }
