@@ -1,6 +1,8 @@
 """The Python half of BenchmarkRanking in bench/, which starts the servers and runs it. It needs redis and hiredis."""
 
 import argparse
+import asyncio
+import contextlib
 import functools
 import time
 from collections.abc import Callable
@@ -26,6 +28,11 @@ def row_names(request: Request) -> NDArray[np.uint32]:
 
 def ask_freshet(reader: Reader, request: Request) -> Answer:
     return [rows.values for rows in reader.lookup_many({f"t{t}": ids for t, ids in enumerate(request)}).values()]
+
+
+async def ask_async(reader: Reader, request: Request) -> Answer:
+    tables = await reader.lookup_many_async({f"t{t}": ids for t, ids in enumerate(request)})
+    return [rows.values for rows in tables.values()]
 
 
 def ask_peer(peer: Any, request: Request) -> Answer:
@@ -54,8 +61,11 @@ def main() -> None:
         parser.add_argument(number, type=int, required=True)
     options = parser.parse_args()
     random, shape = np.random.default_rng(), (options.tables, options.ids)
-    with Reader(options.relay, tls=options.tls) as reader:
-        servers = {"freshet": functools.partial(ask_freshet, reader)}
+    with Reader(options.relay, tls=options.tls) as reader, contextlib.closing(asyncio.new_event_loop()) as loop:
+        servers: dict[str, Callable[[Request], Answer]] = {
+            "freshet": functools.partial(ask_freshet, reader),
+            "asyncio": lambda request: loop.run_until_complete(ask_async(reader, request)),
+        }
         for name, address in options.peer:
             servers[name] = functools.partial(ask_peer, redis.Redis.from_url(f"redis://{address}"))
         took: dict[str, list[float]] = {name: [] for name in servers}

@@ -22,8 +22,16 @@ def lookup_checksum(
     """The checksum of an answer with these columns. A row's size is 1 + its bytes, or 0 if it was not found."""
     heads = np.empty((len(versions), 3), "<u8")
     heads[:, 0], heads[:, 1], heads[:, 2] = np.frombuffer(request.ids, "<u8"), versions, sizes
+    return checksum_of_heads(request, heads.data, values, good_for)
+
+
+def checksum_of_heads(
+    request: LookupManyRequest, heads: bytes | memoryview, values: bytes | memoryview, good_for: Duration
+) -> int:
+    """Like lookup_checksum, given three packed words for each row: its id, its version and its size."""
     nanoseconds = (good_for.seconds * 10**9 + good_for.nanos) % 2**64
-    return _checksum("\n".join(request.tables), heads.tobytes(), values, nanoseconds, *request.counts)
+    # Slicing a message's list is much faster than iterating over it, which ends in an exception.
+    return _checksum("\n".join(request.tables[:]), heads, values, nanoseconds, *request.counts[:])
 
 
 def read_intact(request: ReadRequest, answer: ReadResponse) -> bool:
@@ -50,6 +58,6 @@ def acknowledgement_intact(answer: PublishToGroupResponse) -> bool:
     return answer.checksum == (checksum + answer.now.clock + answer.now.milliseconds) % 2**64
 
 
-def _checksum(table: str, heads: bytes, values: bytes | memoryview, *more: int) -> int:
-    words = [*(xxhash.xxh3_64_intdigest(data) for data in (table.encode(), heads, values)), *more]
-    return xxhash.xxh3_64_intdigest(np.array(words, "<u8").tobytes())
+def _checksum(table: str, heads: bytes | memoryview, values: bytes | memoryview, *more: int) -> int:
+    digest = xxhash.xxh3_64_intdigest
+    return digest(struct.pack(f"<{3 + len(more)}Q", digest(table.encode()), digest(heads), digest(values), *more))

@@ -4,6 +4,7 @@ No call waits for a connection. A pool grows in the background, and only after i
 So gRPC alone deals with bursts, and with a host that is down, distrusted or in another site.
 """
 
+import collections
 import contextlib
 import select
 import socket
@@ -15,6 +16,7 @@ import time
 import numpy as np
 from google.protobuf.message import DecodeError
 from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
+from numpy.typing import NDArray
 
 from freshet.credentials import Credentials
 from freshet.node import ClusterPin
@@ -30,6 +32,12 @@ _MOST_CONNECTIONS = 16
 TIMEOUT = 5.0
 #: Follows a dial that failed.
 _DIAL_REST = 5.0
+#: One TLS record, which is all of a small answer.
+_FIRST_READ_BYTES = 16 << 10
+_NO_BYTES = memoryview(b"")
+#: Buffers of earlier answers. A new one costs a page fault for every 4 KiB, which takes longer than decrypting them.
+_spare: collections.deque[NDArray[np.uint8]] = collections.deque(maxlen=8)
+_MOST_SPARE_BYTES = 8 << 20
 
 
 class DirectCall:
@@ -40,13 +48,14 @@ class DirectCall:
         self.deadline = time.monotonic() + TIMEOUT
         self.answer: LookupManyResponse | None = None
         #: The answer's values, which are not copied into it.
-        self.values = memoryview(b"")
+        self.values = _NO_BYTES
         self.refusal: Status | None = None
         self._pool: Pool | None = pool  # None once the call is over, when the connection may be another's
         self._unsent = memoryview(frame)
-        self._header = bytearray(_HEADER.size)
+        self._start = bytearray()  # what has come, until that includes the header
         self._body: memoryview | None = None
-        self._unread = memoryview(self._header)
+        self._received = 0  # of the body
+        self._buffer: NDArray[np.uint8] | None = None  # has the body, unless that came with the header
 
     def awaited_event(self) -> int:
         return select.POLLOUT if self._unsent else select.POLLIN
@@ -72,20 +81,32 @@ class DirectCall:
         """Closes the connection, or its answer could be taken for that of the next call."""
         self._release(usable=False)
 
+    def recycle(self) -> None:
+        """Offers the memory of the values, which nothing may use any more, for a later answer."""
+        buffer, self._buffer = self._buffer, None
+        self.values = _NO_BYTES
+        if buffer is not None and len(buffer) <= _MOST_SPARE_BYTES:
+            _spare.append(buffer)
+
     def _release(self, *, usable: bool) -> None:
         pool, self._pool = self._pool, None
         if pool:
             pool.give_back(self.connection, usable=usable)
 
     def _receive(self) -> None:
-        self._fill()
-        value_bytes, message_bytes = _HEADER.unpack(self._header)
+        while len(self._start) < _HEADER.size:
+            more = self.connection.recv(_FIRST_READ_BYTES)
+            if not more:
+                raise ConnectionResetError
+            self._start += more
+        value_bytes, message_bytes = _HEADER.unpack_from(self._start)
         if self._body is None:
-            size = message_bytes if value_bytes == _REFUSED else value_bytes + message_bytes
-            if size > _MAX_ANSWER_BYTES:
-                raise OSError("an answer is too large")
-            self._body = self._unread = np.empty(size, np.uint8).data
-            self._fill()
+            self._body = self._make_body(message_bytes if value_bytes == _REFUSED else value_bytes + message_bytes)
+        while self._received < len(self._body):
+            count = self.connection.recv_into(self._body[self._received :])
+            if not count:
+                raise ConnectionResetError
+            self._received += count
         if value_bytes == _REFUSED:
             self.refusal = Status.FromString(bytes(self._body))
         else:
@@ -93,12 +114,26 @@ class DirectCall:
             self.values = self._body[:value_bytes]
         self._release(usable=True)
 
-    def _fill(self) -> None:
-        while self._unread:
-            count = self.connection.recv_into(self._unread)
-            if not count:
-                raise ConnectionResetError
-            self._unread = self._unread[count:]
+    def _make_body(self, size: int) -> memoryview:
+        begun = memoryview(self._start)[_HEADER.size :]
+        self._received = len(begun)
+        if not len(begun) <= size <= _MAX_ANSWER_BYTES:
+            raise OSError("an answer is too large")
+        if len(begun) == size:
+            return begun
+        self._buffer = _take_buffer(size)
+        body = self._buffer.data[:size]
+        body[: len(begun)] = begun
+        return body
+
+
+def _take_buffer(size: int) -> NDArray[np.uint8]:
+    """A new one has room to spare, since the next answer may be a little larger."""
+    with contextlib.suppress(IndexError):
+        buffer = _spare.pop()
+        if len(buffer) >= size:
+            return buffer
+    return np.empty(size + size // 8, np.uint8)
 
 
 class Pool:

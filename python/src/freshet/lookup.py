@@ -15,8 +15,9 @@ from freshet.arrays import Positions, split
 from freshet.direct import DirectCall
 from freshet.discovery import Host, Refusal, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
-from freshet.inbox import Call, LoopInbox, ThreadInbox
+from freshet.inbox import Call, Inbox, ThreadInbox, run_blocking
 from freshet.results import DamagedAnswerError, Results
+from freshet.small_lookup import SmallLookup
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse, NotReady
 
 #: A generator of its own, so that lookups do not disturb a program that has seeded the shared one.
@@ -77,7 +78,7 @@ class _Request:
 class Lookup:
     """Only the calling thread touches it."""
 
-    def __init__(self, rows: Results, routes: Routes, hedge_delay: HedgeDelay) -> None:
+    def __init__(self, rows: Results, routes: Routes, hedge_delay: HedgeDelay, inbox: Inbox | None = None) -> None:
         self.failures: list[Exception] = []
         #: An overloaded host is no news of the routes, and its relays need no more callers.
         self.overloads = 0
@@ -87,7 +88,7 @@ class Lookup:
         self._hedge_delay = hedge_delay
         self._heft = 1  # how many times longer than a small one this wave may take
         self._waiting: dict[Call, _Request] = {}
-        self._finished: ThreadInbox | LoopInbox = ThreadInbox()
+        self._finished = inbox or ThreadInbox()
         self._unreachable: set[Host] = set()
         self._found_dead: set[Host] = set()  # those that were out of reach, and not silent when they were asked
         self._redialled = contextlib.ExitStack()
@@ -95,17 +96,18 @@ class Lookup:
         self._sources = np.full(len(rows.ids), -1)  # for each row that is answered, its place in _taken
         self._wanted = np.ones(len(rows.ids), np.bool_)  # the rows that are unanswered, or being renewed
 
+    def take_over(self, small: SmallLookup) -> None:
+        """Goes on with the calls that a small lookup has made, through the same inbox, as if they were its own."""
+        for call, share in small.calls.items():
+            request = _Request(np.array(share.positions), share.holders, (share.host,), small.sent, small.sent_by_wall)
+            request.question = share.question
+            self._waiting[call] = request
+
     def run(self, deadline: float, newest_routes: Callable[[], Routes] | None = None) -> None:
-        """Blocks the calling thread. With this inbox the coroutine never suspends, so one step finishes it."""
-        with contextlib.suppress(StopIteration):
-            self._run(deadline, newest_routes).send(None)
+        """Blocks the calling thread. The inbox must be a ThreadInbox."""
+        run_blocking(self.run_async(deadline, newest_routes))
 
-    async def run_async(self, deadline: float, newest_routes: Callable[[], Routes] | None = None) -> None:
-        """Lets the event loop run while hosts are awaited."""
-        self._finished = LoopInbox()
-        await self._run(deadline, newest_routes)
-
-    async def _run(self, deadline: float, newest_routes: Callable[[], Routes] | None) -> None:
+    async def run_async(self, deadline: float, newest_routes: Callable[[], Routes] | None) -> None:
         """Asks again for rows that have expired, and for all that it lacks if new hosts are known by then.
 
         More rows can expire during that, and take healthy ones with them. So an answer for several partitions always
@@ -153,6 +155,7 @@ class Lookup:
         for wave in self._rows.waves(positions):
             try:
                 self._start(wave, apart)
+                self._rows.touch_pages()  # while the hosts work
                 await self._wait(deadline)
             except TimeoutError as error:
                 self.failures.append(error)
@@ -162,6 +165,8 @@ class Lookup:
 
     def _start(self, wave: Positions, apart: bool) -> None:
         self._heft = 100 if self._rows.is_layer(wave) else 1 + len(wave) // 4096
+        for request in self._waiting.values():  # which were taken over
+            wave = np.setdiff1d(wave, request.positions, assume_unique=True)
         for place, positions in split(self._routes.places[self._partitions[wave]]):
             holders = self._routes.holders[place]
             if not holders:
@@ -175,9 +180,9 @@ class Lookup:
         return [positions[share] for _, share in split(partitions)]
 
     def _end(self) -> None:
+        self._finished.forget_calls()
         while self._waiting:
             self._waiting.popitem()[0].cancel()
-        self._finished.forget_calls()
         self._unreachable.clear()
         self._redialled.close()
         for request, _ in self._taken:
@@ -185,7 +190,7 @@ class Lookup:
 
     async def _wait(self, deadline: float) -> None:
         hedge_delay = self._hedge_delay.wait(self._heft)
-        slow = time.monotonic() + hedge_delay
+        slow = max((request.sent for request in self._waiting.values()), default=0) + hedge_delay
         # No lookup waits only to renew a row.
         while not all(self._rows.answered[request.positions].all() for request in self._waiting.values()):
             call = await self._finished.get(max(min(slow, deadline) - time.monotonic(), 0))
@@ -233,7 +238,7 @@ class Lookup:
         node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
         request.question = self._rows.question(request.positions)
         request.question.caller_time_us = time.time_ns() // 1000
-        pool = host.direct if self._finished.takes_direct_calls and not by_grpc and host not in before else None
+        pool = host.direct if not by_grpc and host not in before else None
         direct = pool.start(request.question) if pool else None
         try:
             call = direct or node.lookup(request.question)
@@ -308,7 +313,9 @@ class Lookup:
             self.overloads += error.code == grpc.StatusCode.RESOURCE_EXHAUSTED
         else:
             host.answered = True
-            if host.direct and self._finished.takes_direct_calls and not isinstance(call, DirectCall):
+            if isinstance(call, DirectCall):
+                call.recycle()
+            elif host.direct:
                 host.direct.grow(request.question.tables[0])
             self._hedge_delay.learn(time.monotonic() - request.sent, self._heft)
             if not request.hedged:

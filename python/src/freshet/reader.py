@@ -4,13 +4,14 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Self
 
-from freshet.arrays import Array, as_ids
+from freshet.arrays import Array, Ids, as_ids
 from freshet.credentials import Credentials, Folder
 from freshet.discovery import Discovery
 from freshet.errors import FreshetError
+from freshet.inbox import Inbox, LoopInbox, ThreadInbox, run_blocking
 from freshet.interrupts import close_or_abandon
 from freshet.lookup import HedgeDelay, Lookup
 from freshet.node import list_addresses
@@ -18,6 +19,7 @@ from freshet.owner import Owner
 from freshet.releases import name_in, release_of
 from freshet.results import Results
 from freshet.rows import Rows, UnansweredError
+from freshet.small_lookup import SmallLookup
 from freshet.table import Table, find_table
 
 _REFRESH_EVERY = 5.0
@@ -147,11 +149,7 @@ class Reader:
 
         Dense layers, and each further 65,536 rows or 16 MiB, take another round of calls.
         """
-        if not ids:
-            return {}
-        with self._looking_up(ids) as (lookup, tables):
-            lookup.run(time.monotonic() + self.timeout, lambda: self._routes)
-        return tables
+        return run_blocking(self._look_up(ids, ThreadInbox()))
 
     async def lookup_async(self, table: str, ids: Array) -> Rows:
         """Like lookup, for asyncio."""
@@ -159,15 +157,37 @@ class Reader:
 
     async def lookup_many_async(self, ids: Mapping[str, Array]) -> dict[str, Rows]:
         """Like lookup_many, for asyncio. Any event loop may call it, and cancelling it ends its calls."""
+        return await self._look_up(ids, LoopInbox())
+
+    async def _look_up(self, ids: Mapping[str, Array], inbox: Inbox) -> dict[str, Rows]:
         if not ids:
             return {}
-        with self._looking_up(ids) as (lookup, tables):
-            await lookup.run_async(time.monotonic() + self.timeout, lambda: self._routes)
-        return tables
+        asked, routes = self._check(ids), self._routes
+        small = SmallLookup(asked, routes, inbox)
+        try:
+            tables = await small.run(until=small.sent + min(self._hedge_delay.wait(1), self.timeout))
+            if tables is not None:
+                self._hedge_delay.learn(time.monotonic() - small.sent, 1)
+                return {name: tables[table.name] for name, (table, _) in zip(ids, asked, strict=True)}
+            results = Results(asked)
+            lookup = Lookup(results, routes, self._hedge_delay, inbox)
+            lookup.take_over(small)
+            await lookup.run_async(small.sent + self.timeout, lambda: self._routes)
+        except BaseException as error:
+            small.cancel()
+            if isinstance(error, KeyboardInterrupt | SystemExit):
+                self._discovery.interrupted = True
+                self._doubt.set()
+            raise
+        if len(lookup.failures) > lookup.overloads:
+            self._doubt.set()
+        as_named = dict(zip(ids, results.tables.values(), strict=True))
+        if not results.answered.all():
+            raise UnansweredError(as_named, lookup.failures)
+        return as_named
 
-    @contextlib.contextmanager
-    def _looking_up(self, ids: Mapping[str, Array]) -> Iterator[tuple[Lookup, dict[str, Rows]]]:
-        """Yields a lookup to run, and the rows that it will fill in."""
+    def _check(self, ids: Mapping[str, Array]) -> list[tuple[Table, Ids]]:
+        """Returns each table with its ids, unless they cannot be looked up."""
         self._owner.check("Reader")
         if self._closed.is_set():
             raise FreshetError("the reader is closed")
@@ -177,19 +197,7 @@ class Reader:
                 raise ValueError(f"got {len(each)} ids for the dense table {table.name!r}: look up one layer at a time")
         if len({table.name for table, _ in asked}) < len(asked):
             raise ValueError(f"two of {list(ids)} are the same table in release {self._release}: name each once")
-        results = Results(asked)
-        as_named = dict(zip(ids, results.tables.values(), strict=True))
-        lookup = Lookup(results, self._routes, self._hedge_delay)
-        try:
-            yield lookup, as_named
-        except (KeyboardInterrupt, SystemExit):
-            self._discovery.interrupted = True
-            self._doubt.set()
-            raise
-        if len(lookup.failures) > lookup.overloads:
-            self._doubt.set()
-        if not results.answered.all():
-            raise UnansweredError(as_named, lookup.failures)
+        return asked
 
     def _follow(self) -> None:
         """Keeps the routes current. While no relay answers, the last ones stand."""

@@ -1,5 +1,6 @@
 """The rows of all the tables of one lookup, as packed columns."""
 
+import mmap
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -66,6 +67,12 @@ class Results:
         """Each position's partition, in a cluster that has count of them."""
         codes = np.array([table.code for table in self._tables], np.uint64)
         return partitions_of(self.ids ^ codes.repeat(self._counts), count)
+
+    def touch_pages(self) -> None:
+        """Has the kernel supply the memory of the values now, so that no answer waits for that."""
+        if not self.answered.any():
+            for block in self._blocks.values():
+                block.values.reshape(-1)[:: mmap.PAGESIZE] = 0
 
     def is_layer(self, positions: Positions) -> bool:
         """Whether some of the positions of one wave are a dense layer."""

@@ -15,6 +15,8 @@ from freshet.releases import release_of
 from freshet.v1.directory_pb2 import DescribeResponse
 
 MAX_LAYER_BYTES = 64 << 20
+_FIRST_FACTOR, _SECOND_FACTOR = 0xBF58476D1CE4E5B9, 0x94D049BB133111EB
+_WORD_MASK = 2**64 - 1
 
 
 class Precision(enum.Enum):
@@ -63,11 +65,21 @@ class Table:
         """Each row's partition, in a cluster that has count of them."""
         return partitions_of(ids ^ self.code, count)
 
+    def partitions_of_few(self, ids: list[int], count: int) -> list[int]:
+        """The same without NumPy, whose calls take longer than a dozen ids do."""
+        code, partitions = int(self.code), []
+        for row_id in ids:
+            x = row_id ^ code
+            x = (x ^ x >> 30) * _FIRST_FACTOR & _WORD_MASK
+            x = (x ^ x >> 27) * _SECOND_FACTOR & _WORD_MASK
+            partitions.append((x ^ x >> 31) % count)
+        return partitions
+
 
 def partitions_of(coded: Ids, count: int) -> NDArray[np.uint16]:
     """Table.partitions for rows of any tables, each given as its id XOR its table's code."""
-    x = (coded ^ coded >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
-    x = (x ^ x >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    x = (coded ^ coded >> np.uint64(30)) * np.uint64(_FIRST_FACTOR)
+    x = (x ^ x >> np.uint64(27)) * np.uint64(_SECOND_FACTOR)
     return np.asarray((x ^ x >> np.uint64(31)) % np.uint64(count), np.uint16)
 
 

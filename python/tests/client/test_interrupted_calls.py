@@ -9,8 +9,8 @@ import pytest
 
 import freshet.interrupts
 from freshet import forks
+from freshet.inbox import ThreadInbox
 from freshet.lane import Part
-from freshet.lookup import Lookup
 from freshet.node import Node
 from freshet.publisher import _wait
 from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
@@ -49,7 +49,7 @@ def test_a_reader_makes_new_connections_after_an_interrupted_lookup(reader, monk
     host = reader._routes.holders[0][0]
     node = host.node
     with monkeypatch.context() as patch:
-        patch.setattr(Lookup, "_wait", interrupt)
+        patch.setattr(ThreadInbox, "get", interrupt)
         with pytest.raises(KeyboardInterrupt):
             reader.lookup("users", [1])
     eventually(lambda: host.node is not node and reader.lookup("users", [1]).answered.all())
