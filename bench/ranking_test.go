@@ -49,6 +49,7 @@ type ranking struct {
 	*local.Cluster
 	publisher *client.Publisher
 	reader    *client.Reader
+	last      []*client.Rows
 	peers     []rankingPeer
 	echoes    echoes
 }
@@ -190,6 +191,15 @@ func (r *ranking) lookUp(ctx context.Context, queries []client.Query) (func(t, i
 	return func(t, i int) []byte { return all[t].Value(i) }, err
 }
 
+// lookUpRecycling first gives back the rows of its last request.
+func (r *ranking) lookUpRecycling(ctx context.Context, queries []client.Query) (_ func(t, i int) []byte, err error) {
+	for _, rows := range r.last {
+		rows.Recycle()
+	}
+	r.last, err = r.reader.LookupMany(ctx, queries)
+	return func(t, i int) []byte { return r.last[t].Value(i) }, err
+}
+
 func (p rankingPeer) lookUp(ctx context.Context, queries []client.Query) (func(t, i int) []byte, error) {
 	pipeline := p.Pipeline()
 	answers := make([]*goredis.SliceCmd, len(queries))
@@ -216,7 +226,7 @@ func drawQueries(tables, ids int) []client.Query {
 }
 
 func (r *ranking) timeGo(b *testing.B, tables, ids int) {
-	names, servers := []string{"freshet"}, []lookUp{r.lookUp}
+	names, servers := []string{"freshet", "recycling"}, []lookUp{r.lookUp, r.lookUpRecycling}
 	for _, peer := range r.peers {
 		names = append(names, peer.name)
 		servers = append(servers, peer.lookUp)

@@ -263,6 +263,7 @@ func (c hostCall) finishDirect(ctx context.Context) (hostAnswer, error) {
 	}
 	response.Host = printable(response.Host)
 	checked, err := c.question.check(c.began, response)
+	checked.call = c.Call
 	return checked, hostError(c.connection, err)
 }
 

@@ -127,12 +127,14 @@ type question struct {
 type hostAnswer struct {
 	*freshetv1.LookupManyResponse
 	expiry expiry
+	// call has the memory of the values. It is nil after gRPC.
+	call *direct.Call
 }
 
 // recycle gives up the values once they have been taken. Dense layers are not copied, so their memory stays in use.
 func (a hostAnswer) recycle() {
-	if len(a.Lengths) == 0 {
-		direct.Recycle(a.Values)
+	if len(a.Lengths) == 0 && a.call != nil {
+		a.call.Recycle()
 		a.Values = nil
 	}
 }

@@ -35,7 +35,7 @@ func (r *Rows) allocate() {
 	if r.Table.Dimension == 0 {
 		r.layers = make([][]byte, len(r.IDs))
 	} else {
-		r.Values = make([]byte, len(r.IDs)*r.Table.Width())
+		r.Values = zeroedValues(len(r.IDs) * r.Table.Width())
 	}
 }
 

@@ -50,3 +50,18 @@ func FuzzParseRows(f *testing.F) {
 }
 
 func allValues(rows *Rows) []byte { return append(bytes.Join(rows.layers, nil), rows.Values...) }
+
+func TestRecycledValuesComeBackAsZerosAndOnlyOnce(t *testing.T) {
+	table, ids := Table{Name: "t", Format: FP16, Dimension: 128}, make([]uint64, 100)
+	for range 100 {
+		first, second := newRows(table, ids), newRows(table, ids)
+		for _, rows := range []*Rows{first, second} {
+			if !bytes.Equal(rows.Values, make([]byte, 100*256)) {
+				t.Fatal("new rows have another lookup's values")
+			}
+			copy(rows.Values, bytes.Repeat([]byte{1}, len(rows.Values)))
+		}
+		first.Recycle()
+		first.Recycle()
+	}
+}

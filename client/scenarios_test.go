@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"io"
+	"net"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -12,11 +15,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/answer"
+	"github.com/larkfeed/freshet/internal/network/direct"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -69,7 +74,10 @@ func (h scenarioHost) answer(ctx context.Context, request *freshetv1.LookupManyR
 	return nil
 }
 
-func TestReaderScenarios(t *testing.T) {
+func TestReaderScenarios(t *testing.T)                      { testReaderScenarios(t, false) }
+func TestReaderScenariosOverDirectConnections(t *testing.T) { testReaderScenarios(t, true) }
+
+func testReaderScenarios(t *testing.T, directly bool) {
 	var file struct {
 		Scenarios []struct {
 			Name     string
@@ -94,7 +102,7 @@ func TestReaderScenarios(t *testing.T) {
 		t.Run(scenario.Name, func(t *testing.T) {
 			var calls atomic.Int64
 			reader := &Reader{connections: &connections{}, release: "base"}
-			reader.routes.Store(scenarioRoutes(t, scenario.Hosts, &calls))
+			reader.routes.Store(scenarioRoutes(t, scenario.Hosts, &calls, directly))
 			reader.SetHedge(time.Hour)
 			if scenario.Hedge {
 				reader.SetHedge(DefaultHedge)
@@ -119,7 +127,7 @@ func TestReaderScenarios(t *testing.T) {
 	}
 }
 
-func scenarioRoutes(t *testing.T, hosts []scenarioHost, calls *atomic.Int64) *routes {
+func scenarioRoutes(t *testing.T, hosts []scenarioHost, calls *atomic.Int64, directly bool) *routes {
 	view := &routes{tables: []Table{scenarioTable("users"), scenarioTable("items")}, holders: make([][]*server, 4)}
 	for _, host := range hosts {
 		// The interceptor answers by itself, so nothing is ever dialled.
@@ -135,6 +143,9 @@ func scenarioRoutes(t *testing.T, hosts []scenarioHost, calls *atomic.Int64) *ro
 		t.Cleanup(func() { connection.Close() })
 		for range max(host.Copies, 1) {
 			listing := &server{connection: connection, options: options}
+			if directly {
+				listing.direct = host.connectDirectly(t, calls)
+			}
 			listing.ready.Store(!host.Doubted)
 			for p := range view.holders {
 				if host.Holds == nil || slices.Contains(host.Holds, uint32(p)) {
@@ -144,4 +155,60 @@ func scenarioRoutes(t *testing.T, hosts []scenarioHost, calls *atomic.Int64) *ro
 		}
 	}
 	return view
+}
+
+// connectDirectly returns a pool that has one idle connection to the host.
+func (h scenarioHost) connectDirectly(t *testing.T, calls *atomic.Int64) *direct.Pool {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	pool := direct.NewPool(direct.Target{Address: listener.Addr().String(), ClusterID: func() string { return "" }})
+	t.Cleanup(pool.Close)
+	pool.Grow("users")
+	conn, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	go h.serveDirectly(t.Context(), conn, calls)
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Millisecond) {
+		if _, err := pool.LookupMany(t.Context(), new(freshetv1.LookupManyRequest)); err == nil {
+			return pool
+		}
+	}
+	t.Fatal("the pool has no connection")
+	return nil
+}
+
+// serveDirectly answers a lookup of no rows whatever the host's fault, and does not count it.
+func (h scenarioHost) serveDirectly(ctx context.Context, conn net.Conn, calls *atomic.Int64) {
+	defer conn.Close()
+	var broken error
+	read := func(size int) []byte {
+		data := make([]byte, size)
+		_, err := io.ReadFull(conn, data)
+		broken = errors.Join(broken, err)
+		return data
+	}
+	read(len(direct.Preface))
+	for {
+		request, response := new(freshetv1.LookupManyRequest), new(freshetv1.LookupManyResponse)
+		_, size := direct.Sizes(read(direct.HeaderBytes))
+		if proto.Unmarshal(read(size), request) != nil || broken != nil {
+			return
+		}
+		var refusal error
+		if len(request.Ids) > 0 {
+			calls.Add(1)
+			refusal = h.answer(ctx, request, response)
+		}
+		frame := append(make([]byte, direct.HeaderBytes), response.Values...)
+		response.Values = nil
+		frame, _ = direct.Finish(frame, response)
+		if refusal != nil {
+			frame, _ = direct.Refusal(refusal)
+		}
+		_, broken = conn.Write(frame)
+	}
 }

@@ -62,6 +62,12 @@ func (p *Pacer) TakeCore() Core {
 	return Core{cores}
 }
 
+// WatchNetwork comes before work that is long beside a lookup. It has another thread wait for the network meanwhile.
+//
+// Go runs a goroutine on the very thread that saw its socket become ready, and wakes none to wait in its place.
+// A lookup would go unseen until the work ran out, however many cores were idle. Yielding wakes a thread.
+func WatchNetwork() { runtime.Gosched() }
+
 // currentCores returns a semaphore with room for all cores but one. It is replaced when the process gains
 // or loses cores, as when its container is resized. Work that holds or awaits the old one finishes on it.
 func (p *Pacer) currentCores() chan struct{} {
@@ -75,6 +81,9 @@ func (p *Pacer) currentCores() chan struct{} {
 		p.cores.CompareAndSwap(current, &replacement)
 	}
 }
+
+// Taken reports whether it is a core, which means that lookups are arriving.
+func (c Core) Taken() bool { return c.of != nil }
 
 // Release gives the core back. It does nothing the second time.
 func (c *Core) Release() {

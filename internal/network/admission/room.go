@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
@@ -13,6 +14,8 @@ import (
 const (
 	// leastBuffer is above the size under which gRPC does not put a buffer back.
 	leastBuffer = 2 << 10
+	// A room keeps one idle buffer of a size between these for good.
+	leastKept, mostKept = 256 << 10, 4 << 20
 	// Buffers come in 1<<stepBits sizes for each power of two.
 	stepBits     = 3
 	collectEvery = time.Second
@@ -34,6 +37,8 @@ const (
 type room struct {
 	pools [bits.UintSize << stepBits]sync.Pool // by size class
 	size  int64
+	// last is the large buffer that came back last. Unlike those in pools, every core finds it, and collections leave it.
+	last atomic.Pointer[Buffer]
 
 	mu        sync.Mutex
 	free      int64
@@ -82,13 +87,24 @@ func (r *room) take(client Client, length int) *Buffer {
 	if borrower == nil {
 		return nil
 	}
-	b, reused := r.pools[class].Get().(*Buffer)
-	if !reused {
+	b := r.reuse(class)
+	if b == nil {
 		b = &Buffer{bytes: make([]byte, size), class: class, debt: &debt{room: r}}
 		// When a connection breaks, gRPC drops its buffers without putting them back.
 		runtime.AddCleanup(b, (*debt).repay, b.debt)
 	}
 	b.account, b.debt.bytes = borrower, int64(size)
+	return b
+}
+
+// reuse returns an idle buffer of a size class or the next, or nil.
+func (r *room) reuse(class int) *Buffer {
+	last := r.last.Load()
+	fits := last != nil && (last.class == class || last.class == class+1)
+	if fits && r.last.CompareAndSwap(last, nil) {
+		return last
+	}
+	b, _ := r.pools[class].Get().(*Buffer)
 	return b
 }
 
@@ -165,5 +181,10 @@ func (b *Buffer) Get(length int) *[]byte { return new(b.bytes[:length]) }
 // Put gives the buffer back.
 func (b *Buffer) Put(*[]byte) {
 	b.repay()
-	b.room.pools[b.class].Put(b)
+	if leastKept <= len(b.bytes) && len(b.bytes) <= mostKept {
+		b = b.room.last.Swap(b)
+	}
+	if b != nil {
+		b.room.pools[b.class].Put(b)
+	}
 }

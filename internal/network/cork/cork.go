@@ -8,12 +8,14 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"github.com/larkfeed/freshet/internal/machine/spare"
 )
 
 // MostBytes is the most data that goes into one system call.
 const MostBytes = 256 << 10
 
-var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+var recordBuffers spare.Pool[bytes.Buffer]
 
 // Conn is a socket beneath TLS, which can hold back the records that are written to it.
 type Conn struct {
@@ -35,7 +37,10 @@ func (c *Conn) Gather(secured io.Writer, p []byte) (written int, err error) {
 func (c *Conn) cork() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held = recordBuffers.Get().(*bytes.Buffer)
+	c.held = recordBuffers.Get()
+	if c.held == nil {
+		c.held = new(bytes.Buffer)
+	}
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
@@ -52,7 +57,7 @@ func (c *Conn) uncork() error {
 	defer c.mu.Unlock()
 	_, err := c.held.WriteTo(c.Conn)
 	c.held.Reset()
-	recordBuffers.Put(c.held)
+	recordBuffers.Put(c.held, c.held.Cap())
 	c.held = nil
 	return err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/spare"
 )
 
 // maxUnblockedBytes is the largest request that the socket of an idle connection is sure to take without waiting.
@@ -30,6 +29,8 @@ type Call struct {
 	received int
 	header   [HeaderBytes]byte
 	body     []byte
+	// buffer has the body, and is from bodies.
+	buffer *[]byte
 	// broken is why the connection is useless, if it is.
 	broken error
 }
@@ -62,15 +63,21 @@ func (c *Call) Await(earliest, latest time.Time) bool {
 
 // Finish ends the call. It returns at once if Await has succeeded. The error is ErrNoConnection, or the host's own gRPC status.
 func (c *Call) Finish(ctx context.Context) (*freshetv1.LookupManyResponse, error) {
-	response, err := c.outcome(ctx)
+	if c.broken == nil && !c.answered() {
+		c.complete(ctx)
+	}
+	if c.broken == nil && !c.answered() {
+		// The context has ended, as when a hedge has won. Closing the connection would cost a slow host a handshake.
+		// But it may take no other call until this answer is out of the way.
+		go c.Finish(context.Background())
+		return nil, ErrNoConnection
+	}
+	response, err := c.outcome()
 	c.pool.giveBack(c.connection, c.broken == nil)
 	return response, err
 }
 
-func (c *Call) outcome(ctx context.Context) (response *freshetv1.LookupManyResponse, refusal error) {
-	if c.broken == nil && !c.answered() {
-		c.broken = c.complete(ctx)
-	}
+func (c *Call) outcome() (response *freshetv1.LookupManyResponse, refusal error) {
 	if c.broken == nil {
 		response, refusal, c.broken = c.parse()
 	}
@@ -80,21 +87,29 @@ func (c *Call) outcome(ctx context.Context) (response *freshetv1.LookupManyRespo
 	return response, refusal
 }
 
-// complete sends and receives whatever is left, and leaves the connection with no deadline.
-func (c *Call) complete(ctx context.Context) error {
-	keep := context.AfterFunc(ctx, c.connection.close)
-	err := c.connection.SetDeadline(time.Now().Add(timeout))
-	if err == nil && !c.sent {
-		err = c.send()
+// complete goes on until the call is answered or broken, or the context ends. It leaves the connection with no deadline.
+func (c *Call) complete(ctx context.Context) {
+	c.broken = c.connection.SetDeadline(time.Now().Add(timeout))
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		_ = c.connection.SetDeadline(time.Now()) // if it is closed, that has interrupted the call too
+		close(interrupted)
+	})
+	if c.broken == nil && !c.sent {
+		c.broken = c.send()
 	}
-	if err == nil {
+	var err error
+	if c.broken == nil {
 		err = c.receive()
 	}
-	if !keep() {
-		return ctx.Err()
+	if !stop() {
+		<-interrupted
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = nil
+		}
 	}
 	c.connection.readDeadline = time.Time{}
-	return errors.Join(err, c.connection.SetDeadline(time.Time{}))
+	c.broken = errors.Join(c.broken, err, c.connection.SetDeadline(time.Time{}))
 }
 
 func (c *Call) send() error {
@@ -135,7 +150,11 @@ func (c *Call) makeBody() error {
 	if size > freshetv1.MaxMessageBytes {
 		return errors.New("an answer is too large")
 	}
-	c.body = slices.Grow(*spare.Get().(*[]byte), size)[:size]
+	c.buffer = bodies.Get()
+	if c.buffer == nil || len(*c.buffer) < size {
+		c.buffer = new(make([]byte, max(size+size/8, leastBody))) // the next answer may be a little larger
+	}
+	c.body = (*c.buffer)[:size]
 	return nil
 }
 
@@ -158,7 +177,12 @@ func (c *Call) parse() (_ *freshetv1.LookupManyResponse, refusal, err error) {
 	return response, nil, err
 }
 
-var spare = sync.Pool{New: func() any { return new([]byte) }}
+const leastBody = 4 << 10
 
-// Recycle offers an answer's values, which nothing may use any more, as memory for a later answer.
-func Recycle(values []byte) { spare.Put(new(values[:0])) }
+var bodies spare.Pool[[]byte]
+
+// Recycle offers the values of a finished call, which nothing may use any more, as memory for a later answer.
+func (c *Call) Recycle() {
+	bodies.Put(c.buffer, len(*c.buffer))
+	c.buffer, c.body = nil, nil
+}

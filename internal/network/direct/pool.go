@@ -147,6 +147,7 @@ func (p *Pool) dial(table string) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	socket = Quiet(socket)
 	life, end := context.WithCancel(p.life)
 	context.AfterFunc(life, func() { _ = socket.Close() })
 	c := &connection{Conn: buffered{socket, bufio.NewReaderSize(socket, readAhead)}, close: end}
@@ -198,6 +199,8 @@ func (p *Pool) greet(ctx context.Context, c *connection, table string) error {
 		return err
 	}
 	empty := &freshetv1.LookupManyRequest{Tables: []string{table}, Counts: []uint32{0}, CallerTimeUs: time.Now().UnixMicro()}
-	_, err := p.newCall(c, empty).outcome(ctx)
+	call := p.newCall(c, empty)
+	call.complete(context.Background()) // Close ends it by closing the socket
+	_, err := call.outcome()
 	return err
 }

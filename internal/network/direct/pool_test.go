@@ -20,8 +20,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// poolFor returns a pool for europe. Its host has the holder's certificate, answers a connection's first call, and then stalls.
-func poolFor(t *testing.T, holder trust.Identity) *Pool {
+// poolFor returns a pool for europe. Its host has the holder's certificate, answers a connection's first call, and then sends only what comes from later.
+func poolFor(t *testing.T, holder trust.Identity, later <-chan []byte) *Pool {
 	root := t.TempDir()
 	issue := func(holder trust.Identity) *trust.Credentials {
 		holder.Cluster = "ranking"
@@ -32,7 +32,7 @@ func poolFor(t *testing.T, holder trust.Identity) *Pool {
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		if conn, err := listener.Accept(); err == nil {
-			answerOnce(conn)
+			answer(t.Context(), conn, later)
 		}
 	}()
 	pool := NewPool(Target{
@@ -43,10 +43,28 @@ func poolFor(t *testing.T, holder trust.Identity) *Pool {
 	return pool
 }
 
-func answerOnce(conn net.Conn) {
+func answer(ctx context.Context, conn net.Conn, later <-chan []byte) {
 	defer conn.Close()
-	_, _ = conn.Write(must(Finish(make([]byte, HeaderBytes), &freshetv1.LookupManyResponse{Region: "europe"})))
-	_, _ = io.Copy(io.Discard, conn)
+	go io.Copy(io.Discard, conn)
+	for next := answerWith(""); ; {
+		_, _ = conn.Write(next)
+		select {
+		case next = <-later:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func answerWith(values string) []byte {
+	return must(Finish(append(make([]byte, HeaderBytes), values...), &freshetv1.LookupManyResponse{Region: "europe"}))
+}
+
+func connectedPool(t *testing.T) (*Pool, chan<- []byte) {
+	later := make(chan []byte, 1)
+	pool := poolFor(t, trust.Identity{Role: trust.Host, Site: "europe"}, later)
+	pool.idle, pool.open = []*connection{must(pool.dial("users"))}, 1
+	return pool, later
 }
 
 func TestAPoolTakesOnlyAHostOfItsRegion(t *testing.T) {
@@ -55,20 +73,50 @@ func TestAPoolTakesOnlyAHostOfItsRegion(t *testing.T) {
 		{Role: trust.Host, Site: "asia"}:                   false,
 		{Role: trust.Origin, Site: "europe", Name: "node"}: false,
 	} {
-		if _, err := poolFor(t, holder).dial("users"); (err == nil) != wanted {
+		if _, err := poolFor(t, holder, nil).dial("users"); (err == nil) != wanted {
 			t.Errorf("%v: %v", holder, err)
 		}
 	}
 }
 
 // Its answer could otherwise be taken for that of the next call.
-func TestAnAbandonedCallClosesItsConnection(t *testing.T) {
-	pool := poolFor(t, trust.Identity{Role: trust.Host, Site: "europe"})
-	pool.idle, pool.open = []*connection{must(pool.dial("users"))}, 1
-	ctx, cancel := context.WithCancel(t.Context())
-	defer time.AfterFunc(time.Second, cancel).Stop()
-	_, err := pool.LookupMany(ctx, &freshetv1.LookupManyRequest{})
-	if !errors.Is(err, ErrNoConnection) || pool.open != 0 || len(pool.idle) != 0 {
-		t.Errorf("got %v, with %d connections left", err, pool.open)
+func TestAnAbandonedCallHoldsItsConnectionUntilItIsAnswered(t *testing.T) {
+	pool, host := connectedPool(t)
+	abandoned := pool.Begin(&freshetv1.LookupManyRequest{})
+	abandoned.Send()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	_, err := abandoned.Finish(ctx)
+	if !errors.Is(err, ErrNoConnection) || pool.Begin(&freshetv1.LookupManyRequest{}) != nil {
+		t.Fatalf("got %v, or the connection is idle", err)
+	}
+	host <- answerWith("first")
+	var next *Call
+	for end := time.Now().Add(time.Minute); next == nil && time.Now().Before(end); time.Sleep(time.Millisecond) {
+		next = pool.Begin(&freshetv1.LookupManyRequest{})
+	}
+	if next == nil {
+		t.Fatal("the connection was not kept")
+	}
+	host <- answerWith("second")
+	if got := must(next.Finish(t.Context())).Values; string(got) != "second" {
+		t.Errorf("the next call got %q", got)
+	}
+}
+
+func TestAnAnswerIsWholeWhereverTheWaitForItRanOut(t *testing.T) {
+	pool, host := connectedPool(t)
+	frame := answerWith("values")
+	for cut := range frame {
+		call := pool.Begin(&freshetv1.LookupManyRequest{})
+		host <- frame[:cut]
+		soon := time.Now().Add(10 * time.Millisecond)
+		if !call.Send() || call.Await(soon, soon) {
+			t.Fatalf("the call was not sent, or was answered by %d bytes", cut)
+		}
+		host <- frame[cut:]
+		if got := must(call.Finish(t.Context())).Values; string(got) != "values" {
+			t.Errorf("cut at %d, the values are %q", cut, got)
+		}
 	}
 }

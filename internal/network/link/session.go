@@ -24,6 +24,9 @@ const batch = 64 << 10
 // keptFrame is the largest buffer that a connection keeps between frames.
 const keptFrame = 4 * batch
 
+// longFrame is the size from which a frame takes longer than a lookup does.
+const longFrame = 8 << 10
+
 // MaxHosts is the most hosts that a relay feeds at once. A region's hosts may share one
 // certificate, so nothing else limits how many names its holder can connect under.
 const MaxHosts = 8192
@@ -140,15 +143,21 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	dispatcher := &dispatcher{workers: workers, ctx: s.socket.ctx, allowances: allowances}
 	s.peer.SetDispatcher(dispatcher)
 	deliver := func(frame []byte) error {
-		// A relay imports over several connections, which together could take every core from its lookups.
-		if s.socket.permit != nil {
+		// Rows come over several connections, which together could take every core from the lookups.
+		// But within a region, one that is so busy that it shares out its messages must keep up first.
+		arrived := clock.Now()
+		isLong := len(frame) >= longFrame && remote.Role != replica.Host
+		if s.socket.permit != nil || isLong && !workers.shared {
 			dispatcher.core = pacer.TakeCore()
+		}
+		if isLong && dispatcher.core.Taken() {
+			background.WatchNetwork()
 		}
 		began := clock.Now()
 		s.prober.notice(frame)
 		err := s.peer.Receive(began, frame)
 		dispatcher.core.Release()
-		workers.frameRead(began, clock.Now())
+		workers.frameRead(arrived, clock.Now())
 		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
 		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.
 		if s.socket.permit == nil && s.peer.ReceivedBulk() {

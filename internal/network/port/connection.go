@@ -22,7 +22,9 @@ import (
 // Raft it leaves both pools, so no client can push it out.
 type connection struct {
 	net.Conn
-	port *Port
+	// transport is Conn as it is read and written. It changes only before a branch takes the connection.
+	transport net.Conn
+	port      *Port
 	// ration is nil without TLS, and under the HTTP of an origin node.
 	ration *trust.Ration
 	// abandon ends the wait for a branch to take it.
@@ -93,10 +95,12 @@ func (c *connection) used() {
 
 func (c *connection) Read(into []byte) (int, error) {
 	if c.ration == nil {
-		return c.Conn.Read(into)
+		return c.transport.Read(into)
 	}
-	return c.ration.Below(c.Conn, into)
+	return c.ration.Below(c.transport, into)
 }
+
+func (c *connection) Write(from []byte) (int, error) { return c.transport.Write(from) }
 
 // rationed is a TLS connection whose data renews the ration of the socket below it.
 type rationed struct {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/peer"
@@ -23,6 +24,8 @@ const (
 	// maxLargeArriving larger requests may be unfinished, which take at most 36 MiB.
 	maxLargeArriving = 64
 )
+
+var largeRequests = sync.Pool{New: func() any { return new([]byte) }}
 
 // DirectHandler answers a permitted lookup by writing a frame of package direct. An error ends the connection.
 type DirectHandler func(ctx context.Context, request *freshetv1.LookupManyRequest, to io.Writer) error
@@ -113,11 +116,12 @@ func (p *Port) admitDirect(conn net.Conn, holder trust.Identity, clusterID strin
 
 // read waits for the next request.
 func (d *directLookups) read(reader *bufio.Reader, socket *connection, request *freshetv1.LookupManyRequest) (clusterID string, err error) {
-	var header [direct.HeaderBytes]byte
-	if _, err := io.ReadFull(reader, header[:]); err != nil {
+	header, err := reader.Peek(direct.HeaderBytes)
+	if err != nil {
 		return "", err
 	}
-	idBytes, messageBytes := direct.Sizes(header[:])
+	idBytes, messageBytes := direct.Sizes(header)
+	_, _ = reader.Discard(direct.HeaderBytes) // which are buffered
 	size := idBytes + messageBytes
 	var body []byte
 	switch {
@@ -126,7 +130,10 @@ func (d *directLookups) read(reader *bufio.Reader, socket *connection, request *
 		return "", errors.New("the request is too large")
 	case size > smallRequest:
 		defer d.arriving.Add(socket).Release()
-		body = make([]byte, size)
+		buffer := largeRequests.Get().(*[]byte)
+		defer largeRequests.Put(buffer)
+		*buffer = slices.Grow(*buffer, size)
+		body = (*buffer)[:size]
 		_, err = io.ReadFull(reader, body)
 	default:
 		body, err = reader.Peek(size)

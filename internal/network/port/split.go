@@ -36,7 +36,7 @@ func (p *Port) accept(ctx context.Context) error {
 			continue
 		}
 		waiting, abandon := context.WithTimeout(ctx, openingTimeout)
-		accepted := &connection{Conn: conn, port: p, abandon: abandon}
+		accepted := &connection{Conn: conn, transport: conn, port: p, abandon: abandon}
 		accepted.join(p.connections.unproven)
 		sorting.Go(func() {
 			defer abandon()
@@ -87,6 +87,7 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection
 	case string(first[:]) == grpcPreface:
 		return p.rpc, deadlineConn{accepted, stallTimeout}, nil
 	case string(first[:]) == direct.Preface && p.Direct != nil:
+		accepted.transport = direct.Quiet(conn)
 		return p.direct.branch, deadlineConn{accepted, stallTimeout}, nil
 	case p.guard.Credentials != nil:
 		return p.probes, &terse{Conn: accepted}, nil
@@ -122,6 +123,7 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 		return p.rpc, gathering{served, below}, nil
 	case secured.ConnectionState().NegotiatedProtocol == direct.Protocol:
 		below.Conn = deadlineConn{conn, stallTimeout}
+		conn.transport = direct.Quiet(conn.Conn)
 		return p.direct.branch, gathering{served, below}, nil
 	case holder.Role == trust.Origin: // Raft takes the connection over, and needs TLS itself
 		conn.ration = nil

@@ -39,19 +39,20 @@ func (b *batch) read(ctx context.Context, sum *answer.Sum, response *freshetv1.L
 	if b.hasLayers {
 		return b.readWithLayers(ctx, sum, response)
 	}
-	response.Values, err = answerBuffer(ctx, len(b.keys), b.rowBytes)
+	var columns []byte
+	response.Values, columns, err = answerBufferWithScratch(ctx, len(b.keys), b.rowBytes, len(b.keys)*columnBytes)
 	if err != nil {
 		return err
 	}
-	_, err = b.readInto(response.Values, sum, response)
+	_, err = b.readInto(response.Values, columns, sum, response)
 	return err
 }
 
-// readInto copies the rows into values, and fills in the answer's versions and found. It returns the dense
+// readInto copies the rows into values, and the answer's versions and found into columns. It returns the dense
 // layers without copying them. That can wait until the locks are gone, since a layer is replaced and never written to.
-func (b *batch) readInto(values []byte, sum *answer.Sum, response *freshetv1.LookupManyResponse) (layers [][]byte, err error) {
-	columns := make([]byte, len(b.keys)*columnBytes)
+func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *freshetv1.LookupManyResponse) (layers [][]byte, err error) {
 	response.Found = columns[:len(b.keys)]
+	clear(response.Found) // an earlier answer was here
 	response.Versions = columns[len(b.keys):]
 	err = b.reader.LookupMany(b.clock.now, b.model, b.tableOf, b.keys, func(i int, r row.Row) {
 		table := b.tableOf[i]
@@ -75,7 +76,7 @@ func (b *batch) readInto(values []byte, sum *answer.Sum, response *freshetv1.Loo
 // readWithLayers takes the answer's buffer only after reading, when its size is known.
 func (b *batch) readWithLayers(ctx context.Context, sum *answer.Sum, response *freshetv1.LookupManyResponse) error {
 	rows := make([]byte, b.rowBytes)
-	layers, err := b.readInto(rows, sum, response)
+	layers, err := b.readInto(rows, make([]byte, len(b.keys)*columnBytes), sum, response)
 	if err != nil {
 		return err
 	}

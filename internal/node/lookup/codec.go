@@ -24,12 +24,19 @@ const (
 // answerBuffer returns room for an answer's values, with capacity for its other fields.
 // It leaves room before them for the header of a direct answer.
 func answerBuffer(ctx context.Context, rows, valueBytes int) ([]byte, error) {
+	values, _, err := answerBufferWithScratch(ctx, rows, valueBytes, 0)
+	return values, err
+}
+
+// answerBufferWithScratch also returns room beyond that capacity, where other fields can wait until they are marshalled.
+func answerBufferWithScratch(ctx context.Context, rows, valueBytes, scratchBytes int) (values, scratch []byte, err error) {
+	end := direct.HeaderBytes + valueBytes + rows*rowOverhead + answerOverhead
 	// A wide row or a layer is as much work as a row for each kilobyte.
-	buffer, err := admission.From(ctx).Begin(max(rows, valueBytes>>10), direct.HeaderBytes+valueBytes+rows*rowOverhead+answerOverhead)
+	buffer, err := admission.From(ctx).Begin(max(rows, valueBytes>>10), end+scratchBytes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return buffer[direct.HeaderBytes:][:valueBytes], nil
+	return buffer[direct.HeaderBytes:end:end][:valueBytes], buffer[end:], nil
 }
 
 // buffered is an answer whose values lie in its call's buffer.

@@ -5,12 +5,20 @@ import (
 	"io"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/network/admission"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/direct"
 )
 
+// longLookupRows take about a quarter of a millisecond, for which other lookups should not wait.
+const longLookupRows = 512
+
 // answerDirectly is a port.DirectHandler. The answer's buffer counts against its client until it has been written.
 func (s *Service) answerDirectly(ctx context.Context, request *freshetv1.LookupManyRequest, to io.Writer) error {
+	if len(request.Ids) >= longLookupRows*answer.WordBytes {
+		background.WatchNetwork()
+	}
 	call := admission.From(s.controller.Enter(ctx))
 	frame, err := s.frameFor(call, request)
 	if err == nil {
@@ -27,7 +35,8 @@ func (s *Service) frameFor(call *admission.Call, request *freshetv1.LookupManyRe
 	if err != nil {
 		return direct.Refusal(err)
 	}
-	frame := *call.Buffer.Get(direct.HeaderBytes + len(response.Values)) // answerBuffer has put the values there
+	frame := *call.Buffer.Get(direct.HeaderBytes + len(response.Values))  // answerBuffer has put the values there
+	frame = frame[: len(frame) : direct.HeaderBytes+cap(response.Values)] // and the other columns beyond
 	response.Values = nil
 	return direct.Finish(frame, response)
 }
