@@ -179,7 +179,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [No dense layer over 1 MiB could be rescued](large-layer-cannot-be-rescued.md)
 - [The folders of an origin of four or more nodes counted as copies for ever](larger-origin-is-a-copy.md)
 - [A trainer could end with no error, though its tower's last changes were left out](last-changes-left-out.md)
-- [A late lookup makes the next one look like a jump of the caller's clock](late-lookup-looks-like-a-jump.md) (open)
+- [A late lookup makes the next one look like a jump of the caller's clock](late-lookup-looks-like-a-jump.md)
 - [A reader dropped healthy rows when other partitions expired in turn](partitions-that-expire-in-turn.md)
 - [A paused sender's kernel resends after its share has moved](late-resends.md)
 - [A late salvage can undo what was published after an override, or leave lost rows out](late-salvage.md)
