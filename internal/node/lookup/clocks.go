@@ -25,8 +25,8 @@ func (c callClock) now() time.Duration { return clock.Now() + c.jump }
 
 // clockFor compares the node's clock with that of a call which has just arrived.
 // If a jump alone would make the node refuse the call, it first waits for the next mark from the origin.
-// partitionsRead lists the partitions on which the answer depends.
-func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMicros int64, partitionsRead func(*shardRows) []partition.ID) (callClock, error) {
+// The answer depends on the copies of table's model, in the partitions that partitionsRead lists.
+func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMicros int64, table string, partitionsRead func(*shardRows) []partition.ID) (callClock, error) {
 	held := s.rows.Load()
 	if held == nil {
 		return callClock{}, s.Refuse(s.waiting())
@@ -36,7 +36,8 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 	if jump.By == 0 {
 		return callClock{}, nil
 	}
-	fresh, doubtful := held.sortByJump(partitionsRead(held), jump.By, arrived)
+	model := held.modelOf(table)
+	fresh, doubtful := held.sortByJump(model, partitionsRead(held), jump.By, arrived)
 	if len(doubtful) == 0 {
 		return callClock{jump.By}, nil
 	}
@@ -46,7 +47,7 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 		cutOff := freezes.CheckedAt() < now-freeze.ProofTimeout
 		givesUp := jump.Overdue(now) || cutOff && len(fresh) > 0
 		if givesUp || !clock.Sleep(ctx, pollForMarkEvery) {
-			return callClock{}, s.refuseForJump(held, doubtful[0], jump.By)
+			return callClock{}, s.refuseForJump(held, model.Copy(doubtful[0]), jump.By)
 		}
 	}
 	admission.From(ctx).Requeue()
@@ -54,12 +55,16 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 }
 
 // sortByJump returns those of some partitions that are ready even if a jump is lost time, and those that are ready only if it is not.
-func (r *shardRows) sortByJump(partitions []partition.ID, jump, now time.Duration) (fresh, doubtful []partition.ID) {
+func (r *shardRows) sortByJump(model partition.Model, partitions []partition.ID, jump, now time.Duration) (fresh, doubtful []partition.ID) {
 	jump -= r.Node.Replica.Freezes().ForReadiness() // Ready adds that much itself
 	for _, p := range partitions {
-		if r.copies[p].Ready(now+jump) == nil {
+		c, err := r.copyOf(model, p)
+		if err != nil {
+			continue
+		}
+		if c.Ready(now+jump) == nil {
 			fresh = append(fresh, p)
-		} else if r.copies[p].Ready(now) == nil {
+		} else if c.Ready(now) == nil {
 			doubtful = append(doubtful, p)
 		}
 	}
@@ -67,11 +72,11 @@ func (r *shardRows) sortByJump(partitions []partition.ID, jump, now time.Duratio
 }
 
 // refuseForJump names the partitions that are fresh by either clock, so that the caller asks again for those.
-func (s *Service) refuseForJump(held *shardRows, doubtful partition.ID, jump time.Duration) error {
-	detail := &freshetv1.NotReady{Host: s.name, Partition: uint32(doubtful)}
+func (s *Service) refuseForJump(held *shardRows, doubtful partition.CopyID, jump time.Duration) error {
+	detail := &freshetv1.NotReady{Host: s.name, Partition: uint32(doubtful.Partition)}
 	detail.Reason = fmt.Sprintf("the caller's clock or another has jumped %v ahead, so the host may have been frozen, "+
 		"and it has not heard from the origin since: check the link to the origin, and the machines' clocks", jump.Round(time.Second))
-	fresh, _ := held.sortByJump(held.holds, jump, clock.Now())
+	fresh, _ := held.sortByJump(doubtful.Model, held.holds, jump, clock.Now())
 	for _, p := range fresh {
 		detail.ReadyPartitions = append(detail.ReadyPartitions, uint32(p))
 	}

@@ -66,7 +66,7 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 		return nil, err
 	}
 	partitionsRead := func(held *shardRows) []partition.ID { return held.partitionsOf(request) }
-	callClock, err := s.clockFor(ctx, arrived, request.CallerTimeUs, partitionsRead)
+	callClock, err := s.clockFor(ctx, arrived, request.CallerTimeUs, request.Tables[0], partitionsRead)
 	if err != nil {
 		return nil, err
 	}

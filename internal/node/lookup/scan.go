@@ -46,7 +46,7 @@ func parseCursor(token []byte, holds []partition.ID) (cursor, error) {
 
 // Scan answers with one page of one partition.
 func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*freshetv1.ScanResponse, error) {
-	callClock, err := s.clockFor(ctx, clock.Now(), request.CallerTimeUs, (*shardRows).allPartitions)
+	callClock, err := s.clockFor(ctx, clock.Now(), request.CallerTimeUs, request.Table, (*shardRows).allPartitions)
 	if err != nil {
 		return nil, err
 	}
