@@ -11,6 +11,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/rawio"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -147,7 +148,7 @@ func (p *Pool) dial(table string) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket = Quiet(socket)
+	socket = rawio.Wrap(socket)
 	life, end := context.WithCancel(p.life)
 	context.AfterFunc(life, func() { _ = socket.Close() })
 	c := &connection{Conn: buffered{socket, bufio.NewReaderSize(socket, readAhead)}, close: end}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/network/cork"
 	"github.com/larkfeed/freshet/internal/network/direct"
+	"github.com/larkfeed/freshet/internal/network/rawio"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
 
@@ -87,7 +88,7 @@ func (p *Port) sort(ctx context.Context, conn *net.TCPConn, accepted *connection
 	case string(first[:]) == grpcPreface:
 		return p.rpc, deadlineConn{accepted, stallTimeout}, nil
 	case string(first[:]) == direct.Preface && p.Direct != nil:
-		accepted.transport = direct.Quiet(conn)
+		accepted.transport = rawio.Wrap(conn)
 		return p.direct.branch, deadlineConn{accepted, stallTimeout}, nil
 	case p.guard.Credentials != nil:
 		return p.probes, &terse{Conn: accepted}, nil
@@ -123,7 +124,7 @@ func (p *Port) secure(ctx context.Context, conn *connection) (*branch, net.Conn,
 		return p.rpc, gathering{served, below}, nil
 	case secured.ConnectionState().NegotiatedProtocol == direct.Protocol:
 		below.Conn = deadlineConn{conn, stallTimeout}
-		conn.transport = direct.Quiet(conn.Conn)
+		conn.transport = rawio.Wrap(conn.Conn)
 		return p.direct.branch, gathering{served, below}, nil
 	case holder.Role == trust.Origin: // Raft takes the connection over, and needs TLS itself
 		conn.ration = nil
