@@ -28,15 +28,6 @@ const (
 	mostEchoRows = 100_000
 )
 
-func TestMain(m *testing.M) {
-	folder := os.Getenv(echoVariable)
-	if folder == "" {
-		m.Run()
-	} else if err := serveEcho(folder); err != io.EOF {
-		panic(err)
-	}
-}
-
 // echoes is the roofline of a lookup: a process for each shard, which takes ids and returns as many rows of zeros, with Go's TLS.
 type echoes []echo
 

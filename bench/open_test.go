@@ -54,6 +54,10 @@ type trainerOutcome struct {
 }
 
 func TestMain(m *testing.M) {
+	if folder := os.Getenv(echoVariable); folder != "" {
+		fmt.Fprintln(os.Stderr, serveEcho(folder))
+		os.Exit(1)
+	}
 	encoded := os.Getenv(jobVariable)
 	if encoded == "" {
 		os.Exit(m.Run())

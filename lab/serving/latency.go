@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/larkfeed/freshet/lab/traffic"
 )
 
 // A chore is other work that a host does while it answers. It sets the work
@@ -13,8 +15,22 @@ type chore func(context.Context) (meanwhile func() error, err error)
 
 // measureLatency times the same stream of lookups beside each chore, in turn.
 func (b *bench) measureLatency(ctx context.Context) error {
-	names := []string{"quiet", "applying", "catching up"}
-	chores := []chore{b.quiet, b.applying, b.catchingUp}
+	return b.timeBeside(ctx, b.host, []string{"quiet", "applying", "catching up"}, []chore{b.quiet, b.applying, b.catchingUp})
+}
+
+// measureControl times a Redis that is given no rows, while this process publishes to Freshet as it does for "applying".
+// Whatever that adds to a lookup is added in the client or by the machine, and not by a host.
+func (b *bench) measureControl(ctx context.Context) (err error) {
+	peer, err := b.startRedis(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, peer.Close()) }()
+	return b.timeBeside(ctx, peer, []string{"idle Redis", "publishing"}, []chore{b.quiet, b.applying})
+}
+
+// timeBeside sets each chore against the first.
+func (b *bench) timeBeside(ctx context.Context, reader traffic.Reader, names []string, chores []chore) error {
 	pooled := make([]latencies, len(chores))
 	for range b.Rounds {
 		for i, begin := range chores {
@@ -22,7 +38,7 @@ func (b *bench) measureLatency(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			seen, err := b.timeLookups(ctx, b.host, meanwhile)
+			seen, err := b.timeLookups(ctx, reader, meanwhile)
 			if err != nil {
 				return fmt.Errorf("%s: %w", names[i], err)
 			}

@@ -28,7 +28,7 @@ import (
 
 // Command is the benchmark and its flags.
 type Command struct {
-	Parts      []string      `default:"cost,latency,failover,overload" enum:"cost,latency,failover,overload,feeding,importing" help:"What to measure."`
+	Parts      []string      `default:"cost,latency,failover,overload" enum:"cost,latency,control,failover,overload,feeding,importing" help:"What to measure."`
 	Size       scenario.Size `default:"1GB" help:"The host's shard. A run needs about 12 times as much memory, and 32 times for the part importing."`
 	Rounds     int           `default:"3" help:"How often each measurement is made."`
 	Length     time.Duration `default:"4s" help:"How long each lasts, unless it ends by itself."`
@@ -103,7 +103,7 @@ func (c *Command) run(ctx context.Context, out io.Writer) (err error) {
 	defer func() { err = errors.Join(err, b.publisher.Close(), b.host.Close()) }()
 	parts := map[string]func(context.Context) error{
 		"cost": b.measureCost, "latency": b.measureLatency, "failover": b.measureFailover, "overload": b.measureOverload,
-		"feeding": b.measureFeeding, "importing": b.measureImporting,
+		"feeding": b.measureFeeding, "importing": b.measureImporting, "control": b.measureControl,
 	}
 	for _, name := range c.Parts {
 		if err := parts[name](ctx); err != nil {
