@@ -18,3 +18,10 @@ func TestOnlyHeapThatIsNotAboutToBeUsedIsTrimmed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRoomOfOrdinaryGarbageIsNotTrimmed(t *testing.T) {
+	const mb = 1 << 20
+	if idle, loaded := beyondGoal(4*mb, 3*mb, 7*mb), beyondGoal(30*mb, 40*mb, 44*mb); idle != 0 || loaded != 26*mb {
+		t.Errorf("%d bytes count on an idle node, and %d after a load", idle, loaded)
+	}
+}
