@@ -129,16 +129,31 @@ func (q *scheduler) latestTurn() tick {
 	return q.now + min(max(q.now-q.pricedAt, updateEvery), recheckWithin)
 }
 
-// file puts a row in turns. The further off a turn is the more it is rounded,
-// so that rows are added to about a hundred queues at any time, whose ends stay in the cache.
+// file puts a row in turns.
 func (q *scheduler) file(ticket Ticket, row *waiting, turn tick) {
+	turn = q.rounded(turn)
+	row.place = placeOfTurn(turn)
+	q.turns.add(ticket, int64(turn), q.count)
+}
+
+// rounded returns where a turn is filed. The further off a turn is the more it is rounded,
+// so that rows are added to about a hundred queues at any time, whose ends stay in the cache.
+func (q *scheduler) rounded(turn tick) tick {
 	turn = min(turn, q.latestTurn())
 	if ahead := turn - q.now; ahead > 0 {
 		grain := tick(1) << bits.Len64(uint64(ahead/(2*turnTolerance)))
 		turn = (turn + grain/2) &^ (grain - 1)
 	}
-	row.place = placeOfTurn(turn)
-	q.turns.add(ticket, int64(turn), q.count)
+	return turn
+}
+
+// hasMovedBack reports whether the row that comes first should be filed again, and not sent.
+//
+// That must take it clearly further back. When a link gains room, every row's turn is far off until the price has fallen.
+// Rows would then come first again and again, none would leave in its turn, and so the price would never fall.
+func (q *scheduler) hasMovedBack(filed, turn tick) bool {
+	nearlyLatest := q.now + (q.latestTurn()-q.now)*7/8
+	return filed < nearlyLatest && min(turn, q.rounded(turn)) > max(filed, q.now)
 }
 
 func (q *scheduler) Read(now time.Duration, ref Ref, ticket Ticket, count float32) {
@@ -280,7 +295,7 @@ func (q *scheduler) nextInTurn(fallback Ticket) Ticket {
 		q.turns.dropFirst()
 		row := q.row(ticket)
 		turn := q.turn(row)
-		if min(turn, q.latestTurn()) > max(tick(filed), q.now) {
+		if q.hasMovedBack(tick(filed), turn) {
 			q.file(ticket, row, turn)
 			continue
 		}
