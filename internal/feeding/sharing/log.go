@@ -78,7 +78,7 @@ func fold(word uint64) uint32 { return uint32(word) ^ uint32(word>>32) }
 // Log is a partition's latest changes. The zero value is empty.
 type Log struct {
 	entries window[entry]
-	bases   window[byte]
+	bases   values
 	blocks  window[Block]
 	// blockBytes is the size of the blocks' data.
 	blockBytes int64
@@ -131,17 +131,16 @@ func (l *Log) check(at Cursor) bool {
 
 // Add appends a change, and copies the value that it replaces, which may be nil.
 func (l *Log) Add(change Change, base []byte) {
-	added := entry{Change: change, baseAt: l.bases.end(), baseBytes: uint32(len(base)), block: uncoded}
+	added := entry{Change: change, baseAt: l.bases.add(base), baseBytes: uint32(len(base)), block: uncoded}
 	added.parity = added.currentParity()
 	l.entries.push(added)
-	l.bases.push(base...)
 }
 
 func (l *Log) baseOf(e *entry) []byte {
 	if e.baseBytes == 0 {
 		return nil
 	}
-	return l.bases.from(e.baseAt)[:e.baseBytes]
+	return l.bases.at(e.baseAt, int(e.baseBytes))
 }
 
 // End returns the cursor of a region that lacks nothing. If it is to be sent blocks, call [Log.Code]
@@ -227,7 +226,12 @@ func (l *Log) Trim(earliest Cursor) {
 	}
 	firstBase := l.bases.end()
 	if l.HasUnsent(earliest) {
-		firstBase = l.entries.from(earliest.change)[0].baseAt
+		first := &l.entries.from(earliest.change)[0]
+		if first.parity != first.currentParity() {
+			l.damaged = true
+			return
+		}
+		firstBase = first.baseAt
 	}
 	l.bases.dropBefore(firstBase)
 	l.entries.dropBefore(earliest.change)
@@ -251,5 +255,5 @@ func (l *Log) Bytes() int64 { return int64(l.entries.len()*entryBytes+l.bases.le
 // Shrink frees the room that has been of no use since the last call, and returns the memory that the log still takes.
 func (l *Log) Shrink() int64 {
 	l.blocks.shrink()
-	return int64(l.entries.shrink()*entryBytes+l.bases.shrink()) + l.blockBytes
+	return int64(l.entries.shrink()*entryBytes+l.bases.len()) + l.blockBytes
 }

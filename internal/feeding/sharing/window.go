@@ -1,5 +1,7 @@
 package sharing
 
+import "slices"
+
 // window is the latest part of a sequence whose items are numbered from zero. It reuses its memory.
 type window[T any] struct {
 	// items[dropped] has the number first.
@@ -18,8 +20,12 @@ func (w *window[T]) end() uint64 { return w.first + uint64(w.len()) }
 // from returns the items from a number on. They are good until the window is next changed.
 func (w *window[T]) from(number uint64) []T { return w.items[w.dropped:][number-w.first:] }
 
-func (w *window[T]) push(items ...T) {
-	w.items = append(w.items, items...)
+// push doubles the room when that runs out. Growing by a quarter, as append does, would copy each item four times.
+func (w *window[T]) push(item T) {
+	if len(w.items) == cap(w.items) {
+		w.items = slices.Grow(w.items, len(w.items)+1)
+	}
+	w.items = append(w.items, item)
 	w.peak = max(w.peak, len(w.items))
 }
 
