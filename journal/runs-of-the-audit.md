@@ -24,6 +24,7 @@ Clusters shared their cores, at two to three for each, and those were mostly 80 
 - **`mixed-folders` 4401017 broke `crash`, `hang` and `converge` (P28, P44), at 6e7bbb6d and at 2a1e822f, and that is open.** The files of a running origin node were deleted. Six seconds later it wrote checkpoints and a new segment there, but not its identity.
   At its next start it refused the folder, which "holds data, but does not say of which cluster", and told the operator to empty it. The audit's operator does not do that, so the next restart of another node stopped every group.
   The refusal is the one that P35 needs, and its code is as at cb719857. The node should notice that its identity is gone, and stop before it writes. While the origin stood still, `partial` failed as above.
+  It does so now: `disk.WhileSigned` opens the identity before each new file. Writing the identity again was rejected, since the folder would then pass for one that has its votes.
 - **`lopsided` 4401037 at 6e7bbb6d broke `hang` (P44),** as in [the bug of the narrow way back](bugs/narrow-way-back-again.md), and `partial` in one lookup. That was before e9889146.
 - **`jumbled-lopsided` 4402006 at 2a1e822f broke `hang` (P44) with that fix, and that is open.** One region was still falling behind 120 s after the last fault, and caught up only once the writers had stopped.
   Its link was half full, and its way back over three quarters. It had three relays, and a `feeds.memory` of 1 MiB. The cause was not traced, and the cores were over 90% busy.
