@@ -155,7 +155,7 @@ class Changes:
         """Whether any of the rows has moved since it was last seen."""
         self.grow(int(rows.max()) + 1)
         copy = self.with_ids(HostCopy(rows, weights))
-        return bool((_fingerprints(copy.weights) != self._weights[copy.rows]).any())
+        return bool((fingerprints_of(copy.weights) != self._weights[copy.rows]).any())
 
     def note_held(
         self, rows: Positions, weights: Weights, held: Sequence[bytes], grid: Grid, *, missing_wait: bool
@@ -166,7 +166,7 @@ class Changes:
         """
         found = np.fromiter(map(bool, held), np.bool_, len(held))
         if missing_wait:
-            self._weights[rows[~found]] = _fingerprints(weights[~found])
+            self._weights[rows[~found]] = fingerprints_of(weights[~found])
         rows, weights = rows[found], weights[found]
         ours = self._encode(rows, weights, grid)
         theirs = np.frombuffer(b"".join(held), np.uint8).reshape(ours.shape)
@@ -175,8 +175,8 @@ class Changes:
             their_error = np.abs(decode(self.table.format, theirs) - weights).max(axis=1)
             our_error = np.abs(decode(self.table.format, ours) - weights).max(axis=1)
             good |= their_error <= our_error
-        self._weights[rows[good]] = _fingerprints(weights[good])
-        self._values[rows[good]] = _fingerprints(theirs[good])
+        self._weights[rows[good]] = fingerprints_of(weights[good])
+        self._values[rows[good]] = fingerprints_of(theirs[good])
 
     def batch(self, rows: Positions, weights: Weights, grid: Grid, *, flushing: bool) -> Batch:
         """Rounds those of the rows that have moved. The caller must publish them.
@@ -185,14 +185,14 @@ class Changes:
         the cluster has is for the origin to say. An exact table is spared moves that are too small for its format,
         until a flush: someone else may have deleted or written the row. With a ttl it is not, or they would expire.
         """
-        fingerprints = _fingerprints(weights)
+        fingerprints = fingerprints_of(weights)
         wanted = fingerprints != self._weights[rows]
         if flushing:
             wanted |= self._values[rows] == 0
         if not wanted.all():
             rows, weights, fingerprints = rows[wanted], weights[wanted], fingerprints[wanted]
         values = self._encode(rows, weights, grid)
-        rounded = _fingerprints(values)
+        rounded = fingerprints_of(values)
         shows = rounded != self._values[rows]
         if grid.exact and not grid.has_ttl and not flushing and not shows.all():
             rows, values, fingerprints, rounded = (each[shows] for each in (rows, values, fingerprints, rounded))
@@ -253,7 +253,7 @@ class SlotChanges(Changes):
         return as_ids(np.setdiff1d(before[before != EMPTY], self._ids[slots]))
 
 
-def _fingerprints(matrix: NDArray[np.float32] | NDArray[np.uint8]) -> NDArray[np.uint64]:
+def fingerprints_of(matrix: NDArray[np.float32] | NDArray[np.uint8]) -> NDArray[np.uint64]:
     """A hash of each row's bytes, which is never zero.
 
     A narrow row's is the sum of its 16-bit words, each times a random odd number. Rows that differ in one word never

@@ -15,7 +15,7 @@ import freshet.torch
 from freshet import Format, Grid
 from freshet.local import Cluster
 
-NAMES = ["by_row", "by_table", "copied", "first_sharer", "second_sharer"]
+NAMES = ["by_row", "by_table", "copied", "first_sharer", "second_sharer", "by_column"]
 #: One whose changes the tracker reports, and one whose rows are compared.
 ROUNDED, GRID = ["by_row", "second_sharer"], Grid(2**-9)
 
@@ -26,21 +26,31 @@ def cluster():
     for table in tables:
         if table["name"] in ROUNDED:
             table["precision"] = GRID.step
+    tables += [{"name": name, "format": "fp32", "dimension": 12} for name in ("spread", "on_one_rank")]
     with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}]) as cluster:
         yield cluster
 
 
-@pytest.mark.parametrize(("kind", "tables"), [("pooled", NAMES), ("sequence", ["by_row", "by_table", "first_sharer"])])
-def test_hosts_serve_the_newest_rows_of_every_shard(cluster, reader, eventually, tmp_path, kind, tables):
-    script = Path(__file__).with_name("torchrec_rank.py")
+def run_two_ranks(script, *arguments):
     loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
     with contextlib.ExitStack() as stack:
         ranks = []
         for rank in "01":
-            command = [sys.executable, script, rank, kind, tmp_path, *cluster.origin_addresses]
+            command = [sys.executable, Path(__file__).with_name(script), rank, *arguments]
             ranks.append(stack.enter_context(subprocess.Popen(command, env=loopback)))
             stack.callback(ranks[-1].kill)
         assert [rank.wait() for rank in ranks] == [0, 0]
+
+
+def test_tables_that_are_sharded_by_column_are_published_as_whole_rows_of_one_step(cluster, tmp_path):
+    run_two_ranks("torchrec_by_column.py", tmp_path, *cluster.origin_addresses)
+
+
+@pytest.mark.parametrize(
+    ("kind", "tables"), [("pooled", NAMES), ("sequence", ["by_row", "by_table", "first_sharer", "by_column"])]
+)
+def test_hosts_serve_the_newest_rows_of_every_shard(cluster, reader, eventually, tmp_path, kind, tables):
+    run_two_ranks("torchrec_rank.py", kind, tmp_path, *cluster.origin_addresses)
     trained, tower = torch.load(tmp_path / "0.pt"), nn.Linear(8, 1)
 
     def check():

@@ -3,7 +3,6 @@
 import sys
 from pathlib import Path
 
-import pytest
 import torch
 import torch.distributed as dist
 import torchrec
@@ -27,7 +26,7 @@ BAGS = {
     "by_column": ["f"],
 }
 #: With no table of its own, a rank's tracker would divide by zero in EMBEDDING mode.
-SEQUENCES = {"by_row": ["a", "b"], "by_table": ["c"], "first_sharer": ["e"]}
+SEQUENCES = {"by_row": ["a", "b"], "by_table": ["c"], "first_sharer": ["e"], "by_column": ["f"]}
 
 
 class Model(nn.Module):
@@ -76,8 +75,8 @@ def gather(weight):
         return weight
     whole = torch.zeros(weight.shape)
     for piece in weight.local_shards():
-        start = piece.metadata.shard_offsets[0]
-        whole[start : start + len(piece.tensor)] = piece.tensor
+        start, column = piece.metadata.shard_offsets
+        whole[start : start + len(piece.tensor), column : column + piece.tensor.shape[1]] = piece.tensor
     dist.all_reduce(whole)
     return whole
 
@@ -90,14 +89,11 @@ def main(rank, kind, folder, origins):
     if not model.pooled:  # In this mode the tracker hands out rows as they were before they changed.
         sharded.init_torchrec_delta_tracker(DeltaTrackerConfig(TrackingMode.EMBEDDING, ["other", "freshet"]))
     optimizer = torch.optim.SGD(sharded.parameters(), lr=0.1)
-    tables = {name: name for name in model.tables if name != "by_column"} | {"tower": model.tower}
+    tables = {name: name for name in model.tables} | {"tower": model.tower}
     with (
         freshet.Publisher(origins, f"rank-{rank}") as publisher,
         freshet.torchrec.attach(publisher, sharded, tables, every=0, any_column_order=True) as mirror,
     ):
-        if model.pooled:
-            with pytest.raises(ValueError, match="no rank has whole rows"):
-                freshet.torchrec.attach(publisher, sharded, {"by_row": "by_column"})
         mirror.flush()
         sharded.load_state_dict(doubled(sharded.state_dict()))
         mirror.flush()

@@ -50,7 +50,7 @@ def main(rank, folder, origins):
         freshet.Publisher(origins, f"rank-{rank}") as publisher,
         freshet.torchrec.attach(publisher, model, {"shops": "shops"}, every=0.05) as mirror,
     ):
-        [shard], whole_copies = mirror._shards, []
+        [shard], whole_copies = mirror._embeddings, []
         mark_all, shard.mark_all = shard.mark_all, lambda: whole_copies.append(mark_all())
         for _ in range(40):
             with mirror.step():

@@ -124,6 +124,13 @@ class Stack:
         if len(self._recent) > _MOST_RECENT:
             self._defer_recent()
 
+    def take_marks(self) -> Positions:
+        """Returns the marked rows, for a caller that copies them itself. It waits for the device."""
+        if self._deferred is not None:
+            self._recent.append(self._deferred.nonzero().flatten())
+            self._deferred = self.deferred_since = None
+        return self._take_recent().cpu().numpy() if self._recent else np.zeros(0, np.intp)
+
     def was_edited(self) -> bool:
         """Whether PyTorch has seen an edit of the buffer since the last call. It sees none of the kernel's."""
         before, self._edits = self._edits, self._matrix._version

@@ -1,5 +1,6 @@
 """Finds the tables of a sharded TorchRec model, and refuses those whose rows cannot be followed."""
 
+import dataclasses
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
@@ -17,6 +18,8 @@ from freshet.torchrec.kernels import Kernel, Shard, kernels_of, moved
 
 #: Other kernels keep a row's newest value in a cache, or have no matrix at all.
 _KERNELS = ("dense", "fused", "fused_uvm")
+_WHOLE_ROWS = ("table_wise", "row_wise", "table_row_wise", "data_parallel")
+_BY_COLUMN = ("column_wise", "table_column_wise", "grid_shard")
 
 
 class ShardedTable:
@@ -40,20 +43,26 @@ class ShardedTable:
                     "rankers cannot find by id: mirror a plain EmbeddingBagCollection or EmbeddingCollection"
                 )
         plan = self._plan = self.collection.module_sharding_plan[self._name]
-        if plan.sharding_type not in ("table_wise", "row_wise", "table_row_wise", "data_parallel"):
-            raise ValueError(
-                f"table {name!r} is {plan.sharding_type}, so no rank has whole rows: shard it by table or row"
-            )
+        #: Whether ranks hold only some columns of their rows.
+        self.is_by_column = plan.sharding_type in _BY_COLUMN
+        allowed = _WHOLE_ROWS if self._managed else _WHOLE_ROWS + _BY_COLUMN
+        if plan.sharding_type not in allowed:
+            raise ValueError(f"table {name!r} is {plan.sharding_type}: constrain it to one of {allowed}")
         if plan.compute_kernel not in _KERNELS:
             raise ValueError(f"table {name!r} has the kernel {plan.compute_kernel}: constrain it to one of {_KERNELS}")
 
     def shards(self, table: Table, rank: int, kernel_for: Callable[[Any], Kernel]) -> list[Shard]:
-        """Those that this rank publishes."""
+        """Those that this rank follows. One that has only some columns gets a table of that dimension."""
         is_copied = self._plan.sharding_type == "data_parallel"
         if is_copied and rank != 0:
             return []
+
+        def table_of(config: Any) -> Table:
+            return dataclasses.replace(table, dimension=config.local_cols) if self.is_by_column else table
+
+        is_fused = not is_copied and self._plan.compute_kernel != "dense"
         shards = [
-            Shard(table, kernel_for(kernel), index, is_fused=not is_copied and self._plan.compute_kernel != "dense")
+            Shard(table_of(config), kernel_for(kernel), index, is_fused=is_fused)
             for kernel in self._kernels
             for index, config in enumerate(kernel.config.embedding_tables)
             if config.name == self._name and config.local_rows

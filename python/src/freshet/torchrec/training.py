@@ -5,7 +5,7 @@ models, and it reports a lookup when it is made. Nor is state_dict, which writes
 """
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import torch
@@ -16,12 +16,14 @@ from torchrec.distributed.types import ShardedModule, ShardingEnv2D
 
 from freshet.mirror import Mirror, RowSource
 from freshet.publisher import Publisher
+from freshet.releases import name_in
 from freshet.sender import ExtraRows, OnPublished, Options
 from freshet.table import Table
 from freshet.torch.moments import untraced
 from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
 from freshet.torch.watchdog import Watchdog
+from freshet.torchrec.by_column import ColumnTable, Occasion, exchange_all, host_group
 from freshet.torchrec.collisions import ManagedSlots
 from freshet.torchrec.columns import check_column_order
 from freshet.torchrec.kernels import Kernel, Shard, Stack, stack_up
@@ -48,6 +50,7 @@ def attach(
     If several collections have a table of one name, put the collection's path before it, as in "deep.user".
     Call it on every rank, each with a writer of its own. A rank publishes its shards, and rank 0 what all ranks hold.
     Put each batch's forward pass, backward pass and optimizer step inside `with mirror.step():`.
+    If a table is sharded by column, all ranks must attach, end blocks, flush and close together.
     A collection whose columns sharding has reordered is refused, unless any_column_order says that it is read by key.
     """
     options = Options(every, dense_every, initial, extra_rows, on_published)
@@ -86,12 +89,16 @@ def _mirror_sharded(
         raise ValueError(
             "the model has replicas, as in a DMPCollection: shard it with a plain DistributedModelParallel"
         )
-    tables, shards, towers = [], [], []
+    tables, shards, by_column, towers = [], [], [], []
     kernel_for = functools.cache(Kernel)
     for table, source in sources.items():
         if isinstance(source, str):
             tables.append(ShardedTable(model, source))
-            shards += tables[-1].shards(table, model._env.rank, kernel_for)
+            own = tables[-1].shards(table, model._env.rank, kernel_for)
+            if tables[-1].is_by_column:
+                by_column.append(ColumnTable(table, own, host_group(model._env.process_group)))
+            else:
+                shards += own
         elif _has_sharded_parts(source):
             raise ValueError(
                 f"the module for table {table.name!r} has sharded tables inside it: give only its dense part"
@@ -104,7 +111,7 @@ def _mirror_sharded(
         for _, collection in sharded_collections(model.module):
             if has_tower or collection in mirrored:
                 check_column_order(model.module, collection)
-    mirror = ShardedMirror(publisher, tables, shards, towers, options)
+    mirror = ShardedMirror(publisher, tables, shards, by_column, towers, options)
     mirror._tables = {table.name: table for table in sources}  # Any rank may mark any of them.
     return mirror
 
@@ -121,24 +128,39 @@ class ShardedMirror(Mirror):
         publisher: Publisher,
         tables: list[ShardedTable],
         shards: list[Shard],
+        by_column: list[ColumnTable],
         towers: list[Layers],
         options: Options,
     ) -> None:
-        tensors = [tensor for shard in shards for tensor in shard.tensors()]
+        trained = shards + [piece for table in by_column for piece in table.pieces]
+        tensors = [tensor for shard in trained for tensor in shard.tensors()]
         tensors += [tensor for tower in towers for tensor in tensors_of(tower.module)]
         one_on_each_device = list({tensor.device: tensor for tensor in tensors}.values())
-        weights = {shard.table.name: shard.tensors() for shard in shards}
+        weights = {shard.table.name: shard.tensors() for shard in trained}
         weights |= {tower.table.name: list(tower.module.parameters()) for tower in towers}
-        watchdog = Watchdog(lambda: weights, signs_in_an_update=4 + len(shards))
-        super().__init__(publisher, shards, towers, Streams(lambda: one_on_each_device), watchdog, options)
+        watchdog = Watchdog(lambda: weights, signs_in_an_update=4 + len(trained))
+        self._joined = [table.joined for table in by_column if table.joined.rows]
+        super().__init__(
+            publisher, [*shards, *self._joined], towers, Streams(lambda: one_on_each_device), watchdog, options
+        )
         self._one_of_each_collection = list({table.collection: table for table in reversed(tables)}.values())
-        self._shards = shards
+        self._kernels = {shard.kernel for shard in trained}
+        self._by_column = by_column
         self._stacks = stack_up(shards)
         self._unfused = [shard for shard in shards if not shard.is_fused]
 
+    def mark(self, table: str) -> None:
+        """A table that is sharded by column waits for the end of the next block, since it takes all ranks to read."""
+        super().mark(table)
+        for each in self._by_column:
+            if each.table.name == name_in(self._release, table):
+                each.mark_all()
+                self._note_change()
+
     def _install_hooks(self) -> None:
-        for kernel in {shard.kernel for shard in self._shards}:
-            hook = _LookupHook(self, [stack for stack in self._stacks if stack.kernel is kernel])
+        stacks = self._stacks + [stack for table in self._by_column for stack in table.stacks]
+        for kernel in self._kernels:
+            hook = _LookupHook(self, [stack for stack in stacks if stack.kernel is kernel])
             self._hooks.enter_context(kernel.module.register_forward_hook(hook, with_kwargs=True))
 
     def _accept_evictions(self, stacks: list[Stack]) -> None:
@@ -161,10 +183,26 @@ class ShardedMirror(Mirror):
     def _end_block(self) -> None:
         for shard in self._unfused:
             shard.mark_all()
+        self._join_columns(Occasion.BLOCK)
+
+    def _copy_everything(self, seconds_left: Callable[[], float]) -> bool:
+        self._join_columns(Occasion.FLUSH)
+        return super()._copy_everything(seconds_left)
+
+    def _join_columns(self, occasion: Occasion) -> None:
+        if self._by_column:
+            with self._reading([]):
+                exchange_all(self._by_column, occasion)
+
+    def _is_all_published(self) -> bool:
+        with self._reading([]):
+            if any(table.has_unsent_changes() for table in self._by_column):
+                return False
+        return super()._is_all_published()
 
     def _sources_with_news(self) -> list[RowSource]:
         edited = [shard for stack in self._stacks if stack.was_edited() for shard in stack.shards]
-        return list(dict.fromkeys([*self._unfused, *edited]))
+        return list(dict.fromkeys([*self._unfused, *self._joined, *edited]))
 
     def _copy_jointly(self) -> None:
         for stack in self._stacks:
@@ -188,7 +226,7 @@ class ShardedMirror(Mirror):
 
     def _flush(self, timeout: float | None, leaving: BaseException | None) -> bool:
         self._check()
-        for kernel in {shard.kernel for shard in self._shards}:
+        for kernel in self._kernels:
             kernel.look()
         return super()._flush(timeout, leaving)
 
