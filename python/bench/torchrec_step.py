@@ -1,16 +1,23 @@
 """Measures what a mirror adds to a step of TorchRec's DLRM, and how far it stays behind. It needs TorchRec.
 
 The model has the layers of the Criteo Kaggle setting: 13-512-256-64 below, and 512-256-1 on top. Each example has one
-id for each table, drawn by Zipf's law. Two like models take turns, one plain and one mirrored. The cluster runs
-under TLS on the later half of this process's cores, and the trainer with one thread on the first half.
+id for each table, drawn by Zipf's law.
+
+Two trainers run at the same time, each in a process with one thread and a quarter of the cores. One is mirrored, and
+then the other. So a machine whose speed drifts slows both alike, and a process that happens to be faster favours
+neither side. The cluster runs under TLS on the other half of the cores.
 """
 
 import argparse
 import contextlib
+import math
+import multiprocessing
 import os
 import statistics
 import time
-from typing import Any
+from concurrent.futures import ProcessPoolExecutor
+from threading import Barrier
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -21,6 +28,12 @@ from torchrec.models.dlrm import DLRM
 
 import freshet.torchrec
 from freshet.local import Cluster
+
+
+class Turn(NamedTuple):
+    #: A step's mean seconds.
+    step: float
+    most_behind: float
 
 
 class Trainer:
@@ -36,8 +49,7 @@ class Trainer:
         self._optimizer = torch.optim.SGD(self.sharded.parameters(), lr=0.01)
         self._names, self._batch, self._shuffle = names, batch, torch.randperm(rows)
 
-    def run(self, seconds: float, mirror: Any = None) -> tuple[float, float]:
-        """Returns a step's mean time, and the most that the mirror was behind."""
+    def run(self, seconds: float, mirror: Any = None) -> Turn:
         times, behind, end = [], 0.0, time.perf_counter() + seconds
         while time.perf_counter() < end:
             ids = self._shuffle[(len(self._shuffle) ** torch.rand(len(self._names) * self._batch)).long() - 1]
@@ -50,7 +62,7 @@ class Trainer:
                 self._optimizer.step()
             times.append(time.perf_counter() - start)
             behind = max(behind, getattr(mirror, "behind", 0))
-        return statistics.mean(times), behind
+        return Turn(statistics.mean(times), behind)
 
     def check_served(self, reader: freshet.Reader) -> None:
         weights = self.model.sparse_arch.embedding_bag_collection.state_dict()
@@ -63,46 +75,87 @@ class Trainer:
                 time.sleep(0.2)
 
 
+class Addresses(NamedTuple):
+    origins: list[str]
+    relays: list[str]
+    tls: Any
+
+
+def table_names(number: int, arguments: argparse.Namespace) -> list[str]:
+    return [f"t{number}_{table}" for table in range(arguments.tables)]
+
+
+def train(
+    number: int, cores: list[int], cluster: Addresses, together: Barrier, arguments: argparse.Namespace
+) -> list[list[Turn]]:
+    """Returns one trainer's turns in each half of the run. It is mirrored in the half that has its number."""
+    for thread in os.listdir("/proc/self/task"):
+        os.sched_setaffinity(int(thread), cores)
+    torch.set_num_threads(1)
+    torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)  # type: ignore[attr-defined]
+    names = table_names(number, arguments)
+    trainer = Trainer(names, arguments.rows, arguments.dimension, arguments.batch)
+
+    def take_turns(mirror: Any) -> list[Turn]:
+        together.wait()
+        trainer.run(3, mirror)
+        turns = [trainer.run(arguments.seconds, mirror) for _ in range(arguments.turns)]
+        together.wait()
+        return turns
+
+    def mirrored_turns() -> list[Turn]:
+        towers = {f"bottom{number}": trainer.model.dense_arch, f"top{number}": trainer.model.over_arch}
+        with (
+            freshet.Publisher(cluster.origins, f"bench-{number}", tls=cluster.tls) as publisher,
+            freshet.torchrec.attach(publisher, trainer.sharded, {name: name for name in names} | towers) as mirror,
+        ):
+            mirror.flush(None)
+            turns = take_turns(mirror)
+            with freshet.Reader(cluster.relays, tls=cluster.tls) as reader:
+                trainer.check_served(reader)  # with no flush, so that the marks are checked
+        return turns
+
+    try:
+        return [mirrored_turns() if half == number else take_turns(None) for half in range(2)]
+    except BaseException:
+        together.abort()
+        raise
+
+
+def report(halves: list[tuple[list[Turn], list[Turn]]]) -> None:
+    """Each half has the mirrored trainer's turns, and the plain one's."""
+    means, variances = [], []
+    for mirrored, plain in halves:
+        logs = [math.log(one.step / other.step) for one, other in zip(mirrored, plain, strict=True)]
+        means.append(statistics.mean(logs))
+        variances.append(statistics.variance(logs) / len(logs))
+        print(
+            f"plain {1000 * statistics.mean(turn.step for turn in plain):.1f} ms, "
+            f"mirrored {1000 * statistics.mean(turn.step for turn in mirrored):.1f} ms, "
+            f"at most {max(turn.most_behind for turn in mirrored):.2f} s behind"
+        )
+    ratio = math.exp(statistics.mean(means))
+    print(f"ratio {ratio:.3f} ± {ratio * math.sqrt(sum(variances)):.3f} (two standard errors)")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    for option, default in {"tables": 26, "rows": 100_000, "dimension": 64, "batch": 2048, "turns": 3}.items():
+    for option, default in {"tables": 26, "rows": 100_000, "dimension": 64, "batch": 2048, "turns": 12}.items():
         parser.add_argument(f"--{option}", type=int, default=default)
-    parser.add_argument("--seconds", type=float, default=6, help="of each turn")
+    parser.add_argument("--seconds", type=float, default=2, help="of each turn")
     arguments = parser.parse_args()
-    names = [f"t{number}" for number in range(arguments.tables)]
+    names = table_names(0, arguments) + table_names(1, arguments)
     tables = [{"name": name, "format": "fp16", "dimension": arguments.dimension} for name in names]
-    tables += [{"name": name, "format": "fp32", "dense": True} for name in ("bottom", "top")]
-    cores = sorted(os.sched_getaffinity(0))
-    os.sched_setaffinity(0, cores[len(cores) // 2 :])
-    with Cluster(tables, tls=True) as cluster:
-        os.sched_setaffinity(0, cores[: len(cores) // 2])
-        torch.set_num_threads(1)
-        torch.distributed.init_process_group("gloo", store=torch.distributed.HashStore(), rank=0, world_size=1)  # type: ignore[attr-defined]
-        plain, mirrored = (Trainer(names, arguments.rows, arguments.dimension, arguments.batch) for _ in range(2))
-        sources = {name: name for name in names} | {
-            "bottom": mirrored.model.dense_arch,
-            "top": mirrored.model.over_arch,
-        }
-        with (
-            freshet.Publisher(cluster.origin_addresses, "bench", tls=cluster.credentials("trainer")) as publisher,
-            freshet.Reader(cluster.relay_addresses, tls=cluster.credentials("reader")) as reader,
-            freshet.torchrec.attach(publisher, mirrored.sharded, sources) as mirror,
-        ):
-            plain.run(1)
-            mirrored.run(2, mirror)
-            ratios = []
-            for _ in range(arguments.turns):
-                mirror.flush(None)
-                without, _ = plain.run(arguments.seconds)
-                before = mirror.published
-                mean, behind = mirrored.run(arguments.seconds, mirror)
-                ratios.append(mean / without)
-                print(
-                    f"plain {1000 * without:.2f} ms, mirrored {1000 * mean:.2f} ms: {ratios[-1]:.3f}. At most "
-                    f"{behind:.2f} s behind, at {(mirror.published - before) / arguments.seconds:,.0f} rows a second"
-                )
-            mirrored.check_served(reader)  # with no flush, so that the marks are checked
-    print(f"median ratio {statistics.median(ratios):.3f}")
+    tables += [{"name": name, "format": "fp32", "dense": True} for name in ("bottom0", "top0", "bottom1", "top1")]
+    quarters = [part.tolist() for part in np.array_split(sorted(os.sched_getaffinity(0)), 4)]
+    os.sched_setaffinity(0, quarters[2] + quarters[3])
+    spawn = multiprocessing.get_context("spawn")
+    with spawn.Manager() as manager, Cluster(tables, tls=True) as cluster, ProcessPoolExecutor(2, spawn) as processes:
+        addresses = Addresses(cluster.origin_addresses, cluster.relay_addresses, cluster.credentials("trainer"))
+        together = manager.Barrier(2)
+        running = [processes.submit(train, each, quarters[each], addresses, together, arguments) for each in range(2)]
+        first, second = (trainer.result() for trainer in running)
+    report([(first[0], second[0]), (second[1], first[1])])
 
 
 if __name__ == "__main__":
