@@ -95,7 +95,7 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 // eachChunk reads every row, several chunks at a time. Each file is shown to opening first.
 func (c *contents) eachChunk(ctx context.Context, progress *Progress, opening func(*source) error, visit func(context.Context, fileRows) error) error {
 	tasks, running := errgroup.WithContext(ctx)
-	tasks.SetLimit(workers)
+	tasks.SetLimit(chunksInFlight)
 	run := func(s *source, task func() error) {
 		if running.Err() != nil {
 			return

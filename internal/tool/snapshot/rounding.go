@@ -58,13 +58,23 @@ func (r fileRows) pick(live []client.PublishedRow, grid client.Grid) client.Batc
 	// were. Rounding them would cost the links the whole table, and make no row better.
 	isSnapshot := r.source.header.Metadata[pieceKey] != ""
 
-	differing := client.Batch{Table: r.table.Name, RoundedTo: &grid, Bulk: true}
 	width := len(rounded) / len(r.IDs)
-	for i, id := range r.IDs {
+	places := make([]int, 0, len(r.IDs))
+	for i := range r.IDs {
 		value, unrounded := rounded[i*width:][:width], r.Values[i*width:][:width]
 		if !bytes.Equal(value, live[i].Value) && !(isSnapshot && bytes.Equal(unrounded, live[i].Value)) {
-			differing.IDs, differing.Values = append(differing.IDs, id), append(differing.Values, value...)
+			places = append(places, i)
 		}
+	}
+	differing := client.Batch{Table: r.table.Name, RoundedTo: &grid, Bulk: true}
+	if len(places) == len(r.IDs) { // as in a first load, which then copies nothing
+		differing.IDs, differing.Values = r.IDs, rounded
+		return differing
+	}
+	differing.Values = make([]byte, 0, len(places)*width)
+	for _, i := range places {
+		differing.IDs = append(differing.IDs, r.IDs[i])
+		differing.Values = append(differing.Values, rounded[i*width:][:width]...)
 	}
 	return differing
 }

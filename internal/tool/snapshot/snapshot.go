@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// workers is how many files, or chunks of them, are in memory at a time.
+	// workers is how many files, or slices of a table, are in memory at a time.
 	workers = 6
+	// chunksInFlight keeps the origin busy with some of an import's chunks while others are read and compared.
+	chunksInFlight = 12
 	// callTimeout is how long one call may wait for a leader.
 	callTimeout = 2 * time.Minute
 )
