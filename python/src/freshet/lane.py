@@ -6,7 +6,6 @@ it is in the leader's log or never will be. No copy outlives the part's deadline
 """
 
 import contextlib
-import copy
 import math
 import queue
 import threading
@@ -94,7 +93,10 @@ class Part:
         self, stamp: Stamp | None, rows: PackedRows | None, deadline: float, withdrawn: threading.Event | None = None
     ) -> None:
         """Without rows it opens the writer, and without a stamp either it only takes a version."""
-        self.stamp = copy.copy(stamp)
+        self.stamp: Stamp | None = None
+        if stamp is not None:  # Its own copy takes its sequence.
+            self.stamp = Stamp()
+            self.stamp.CopyFrom(stamp)
         self.rows = rows
         self.size = rows.size if rows else 0
         self.deadline = deadline

@@ -3,6 +3,7 @@
 The protobuf library would take the ids one by one, and copy the values three times, all under the GIL.
 """
 
+import functools
 import struct
 from dataclasses import dataclass
 from typing import Self, TypeAlias
@@ -17,6 +18,7 @@ Piece: TypeAlias = bytes | memoryview
 _LENGTH_DELIMITED = 2
 
 
+@functools.lru_cache(4096)
 def field_header(number: int, length: int) -> bytes:
     """What comes before a field's bytes."""
     return _varint(number << 3 | _LENGTH_DELIMITED) + _varint(length)
