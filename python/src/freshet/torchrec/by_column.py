@@ -187,7 +187,7 @@ def host_group(model_group: Any) -> Any:
 
 
 def _gather(own: object, group: Any) -> list[Any]:
-    gathered = [None] * dist.get_world_size(group)
+    gathered: list[Any] = [None] * dist.get_world_size(group)
     dist.all_gather_object(gathered, own, group)
     return gathered
 
