@@ -48,6 +48,8 @@ type rounds struct {
 	kept int64
 	// free is the room that the disk had at the end of the last round.
 	free int64
+	// freeMeanwhile is the room after the latest write to the log that was made during a round.
+	freeMeanwhile int64
 	// began and ended are of the last round that saved.
 	began, ended time.Duration
 }
@@ -125,6 +127,9 @@ func (n *Node) continueRound(next int, keep uint64) {
 			m.saveCheckpoint(func() { n.continueRound(next+1, keep) })
 			return
 		}
+	}
+	if n.rounds.freeMeanwhile < n.roomForARound() {
+		keep = n.rounds.segment // a member that lags must then fetch a snapshot
 	}
 	needed := keep
 	for _, g := range n.groups {

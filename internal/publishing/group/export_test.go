@@ -100,3 +100,14 @@ func (n *Node) FlipNewestSum() {
 
 // IsQuestion tells the messages of ask.go from answers and from Raft's.
 func (m Message) IsQuestion() bool { return m.question != nil }
+
+// Kind names a message, for counting.
+func (m Message) Kind() string {
+	switch {
+	case m.raft == nil:
+		return "messages beside Raft"
+	case m.raft.GetType() == raftpb.MsgApp && len(m.raft.Entries) == 0:
+		return "empty MsgApp"
+	}
+	return m.raft.GetType().String()
+}

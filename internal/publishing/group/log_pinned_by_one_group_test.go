@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
 // logBytesOnDisk is the size of the log that all of a machine's groups share.
@@ -84,11 +85,13 @@ func TestTheLogStaysShortWhileOneGroupOfANodeStandsStill(t *testing.T) {
 }
 
 // A round is held up until the log has taken the last byte of the disk. Nobody frees any.
+// Until then the disk overstates its room, as one does that something else is about to fill.
 func TestANodeWhoseDiskHasFilledStartsAgainAndCutsItsLog(t *testing.T) {
 	script(t, 3, 2, func(w *world) {
 		m := w.machines[0]
 		w.checkpointBytes = 16 << 10
 		m.folder.SetCapacity(8 * w.checkpointBytes)
+		w.bug.wrapDisk = func(folder disk.FS) disk.FS { return boastfulDisk{folder, w} }
 		m.stop(0)
 		w.run(20*time.Second + w.upTo(5*time.Second))
 		if w.counts["exits on disk errors"] > 0 {
@@ -106,6 +109,37 @@ func TestANodeWhoseDiskHasFilledStartsAgainAndCutsItsLog(t *testing.T) {
 		w.run(20 * time.Second)
 		if exits := w.counts["exits on disk errors"]; exits > 1 {
 			w.violate("%s has exited %d times, and has %d bytes of log", m.name, exits, m.logBytesOnDisk())
+		}
+	})
+}
+
+// boastfulDisk claims to have ample room until some node has exited.
+type boastfulDisk struct {
+	disk.FS
+	world *world
+}
+
+func (d boastfulDisk) Free() (int64, error) {
+	if d.world.counts["exits on disk errors"] == 0 {
+		return 1 << 40, nil
+	}
+	return d.FS.Free()
+}
+
+// The node leads one group and follows in the other, so it must hold back both proposals and appends.
+func TestTheLogDoesNotFillTheDiskWhileARoundIsSlow(t *testing.T) {
+	script(t, 3, 2, func(w *world) {
+		m := w.machines[0]
+		w.checkpointBytes = 16 << 10
+		m.folder.SetCapacity(8 * w.checkpointBytes)
+		m.stop(0)
+		w.run(20*time.Second + w.upTo(5*time.Second))
+		for range 600 { // each takes about 0.1 s
+			m.process.Go(group.CheckpointLane, func(time.Duration) {}, func(time.Duration) {})
+		}
+		w.run(70 * time.Second)
+		if w.counts["exits on disk errors"] > 0 {
+			w.violate("%s has filled its disk", m.name)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package group
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/seating"
@@ -62,7 +63,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	n := &Node{options: options, start: options.Random.Uint64(), log: log}
 	n.SetNodes(options.Nodes)
 	n.toldFitness, n.othersFitness = map[string]*fitness.Report{}, map[string]heardFitness{}
-	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull}
+	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull, freeMeanwhile: math.MaxInt64}
 	if contents.NearlyFull {
 		options.Log.Warn("the disk is nearly full, so this node will take part only once it has cut its log: give it more room")
 	}
@@ -148,7 +149,7 @@ func (n *Node) Propose(now time.Duration, group int, entry []byte, done func(uin
 	if err != nil {
 		return err
 	}
-	if n.checkpointsOverdue() {
+	if n.checkpointsOverdue() || n.logOutrunsRound() {
 		return fmt.Errorf("%w: checkpoints have fallen behind the log", ErrBusy)
 	}
 	if !m.hasCommittedInTerm() { // see restart.go
@@ -241,12 +242,17 @@ func (n *Node) flush() {
 		}
 	}
 	var stored [][]wal.Entry
+	inRound, free := n.rounds.running, int64(math.MaxInt64)
 	n.run(LogLane, func(time.Duration) (err error) {
 		if len(writes) > 0 {
 			stored, err = n.log.Append(writes)
 		}
+		if inRound {
+			free = freeOrAmple(n.options.Folder)
+		}
 		return err
 	}, func(now time.Duration) {
+		n.rounds.freeMeanwhile = free
 		for _, q := range queued {
 			var entries []wal.Entry
 			if q.write != nil {

@@ -1,12 +1,13 @@
 package group
 
 // All groups of a node share one log, which can be cut only before the oldest entry that no checkpoint covers.
-// This file keeps one group from holding up that cut, and lets a node whose disk has filled make it.
+// This file keeps one group from holding up that cut, keeps the log from filling the disk meanwhile, and lets a node whose disk has filled make it.
 
 import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +33,7 @@ func (n *Node) copyUnapplied() (writes []queuedWrite) {
 		}
 		s := m.storage
 		first := slices.IndexFunc(s.entries, func(e wal.Entry) bool { return e.Index > m.handed.Index })
-		if first < 0 || m.farFromApplied(s.entries[first:]) {
+		if first < 0 || m.farFromApplied() {
 			continue
 		}
 		again := &wal.Write{Group: m.number, Again: slices.Clone(s.entries[first:])}
@@ -41,16 +42,44 @@ func (n *Node) copyUnapplied() (writes []queuedWrite) {
 	return writes
 }
 
-// farFromApplied reports whether much of these entries is committed, as when the log is being replayed. That is
+// farFromApplied reports whether much is committed and not yet applied, as when the log is being replayed. That is
 // too much to copy, and the member will apply it by itself. Raft bounds the part that is not committed.
-func (m *member) farFromApplied(unapplied []wal.Entry) bool {
+func (m *member) farFromApplied() bool {
+	const farBytes = 4 * restingBytes
 	var bytes int64
-	for _, e := range unapplied {
-		if e.Index <= m.hard.Commit {
-			bytes += int64(e.Length)
-		}
+	for index := m.handed.Index + 1; index <= m.hard.Commit && bytes <= farBytes; index++ {
+		bytes += int64(m.storage.record(index).Length)
 	}
-	return bytes > 4*restingBytes
+	return bytes > farBytes
+}
+
+// logOutrunsRound reports whether the log is about to take the room that the running round needs. The node then
+// takes no entries, as leader or follower, until the round has cut the log. That slows the trainers, where a full disk would stop the node.
+func (n *Node) logOutrunsRound() bool {
+	if !n.rounds.running {
+		return false
+	}
+	usual := n.roundBytes()
+	growsFast := n.rounds.grown > usual/8 || n.rounds.kept > usual+usual/8
+	return growsFast && n.rounds.freeMeanwhile < n.roomForARound()
+}
+
+// roomForARound allows for a checkpoint beside its old one, which its bases can double, and for the entries that are under way.
+func (n *Node) roomForARound() int64 {
+	var largest int64
+	for _, g := range n.groups {
+		largest = max(largest, g.condition.Held)
+	}
+	return 2*largest + 2*n.options.CheckpointBytes
+}
+
+// freeOrAmple holds back no publish for a disk that cannot say how full it is.
+func freeOrAmple(folder disk.FS) int64 {
+	free, err := folder.Free()
+	if err != nil {
+		return math.MaxInt64
+	}
+	return free
 }
 
 // openLog opens a node's log. A round needs room for a new segment and a new checkpoint before it frees any,

@@ -155,6 +155,7 @@ func (w *world) send(from *machine, node string, message group.Message) {
 	if message.IsQuestion() {
 		w.counts["questions"]++
 	}
+	w.counts[message.Kind()]++
 	if w.cut[[2]*machine{from, to}] > 0 || from.losesEntries && message.Bulky() {
 		return
 	}
