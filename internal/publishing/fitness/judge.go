@@ -172,6 +172,9 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 	for _, w := range waits {
 		findings[w.name] = w.examine(own, peers, overloaded)
 	}
+	if standsIn(own, peers) {
+		findings["commit"] = absent
+	}
 	for region, found := range examineLinks(own, j.state, peers, j.loneWitnessWeight(now, peers)) {
 		if overloaded && found.severity > 0 && (own.Running < steady || !deliversFarLess(region, own, peers)) {
 			found = finding{severity: health.Absent / 4}

@@ -2,6 +2,7 @@ package fitness
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/larkfeed/freshet/internal/feeding/health"
 )
@@ -22,6 +23,14 @@ func isOverloaded(own Vitals, peers []*Report) bool {
 		leadsMost = leadsMost && own.Share > peer.Vitals.Share
 	}
 	return own.Slowdown > 0 && anotherIsSick && leadsMost
+}
+
+// standsIn reports whether a node leads more than some healthy one while another is sick. Its publishes may then
+// wait just because it has that one's work too, whatever it is short of. If it gave up in its turn, the next would get the work of three.
+func standsIn(own Vitals, peers []*Report) bool {
+	isSick := func(peer *Report) bool { return peer.State == Sick }
+	leadsLess := func(peer *Report) bool { return peer.State == Healthy && peer.Vitals.Share < own.Share }
+	return slices.ContainsFunc(peers, isSick) && slices.ContainsFunc(peers, leadsLess)
 }
 
 // farLess is a part of what another node delivers that no shared shortage of CPU explains.

@@ -55,6 +55,15 @@ func TestANodeThatLacksTheCPUForASickOnesGroupsKeepsThem(t *testing.T) {
 	s.expectVerdicts(1, 0, 0)
 }
 
+func TestANodeWhosePublishesQueueUnderASickOnesGroupsKeepsThem(t *testing.T) {
+	s := newSite(t)
+	s.nodes[0].sample.Disk = time.Second
+	s.run(2 * symptomTimeout)
+	s.nodes[1].sample.Commit = 3 * time.Second
+	s.run(time.Hour)
+	s.expectVerdicts(1, 0, 0)
+}
+
 func TestANodeThatAloneIsStarvedOfCPUIsSickUntilItIsNot(t *testing.T) {
 	s := newOverloadedSite(t)
 	n := s.nodes[0]
