@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -54,4 +57,58 @@ func TestReadsAreRefusedAtTheirLimitAndLeaveRoomForOthers(t *testing.T) {
 	if err := errors.Join(ofPart, ofPublish); err != nil {
 		t.Error(err)
 	}
+}
+
+// receiving starts a call of receive, and returns its request and where its result will be.
+func receiving(ctx context.Context, in *intake, streamRoom *semaphore.Weighted, bytes int) (*nodeRequest, chan error) {
+	r := &nodeRequest{bytes: min(int64(bytes+requestOverhead), nodeStreamBytes)}
+	result := make(chan error, 1)
+	go func() { result <- in.receive(ctx, streamRoom, r, bytes) }()
+	synctest.Wait()
+	return r, result
+}
+
+func newStreamRoom() *semaphore.Weighted { return semaphore.NewWeighted(nodeStreamBytes) }
+
+func TestAStreamThatIsFullTakesNoRoomFromOthersWhileItWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, full := newIntake(), newStreamRoom()
+		first, _ := receiving(t.Context(), in, full, nodeStreamBytes)
+		first.release() // it has been proposed, but not answered
+		_, waiting := receiving(t.Context(), in, full, 1)
+		other, ofOther := receiving(t.Context(), in, newStreamRoom(), receivedBytes-requestOverhead)
+		if len(waiting) != 0 || len(ofOther) != 1 {
+			t.Fatalf("the full stream got %d requests in, and another %d", len(waiting), len(ofOther))
+		}
+		other.release()
+		full.Release(first.bytes)
+		if err := errors.Join(<-waiting, <-ofOther); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAFullNodeServesStreamsInTurnAndForgetsThoseThatEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := newIntake()
+		first, _ := receiving(t.Context(), in, newStreamRoom(), receivedBytes/2)
+		ending, end := context.WithCancel(t.Context())
+		_, ofEnded := receiving(ending, in, newStreamRoom(), receivedBytes/2)
+		large, ofLarge := receiving(t.Context(), in, newStreamRoom(), receivedBytes/2)
+		small, ofSmall := receiving(t.Context(), in, newStreamRoom(), 1)
+		end()
+		synctest.Wait()
+		if err := <-ofEnded; !errors.Is(err, context.Canceled) || len(ofLarge)+len(ofSmall) != 0 {
+			t.Fatalf("the stream that ended got %v, and %d overtook", err, len(ofLarge)+len(ofSmall))
+		}
+		first.release()
+		if err := errors.Join(<-ofLarge, <-ofSmall); err != nil {
+			t.Fatal(err)
+		}
+		large.release()
+		small.release()
+		if !in.received.TryAcquire(receivedBytes) {
+			t.Error("some bytes were never given back")
+		}
+	})
 }

@@ -46,3 +46,28 @@ func TestAGuessLeavesOutWhatItsLogShowsToHaveChangedNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAGuessTakesThePartsOfAMergedEntryInTurn(t *testing.T) {
+	f := newFixture(t)
+	log := [][]byte{
+		f.writing(stamp(1, 1), 1, 1, 1),
+		MergedEntry(0, [][]byte{f.writing(stamp(1, 2), 2, 2), f.writing(stamp(1, 3), 3)}),
+		// A late retry, and a publish that the open beside it has fenced.
+		MergedEntry(0, [][]byte{f.writing(stamp(1, 2), 2, 2), f.entry(stamp(2, 0), 0), f.writing(stamp(1, 4), 4, 4, 4)}),
+	}
+	orphan := &group.Orphan{Whole: true, Terms: []byte("{}"), Entries: func(yield func([]byte, error) bool) {
+		for _, entry := range log {
+			if !yield(entry, nil) {
+				return
+			}
+		}
+	}}
+	if _, err := f.Quarantine(0, group.QuarantinedState{Orphan: orphan}, func(partition.CopyID, func(io.Writer) error) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	var got [3]byte
+	f.View().Read(table, []row.Key{table.Key(0), table.Key(1), table.Key(2)}, func(i int, found row.Row) { copy(got[i:i+1], found.Value) })
+	if want := [3]byte{3, 2, 1}; got != want {
+		t.Errorf("the rows are %v, want %v", got, want)
+	}
+}
