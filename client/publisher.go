@@ -155,6 +155,7 @@ func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
 	if !whole.AsRounded() || b.sum != 0 && b.sum != b.checksum() {
 		return nil, errOwnCopyDamaged
 	}
+	p.origin.leaders.Expect(len(pieces))
 	for i, piece := range pieces {
 		p.lanes[piece.Group].push(receipt.parts[i])
 	}

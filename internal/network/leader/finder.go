@@ -40,6 +40,7 @@ var errNoLeader = errors.New("no origin node leads it: `freshet status` says why
 type Finder struct {
 	// clocks has a *Clock for each group that has been published to.
 	clocks sync.Map
+	burst  burst
 
 	dial     func(address string) (*grpc.ClientConn, error)
 	ctx      context.Context

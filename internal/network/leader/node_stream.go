@@ -20,6 +20,9 @@ import (
 // ErrStalled ends all the calls on a stream that [Finder.EndIfSilent] has given up.
 var ErrStalled = status.Error(codes.Unavailable, "the origin node has answered no publish for a long time")
 
+// queuedRequests may wait for a stream's sender.
+const queuedRequests = 16
+
 // Call is one PublishToGroup call. One goroutine may send while another receives.
 type Call interface {
 	// Send returns io.EOF once the call has ended, and Recv then has the cause.
@@ -40,7 +43,7 @@ func (f *Finder) Call(ctx context.Context, group int, node *grpc.ClientConn) (Ca
 	defer f.mu.Unlock()
 	s := f.streams[node]
 	if s == nil {
-		s = &nodeStream{requests: make(chan *freshetv1.PublishToGroupRequest), calls: map[uint64]*sharedCall{}, heardAt: Now()}
+		s = &nodeStream{requests: make(chan *freshetv1.PublishToGroupRequest, queuedRequests), burst: &f.burst, calls: map[uint64]*sharedCall{}, heardAt: Now()}
 		s.ctx, s.end = context.WithCancelCause(f.ctx)
 		f.streams[node] = s
 		go func() {
@@ -83,6 +86,7 @@ type nodeStream struct {
 	ctx      context.Context
 	end      context.CancelCauseFunc
 	requests chan *freshetv1.PublishToGroupRequest
+	burst    *burst
 
 	mu       sync.Mutex
 	calls    map[uint64]*sharedCall
@@ -99,7 +103,11 @@ func (s *nodeStream) run(node *grpc.ClientConn) error {
 		for {
 			select {
 			case request := <-s.requests:
+				large := s.gather(request)
 				_ = stream.Send(request) // Recv has the cause
+				if large != nil {
+					_ = stream.Send(large)
+				}
 			case <-s.ctx.Done():
 				return
 			}
@@ -161,6 +169,7 @@ func (c *sharedCall) Send(request *freshetv1.PublishToGroupRequest) error {
 	}
 	select {
 	case c.stream.requests <- numbered:
+		c.stream.burst.add(-1)
 		return nil
 	case <-c.ctx.Done():
 	case <-c.stream.ctx.Done():

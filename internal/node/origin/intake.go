@@ -27,6 +27,10 @@ const (
 	// callsPerConnection is far above a host's, since a caller of PublishToGroup has a stream for each group,
 	// and one connection carries all that a node passes on to another.
 	callsPerConnection = 8192
+	// With fixed windows gRPC does not ping a trainer after each piece of data, to measure the path. It widens a stream's
+	// window for the message that is being read, so streamWindow bounds only what waits behind that one.
+	streamWindow     = 512 << 10
+	connectionWindow = 16 << 20
 	// requestOverhead keeps tiny requests from being free.
 	requestOverhead = 4 << 10
 	// A group that is busy is asked again every busyPause, for up to busyTimeout.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/status"
@@ -18,6 +19,16 @@ import (
 // nodeStreamBytes of a stream's requests may be unanswered before it is no longer read.
 // A client sends one group at most a quarter of that, so a group that is stuck does not hold up the others.
 const nodeStreamBytes = 64 << 20
+
+const (
+	// A request under smallRequestBytes takes less time to check than a goroutine takes to start. So a stream's small requests
+	// are checked in turn. A check can wait, as for a new table. The calls behind it then get goroutines of their own after longestTurn.
+	smallRequestBytes = 32 << 10
+	longestTurn       = 100 * time.Millisecond
+	// The requests of one message are mostly the parts of one batch, which is done only when they all are.
+	// So their answers share a message too, unless some take longestHold more than the first.
+	longestHold = 100 * time.Millisecond
+)
 
 var errCallEnded = errors.New("an earlier request of the call was refused: send this one again, in a new call")
 
@@ -32,6 +43,11 @@ type nodeStream struct {
 
 	mu    sync.Mutex
 	calls map[uint64]*nodeCall
+	// inTurn wait for the goroutine that checks small requests, and hasChecker says that it runs.
+	inTurn     []*nodeCall
+	hasChecker bool
+	// holding, unless nil, will wake the sender for answers that wait for the rest of their message.
+	holding *time.Timer
 	// answers are ready to be sent, which frees answeredBytes of room.
 	answers       []*freshetv1.CallAnswer
 	answeredBytes int64
@@ -47,6 +63,8 @@ type nodeCall struct {
 type nodeRequest struct {
 	request *freshetv1.PublishToGroupRequest
 	bytes   int64
+	// unansweredInMessage is shared by the requests that came together.
+	unansweredInMessage *int
 	// release gives back its room in the intake.
 	release func()
 	answer  *freshetv1.CallAnswer
@@ -69,6 +87,10 @@ func (o *origin) PublishToNode(stream freshetv1.PublishService_PublishToNodeServ
 		s.mu.Lock()
 		answers, bytes := s.answers, s.answeredBytes
 		s.answers, s.answeredBytes = nil, 0
+		if s.holding != nil {
+			s.holding.Stop()
+			s.holding = nil
+		}
 		s.mu.Unlock()
 		if len(answers) == 0 {
 			continue
@@ -113,8 +135,9 @@ func (s *nodeStream) receive(requests []*freshetv1.PublishToGroupRequest) error 
 		return err
 	}
 	defer unhold()
+	unanswered := len(requests)
 	for i, request := range requests {
-		r := &nodeRequest{request: request, bytes: min(int64(sizes[i]+requestOverhead), nodeStreamBytes)}
+		r := &nodeRequest{request: request, bytes: min(int64(sizes[i]+requestOverhead), nodeStreamBytes), unansweredInMessage: &unanswered}
 		if err := s.origin.intake.receive(s.ctx, s.room, r, sizes[i]); err != nil {
 			return err
 		}
@@ -133,9 +156,52 @@ func (s *nodeStream) enqueue(r *nodeRequest) {
 	}
 	call.unchecked = append(call.unchecked, r)
 	call.unanswered = append(call.unanswered, r)
-	if !call.checking {
-		call.checking = true
+	if call.checking {
+		return
+	}
+	call.checking = true
+	if isOpening := r.request.Rows == nil; isOpening || r.bytes >= smallRequestBytes {
 		go s.check(call)
+		return
+	}
+	s.inTurn = append(s.inTurn, call)
+	if !s.hasChecker {
+		s.hasChecker = true
+		go s.checkInTurn()
+	}
+}
+
+// checkInTurn checks calls until none is left, or until it has been replaced for taking too long.
+func (s *nodeStream) checkInTurn() {
+	ended := false
+	timeout := time.AfterFunc(longestTurn, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if ended {
+			return
+		}
+		for _, call := range s.inTurn {
+			go s.check(call)
+		}
+		ended = true
+		s.inTurn, s.hasChecker = nil, false
+	})
+	defer timeout.Stop()
+	next := func() (call *nodeCall) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		switch {
+		case ended:
+		case len(s.inTurn) == 0:
+			ended = true
+			s.hasChecker = false
+		default:
+			call, s.inTurn = s.inTurn[0], s.inTurn[1:]
+		}
+		return call
+	}
+	for call := next(); call != nil; call = next() {
+		s.check(call)
 	}
 }
 
@@ -178,7 +244,11 @@ func (s *nodeStream) answer(call *nodeCall, r *nodeRequest, result published) {
 	defer s.mu.Unlock()
 	r.answer = answer
 	call.refused = call.refused || result.err != nil
+	isDue := call.refused
 	for len(call.unanswered) > 0 && call.unanswered[0].answer != nil {
+		left := call.unanswered[0].unansweredInMessage
+		*left--
+		isDue = isDue || *left == 0
 		s.answers = append(s.answers, call.unanswered[0].answer)
 		s.answeredBytes += call.unanswered[0].bytes
 		call.unanswered = call.unanswered[1:]
@@ -186,6 +256,14 @@ func (s *nodeStream) answer(call *nodeCall, r *nodeRequest, result published) {
 	if len(call.unanswered) == 0 {
 		delete(s.calls, call.id)
 	}
+	if isDue {
+		s.wakeSender()
+	} else if s.holding == nil && len(s.answers) > 0 {
+		s.holding = time.AfterFunc(longestHold, s.wakeSender)
+	}
+}
+
+func (s *nodeStream) wakeSender() {
 	select {
 	case s.hasAnswers <- struct{}{}:
 	default:
