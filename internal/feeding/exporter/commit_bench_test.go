@@ -36,7 +36,7 @@ func BenchmarkFollower(b *testing.B) {
 			writes[i] = Write{Table: table, Key: table.Key(uint64(ids[(first+i)%rows])), Value: value}
 		}
 		version++
-		held.Commit(0, version, held.RemoveUnchanged(version, 0, writes, func(Write, row.Version) { b.Fatal("a row is unchanged") }))
+		held.Commit(0, version, held.RemoveUnchangedLocked(version, 0, writes, func(Write, row.Version) { b.Fatal("a row is unchanged") }))
 		if version%commitsPerNote != 1 {
 			return
 		}

@@ -9,17 +9,15 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/store"
 )
 
-// RemoveUnchanged removes the writes whose rows have had the same bytes since before a version,
+// RemoveUnchangedLocked removes the writes whose rows have had the same bytes since before a version,
 // and calls unchanged for each, with the row's own version. It returns the rest, in place of
 // writes, which must all be to one table. It never removes a delete, nor a write to a row that is at or below the version rewritten.
 //
 // A row whose bit has flipped may pass for changed. So commit a new version, and ask Damaged, before telling anyone the result.
-func (c *Copy) RemoveUnchanged(version, rewritten row.Version, writes []Write, unchanged func(Write, row.Version)) []Write {
+func (c *Copy) RemoveUnchangedLocked(version, rewritten row.Version, writes []Write, unchanged func(Write, row.Version)) []Write {
 	if len(writes) == 0 {
 		return writes
 	}
-	c.RLock()
-	defer c.RUnlock()
 	rows := c.Partition.Rows
 	table := rows.Existing(writes[0].Table)
 	if table == nil {

@@ -10,10 +10,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// Usage returns a copy of a row's value, which is nil if it has none, and how the row is written and read.
-func (c *Copy) Usage(now time.Duration, table row.Table, key row.Key) ([]byte, feed.Usage) {
-	c.Lock()
-	defer c.Unlock()
+// UsageLocked returns a copy of a row's value, which is nil if it has none, and how the row is written and read.
+func (c *Copy) UsageLocked(now time.Duration, table row.Table, key row.Key) ([]byte, feed.Usage) {
 	if c.Closed() {
 		return nil, feed.Usage{}
 	}

@@ -17,8 +17,10 @@ import (
 // gather, and then share one entry. A publish to an idle group does not wait, and a large one is not copied.
 
 const (
-	// mergedBytes is enough to hide the fixed cost of an entry.
-	mergedBytes = 128 << 10
+	// largeBytes is enough to hide the fixed cost of an entry. An entry grows beyond that, up
+	// to mergedBytes, only if its group is falling behind, and then waits less often for the copies' locks.
+	largeBytes  = 64 << 10
+	mergedBytes = 512 << 10
 	// When commits are slow, gathering ends with the first round after longestGathering. There is one at every tick.
 	longestGathering = 50 * time.Millisecond
 )
@@ -71,7 +73,8 @@ func (q *mergeQueue) take(now time.Duration) (taken []proposal, isFull bool) {
 	size := 0
 	for len(q.waiting) > 0 && now >= q.pausedUntil {
 		next := q.waiting[0]
-		if size > 0 && size+len(next.entry) > mergedBytes {
+		fits := len(next.entry) <= largeBytes && size+len(next.entry) <= mergedBytes
+		if size > 0 && !fits {
 			return taken, true
 		}
 		q.waiting[0] = proposal{}
@@ -82,8 +85,11 @@ func (q *mergeQueue) take(now time.Duration) (taken []proposal, isFull bool) {
 		}
 		taken = append(taken, next)
 		size += len(next.entry)
+		if len(next.entry) > largeBytes {
+			return taken, true
+		}
 	}
-	return taken, size > mergedBytes/2
+	return taken, false
 }
 
 // refuseAll empties the queue of a group that is stuck, so that it does not keep the room which other groups need.

@@ -3,7 +3,6 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -146,8 +145,8 @@ func (l *Ledger) catchUpDigest() {
 	}
 }
 
-// commit gives a copy its writes. Where they replace rows that are owed, the sum gets the old ones in place of the new.
-func (l *Ledger) commit(now time.Duration, at int, version row.Version) {
+// keepingDigest calls commit, which gives a copy its writes. Where they replace rows that are owed, the sum gets the old ones in place of the new.
+func (l *Ledger) keepingDigest(at int, commit func()) {
 	var owed []row.Key
 	if l.behind() {
 		for _, write := range l.writes[at] {
@@ -165,8 +164,7 @@ func (l *Ledger) commit(now time.Duration, at int, version row.Version) {
 		return sum
 	}
 	before := sumOwed()
-	l.copies[at].SetUndoLog(l.undo)
-	l.copies[at].Commit(now, version, l.writes[at])
+	commit()
 	l.running.Sum += before - sumOwed()
 }
 

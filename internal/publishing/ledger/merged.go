@@ -65,7 +65,9 @@ func (l *Ledger) applyMerged(now time.Duration, entry []byte) (count uint64, ref
 		return 0, errMalformed
 	}
 	l.outcomes = l.outcomes[:0]
+	defer l.holdCopies(false)
 	for _, part := range parts {
+		l.holdCopies(l.mayHoldCopies(part))
 		version, err := l.Apply(now, part)
 		l.outcomes = append(l.outcomes, Outcome{Version: version, Unchanged: l.unchanged, Err: err})
 		refusal = cmp.Or(refusal, err)

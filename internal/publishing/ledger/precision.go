@@ -37,20 +37,26 @@ func (l *Ledger) Grids() []precision.Record {
 // SetSampler has the ledger show its publishes to a sampler. Call it before the ledger is used.
 func (l *Ledger) SetSampler(sampler *precision.Sampler) { l.sampler = sampler }
 
-// sample must come before the publish is committed, while the rows have their old values.
-func (l *Ledger) sample(now time.Duration, p publish) {
+// pickSamples counts a publish, and returns the writes of which the sampler wants to know more.
+func (l *Ledger) pickSamples(p publish) (picked []int) {
 	if p.bulk {
-		return
+		return nil
 	}
-	size := precision.Publish{
+	return l.sampler.Count(precision.Publish{
 		Group: l.group, Leading: l.leading,
 		Table: p.Table, Writes: int(p.Writes), Deletes: int(p.Deletes), Bytes: len(p.values),
-	}
-	width := p.Table.Width()
-	for _, n := range l.sampler.Count(size) {
-		sample := precision.Sample{Key: row.Key(binary.LittleEndian.Uint64(p.keys[8*n:])), New: slices.Clone(p.values[n*width : (n+1)*width])}
-		i, _ := l.copyOfRow(p.Table, sample.Key) // sortWrites has checked the key
-		sample.Old, sample.Usage = l.copies[i].Usage(now, p.Table, sample.Key)
-		l.sampler.Add(p.Table, sample)
+	})
+}
+
+// sample takes those of the picked writes that go to a locked copy. It must come while their rows have their old values.
+func (l *Ledger) sample(now time.Duration, at int, p publish, picked []int) {
+	for _, n := range picked {
+		width := p.Table.Width()
+		key := row.Key(binary.LittleEndian.Uint64(p.keys[8*n:]))
+		if i, _ := l.copyOfRow(p.Table, key); i == at { // sortWrites has checked the key
+			sample := precision.Sample{Key: key, New: slices.Clone(p.values[n*width : (n+1)*width])}
+			sample.Old, sample.Usage = l.copies[at].UsageLocked(now, p.Table, key)
+			l.sampler.Add(p.Table, sample)
+		}
 	}
 }

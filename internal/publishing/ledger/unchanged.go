@@ -58,23 +58,29 @@ type Unchanged struct {
 // the function given to group.Node.Propose, which runs before the next entry is applied.
 func (l *Ledger) Unchanged() Unchanged { return l.unchanged }
 
-// removeUnchanged takes out of writes the rows that the publish of that version leaves alone.
-//
-// It also answers a retry, without any record of what the original did: a row that is older than
+// removeUnchanged takes out of a locked copy's writes the rows that the publish of that version leaves alone.
+func (l *Ledger) removeUnchanged(at int, version, renewUpTo row.Version) {
+	l.writes[at] = l.copies[at].RemoveUnchangedLocked(version, renewUpTo, l.writes[at], func(write exporter.Write, kept row.Version) {
+		l.unchanged.Positions = append(l.unchanged.Positions, write.Position)
+		l.unchanged.Versions = append(l.unchanged.Versions, uint64(kept))
+	})
+}
+
+// renewUpTo returns the version up to which a publish writes rows even if they have its bytes.
+func (l *Ledger) renewUpTo(p publish) row.Version {
+	return max(l.changes.Rewritten, l.ExpiryClock(p.Table).RenewUpTo())
+}
+
+// answerRetry finds the rows that the original left alone, without any record of what it did: a row that is older than
 // the original was left alone by it. A row that has been written since gets the publish's own version.
-func (l *Ledger) removeUnchanged(p publish, version row.Version, isRetry bool) {
-	if p.expiring {
-		l.removeUnexpired(p.Table)
-		return
+//
+// It does so whatever the retry's flags, since the table's precision may have changed.
+// And the original may have come before the last marker of expiry, so a retry renews nothing.
+func (l *Ledger) answerRetry(version row.Version) (err error) {
+	for at := range l.copies {
+		if damaged := l.withCopy(at, func() { l.removeUnchanged(at, version, l.changes.Rewritten) }); damaged {
+			err = errAnswerInDoubt
+		}
 	}
-	renewUpTo := l.changes.Rewritten
-	if !isRetry { // the original may have come before the last marker, and a retry renews nothing
-		renewUpTo = max(renewUpTo, l.ExpiryClock(p.Table).RenewUpTo())
-	}
-	for i, held := range l.copies {
-		l.writes[i] = held.RemoveUnchanged(version, renewUpTo, l.writes[i], func(write exporter.Write, kept row.Version) {
-			l.unchanged.Positions = append(l.unchanged.Positions, write.Position)
-			l.unchanged.Versions = append(l.unchanged.Versions, uint64(kept))
-		})
-	}
+	return err
 }

@@ -42,9 +42,7 @@ func (l *Ledger) applyRegister(now time.Duration, body []byte) error {
 		if !l.issue(l.version + 1) {
 			return group.ErrNotLeader
 		}
-		for i := range l.copies {
-			l.commit(now, i, l.version)
-		}
+		_ = l.commit(now, publish{bulk: true}, l.version) // it compares no rows, and so cannot fail
 	}
 	l.refusals.Register(transitions)
 	// A relay may have connected while its suspension was on its way. It must have no later version from here.

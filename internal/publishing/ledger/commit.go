@@ -1,0 +1,70 @@
+package ledger
+
+// A copy's lock is also held by the senders that code its rows, for most of the time if a region is behind. A publish needs
+// every copy of its group. With four that are each free a third of the time, a lane that asked again every few
+// microseconds would hardly run. So it locks each copy once for a publish, and once for all the parts of a merged entry.
+
+import (
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+// errAnswerInDoubt is for a publish whose rows were compared with damaged ones, so that our answer could differ from what the other
+// members did. The entry has still been applied, so that later ones get the right versions. The trainer's retry is answered after a reload.
+var errAnswerInDoubt = group.ErrNotLeader
+
+// commit gives each copy its part of writes, under a version that has just been issued.
+func (l *Ledger) commit(now time.Duration, p publish, version row.Version) (err error) {
+	picked, renewUpTo := l.pickSamples(p), l.renewUpTo(p)
+	for at, held := range l.copies {
+		l.keepingDigest(at, func() {
+			damaged := l.withCopy(at, func() {
+				if p.skipUnchanged {
+					l.removeUnchanged(at, version, renewUpTo)
+				}
+				l.sample(now, at, p, picked)
+				held.SetUndoLog(l.undo)
+				held.CommitLocked(now, version, l.writes[at])
+			})
+			if damaged && p.skipUnchanged {
+				err = errAnswerInDoubt
+			}
+		})
+	}
+	return err
+}
+
+// withCopy calls use with a copy locked, and reports whether its rows are damaged afterwards.
+func (l *Ledger) withCopy(at int, use func()) (damaged bool) {
+	held := l.copies[at]
+	if !l.holdsCopies {
+		held.Lock()
+		defer held.Unlock()
+	}
+	use()
+	return held.Partition.Rows.Damaged()
+}
+
+// holdCopies locks or unlocks all the copies, unless that has been done.
+func (l *Ledger) holdCopies(hold bool) {
+	if hold == l.holdsCopies {
+		return
+	}
+	l.holdsCopies = hold
+	for _, held := range l.copies {
+		if hold {
+			held.Lock()
+		} else {
+			held.Unlock()
+		}
+	}
+}
+
+// mayHoldCopies reports whether applying an entry would reach the copies only through withCopy.
+// A term's first version also gives them its history, and a ledger that is behind digests rows.
+func (l *Ledger) mayHoldCopies(entry []byte) bool {
+	isPlain := entry[0] == kindPublish || entry[0] == kindFlaggedPublish || entry[0] == kindOpen
+	return isPlain && l.nextTerm == 0 && !l.behind()
+}
