@@ -9,11 +9,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/storage/store"
 	"github.com/larkfeed/freshet/internal/tool/local"
 )
 
@@ -175,7 +174,7 @@ func TestAHostServesNoFlippedBit(t *testing.T) {
 func (c cluster) forgeInMemory(node *local.Process, t *trainer, id uint64, value []byte) {
 	c.t.Helper()
 	sealed := func(record []byte) []byte {
-		return byteorder.LittleEndian.AppendUint32(bytes.Clone(record), uint32(xxh3.Hash(record)))
+		return byteorder.LittleEndian.AppendUint32(bytes.Clone(record), store.RecordSum(record))
 	}
 	right := c.locate(node, t, id).contents
 	addresses, err := search(node.ID(), sealed(right))

@@ -22,9 +22,9 @@ func (t *Table) checksum(slot Slot, record []byte) uint32 {
 	case t.id.Dense():
 		return uint32(xxh3.Hash(record[:valueOffset]) + xxh3.Hash(t.layers[slot]))
 	case t.isLive(slot):
-		return sum(record[:len(record)-checksumBytes])
+		return RecordSum(record[:len(record)-checksumBytes])
 	}
-	return sum(record[:valueOffset])
+	return RecordSum(record[:valueOffset])
 }
 
 // Candidates lists the slots that the index would have Find look at for a key: seldom more than

@@ -12,8 +12,8 @@ var hasCRC = cpuid.CPU.Supports(cpuid.SSE42)
 // crcBytes is the length beyond which XXH3's vectors make up for its slow start.
 const crcBytes = 640
 
-// sum is the checksum of a record. It never leaves the process, so it may differ between machines.
-func sum(data []byte) uint32 {
+// RecordSum is the checksum of a record. It never leaves the process, so it may differ between machines.
+func RecordSum(data []byte) uint32 {
 	if hasCRC && len(data) <= crcBytes {
 		return interleavedCRC(data)
 	}

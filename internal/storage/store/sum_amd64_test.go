@@ -37,10 +37,10 @@ func TestTheSumOfARecordOfAnyLengthShowsEachFlippedBit(t *testing.T) {
 		if hasCRC && interleavedCRC(data) != plainInterleavedCRC(data) {
 			t.Fatalf("the assembly and plain Go differ on %d bytes", length)
 		}
-		whole := sum(data)
+		whole := RecordSum(data)
 		for bit := range 8 * length {
 			data[bit/8] ^= 1 << (bit % 8)
-			if sum(data) == whole {
+			if RecordSum(data) == whole {
 				t.Fatalf("bit %d of %d bytes flipped unnoticed", bit, length)
 			}
 			data[bit/8] ^= 1 << (bit % 8)

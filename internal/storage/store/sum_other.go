@@ -4,5 +4,5 @@ package store
 
 import "github.com/zeebo/xxh3"
 
-// sum is the checksum of a record. It never leaves the process, so it may differ between machines.
-func sum(data []byte) uint32 { return uint32(xxh3.Hash(data)) }
+// RecordSum is the checksum of a record. It never leaves the process, so it may differ between machines.
+func RecordSum(data []byte) uint32 { return uint32(xxh3.Hash(data)) }
