@@ -8,6 +8,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
 )
 
 // awaitExpiry waits until the status of the users' expiry is as wanted.
@@ -70,7 +71,13 @@ func TestOneNodesShortTTLExpiresNothing(t *testing.T) {
 		return err
 	})
 	c.awaitExpiry(func(e *freshetv1.ExpiryStatus) bool { return e.GetTrained().AsDuration() >= 4*time.Second })
-	c.awaitNorm(c.reader("europe"), 0, 300, 1)
+	rows, err := c.origin().Read(c.ctx, "users", usersOfNorm(0, 300, 1).IDs)
+	c.must(err)
+	for id, published := range rows {
+		if published.Value == nil {
+			t.Fatalf("user %d has expired", id)
+		}
+	}
 }
 
 func TestAnImportRenewsTheRowsThatItFindsRight(t *testing.T) {
@@ -85,6 +92,47 @@ func TestAnImportRenewsTheRowsThatItFindsRight(t *testing.T) {
 		rows, err := origin.Read(c.ctx, "users", []uint64{0})
 		if err == nil && rows[0].Version == before[0] {
 			err = errors.New("the row has its old version")
+		}
+		return err
+	})
+}
+
+func TestAReleaseOfASecondModelHasItsOwnGuardsAndTTL(t *testing.T) {
+	plan := smallest()
+	plan.Settings += `
+models:
+  - name: shop
+    share: 30%
+    tables:
+      - {name: users, format: fp32, dimension: 4, max_norm: 5, releases: [{name: shop-2, ttl: 2s, max_expiry_share: 1}]}`
+	c := start(t, plan)
+	c.mustCommand("release", "create", "shop-2", "--model", "shop")
+	c.mustCommand("release", "complete", "shop-2", "--force")
+	c.await(func() error {
+		_, err := c.command("release", "promote", "shop-2")
+		return err
+	})
+	publisher := c.publisher("trainer")
+	publish := func(rows uint64, norm float32) error {
+		b := usersOfNorm(0, rows, norm)
+		b.Table = "users@shop-2"
+		_, err := publisher.Publish(c.ctx, b)
+		return err
+	}
+	c.await(func() error { return publish(300, 1) })
+	var refusal *client.GuardError
+	if err := publish(1, 6); !errors.As(err, &refusal) || refusal.Table != "users@shop-2" {
+		t.Fatalf("a row over the model's limit: %v", err)
+	}
+
+	origin := c.origin()
+	c.await(func() error {
+		c.must(publish(1, 1))
+		rows, err := origin.Read(c.ctx, "users@shop-2", usersOfNorm(0, 300, 1).IDs)
+		for id, published := range rows {
+			if (published.Value != nil) != (id == 0) {
+				return fmt.Errorf("user %d is %v", id, published.Value)
+			}
 		}
 		return err
 	})

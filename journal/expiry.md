@@ -68,4 +68,9 @@ A restarted mirror publishes its expired rows again. Leaving out the rows that t
 `TestExpiryUnderFaults` draws expiry beside the group simulation's faults, with entries that are lost, repeated and late. On 150 seeds 11,816 rows expired, and none early.
 Its first form failed 9 of 24 seeds by its own fault: it went on training while the simulation waited for an idle log.
 
+The lab's `chaos` trains a table with a `ttl` of 5 s. It has been run only on two cores. With four regions they were 99% busy, the origin lost its leaders, and the run was void.
+With `--size 8MB --budget-scale 8 --regions 1 --shards 1 --speed 4 --warm-up 30s --measure 8m`, 117 rows expired through 35 faults, and none early.
+That run failed all the same, with 140,262 failed lookups and a drain that did not end in time: the origin had a cold start while a relay of the only region was down.
+The commit before expiry had 139,131 failed lookups there.
+
 One expectation changed. In `e2e/access_test.go`, origin nodes may now call `BulkService/Reserve`, since leaders ask the pacer for room.

@@ -1,7 +1,7 @@
 """Finds a guard's violation in the origin's refusal of a publish."""
 
 import grpc
-from google.rpc.status_pb2 import Status
+from google.rpc.status_pb2 import Status  # type: ignore[import-untyped]
 
 from freshet.errors import GuardError
 from freshet.v1.publish_pb2 import GuardViolation
