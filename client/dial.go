@@ -34,15 +34,18 @@ func dial(role trust.Role, address string, options []grpc.DialOption) (*grpc.Cli
 }
 
 // directPool returns the pool for lookups that bypass gRPC. That would bypass a caller's
-// own dialer or interceptor too, so it is nil if there is any option but that of [TLS].
+// own dialer or interceptor too, so it is nil if there is any option but those of [TLS] and [Dialer].
 func directPool(address, region string, clusterID func() string, options []grpc.DialOption) *direct.Pool {
 	target := direct.Target{Address: address, Region: region, ClusterID: clusterID}
 	for _, option := range options {
-		own, isOwn := option.(trust.Option)
-		if !isOwn {
+		switch own := option.(type) {
+		case trust.Option:
+			target.Credentials = own.Credentials
+		case dialerOption:
+			target.Dial = own.dial
+		default:
 			return nil
 		}
-		target.Credentials = own.Credentials
 	}
 	return direct.NewPool(target)
 }

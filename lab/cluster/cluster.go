@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -198,9 +197,7 @@ func (c *Cluster) Command(ctx context.Context, output io.Writer, arguments ...st
 
 // From makes a client connect from a machine.
 func From(machine *network.Machine) grpc.DialOption {
-	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return machine.Dial(ctx, address)
-	})
+	return client.Dialer(machine.Dial)
 }
 
 // Close kills every node.

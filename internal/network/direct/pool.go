@@ -35,6 +35,17 @@ type Target struct {
 	// Credentials is nil without TLS.
 	Credentials *trust.Credentials
 	ClusterID   func() string
+	// Dial is nil for plain TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+func (t Target) connect(ctx context.Context) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if t.Dial != nil {
+		return t.Dial(ctx, t.Address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", t.Address)
 }
 
 // Pool is a client's connections to one host. It is safe for concurrent use, and a nil Pool never has any.
@@ -144,7 +155,7 @@ func (p *Pool) giveBack(c *connection, usable bool) {
 }
 
 func (p *Pool) dial(table string) (*connection, error) {
-	socket, err := (&net.Dialer{Timeout: timeout}).DialContext(p.life, "tcp", p.target.Address)
+	socket, err := p.target.connect(p.life)
 	if err != nil {
 		return nil, err
 	}
