@@ -122,14 +122,19 @@ func (g *groups) snapshot(ctx context.Context, number int) (_ func(io.Writer) er
 
 // barrier returns once a group that this node leads has applied all that was committed before the call.
 func (g *groups) barrier(ctx context.Context, number int) error {
-	done := make(chan error, 1)
-	g.do(func(node *group.Node, now time.Duration) { node.Barrier(now, number, func(err error) { done <- err }) })
 	select {
-	case err := <-done:
+	case err := <-g.beginBarrier(number):
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// beginBarrier is barrier for a caller that waits by itself.
+func (g *groups) beginBarrier(number int) <-chan error {
+	done := make(chan error, 1)
+	g.do(func(node *group.Node, now time.Duration) { node.Barrier(now, number, func(err error) { done <- err }) })
+	return done
 }
 
 func (g *groups) status() (all []group.Status) {

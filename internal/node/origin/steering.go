@@ -33,6 +33,7 @@ type steering struct {
 	controllers map[partition.Model]*precision.Controller
 	period      time.Duration
 	surveys     map[row.Table]*precision.Survey
+	barrier     lastingBarrier
 	// turn says which tables were surveyed last.
 	turn int
 	// capacity, in bits a second, is worked out anew when the configuration is another than capacityOf.
@@ -142,10 +143,9 @@ func (s *steering) decide(ctx context.Context, cluster *config.Config, tables []
 	if len(o.ledgers[0].Grids()) == 0 && !slices.ContainsFunc(tables, isRounded) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.period)
-	defer cancel()
 	// A new leader may only now have applied its predecessor's last decision.
-	if o.groups.barrier(ctx, 0) != nil {
+	begin := func() <-chan error { return o.groups.beginBarrier(0) }
+	if !s.barrier.passed(ctx, s.period, begin) {
 		return
 	}
 	for i, table := range cluster.Tables {
@@ -219,5 +219,25 @@ func (s *steering) propose(records []precision.Record) {
 	}
 	if err != nil {
 		s.origin.log.Info("the grids were not recorded, and will be chosen again", "error", err)
+	}
+}
+
+// lastingBarrier carries a barrier over from one period to the next. An overloaded group may take
+// longer than a period to pass one. If each period began its own, no grid would then ever be chosen.
+type lastingBarrier struct{ pending <-chan error }
+
+// passed waits for the barrier that is under way, or else for a new one.
+func (b *lastingBarrier) passed(ctx context.Context, timeout time.Duration, begin func() <-chan error) bool {
+	if b.pending == nil {
+		b.pending = begin()
+	}
+	select {
+	case err := <-b.pending:
+		b.pending = nil
+		return err == nil
+	case <-time.After(timeout):
+		return false
+	case <-ctx.Done():
+		return false
 	}
 }
