@@ -134,6 +134,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Checking a window with a sampler that stalls](budget-windows.md)
 - [A workload that starves rows](starvation.md)
 - [Separate machines](separate-machines.md)
+- [Three million rows a second](three-million-rows.md)
 - [A slice that keeps time](a-slice-that-keeps-time.md)
 - [A lab that goes first](a-lab-that-goes-first.md)
 - [A lab that drives a million rows a second](a-faster-lab.md)

@@ -5,6 +5,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
+	_ "net/http/pprof" // for --profiles
 	"os"
 	"os/signal"
 	"syscall"
@@ -25,20 +27,27 @@ type commands struct {
 	List  listCommand       `cmd:"" help:"List the scenarios."`
 	Build buildCommand      `cmd:"" help:"Build a freshet program whose wall clock the lab can move, for run --freshet."`
 	Serve serving.Command   `cmd:"" help:"Measure one host: lookups beside Redis, their latency, failover and memory."`
+	Nodes machine.ListNodes `cmd:"" help:"List a scenario's nodes, each with its site."`
 	Certs machine.MakeCerts `cmd:"" help:"Make the certificates for a run on separate machines."`
 	Node  machine.Node      `cmd:"" help:"Run this machine's nodes of a scenario, and count its bytes to other sites."`
 	Drive slice.Drive       `cmd:"" help:"Play one slice of a scenario against nodes on other machines."`
 	Merge slice.Merge       `cmd:"" help:"Make the report of a run on separate machines."`
 	Flood flood.Flood       `cmd:"" help:"Find how many rows a second an origin takes, and check that it kept them."`
+
+	Profiles string `placeholder:"ADDRESS" help:"Serve the lab's own profiles there, for go tool pprof."`
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	command := kong.Parse(&commands{},
+	var flags commands
+	command := kong.Parse(&flags,
 		kong.Name("freshet-lab"),
 		kong.Description("Measure Freshet and check its promises from outside."),
 		kong.BindTo(ctx, (*context.Context)(nil)))
+	if flags.Profiles != "" {
+		go func() { command.FatalIfErrorf(http.ListenAndServe(flags.Profiles, nil), "--profiles") }()
+	}
 	command.FatalIfErrorf(command.Run())
 }
 

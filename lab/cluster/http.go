@@ -15,13 +15,13 @@ import (
 	"github.com/larkfeed/freshet/lab/scenario"
 )
 
-// get asks for a path from a machine in the node's site: in the clear, unless it is given TLS settings.
-func (n *Node) get(ctx context.Context, from *network.Machine, config *tls.Config, path string) (*http.Response, error) {
+// get asks a node for a path, from a machine in its site: in the clear, unless it is given TLS settings.
+func get(ctx context.Context, node, from *network.Machine, config *tls.Config, path string) (*http.Response, error) {
 	scheme := "https://"
 	if config == nil {
 		scheme = "http://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+n.Machine.Address+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+node.Address+path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (n *Node) get(ctx context.Context, from *network.Machine, config *tls.Confi
 // AwaitReady polls the node's /readyz as a service manager would, with no certificate.
 func (n *Node) AwaitReady(ctx context.Context, from *network.Machine) error {
 	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if response, err := n.get(ctx, from, nil, "/readyz"); err == nil {
+		if response, err := get(ctx, n.Machine, from, nil, "/readyz"); err == nil {
 			response.Body.Close()
 			if response.StatusCode == http.StatusOK {
 				return nil
@@ -73,7 +73,7 @@ func (c *Cluster) Gauge(ctx context.Context, n *Node, from *network.Machine, nam
 	if err != nil {
 		return 0, err
 	}
-	response, err := n.get(ctx, from, config, "/metrics")
+	response, err := get(ctx, n.Machine, from, config, "/metrics")
 	if err != nil {
 		return 0, err
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"regexp"
 	"strconv"
+
+	"github.com/larkfeed/freshet/lab/network"
 )
 
 // Route is a way in which rows go to a region: in blocks that all regions share, or in the region's own.
@@ -15,13 +17,13 @@ type Route struct {
 
 var sentRowsLine = regexp.MustCompile(`^freshet_sent_rows_total\{blocks="(\w+)",to="([^"]+)"\} (\S+)$`)
 
-// SentRows returns how many rows a node has sent by each route since it started. It asks on the node's own machine.
-func (c *Cluster) SentRows(ctx context.Context, n *Node) (map[Route]float64, error) {
-	config, err := c.Certs.scraping()
+// SentRows returns how many rows a machine's node has sent by each route since it started. It asks on that machine.
+func (c Certs) SentRows(ctx context.Context, machine *network.Machine) (map[Route]float64, error) {
+	config, err := c.scraping()
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.get(ctx, n.Machine, config, "/metrics")
+	response, err := get(ctx, machine, machine, config, "/metrics")
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ type MakeCerts struct {
 	Scenario string        `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
 	Freshet  string        `required:"" type:"existingfile" placeholder:"PATH" help:"The freshet program."`
 	Certs    cluster.Certs `required:"" placeholder:"FOLDER" help:"Where they go. Copy it to every machine."`
-	Layout
+	Overrides
 }
 
 // Run writes a configuration with the scenario's names. No certificate has an address, so any will do.

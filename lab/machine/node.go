@@ -32,6 +32,7 @@ type Node struct {
 	Name    scenario.Patterns `required:"" help:"This machine's node, by its name in the roster, or several of one site, such as 'europe-host-*'."`
 	Freshet string            `required:"" type:"existingfile" placeholder:"PATH" help:"The freshet program."`
 	Data    string            `required:"" placeholder:"FOLDER" help:"Where the nodes keep their data, each in a folder of its name."`
+	MTU     int               `default:"1500" help:"The largest packet to another site. Raise it only where small packets cost too much, as in a tunnel."`
 
 	config  cluster.Config
 	servers []*server
@@ -43,6 +44,8 @@ type server struct {
 	*process.Process
 	record *recorder
 	deaths atomic.Int64
+	// sentRows is an origin node's last answer to [cluster.Certs.SentRows].
+	sentRows atomic.Pointer[map[cluster.Route]float64]
 }
 
 // Run keeps the budgets wide open until the start is known. From then on it has
@@ -62,13 +65,13 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		return err
 	}
 	sites, addresses := n.linkedSites()
-	uplink, err := network.ShapeUplink(addresses, n.config.Setting.Shaper*n.config.Setting.Budget())
+	uplink, err := network.ShapeUplink(addresses, n.config.Setting.Shaper*n.config.Setting.Budget(), n.MTU)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, uplink.Close()) }()
 	for _, s := range n.servers {
-		s.record, err = create(n.Out, header{Node: s.Name, Run: Describe(n.config.Setting), Start: start, Sites: sites})
+		s.record, err = create(n.Out, header{Node: s.Name, Run: Describe(n.config.Setting), Start: start, Sites: sites, MTU: n.MTU})
 		if err != nil {
 			return err
 		}
@@ -195,17 +198,36 @@ func (n *Node) watch(ctx context.Context, uplink network.Uplink, start time.Time
 			n.servers[0].record.add(before.Sub(start), after.Sub(start), offered, dropped)
 		})
 	}()
+	for _, s := range n.servers {
+		if s.Role == scenario.Origin {
+			go s.watchSends(ctx, n.Certs)
+		}
+	}
 	for ticks := time.Tick(usageEvery); ; {
 		select {
 		case err := <-ended:
 			return err
 		case <-ticks:
 		}
+		load := process.MachineLoad()
 		for _, s := range n.servers {
-			if err := s.record.flush(Usage{At: time.Since(start), Usage: s.Usage()}, s.deaths.Load()); err != nil {
+			usage := Usage{At: time.Since(start), Usage: s.Usage(), Machine: load}
+			if sent := s.sentRows.Load(); sent != nil {
+				usage.SentRows = *sent
+			}
+			if err := s.record.flush(usage, s.deaths.Load()); err != nil {
 				cancel()
 				return errors.Join(err, <-ended)
 			}
+		}
+	}
+}
+
+// watchSends keeps sentRows up to date. A node that is slow to answer then delays no page of the record.
+func (s *server) watchSends(ctx context.Context, certs cluster.Certs) {
+	for ticks := time.Tick(usageEvery); ctx.Err() == nil; <-ticks {
+		if sent, err := certs.SentRows(ctx, s.Machine); err == nil {
+			s.sentRows.Store(&sent)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/lab/cluster"
+	"github.com/larkfeed/freshet/lab/precision"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/workload"
 )
@@ -24,24 +25,31 @@ type Plan struct {
 	StartFile string `required:"" placeholder:"FILE" help:"Will give the run's start as an RFC 3339 time, once the model is loaded."`
 	Out       string `required:"" placeholder:"FOLDER" help:"Where the records go."`
 	TLS
-	Layout
+	Overrides
 }
 
-// Layout holds the flag that changes a scenario's nodes. All the commands of a run need the same.
-type Layout struct {
+// Overrides holds the flags that change a scenario. All the commands of a run need the same.
+type Overrides struct {
+	Precision *precision.Precision `placeholder:"exact" help:"exact, auto, or a step such as 2^-10, in place of the scenario's."`
 	// DedicatedRelays lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean
 	// staleness of 46 s against 51 s. It is off by default because it takes more machines than the layout that the documents recommend.
 	// Turn it on for an old program, or to compare the layouts. See journal/a-relay-is-a-host.md.
 	DedicatedRelays bool `help:"Have relays that do not serve, as a program from before relays had shards must."`
 }
 
-// LoadScenario reads a scenario, and gives it the layout.
-func (l Layout) LoadScenario(name string) (*scenario.Scenario, error) {
+// LoadScenario reads a scenario, and applies the flags.
+func (o Overrides) LoadScenario(name string) (*scenario.Scenario, error) {
 	s, err := scenario.Load(name)
-	if err == nil && l.DedicatedRelays {
+	if err != nil {
+		return nil, err
+	}
+	if o.DedicatedRelays {
 		s.DedicatedRelays = true
 	}
-	return s, err
+	if o.Precision != nil {
+		s.Precision = *o.Precision
+	}
+	return s, nil
 }
 
 // Load reads the plan's files, and makes its folder.
@@ -83,4 +91,22 @@ func (p Plan) AwaitStart(ctx context.Context) (time.Time, error) {
 		case <-time.After(100 * time.Millisecond):
 		}
 	}
+}
+
+// ListNodes is the command that says which nodes a roster needs.
+type ListNodes struct {
+	Scenario string `arg:"" help:"A name from 'freshet-lab list', or the path of a file."`
+	Overrides
+}
+
+// Run prints a name and a site on each line.
+func (l *ListNodes) Run() error {
+	s, err := l.LoadScenario(l.Scenario)
+	if err != nil {
+		return err
+	}
+	for _, node := range s.Nodes() {
+		fmt.Println(node.Name, node.Site)
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/window"
@@ -33,6 +34,7 @@ type header struct {
 	Node, Run string
 	Start     time.Time
 	Sites     []string
+	MTU       int
 }
 
 type page struct {
@@ -44,10 +46,14 @@ type page struct {
 	Deaths   int64
 }
 
-// Usage is what the server had used, some real time after the start.
+// Usage is what a server or a slice had used, some real time after the start.
 type Usage struct {
 	At time.Duration
 	process.Usage
+	// Machine counts the other processes of its machine too.
+	Machine process.Load
+	// SentRows is what an origin node last said of them.
+	SentRows map[cluster.Route]float64 `json:"-"`
 }
 
 type recorder struct {
@@ -101,6 +107,7 @@ func (r *recorder) close() error { return r.file.Close() }
 type Life struct {
 	Node, Run string
 	Start     time.Time
+	MTU       int
 	// Sent has the bytes offered to each site, in real time from the start.
 	Sent map[string][]window.Sample
 	// Usage is empty if the life was shorter than a page.
@@ -117,7 +124,7 @@ func ReadLife(file io.Reader) (*Life, error) {
 	if err := decoder.Decode(&h); err != nil {
 		return nil, err
 	}
-	life := &Life{Node: h.Node, Run: h.Run, Start: h.Start, Sent: map[string][]window.Sample{}}
+	life := &Life{Node: h.Node, Run: h.Run, Start: h.Start, MTU: h.MTU, Sent: map[string][]window.Sample{}}
 	var before time.Duration
 	offered := make([]uint64, len(h.Sites))
 	for {

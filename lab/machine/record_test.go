@@ -47,12 +47,14 @@ func FuzzReadLife(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, text []byte) { _, _ = ReadLife(bytes.NewReader(text)) })
 }
 
-func TestTheTwentyGigabyteScenarioIsValid(t *testing.T) {
-	s, err := scenario.Load("twenty-gigabytes.yaml")
-	if err == nil {
-		_, err = s.Timeline()
-	}
-	if err != nil {
-		t.Error(err)
+func TestTheScenariosAreValid(t *testing.T) {
+	for _, name := range []string{"twenty-gigabytes", "three-million", "ten-million", "twenty-three-million"} {
+		s, err := scenario.Load(name + ".yaml")
+		if err == nil {
+			_, err = s.Timeline()
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

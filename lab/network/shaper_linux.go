@@ -18,7 +18,7 @@ func (s *sites) Shape(link Link, bitsPerSecond float64) error {
 	if !exists {
 		return fmt.Errorf("there is no link %s", link)
 	}
-	shaper := newShaper(netlink.QdiscAttrs{LinkIndex: device, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}, bitsPerSecond)
+	shaper := newShaper(netlink.QdiscAttrs{LinkIndex: device, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}, bitsPerSecond, frameBytes)
 	if err := s.byName[link.From].QdiscReplace(shaper); err != nil {
 		return fmt.Errorf("shape link %s (the kernel needs sch_tbf): %w", link, err)
 	}
@@ -48,14 +48,15 @@ func (n *namespace) throttle(name string, bitsPerSecond float64) (Undo, error) {
 		return nil, err
 	}
 	place := netlink.QdiscAttrs{LinkIndex: device.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT}
-	shaper := newShaper(place, bitsPerSecond)
+	shaper := newShaper(place, bitsPerSecond, frameBytes)
 	if err := n.QdiscAdd(shaper); err != nil {
 		return nil, fmt.Errorf("shape device %s (the kernel needs sch_tbf): %w", name, err)
 	}
 	return func() error { return n.QdiscDel(shaper) }, nil
 }
 
-func newShaper(place netlink.QdiscAttrs, bitsPerSecond float64) *netlink.Tbf {
+// newShaper returns a shaper that drops any frame over largestFrame bytes.
+func newShaper(place netlink.QdiscAttrs, bitsPerSecond float64, largestFrame uint32) *netlink.Tbf {
 	rate := bitsPerSecond / 8
 	if rate == 0 {
 		rate = unlimited
@@ -63,13 +64,13 @@ func newShaper(place netlink.QdiscAttrs, bitsPerSecond float64) *netlink.Tbf {
 	shaper := &netlink.Tbf{
 		QdiscAttrs: place,
 		Rate:       uint64(rate),
-		Buffer:     netlink.Xmittime(uint64(rate), uint32(max(rate*burstSeconds, 4*frameBytes))),
-		Limit:      uint32(max(rate*queueSeconds, 64*frameBytes)),
+		Buffer:     netlink.Xmittime(uint64(rate), max(uint32(rate*burstSeconds), 4*largestFrame)),
+		Limit:      max(uint32(rate*queueSeconds), 64*largestFrame),
 	}
 	if rate < unlimited {
 		// A peak bucket of one frame makes the shaper split offloaded segments, so
 		// that it queues, drops and counts the packets that a wire would carry.
-		shaper.Peakrate, shaper.Minburst = unlimited, frameBytes+32
+		shaper.Peakrate, shaper.Minburst = unlimited, largestFrame+32
 	}
 	return shaper
 }

@@ -8,4 +8,4 @@ import "net"
 func New([]Link, uint64) (Network, error) { return nil, ErrNotPermitted }
 
 // ShapeUplink fails likewise.
-func ShapeUplink([][]net.IP, float64) (Uplink, error) { return nil, ErrNotPermitted }
+func ShapeUplink([][]net.IP, float64, int) (Uplink, error) { return nil, ErrNotPermitted }

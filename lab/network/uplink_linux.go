@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	mtu = 1500
+	// ethernetHeader is the part of a frame that the MTU does not count.
+	ethernetHeader = 14
 	// destinationOffset is where an IPv4 header has its destination.
 	destinationOffset = 16
 )
@@ -24,6 +25,7 @@ type uplink struct {
 	kernel *netlink.Handle
 	root   netlink.Qdisc
 	sites  int
+	mtu    int
 	routes []netlink.Route
 	// header is added for each packet, if the device has no Ethernet header of its own.
 	header uint64
@@ -32,14 +34,14 @@ type uplink struct {
 func siteClass(site int) uint32 { return netlink.MakeHandle(1, uint16(site+1)) }
 
 // ShapeUplink throttles what this machine sends to each of some sites, given the
-// addresses of their machines, and cuts it into packets of 1500 bytes. That takes
+// addresses of their machines, and cuts it into packets of mtu bytes. That takes
 // hold of open connections too. It replaces the root qdisc of the device that leads there.
-func ShapeUplink(sites [][]net.IP, bitsPerSecond float64) (Uplink, error) {
+func ShapeUplink(sites [][]net.IP, bitsPerSecond float64, mtu int) (Uplink, error) {
 	kernel, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, err
 	}
-	u := &uplink{kernel: kernel, sites: len(sites)}
+	u := &uplink{kernel: kernel, sites: len(sites), mtu: mtu}
 	for site, addresses := range sites {
 		if err := u.addSite(site, addresses, bitsPerSecond); err != nil {
 			return nil, errors.Join(fmt.Errorf("shape the way to %s (it needs root, sch_htb, sch_tbf and cls_u32): %w", addresses[0], err), u.Close())
@@ -57,7 +59,8 @@ func (u *uplink) addSite(site int, addresses []net.IP, bitsPerSecond float64) er
 	device, root := u.root.Attrs().LinkIndex, u.root.Attrs().Handle
 	class := netlink.NewHtbClass(netlink.ClassAttrs{LinkIndex: device, Parent: root, Handle: siteClass(site)},
 		netlink.HtbClassAttrs{Rate: 8 * unlimited, Quantum: frameBytes}) // it only sorts
-	err := errors.Join(u.kernel.ClassAdd(class), u.kernel.QdiscAdd(newShaper(netlink.QdiscAttrs{LinkIndex: device, Parent: siteClass(site)}, bitsPerSecond)))
+	shaper := newShaper(netlink.QdiscAttrs{LinkIndex: device, Parent: siteClass(site)}, bitsPerSecond, uint32(u.mtu+ethernetHeader))
+	err := errors.Join(u.kernel.ClassAdd(class), u.kernel.QdiscAdd(shaper))
 	for _, address := range addresses {
 		key := netlink.TcU32Key{Off: destinationOffset, Mask: ^uint32(0), Val: binary.BigEndian.Uint32(address.To4())}
 		err = errors.Join(err, u.kernel.FilterAdd(&netlink.U32{
@@ -75,7 +78,7 @@ func (u *uplink) addRoute(address net.IP) error {
 	if err != nil {
 		return err
 	}
-	route := netlink.Route{Dst: netlink.NewIPNet(address), LinkIndex: found[0].LinkIndex, Gw: found[0].Gw, MTU: mtu}
+	route := netlink.Route{Dst: netlink.NewIPNet(address), LinkIndex: found[0].LinkIndex, Gw: found[0].Gw, MTU: u.mtu}
 	if found[0].Type != unix.RTN_UNICAST || u.root != nil && u.root.Attrs().LinkIndex != route.LinkIndex {
 		return fmt.Errorf("%s is this machine, or behind another device than the rest: give each node a machine", address)
 	}
@@ -83,7 +86,7 @@ func (u *uplink) addRoute(address net.IP) error {
 	if err == nil && u.root == nil {
 		err = u.takeOver(device)
 	}
-	if err != nil || device.Attrs().MTU <= mtu {
+	if err != nil || device.Attrs().MTU <= u.mtu {
 		return err
 	}
 	u.routes = append(u.routes, route)
@@ -92,7 +95,7 @@ func (u *uplink) addRoute(address net.IP) error {
 
 func (u *uplink) takeOver(device netlink.Link) error {
 	if device.Attrs().EncapType != "ether" {
-		u.header = frameBytes - mtu
+		u.header = ethernetHeader
 	}
 	u.root = netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: device.Attrs().Index, Handle: netlink.MakeHandle(1, 0), Parent: netlink.HANDLE_ROOT})
 	_ = u.kernel.QdiscDel(u.root) // there is one only if a process like this was killed

@@ -11,8 +11,11 @@ import (
 	"github.com/vishvananda/netlink"
 )
 
-// TestUplinkCountsPacketsOf1500Bytes uses a connection that was opened on a larger MTU.
-func TestUplinkCountsPacketsOf1500Bytes(t *testing.T) {
+func TestUplinkCountsPacketsOf1500Bytes(t *testing.T) { testUplink(t, 1500) }
+func TestUplinkCarriesLargerPackets(t *testing.T)     { testUplink(t, 4000) }
+
+// testUplink uses a connection that was opened on a larger MTU.
+func testUplink(t *testing.T, mtu uint64) {
 	const payload = 2_000_000
 	near, far := net.IPv4(10, 0, 0, 1), net.IPv4(10, 0, 0, 2)
 	here, there := joinByJumboCable(t, near, far)
@@ -23,7 +26,7 @@ func TestUplinkCountsPacketsOf1500Bytes(t *testing.T) {
 		there.enter(func() (err error) { listener, err = net.Listen("tcp4", "10.0.0.2:7400"); return err }),
 		here.enter(func() (err error) { sender, err = net.Dial("tcp4", "10.0.0.2:7400"); return err }),
 		here.enter(func() (err error) {
-			uplink, err = ShapeUplink([][]net.IP{{net.IPv4(10, 0, 0, 3)}, {far}}, 200e6)
+			uplink, err = ShapeUplink([][]net.IP{{net.IPv4(10, 0, 0, 3)}, {far}}, 200e6, int(mtu))
 			return err
 		}),
 	); err != nil {
@@ -36,6 +39,9 @@ func TestUplinkCountsPacketsOf1500Bytes(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer receiver.Close()
+	if err := receiver.SetDeadline(time.Now().Add(time.Minute)); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := io.CopyN(io.Discard, receiver, payload); err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +50,7 @@ func TestUplinkCountsPacketsOf1500Bytes(t *testing.T) {
 	watched := make(chan error)
 	go func() {
 		watched <- uplink.Watch(ctx, time.Millisecond, func(_, _ time.Time, offered []uint64, _ uint64) {
-			if cancel(); offered[0] != 0 || offered[1] < payload*1514/1460 || offered[1] > 2*payload {
+			if cancel(); offered[0] != 0 || offered[1] < payload*(mtu+14)/(mtu-40) || offered[1] > 2*payload {
 				t.Errorf("sending %d bytes to the second site counted as %v", payload, offered)
 			}
 		})

@@ -142,11 +142,8 @@ func (s Setting) checkCopies(faulty bool) error {
 // Shape returns the cluster's numbers of Raft groups and of partitions. Every origin node must lead a group.
 // With up to six origin nodes, they are Freshet's defaults.
 func (s Setting) Shape() (groups, partitions int) {
-	groups = max(s.Origins, 6)
-	if s.Partitions > 0 {
-		return groups, s.Partitions
-	}
-	return groups, 4 * groups
+	groups = cmp.Or(s.Groups, max(s.Origins, 6))
+	return groups, cmp.Or(s.Partitions, 4*groups)
 }
 
 // Links lists both directions of every link.

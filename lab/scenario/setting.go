@@ -59,7 +59,8 @@ type Setting struct {
 	Origins int `json:"origins"`
 	Regions int `json:"regions"`
 	Shards  int `json:"shards"`
-	// Partitions, if set, replaces the number that [Setting.Shape] works out.
+	// Groups and Partitions, if set, replace the numbers that [Setting.Shape] works out.
+	Groups     int `json:"groups,omitempty"`
 	Partitions int `json:"partitions,omitempty"`
 	// DedicatedRelays gives each region a number of Relays that do not serve. Otherwise two of each shard's hosts are its relays.
 	// It lets the lab run a program whose relays cannot serve. In one run of a thin mesh, before subleases, it gave a mean staleness of

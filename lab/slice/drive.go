@@ -16,6 +16,7 @@ import (
 
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/machine"
+	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/stage"
 	"github.com/larkfeed/freshet/lab/tally"
@@ -34,6 +35,7 @@ type outcome struct {
 	Length       time.Duration
 	Result       *tally.Result
 	Calls        []stage.Call
+	Usage        []machine.Usage
 }
 
 // Drive is the command that plays one slice.
@@ -75,7 +77,12 @@ func (d *Drive) Run(ctx context.Context) error {
 	}
 	log.Info("running", "start", start)
 	go showProgress(ctx, log, t, s.Setting, start)
-	if err := t.Run(ctx, start, s.Length()); err != nil {
+	playing, stopPlaying := context.WithCancel(ctx)
+	usage := make(chan []machine.Usage, 1)
+	go func() { usage <- watchUsage(playing, start) }()
+	err = t.Run(playing, start, s.Length())
+	stopPlaying()
+	if err != nil {
 		return err
 	}
 	origin, err := traffic.DialOrigin(ctx, d.origins(), d.as.Trainer)
@@ -90,8 +97,17 @@ func (d *Drive) Run(ctx context.Context) error {
 	log.Info("done", "violations", result.ViolationCount())
 	return outcome{
 		Index: d.Slice.Index, Count: d.Slice.Count, Run: machine.Describe(s.Setting), Start: start, Length: s.Length(),
-		Result: result, Calls: d.calls.Since(start),
+		Result: result, Calls: d.calls.Since(start), Usage: <-usage,
 	}.write(d.Out)
+}
+
+// watchUsage reads what the slice and its machine have used each second, until the context ends.
+func watchUsage(ctx context.Context, start time.Time) (readings []machine.Usage) {
+	for ticks := time.Tick(time.Second); ctx.Err() == nil; <-ticks {
+		own := process.Usage{CPU: process.OwnCPU()}
+		readings = append(readings, machine.Usage{At: time.Since(start), Usage: own, Machine: process.MachineLoad()})
+	}
+	return readings
 }
 
 // collectOften keeps a large slice's garbage to a twentieth of its heap. That heap lives to the
@@ -158,7 +174,7 @@ func (d *Drive) connect(ctx context.Context, t *traffic.Traffic, region string) 
 
 func showProgress(ctx context.Context, log *slog.Logger, t *traffic.Traffic, s scenario.Setting, start time.Time) {
 	var last time.Duration
-	for ticks := time.Tick(30 * time.Second); ; {
+	for ticks := time.Tick(10 * time.Second); ; {
 		select {
 		case <-ctx.Done():
 			return

@@ -23,7 +23,7 @@ type Merge struct {
 	Scenario   string        `arg:"" help:"The scenario that was run."`
 	Folder     string        `arg:"" type:"existingdir" help:"Holds what all nodes and slices wrote, at any depth. The report goes there too."`
 	ClockError time.Duration `default:"50ms" help:"The most that any machine's clock was off. It widens the doubt about the budget."`
-	machine.Layout
+	machine.Overrides
 }
 
 // Run prints the report as JSON, and as a table on standard error. It fails if the run did.
@@ -46,6 +46,7 @@ func (m *Merge) Run() error {
 	for _, o := range outcomes {
 		records.Result.Merge(o.Result)
 		records.Calls = append(records.Calls, o.Calls...)
+		records.Slices = append(records.Slices, o.Usage)
 	}
 	report, err := stage.Review(s, records, stage.Options{Out: m.Folder, Progress: io.Discard})
 	if err != nil {
@@ -109,7 +110,7 @@ func checkOneRun(s scenario.Setting, outcomes []outcome, lives []*machine.Life) 
 			return fmt.Errorf("a record of %s is of another run: give all parts the same scenario and start", life.Node)
 		}
 		if len(life.Usage) > 0 && slices.ContainsFunc(lives[:i], func(other *machine.Life) bool {
-			return other.Node == life.Node && len(other.Usage) > 0 && other.Usage[0] == life.Usage[0]
+			return other.Node == life.Node && len(other.Usage) > 0 && other.Usage[0].At == life.Usage[0].At
 		}) {
 			return fmt.Errorf("a record of %s is there twice: give each once", life.Node)
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/machine"
@@ -20,12 +19,16 @@ import (
 // faultTolerance is by how much real time an operator may miss a fault's moment.
 const faultTolerance = time.Minute
 
+const usualMTU = 1500
+
 // Records are what a run on separate machines left behind.
 type Records struct {
 	Start  time.Time
 	Result *tally.Result
 	Calls  []Call
 	Lives  []*machine.Life
+	// Slices has the readings of each slice.
+	Slices [][]machine.Usage
 	// ClockError is the most that any machine's clock was off.
 	ClockError time.Duration
 }
@@ -44,17 +47,23 @@ func Review(s *scenario.Scenario, records Records, options Options) (*report.Rep
 	}
 	st.note("faults, delay and loss were the operator's to make, and clocks were taken to be off by at most %v", records.ClockError)
 	lives := map[string][]*machine.Life{}
+	mtu := 0
 	for _, life := range records.Lives {
+		mtu = max(mtu, life.MTU)
 		if len(life.Usage) > 0 {
 			lives[life.Node] = append(lives[life.Node], life)
 		}
+	}
+	if mtu > usualMTU {
+		st.note("packets between sites had up to %d bytes, so headers took less of the budget than with %d", mtu, usualMTU)
 	}
 	for _, own := range lives {
 		slices.SortFunc(own, func(a, b *machine.Life) int { return cmp.Compare(a.Usage[0].At, b.Usage[0].At) })
 	}
 	st.checkLives(lives)
 	st.sumLinks(lives, records.ClockError)
-	st.sumUsage(lives)
+	st.sumUsage(lives, records.Slices)
+	st.keepReadings(lives, records.Slices)
 	if slices.ContainsFunc(st.meter.links(), func(link network.Link) bool { return len(st.meter.samples[link]) == 0 }) {
 		return nil, errors.New("a link has no readings from within the run: give the records of all nodes")
 	}
@@ -132,20 +141,37 @@ func (s *stage) sumLinks(lives map[string][]*machine.Life, clockError time.Durat
 }
 
 // sumUsage makes a snapshot for each real second. A server's CPU time and writes carry over its lives.
-func (s *stage) sumUsage(lives map[string][]*machine.Life) {
+func (s *stage) sumUsage(lives map[string][]*machine.Life, ofSlices [][]machine.Usage) {
 	nodes := s.Nodes()
 	for at := time.Duration(0); at <= s.Real(s.Length()); at += time.Second {
 		latest := snapshot{at: s.Model(at), usage: map[scenario.Role][]process.Usage{}}
 		for _, node := range nodes {
 			var usage process.Usage
 			for _, life := range lives[node.Name] {
-				if i := sort.Search(len(life.Usage), func(i int) bool { return life.Usage[i].At > at }); i > 0 {
-					last := life.Usage[i-1]
+				if last, began := usageAt(life.Usage, at); began {
 					usage = process.Usage{CPU: usage.CPU + last.CPU, Resident: last.Resident, Written: usage.Written + last.Written}
 				}
 			}
 			latest.usage[node.Role] = append(latest.usage[node.Role], usage)
 		}
+		for _, readings := range ofSlices {
+			last, _ := usageAt(readings, at)
+			latest.labCPU += last.CPU
+		}
 		s.snapshots = append(s.snapshots, latest)
+	}
+}
+
+// keepReadings sorts the readings by role, and notes how the origin sent its rows.
+func (s *stage) keepReadings(lives map[string][]*machine.Life, ofSlices [][]machine.Usage) {
+	s.readings = map[string][][]machine.Usage{labRole: ofSlices}
+	for _, node := range s.Nodes() {
+		role := string(node.Role)
+		for _, life := range lives[node.Name] {
+			s.readings[role] = append(s.readings[role], life.Usage)
+			for _, usage := range life.Usage {
+				s.sends.add(s.Model(usage.At), node.Name, usage.SentRows)
+			}
+		}
 	}
 }

@@ -25,9 +25,8 @@ type review struct {
 func (s *stage) report(result *tally.Result) *report.Report {
 	r := review{stage: s, result: result, figures: report.Figures{}, from: s.WarmUp.Model(s.Setting), to: s.Length()}
 	numbers := r.result.Numbers(r.from, r.to)
-	r.figures = stalenessFigures(numbers.Figures)
+	r.reviewPerformance()
 	maps.Copy(r.figures, s.tombstones)
-	r.reviewUsage()
 	r.reviewPublishes()
 	r.reviewPopulations()
 	r.reviewSteps()
@@ -70,8 +69,27 @@ func (s *stage) report(result *tally.Result) *report.Report {
 		outcome.ViolationsByKind[string(promise)] = count
 	}
 	outcome.Expectations, outcome.Targets = outcome.Judge(s.Expect), outcome.Judge(s.Targets)
-	outcome.VoidReasons = voidReasons(result, s.coresBusy, outcome.Passed())
+	outcome.VoidReasons = voidReasons(result, r.figures["cores_busy"], outcome.Passed())
 	return outcome
+}
+
+// reviewPerformance sets the figures that can be given for any stretch of a run.
+func (r *review) reviewPerformance() {
+	numbers := r.result.Numbers(r.from, r.to)
+	maps.Copy(r.figures, stalenessFigures(numbers.Figures))
+	r.set("mean_staleness_real_s", numbers.MeanStaleness/r.Speed)
+	r.reviewUsage()
+	r.reviewMachines()
+	r.reviewRate()
+}
+
+// reviewCalm repeats those figures for the time before the first fault, under names that start with calm_.
+func (r *review) reviewCalm(firstFault time.Duration) {
+	calm := review{stage: r.stage, result: r.result, figures: report.Figures{}, from: r.from, to: firstFault}
+	calm.reviewPerformance()
+	for name, value := range calm.figures {
+		r.set("calm_"+name, value)
+	}
 }
 
 func stalenessFigures(f tally.Figures) report.Figures {
@@ -176,15 +194,23 @@ func (r *review) rowsPublished(from, to time.Duration) (rows int) {
 	return rows
 }
 
-func (r *review) reviewPublishes() {
+func (r *review) reviewRate() {
 	rate := float64(r.rowsPublished(r.from, r.to)) / r.Real(r.to-r.from).Seconds()
-	offered := float64(r.result.RowsHandedOver) / r.Real(r.to).Seconds()
+	offered := float64(r.result.RowsHandedOver) / r.Real(r.Length()).Seconds()
 	r.set("rows_per_second", rate)
 	r.set("published_share", rate/offered)
 	measured := r.calls.Since(r.start.Add(r.Real(r.from)))
+	if r.to < r.Length() {
+		end := r.start.Add(r.Real(r.to))
+		measured = slices.DeleteFunc(measured, func(c Call) bool { return !c.due().Before(end) })
+	}
 	if p99, known := p99Latency(measured); known {
 		r.set("publish_p99_ms", 1000*p99.Seconds())
 	}
+}
+
+func (r *review) reviewPublishes() {
+	measured := r.calls.Since(r.start.Add(r.Real(r.from)))
 	if stall, resumed := longestStall(measured); resumed {
 		r.set("publish_stall_real_s", stall.Seconds())
 	}

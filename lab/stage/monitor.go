@@ -22,7 +22,7 @@ const (
 type snapshot struct {
 	at     time.Duration
 	usage  map[scenario.Role][]process.Usage
-	labCPU time.Duration             // of the lab itself, with Freshet's clients in it; zero on separate machines
+	labCPU time.Duration             // of the lab itself, with Freshet's clients in it
 	status *freshetv1.StatusResponse // nil if there was no answer
 }
 

@@ -79,6 +79,9 @@ func longestStall(calls []Call) (longest time.Duration, resumed bool) {
 	return longest, len(calls) > 0
 }
 
+// due returns when the oldest of its rows was to be sent.
+func (c Call) due() time.Time { return c.Began.Add(-c.Waited) }
+
 // latency includes the wait for a free call, and earlier attempts. Otherwise a slow origin would hide its own queue.
 func (c Call) latency() time.Duration { return c.Waited + c.Ended.Sub(c.Began) }
 

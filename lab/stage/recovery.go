@@ -33,9 +33,7 @@ func (r *review) reviewFaults() {
 		r.set("ready_after_real_s", r.Real(after).Seconds())
 	}
 	if began-r.from >= scenario.Bound {
-		for name, value := range stalenessFigures(r.result.Numbers(r.from, began).Figures) {
-			r.set("calm_"+name, value)
-		}
+		r.reviewCalm(began)
 	}
 	r.reviewOutages(began)
 	r.reviewRise(began)

@@ -44,7 +44,7 @@ func (s *stage) watchSends(ctx context.Context) {
 			continue
 		}
 		brief, cancel := context.WithTimeout(ctx, sendsTimeout)
-		totals, err := s.cluster.SentRows(brief, node)
+		totals, err := s.cluster.Certs.SentRows(brief, node.Machine)
 		cancel()
 		if err == nil {
 			s.sends.add(s.now(), node.Name, totals)

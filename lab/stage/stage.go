@@ -21,6 +21,7 @@ import (
 
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/folder"
+	"github.com/larkfeed/freshet/lab/machine"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/report"
@@ -84,7 +85,8 @@ type stage struct {
 	start   time.Time
 	running atomic.Bool // start is set
 
-	snapshots     []snapshot // written only by monitor, and read once it has returned
+	snapshots     []snapshot                   // written only by monitor, and read once it has returned
+	readings      map[string][][]machine.Usage // of each process on separate machines, by role
 	sends         sends
 	imports       map[*cluster.Node][]importCount // likewise, by watchImports
 	tombstones    report.Figures

@@ -22,6 +22,8 @@ const (
 	shortestProbeGap = 50 * time.Millisecond
 	// probeGapForEachHost, a real time too, spaces out the probes of a region with many hosts.
 	probeGapForEachHost = 2 * time.Millisecond
+	// probeGapForEachSlice does the same where many slices probe each host. They take turns.
+	probeGapForEachSlice = 15 * time.Millisecond
 	// scanEvery is how often each host is scanned, unless the bound is longer.
 	scanEvery = 15 * time.Minute
 	// scanSilence is for how much real time a scan may bring nothing.
@@ -98,13 +100,15 @@ func (t *Traffic) members(r *region) []member {
 
 // probe asks each host of a region for a few rows, drawn uniformly, again and again.
 func (t *Traffic) probe(ctx context.Context, r *region, length time.Duration) {
-	realGap := max(shortestProbeGap, probeGapForEachHost*time.Duration(len(t.members(r))))
+	slices := max(t.options.Slice.Count, 1)
+	realGap := max(shortestProbeGap, probeGapForEachHost*time.Duration(len(t.members(r))), probeGapForEachSlice*time.Duration(slices))
 	gap := max(time.Second, time.Duration(float64(realGap)*t.options.Speed))
-	rowsPerRound := probeShare * t.options.ReadRate * gap.Seconds() / float64(max(t.options.Slice.Count, 1))
+	rowsPerRound := probeShare * t.options.ReadRate * gap.Seconds() / float64(slices)
 	random := rand.New(rand.NewPCG(t.options.Seed, xxh3.HashString(r.name)))
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for due := time.Duration(0); due < length; due += gap {
+	firstTurn := gap * time.Duration(t.options.Slice.Index) / time.Duration(slices)
+	for due := firstTurn; due < length; due += gap {
 		if _, ok := t.sleepUntil(ctx, due); !ok {
 			return
 		}

@@ -1,0 +1,36 @@
+#!/bin/bash
+# Plays one machine's part of a scenario in which each node has a machine to itself: see docs/separate-machines.md.
+# Run it as root on every machine, with the same arguments but for the first, and again after a loss of power.
+#
+#   play.sh MACHINE ADDRESSES SCENARIO [FLAG...]
+#
+# ADDRESSES is a file with the IPv4 address of each machine, one on a line, and MACHINE counts them from 0.
+# The first machines get the nodes, in the order of 'freshet-lab nodes'. The others share the trainers, each of which is a slice.
+# It runs in a folder that has the run's certs, and is to get its start. freshet and freshet-lab must be on the PATH.
+#
+#   TRAINERS   how many slices there are (64)
+#   FOLDER     where a node keeps its data (./data)
+#   MTU        the largest packet between sites (1500)
+set -eu
+machine=$1 addresses=$2 trainers=${TRAINERS:-64}
+shift 2
+mapfile -t names < <(freshet-lab nodes "$@" | cut -d ' ' -f 1)
+mapfile -t machines <"$addresses"
+nodes=${#names[@]}
+drivers=$((${#machines[@]} - nodes))
+if ((drivers < 1)); then
+	echo "$addresses has ${#machines[@]} machines: give one for each of the $nodes nodes, and some for the trainers" >&2
+	exit 2
+fi
+
+for ((i = 0; i < nodes; i++)); do echo "${names[i]} ${machines[i]}:7400"; done >roster
+plan=("$@" --roster roster --start-file start --out records --certs certs)
+if ((machine < nodes)); then
+	exec freshet-lab node "${plan[@]}" --name "${names[machine]}" --freshet "$(command -v freshet)" --data "${FOLDER:-data}" --mtu "${MTU:-1500}"
+fi
+
+mkdir -p records
+for ((slice = machine - nodes; slice < trainers; slice += drivers)); do
+	freshet-lab --profiles "127.0.0.1:$((7500 + slice))" drive "${plan[@]}" --slice "$slice/$trainers" 2>"records/slice-$slice.log" &
+done
+wait
