@@ -38,6 +38,7 @@ type runCommand struct {
 	Coding    *string              `group:"System" placeholder:"delta" help:"delta or raw."`
 	Precision *precision.Precision `group:"System" placeholder:"exact" help:"exact, auto, or a step such as 2^-10. int8 tables stay exact."`
 	Folders   *string              `group:"System" placeholder:"disk" help:"Where the servers keep their data: disk, which is under TMPDIR, or memory."`
+	History   *scenario.Span       `group:"System" placeholder:"30m" help:"How far back Freshet can roll. 0 keeps no history."`
 	// NoBound lets a peer that cannot hold the bound be measured, where its hosts would refuse. It gains no speed. It is off by default
 	// because the bound is a promise. Turn it on for raw rows or top-k at the reference budget. See journal/a-fair-top-k.md.
 	NoBound    *bool `group:"System" help:"Switch the staleness bound off, for a peer that cannot hold it."`
@@ -132,6 +133,9 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.Precision, c.Precision)
 	assign(&s.Format, c.Format)
 	assign(&s.NoBound, c.NoBound)
+	if c.History != nil {
+		s.History = c.History
+	}
 	assign(&s.Regions, c.Regions)
 	assign(&s.Shards, c.Shards)
 	assign(&s.DedicatedRelays, c.DedicatedRelays)

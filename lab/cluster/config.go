@@ -135,6 +135,11 @@ func (c Config) sections() section {
 	if c.Egress > 0 {
 		origin["egress"] = rate(c.Egress)
 	}
+	if history := setting.History; history != nil && history.Length == 0 {
+		origin["history"] = "off"
+	} else if history != nil {
+		origin["history"] = max(history.Real(setting), time.Second)
+	}
 	var regions, links []section
 	for _, region := range setting.RegionNames() {
 		regions = append(regions, section{"name": region, "networks": c.networks(region), "relays": c.nodes(scenario.Relay, region)})

@@ -30,6 +30,8 @@ type Scenario struct {
 	Faults  []Fault
 	// Import, if set, has a table imported beside the training.
 	Import *Import
+	// Rollbacks are in order of time.
+	Rollbacks []Rollback
 	// Chaos, if set, is the mean time between further faults, drawn from the seed.
 	Chaos Span
 	// Concerned matches the hosts that the faults may take out of service. A relay that serves

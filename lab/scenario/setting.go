@@ -39,6 +39,8 @@ type Setting struct {
 	Coding string `json:"coding"`
 	// Bound is the staleness that Freshet is to promise. Its target is two thirds of that.
 	Bound Span `json:"bound"`
+	// History is how far back Freshet can roll, or zero for not at all. Nil leaves it to Freshet.
+	History *Span `json:"history,omitempty"`
 	// Folders says whether the servers' data is on a Disk or in Memory.
 	Folders string `json:"folders"`
 	// NoBound lets a peer that cannot hold the bound be measured, where its hosts would refuse. It gains no speed. It is off by default

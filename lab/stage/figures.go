@@ -31,6 +31,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 	r.reviewPopulations()
 	r.reviewSteps()
 	r.reviewImport()
+	r.reviewRollbacks()
 	r.reviewSharing()
 	if s.shaped {
 		r.reviewLinks()

@@ -90,6 +90,7 @@ type stage struct {
 	sends         sends
 	imports       map[*cluster.Node][]importCount // likewise, by watchImports
 	tombstones    report.Figures
+	rollbacks     rollbacks
 	loadedAt      time.Duration // when every region had the import, or zero; written only by playImport
 	longestSwitch time.Duration // in real time; likewise
 	coresBusy     float64       // the share of their time, or zero if that is unknown
@@ -114,7 +115,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 			err = errors.Join(err, cleanup())
 		}
 	}()
-	for _, step := range []func(context.Context) error{st.prepare, st.writeImport, st.load, st.throttle, st.perform} {
+	for _, step := range []func(context.Context) error{st.fitHistory, st.prepare, st.writeImport, st.load, st.throttle, st.awaitRestorePoint, st.perform} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		} else if err != nil {
@@ -230,6 +231,7 @@ func (s *stage) perform(ctx context.Context) error {
 	players.Go(func() error { return s.playFaults(playing) })
 	players.Go(func() error { return s.playImport(playing) })
 	players.Go(func() error { return s.playExpiry(playing) })
+	players.Go(func() error { return s.playRollbacks(playing) })
 	if err := players.Wait(); err != nil {
 		return err
 	}

@@ -55,6 +55,9 @@ type Traffic struct {
 	outbox  *outbox
 	// start is model time zero. Before it, model time stands still.
 	start atomic.Pointer[time.Time]
+	// stopped and unrestored are the trainer's state during a rollback; see rollback.go.
+	stopped    atomic.Bool
+	unrestored []int
 
 	// The lags are copied into the result whenever that is used.
 	trainerLag, readerLag worst

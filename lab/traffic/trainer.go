@@ -53,7 +53,7 @@ func (t *Traffic) train(ctx context.Context, length time.Duration) {
 		if _, ok := t.sleepUntil(ctx, due); !ok {
 			return
 		}
-		rows += int64(t.outbox.handOver(t.model.Train, due))
+		rows += int64(t.outbox.handOver(t.trainOrIdle, due))
 		t.outbox.dispatch(ctx)
 		t.trainerLag.note(t.real(t.now() - due))
 		t.record.Advance(t.horizon())

@@ -25,6 +25,8 @@ type Model struct {
 	wholeRows   int
 	// second is how long the model has been trained.
 	second int
+	// checkpoint is nil unless one has been taken.
+	checkpoint *checkpoint
 	// locks[row % len] guards a row's weights, value and absence.
 	locks [1024]sync.RWMutex
 }

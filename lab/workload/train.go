@@ -118,6 +118,7 @@ func (t *task) write(h hit) bool {
 	m, p, i := t.model, t.population, h.position
 	m.lock(p.firstRow + i).Lock()
 	defer m.lock(p.firstRow + i).Unlock()
+	stepScale := m.checkpoint.beforeWrite(p, i)
 	existed := !p.absent[i]
 	p.absent[i] = t.dice.Float64() < p.Writes.Deletes
 	if p.absent[i] {
@@ -128,7 +129,7 @@ func (t *task) write(h hit) bool {
 		p.hasValue[i] = false
 	}
 	serial := p.serial(i)
-	deviation := p.deviation() * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
+	deviation := stepScale * p.deviation() * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
 	if p.Steps.Adagrad {
 		deviation /= math.Sqrt(1 + adagradHistory*m.writeRate(p, h.rank))
 	}

@@ -1,0 +1,178 @@
+package traffic
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larkfeed/freshet/lab/record"
+	"github.com/larkfeed/freshet/lab/tally"
+)
+
+// A rollback is played with StopTrainer, TrainBadly, StopTrainer, ExpectRollback, SettleRollback and RestartTrainer, in that order.
+
+const (
+	// undoneSample is how many rows are watched closely on each host. The others are looked up once those are undone.
+	undoneSample = 20_000
+	undoneBatch  = 1000
+	undonePause  = 50 * time.Millisecond
+)
+
+// trainOrIdle runs under the outbox's lock.
+func (t *Traffic) trainOrIdle() []int {
+	if t.stopped.Load() {
+		t.model.Idle()
+		return nil
+	}
+	return t.model.Train()
+}
+
+// StopTrainer returns once all that has been trained is acknowledged.
+func (t *Traffic) StopTrainer(ctx context.Context) error {
+	t.stopped.Store(true)
+	return t.outbox.drain(ctx)
+}
+
+// TrainBadly has the stopped trainer save a checkpoint, and go on with steps of so many times their usual size.
+func (t *Traffic) TrainBadly(stepScale float64) {
+	t.model.Checkpoint(stepScale)
+	t.stopped.Store(false)
+}
+
+// Rollback is the rows that a rollback is to restore.
+type Rollback struct {
+	// rows is in random order.
+	rows   []int
+	values map[int][]byte
+}
+
+// Rows returns their number.
+func (r Rollback) Rows() int { return len(r.rows) }
+
+// ExpectRollback takes the stopped trainer back to its checkpoint. The record takes the rollback for a publish of the checkpoint's rows.
+func (t *Traffic) ExpectRollback() Rollback {
+	r := Rollback{rows: t.model.Restore(), values: map[int][]byte{}}
+	now := t.now()
+	for _, row := range r.rows {
+		r.values[row] = t.model.Value(row)
+		t.record.HandOver(row, now)
+		t.record.Begin(row, now)
+		t.record.Send(row, r.values[row])
+	}
+	return r
+}
+
+// SettleRollback checks that the origin has restored every row, and learns their versions.
+// If the rollback was not done, the trainer will publish those rows itself.
+func (t *Traffic) SettleRollback(ctx context.Context, origin Reader, r Rollback, done bool) error {
+	if !done {
+		t.settleRestored(r.rows, make([]Answer, len(r.rows)))
+		t.unrestored = r.rows
+		return nil
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(2)
+	for _, rows := range t.batches(slices.Sorted(slices.Values(r.rows)), undoneBatch) {
+		reads.Go(func() error {
+			answers := t.ask(ctx, origin, rows, publishTimeout)
+			for answers[0].Failed {
+				if !sleep(ctx, auditPause) {
+					return ctx.Err()
+				}
+				answers = t.ask(ctx, origin, rows, publishTimeout)
+			}
+			for i, answer := range answers {
+				if !bytes.Equal(answer.Value, r.values[rows[i]]) {
+					t.violate(tally.Durable, "after the rollback the origin has %s at version %d, with another value than it had", t.describe(rows[i]), answer.Version)
+				}
+			}
+			t.settleRestored(rows, answers)
+			return nil
+		})
+	}
+	return reads.Wait()
+}
+
+func (t *Traffic) settleRestored(rows []int, answers []Answer) {
+	var findings []record.Finding
+	for i, row := range rows {
+		version := answers[i].Version
+		if answers[i].Value == nil {
+			version = 0 // "not found" does not tell the version of the delete
+		}
+		outcome := t.record.Settle(row, version, t.now())
+		// A rollback may give a new version to a row that has come back to its old value by itself.
+		if outcome.Broken != nil && outcome.Broken.Promise != tally.Unchanged {
+			t.violate(outcome.Broken.Promise, "%s was restored, and %s", t.describe(row), outcome.Broken.Text)
+		}
+		findings = append(findings, outcome.Findings...)
+	}
+	t.count(findings)
+}
+
+// RestartTrainer opens the trainer's writer again, and has it go on.
+func (t *Traffic) RestartTrainer(ctx context.Context) error {
+	client, err := t.options.Connect(ctx, fmt.Sprintf("lab-trainer-%d", t.options.Slice.Index))
+	if err != nil {
+		return fmt.Errorf("restart the trainer: %w", err)
+	}
+	t.outbox.handOver(func() []int {
+		t.outbox.client = client
+		return t.unrestored
+	}, t.now())
+	t.unrestored = nil
+	t.stopped.Store(false)
+	return nil
+}
+
+// AwaitUndone returns the time from which on no ready host had a value that the rollback undoes. Those were published between two wall times.
+func (t *Traffic) AwaitUndone(ctx context.Context, r Rollback, from, to time.Time) (time.Duration, error) {
+	isBad := func(row int, a Answer) bool {
+		published := time.UnixMicro(int64(a.Version))
+		return !a.Failed && !published.Before(from) && published.Before(to) && !bytes.Equal(a.Value, r.values[row])
+	}
+	t.mu.Lock()
+	regions := t.regions
+	t.mu.Unlock()
+	var undone worst
+	undone.note(t.now())
+	sample := min(len(r.rows), undoneSample)
+	for _, rows := range [][]int{r.rows[:sample], r.rows[sample:]} {
+		var hosts sync.WaitGroup
+		for _, region := range regions {
+			for _, m := range t.members(region) {
+				hosts.Go(func() { undone.note(t.awaitUndoneOn(ctx, m, rows, isBad)) })
+			}
+		}
+		hosts.Wait()
+	}
+	return time.Duration(undone.Load()), ctx.Err()
+}
+
+// awaitUndoneOn returns when the last bad value that it met on a host had gone, or zero if it met none.
+func (t *Traffic) awaitUndoneOn(ctx context.Context, m member, rows []int, isBad func(int, Answer) bool) (goneAt time.Duration) {
+	held := slices.DeleteFunc(slices.Sorted(slices.Values(rows)), func(row int) bool { return !m.Holds(t.model.Name(row)) })
+	for _, bad := range t.batches(held, undoneBatch) {
+		for again := false; len(bad) > 0 && ctx.Err() == nil; again = true {
+			var left []int
+			for i, answer := range t.ask(ctx, m, bad, lookupTimeout) {
+				if isBad(bad[i], answer) {
+					left = append(left, bad[i])
+				}
+			}
+			if again {
+				goneAt = t.now()
+			}
+			if len(left) > 0 {
+				sleep(ctx, undonePause)
+			}
+			bad = left
+		}
+	}
+	return goneAt
+}
