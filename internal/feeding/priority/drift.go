@@ -21,6 +21,7 @@ const (
 	byDistance   measure = iota
 	byImportance         // the trainer's own, once it has given any
 	absent               // the receiver lacks the row altogether
+	undoing              // a rollback has restored it
 	measures
 )
 
@@ -28,6 +29,8 @@ const (
 func (row *waiting) move(item *Item) {
 	const most = 1e12
 	switch {
+	case item.Importance == Undoing || row.measure == undoing:
+		row.measure, row.drift = undoing, 0
 	case item.New:
 		row.measure, row.drift = absent, 0
 	case item.Importance > 0:

@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-// scheduler is the Priority policy. Pop asks three parts in turn:
+// scheduler is the Priority policy. Pop asks four parts in turn:
 //
 //  1. heatBuckets, if the receiver is past the bound and so is not being read;
 //  2. deadlines, for as much of the link as the oldest rows need;
-//  3. turns, which hold each row until its index reaches the price.
+//  3. undoing, the rows that a rollback has restored;
+//  4. turns, which hold each row until its index reaches the price.
 //
 // Invariant: a waiting row is either in a heat bucket, or in both deadlines and turns.
 type scheduler struct {
@@ -24,6 +25,7 @@ type scheduler struct {
 	deadlines   deadlines
 	turns       calendar
 	heatBuckets heatBuckets
+	undoing     []Ticket
 	damaged     bool
 
 	norms  norms
@@ -66,6 +68,7 @@ func (q *scheduler) dormant() bool { return q.now-q.lastPop > dormantAfter }
 
 func (q *scheduler) Put(now time.Duration, ticket Ticket, item Item) {
 	q.advance(now)
+	q.noteUndoing(ticket, &item)
 	born := min(q.now, max(q.planner.tick(item.Born), q.now-oldestBirth))
 	row, bytes := q.row(ticket), uint32(max(1, item.Bytes))
 	if row == nil {
@@ -202,6 +205,7 @@ func (q *scheduler) Trim() (bytes int64) {
 	if q.count == 0 {
 		q.turns.clear()
 		q.deadlines.clear()
+		q.undoing = nil
 	}
 	if q.heatBuckets.count == 0 {
 		q.heatBuckets.clear()
@@ -265,7 +269,7 @@ func (q *scheduler) choose(bytesInTick float32) (ticket Ticket, found bool) {
 	}
 	due := q.deadlines.isDue(q.now, born, bytesInTick)
 	if !due {
-		ticket = q.nextInTurn(ticket)
+		ticket = q.nextByWorth(ticket)
 	}
 	row := q.row(ticket)
 	q.deadlines.spend(due, row.bytes)
