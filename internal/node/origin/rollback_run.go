@@ -25,6 +25,8 @@ const (
 	followRollbacksEvery = 50 * time.Millisecond
 	// restoreStepBytes is the most that one group restores in one entry, but for a dense layer.
 	restoreStepBytes = 1 << 20
+	// fewestRestoreSteps keeps the groups level while room is scarce, so that every group's hottest rows go first.
+	fewestRestoreSteps = 16
 	// A rollback has failed once the groups have refused it so many times, with rollbackRetryPause between.
 	rollbackRefusals   = 5
 	rollbackRetryPause = time.Second
@@ -187,8 +189,7 @@ func (r *rollbackRun) awaitRoom(ctx context.Context, unspent int) (granted int, 
 	r.credit += unspent
 	for r.credit <= 0 {
 		restored := linkBytes(r.restored())
-		// Asking for no more than is left keeps a small rollback from using up the room of a large one.
-		wanted := min(restoreStepBytes, (linkBytes(total)-restored)/len(r.done)) - r.credit
+		wanted := min(restoreStepBytes, linkBytes(total)/len(r.done)/fewestRestoreSteps) - r.credit
 		response, err := r.service.origin.bulk.reserveForRollback(ctx, r.record.Release, pacing.Request{
 			Load: r.load, Name: "rollback of " + r.record.Release, Rows: max(wanted/usualRow, 0) + 1, RowBytes: usualRow - ledger.RowOverhead,
 			Progress: min(float64(restored)/float64(linkBytes(total)+1), 1), BytesPublished: &restored,

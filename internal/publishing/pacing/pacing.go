@@ -100,7 +100,7 @@ func (p *Pacer) room(now time.Duration, urgent bool) (bytes float64, tightest st
 		burst := (p.bound/burstsInBound - overdrive*unpaid).Seconds() * region.BytesPerSecond
 		window := p.window(now, region)
 		if urgent {
-			window = p.widestWindow(region)
+			window = max(p.roomBeforeLimit(now, region), p.widestWindow(region))
 		}
 		if free := min(window, burst); free < bytes {
 			bytes, tightest = free, region.Name
@@ -111,6 +111,11 @@ func (p *Pacer) room(now time.Duration, urgent bool) (bytes float64, tightest st
 
 // window returns how many more bytes a region may have in flight.
 func (p *Pacer) window(now time.Duration, region Region) float64 {
+	return min(p.roomBeforeLimit(now, region), p.widestWindow(region))
+}
+
+// roomBeforeLimit returns how many more bytes would cross before the region's age has reached the limit.
+func (p *Pacer) roomBeforeLimit(now time.Duration, region Region) float64 {
 	limit := Limit(p.target, p.bound)
 	carriedIn := func(d time.Duration) float64 { return d.Seconds() * usableShare * region.BytesPerSecond }
 	slack, inFlight := limit-(now-region.CompleteAt), p.grantedAfter(region.CompleteAt)
@@ -120,7 +125,7 @@ func (p *Pacer) window(now time.Duration, region Region) float64 {
 		backlog := region.BacklogBytes + p.grantedAfter(region.BacklogAt)
 		bytes = max(bytes, backlogShare*carriedIn(limit)-backlog)
 	}
-	return min(bytes, p.widestWindow(region))
+	return bytes
 }
 
 // widestWindow is window for a region that has time to spare. Half of the limit keeps any
