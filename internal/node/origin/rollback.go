@@ -126,19 +126,19 @@ func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.P
 		response.Tables[name] = describeCounts(counts)
 		total = total.Plus(counts)
 	}
-	response.Regions = s.crossingTimes(linkBytes(total))
+	response.Regions = s.crossingTimes(linkBytes(total), known.ShareOf(known.ModelOfRelease(release)))
 	return response, nil
 }
 
-// crossingTimes returns how long some bytes take to reach each region, going by the budget of its link from the origin.
-func (s *rollbackService) crossingTimes(bytes int) map[string]*durationpb.Duration {
+// crossingTimes returns how long some bytes take to reach each region, on a share of its link from the origin.
+func (s *rollbackService) crossingTimes(bytes int, share float64) map[string]*durationpb.Duration {
 	cluster := s.origin.watcher.Current()
 	times := map[string]*durationpb.Duration{}
 	for region, bitsPerSecond := range cluster.Budgets(cluster.Origin.Site) {
 		if egress := float64(cluster.Origin.Egress); egress > 0 {
 			bitsPerSecond = min(bitsPerSecond, egress)
 		}
-		times[region] = durationpb.New(time.Duration(8 * float64(bytes) / bitsPerSecond * float64(time.Second)))
+		times[region] = durationpb.New(time.Duration(8 * float64(bytes) / (share * bitsPerSecond) * float64(time.Second)))
 	}
 	return times
 }

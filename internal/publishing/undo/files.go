@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -18,6 +19,8 @@ const segmentName = "undo-%d-%d-%d"
 type files struct {
 	folder disk.FS
 	group  int
+	// bytes is what measure last found.
+	bytes atomic.Int64
 
 	// mu is taken before Log.mu.
 	mu       sync.Mutex
@@ -102,6 +105,14 @@ func (f *files) sync() (err error) {
 		err = errors.Join(err, f.folder.SyncFolder())
 	}
 	return err
+}
+
+func (f *files) measure() {
+	var bytes int64
+	for _, s := range f.segments {
+		bytes += s.bytes
+	}
+	f.bytes.Store(bytes)
 }
 
 func (f *files) use(s *segment, use func(disk.File) error) error {

@@ -90,6 +90,7 @@ func (s *Store) Maintain(wall time.Time, reserve int64) {
 		}
 		l.flush(false)
 		s.noteFailure(l.files.removeUpTo(l.keptFrom(wall, time.Duration(s.length.Load()))))
+		l.files.measure()
 		l.files.mu.Unlock()
 	}
 	if failed := s.failed.Swap(nil); failed != nil {
@@ -105,7 +106,7 @@ func (s *Store) makeRoom(wanted int64) {
 			return
 		}
 		s.noteFailure(errNoRoom)
-		_, oldestEnd := s.usage()
+		oldestEnd := s.oldestEnd()
 		if oldestEnd.IsZero() {
 			s.noRoom.Store(true)
 			return
@@ -118,24 +119,26 @@ func (s *Store) makeRoom(wanted int64) {
 	}
 }
 
-// Bytes returns how much of the disk the logs take.
-func (s *Store) Bytes() int64 {
-	bytes, _ := s.usage()
+// Bytes returns how much of the disk the logs took when Maintain last ran. It never waits for the disk.
+func (s *Store) Bytes() (bytes int64) {
+	for _, l := range s.logs {
+		bytes += l.files.bytes.Load()
+	}
 	return bytes
 }
 
-func (s *Store) usage() (bytes int64, oldestEnd time.Time) {
+// oldestEnd returns the end of the oldest segment, or zero if there is none.
+func (s *Store) oldestEnd() (oldest time.Time) {
 	for _, l := range s.logs {
 		l.files.mu.Lock()
 		for _, found := range l.files.segments {
-			bytes += found.bytes
-			if oldestEnd.IsZero() || found.end.Before(oldestEnd) {
-				oldestEnd = found.end
+			if oldest.IsZero() || found.end.Before(oldest) {
+				oldest = found.end
 			}
 		}
 		l.files.mu.Unlock()
 	}
-	return bytes, oldestEnd
+	return oldest
 }
 
 func (s *Store) noteFailure(err error) {

@@ -113,6 +113,7 @@ func TestOldRecordsGoUnlessARollbackMayNeedThem(t *testing.T) {
 func TestTheOldestRecordsMakeRoomOnTheDisk(t *testing.T) {
 	f := open(t, disk.NewMemory())
 	f.train(0, 9)
+	f.Maintain(noon, 0)
 	size := f.Bytes()
 	f.folder.SetCapacity(size)
 	f.Maintain(noon, size/2)
@@ -121,8 +122,8 @@ func TestTheOldestRecordsMakeRoomOnTheDisk(t *testing.T) {
 	}
 	f.Maintain(noon, 2*size)
 	f.train(10, 11)
-	if f.Bytes() > 0 {
-		t.Errorf("it took %d bytes of the reserve", f.Bytes())
+	if names, _ := f.folder.List(); len(names) > 0 {
+		t.Errorf("it wrote %v into the reserve", names)
 	}
 	f.Maintain(noon, 0)
 	f.train(12, 13)
@@ -147,6 +148,7 @@ func TestEveryFlippedBitIsAGap(t *testing.T) {
 	f := open(t, disk.NewMemory())
 	f.train(0, 1)
 	names, _ := f.folder.List()
+	f.Maintain(noon, 0)
 	for bit := range uint64(8 * f.Bytes() / 2) {
 		folder := f.folder.Clone()
 		folder.FlipBit(names[1], bit)
