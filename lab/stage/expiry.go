@@ -2,6 +2,7 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -47,18 +48,18 @@ func (s *stage) playExpiry(ctx context.Context) error {
 	limited, cancel := context.WithDeadline(ctx, end.Add(expiredWithin))
 	defer cancel()
 	origins, from := s.cluster.Addresses(scenario.Origin, scenario.TrainingSite), cluster.From(s.clients[scenario.TrainingSite])
-	publisher, err := client.NewPublisher(limited, origins, "lab-expiry", from, s.cluster.As.Trainer)
-	if err != nil {
-		return err
-	}
-	defer publisher.Close()
 	origin, err := client.DialOrigin(limited, origins, from, s.cluster.As.Trainer)
 	if err != nil {
 		return err
 	}
 	defer origin.Close()
 
-	t := &expiringTrainer{stage: s, publisher: publisher, origin: origin}
+	t := &expiringTrainer{stage: s, origin: origin}
+	t.publisher, err = t.open(limited)
+	if err != nil {
+		return err
+	}
+	defer func() { t.publisher.Close() }()
 	lastNewRow := end.Add(-s.Measure.Real(s.Setting) / 5)
 	for time.Now().Before(lastNewRow) && sleep(limited, expiringRound) {
 		t.train(limited, true)
@@ -76,6 +77,22 @@ func (s *stage) playExpiry(ctx context.Context) error {
 	return nil
 }
 
+func (t *expiringTrainer) open(ctx context.Context) (*client.Publisher, error) {
+	origins, from := t.cluster.Addresses(scenario.Origin, scenario.TrainingSite), cluster.From(t.clients[scenario.TrainingSite])
+	return client.NewPublisher(ctx, origins, "lab-expiry", from, t.cluster.As.Trainer)
+}
+
+// restartIfStopped is what a supervisor does, again and again, to a trainer that a rollback has stopped.
+func (t *expiringTrainer) restartIfStopped(ctx context.Context, failure error) {
+	if !errors.Is(failure, client.ErrRolledBack) {
+		return
+	}
+	if restarted, err := t.open(ctx); err == nil {
+		t.publisher.Close()
+		t.publisher = restarted
+	}
+}
+
 // train publishes the kept rows, and perhaps a new one. It then checks that the origin lacks no row that is younger than the ttl.
 func (t *expiringTrainer) train(ctx context.Context, addRow bool) {
 	var ids []uint64
@@ -87,6 +104,7 @@ func (t *expiringTrainer) train(ctx context.Context, addRow bool) {
 	}
 	began := time.Now()
 	if _, err := t.publisher.Publish(ctx, client.Batch{Table: expiringTable.Name, IDs: ids, Values: make([]byte, 4*len(ids))}); err != nil {
+		t.restartIfStopped(ctx, err)
 		return
 	}
 	for _, id := range ids {
@@ -97,6 +115,9 @@ func (t *expiringTrainer) train(ctx context.Context, addRow bool) {
 	}
 	rows, _ := t.origin.Read(ctx, expiringTable.Name, t.ids)
 	for id, published := range rows {
+		if t.rollbacks.mayHaveUndone(t.publishedAt[id]) {
+			continue
+		}
 		if age := time.Since(t.publishedAt[id]); published.Value == nil && age < expiringTTL {
 			t.violate(expiry, "row %d of %s was gone %v after a publish", id, expiringTable.Name, age)
 		}

@@ -2,7 +2,9 @@ package stage
 
 import (
 	"context"
+	"math"
 	"os/exec"
+	"sync/atomic"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/report"
@@ -19,6 +21,13 @@ type rollbacks struct {
 	// These are the most that any one took, in rows and in model time.
 	rows                       int
 	restoredAfter, undoneAfter time.Duration
+	// endedAt is when the latest command ended, in Unix nanoseconds. While one runs it is far in the future.
+	endedAt atomic.Int64
+}
+
+// mayHaveUndone may be called at any time.
+func (r *rollbacks) mayHaveUndone(publishedAt time.Time) bool {
+	return publishedAt.UnixNano() < r.endedAt.Load()
 }
 
 // fitHistory scales Freshet's history with the run's speed, unless the program is from before there was one.
@@ -74,7 +83,9 @@ func (s *stage) playRollback(ctx context.Context, planned scenario.Rollback) err
 	expected := s.traffic.ExpectRollback()
 	began := s.now()
 	s.say("%9s  the operator rolls %d rows back", report.Clock(began.Seconds()), expected.Rows())
+	s.rollbacks.endedAt.Store(math.MaxInt64)
 	refusal := s.cluster.Operate(ctx, "rollback", "--to", point.Format(time.RFC3339))
+	s.rollbacks.endedAt.Store(time.Now().UnixNano())
 	switch {
 	case refusal == nil:
 		s.rollbacks.done++
