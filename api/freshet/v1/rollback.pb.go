@@ -371,7 +371,9 @@ type RollbackCounts struct {
 	Restored uint64 `protobuf:"varint,1,opt,name=restored,proto3" json:"restored,omitempty"`
 	Bytes    uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Rows that were added since.
-	Deleted       uint64 `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Deleted uint64 `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Of the rows restored so far, the size of those that were waiting for every link anyway.
+	WaitingBytes  uint64 `protobuf:"varint,4,opt,name=waiting_bytes,json=waitingBytes,proto3" json:"waiting_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *RollbackCounts) GetBytes() uint64 {
 func (x *RollbackCounts) GetDeleted() uint64 {
 	if x != nil {
 		return x.Deleted
+	}
+	return 0
+}
+
+func (x *RollbackCounts) GetWaitingBytes() uint64 {
+	if x != nil {
+		return x.WaitingBytes
 	}
 	return 0
 }
@@ -1168,11 +1177,12 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1a.freshet.v1.RollbackCountsR\x05value:\x028\x01\x1aU\n" +
 	"\fRegionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\\\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05value:\x028\x01\"\x81\x01\n" +
 	"\x0eRollbackCounts\x12\x1a\n" +
 	"\brestored\x18\x01 \x01(\x04R\brestored\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\x04R\adeleted\"Z\n" +
+	"\adeleted\x18\x03 \x01(\x04R\adeleted\x12#\n" +
+	"\rwaiting_bytes\x18\x04 \x01(\x04R\fwaitingBytes\"Z\n" +
 	"\x14BeginRollbackRequest\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12(\n" +
 	"\x02to\x18\x02 \x01(\v2\x18.freshet.v1.RestorePointR\x02to\"I\n" +

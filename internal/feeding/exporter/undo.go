@@ -38,3 +38,31 @@ func (c *Copy) checkReplaced() {
 		c.undo.Discard()
 	}
 }
+
+// Standing is how a row stands at the origin.
+type Standing struct {
+	Version row.Version
+	Deleted bool
+	// Pending counts the regions for which its value is waiting to be sent, and Sent the others that the copy feeds.
+	Pending, Sent int
+}
+
+// Standings returns one for each of a few keys. They must not be used if the copy is Damaged afterwards.
+func (c *Copy) Standings(table row.Table, keys []row.Key) []Standing {
+	standings := make([]Standing, len(keys))
+	c.Lock()
+	defer c.Unlock()
+	rows := c.Partition.Rows
+	for i, key := range keys {
+		present := rows.Get(rows.Existing(table), key)
+		standings[i] = Standing{Version: present.Version, Deleted: present.Deleted()}
+		for _, region := range c.Regions {
+			if _, pending := region.Feed.IsPending(table, key); pending {
+				standings[i].Pending++
+			} else {
+				standings[i].Sent++
+			}
+		}
+	}
+	return standings
+}

@@ -126,7 +126,7 @@ func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.P
 		response.Tables[name] = describeCounts(counts)
 		total = total.Plus(counts)
 	}
-	response.Regions = s.crossingTimes(linkBytes(total), known.ShareOf(known.ModelOfRelease(release)))
+	response.Regions = s.crossingTimes(total.LinkBytes(), known.ShareOf(known.ModelOfRelease(release)))
 	return response, nil
 }
 

@@ -102,14 +102,9 @@ func (s *rollbackService) restoreSome(ctx context.Context, view ledger.View, req
 }
 
 func describeCounts(c ledger.Counts) *freshetv1.RollbackCounts {
-	return &freshetv1.RollbackCounts{Restored: c.Restored, Deleted: c.Deleted, Bytes: c.Bytes}
+	return &freshetv1.RollbackCounts{Restored: c.Restored, Deleted: c.Deleted, Bytes: c.Bytes, WaitingBytes: c.WaitingBytes}
 }
 
 func countsOf(c *freshetv1.RollbackCounts) ledger.Counts {
-	return ledger.Counts{Restored: c.GetRestored(), Deleted: c.GetDeleted(), Bytes: c.GetBytes()}
-}
-
-// linkBytes returns about what some rows take on a link, uncoded.
-func linkBytes(c ledger.Counts) int {
-	return int(c.Bytes + ledger.RowOverhead*(c.Restored+c.Deleted))
+	return ledger.Counts{Restored: c.GetRestored(), Deleted: c.GetDeleted(), Bytes: c.GetBytes(), WaitingBytes: c.GetWaitingBytes()}
 }

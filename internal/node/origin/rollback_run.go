@@ -176,7 +176,7 @@ func (r *rollbackRun) restoreGroup(ctx context.Context, number int) error {
 		if answer.Finished {
 			return nil
 		}
-		unspent = granted - linkBytes(countsOf(answer.Restored)) // negative after a dense layer
+		unspent = granted - countsOf(answer.Restored).AddedBytes() // negative after a dense layer
 	}
 }
 
@@ -185,14 +185,14 @@ func (r *rollbackRun) awaitRoom(ctx context.Context, unspent int) (granted int, 
 	r.pacing.Lock()
 	defer r.pacing.Unlock()
 	total := r.record.Total
-	usualRow := max(linkBytes(total)/int(max(total.Restored+total.Deleted, 1)), ledger.RowOverhead)
+	usualRow := max(total.LinkBytes()/int(max(total.Restored+total.Deleted, 1)), ledger.RowOverhead)
 	r.credit += unspent
 	for r.credit <= 0 {
-		restored := linkBytes(r.restored())
-		wanted := min(restoreStepBytes, linkBytes(total)/len(r.done)/fewestRestoreSteps) - r.credit
+		restored := r.restored()
+		wanted := min(restoreStepBytes, total.LinkBytes()/len(r.done)/fewestRestoreSteps) - r.credit
 		response, err := r.service.origin.bulk.reserveForRollback(ctx, r.record.Release, pacing.Request{
 			Load: r.load, Name: "rollback of " + r.record.Release, Rows: max(wanted/usualRow, 0) + 1, RowBytes: usualRow - ledger.RowOverhead,
-			Progress: min(float64(restored)/float64(linkBytes(total)+1), 1), BytesPublished: &restored,
+			Progress: min(float64(restored.LinkBytes())/float64(total.LinkBytes()+1), 1), BytesPublished: new(restored.AddedBytes()),
 		})
 		if err != nil {
 			return 0, err

@@ -4,12 +4,17 @@ package ledger
 // whose row has been restored already: while the writers are stopped, those are the rows above Stop.At. So only a row's
 // first record counts, an entry may end anywhere, and a new leader needs to know nothing but the Stop.
 //
+// It goes through the history twice. The first pass takes the rows whose bad values still wait for a link, and dense layers.
+// Otherwise deadlines would send those values while the rollback is paced, and each such row would cross twice.
+//
 // An entry applies only if no other has since the leader looked at the rows. It carries the values, so replay needs no history.
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/group"
@@ -22,13 +27,16 @@ const kindRestore = 82
 // RowOverhead is what a row counts for beside its value, in a limit of bytes.
 const RowOverhead = 8
 
+// mostWaitingBytes bounds the rows of one entry that do not count against its limit.
+const mostWaitingBytes = 4 << 20
+
 // restoreStep says how a restoring entry changes its Stop.
 type restoreStep struct {
 	Release string
 	// ID and Steps are what the Stop must have.
-	ID, Steps uint64
-	Undone    row.Version
-	Counts    Counts
+	ID, Steps        uint64
+	Recalled, Undone row.Version
+	Counts           Counts
 }
 
 // TablesOf lists a release's tables, as far as the group has logged them. It may be called at any time.
@@ -41,13 +49,18 @@ func (l *Ledger) TablesOf(release string) (tables []row.Table) {
 	return tables
 }
 
-// RestoreEntry returns the entry that takes an unfinished Stop further, by about so many bytes at most. It also returns the rows in it.
+// RestoreEntry returns the entry that takes an unfinished Stop further, and adds about so many bytes at most to the backlogs. It also returns the rows in it.
 func (v View) RestoreEntry(wall time.Time, stop Stop, source undo.Source, maxBytes int) ([]byte, Counts, error) {
 	query, err := v.Query(stop.Point(), stop.At, v.ledger.TablesOf(stop.Release))
 	if err != nil {
 		return nil, Counts{}, err
 	}
-	query.After = stop.Undone
+	step := restoreStep{Release: stop.Release, ID: stop.ID, Steps: stop.Steps, Recalled: stop.Recalled, Undone: stop.Undone}
+	firstPass, cursor := stop.Recalled < stop.At, &step.Undone
+	if firstPass {
+		cursor = &step.Recalled
+	}
+	query.After = *cursor
 	page, err := source(query)
 	if err != nil {
 		return nil, Counts{}, err
@@ -56,18 +69,28 @@ func (v View) RestoreEntry(wall time.Time, stop Stop, source undo.Source, maxByt
 	if err != nil {
 		return nil, Counts{}, err
 	}
-	step := restoreStep{Release: stop.Release, ID: stop.ID, Steps: stop.Steps, Undone: page.Through}
-	for i, record := range needed {
-		if maxBytes <= 0 || i == batch.MaxRows {
-			needed = needed[:i]
-			step.Undone = record.Changed - 1
+	*cursor = page.Through
+	var taken []undo.Record
+	for _, record := range needed {
+		pending := record.present.Pending > 0
+		// A record with no value must wait for its turn, since its row may have an earlier one.
+		isUrgent := !record.Deleted() && (pending || record.Table.Dense())
+		if firstPass && !isUrgent {
+			continue
+		}
+		if step.Counts.AddedBytes() >= maxBytes || len(taken) == batch.MaxRows {
+			*cursor = record.Changed - 1
 			break
 		}
-		maxBytes -= len(record.Value) + RowOverhead
+		taken = append(taken, record.Record)
 		step.Counts.add(record.Row)
+		addsNothing := pending && record.present.Sent == 0 && !record.Table.Dense()
+		if addsNothing && step.Counts.WaitingBytes < mostWaitingBytes {
+			step.Counts.WaitingBytes += uint64(len(record.Value) + RowOverhead)
+		}
 	}
 	parts := [][]byte{jsonEntry(kindRestore, step)}
-	for _, b := range batchesOf(needed) {
+	for _, b := range batchesOf(taken) {
 		part, err := PublishEntry(wall, Stamp{}, *b, v.ledger.shape, v.ledger.group)
 		if err != nil {
 			return nil, Counts{}, err
@@ -83,37 +106,68 @@ func (v View) RestoreEntry(wall time.Time, stop Stop, source undo.Source, maxByt
 	return entry, step.Counts, nil
 }
 
+// candidate is a record, with how its row stands now.
+type candidate struct {
+	undo.Record
+	present exporter.Standing
+}
+
 // notYetRestored returns the records of a page that would change their rows.
-func (v View) notYetRestored(stop Stop, page undo.Page) (needed []undo.Record, _ error) {
+func (v View) notYetRestored(stop Stop, page undo.Page) (candidates []candidate, _ error) {
 	type rowName struct {
 		table row.Table
 		key   row.Key
 	}
-	var records []undo.Record
-	if err := undo.Decode(page.Runs, func(r undo.Record) { records = append(records, r) }); err != nil {
+	seen := map[rowName]bool{}
+	err := undo.Decode(page.Runs, func(r undo.Record) {
+		if name := (rowName{r.Table, r.Key}); !seen[name] {
+			seen[name] = true
+			candidates = append(candidates, candidate{Record: r})
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
-	seen := make(map[rowName]bool, len(records))
-	for _, record := range records {
-		name := rowName{record.Table, record.Key}
-		if seen[name] {
-			continue
-		}
-		seen[name] = true
-		readable := v.Read(record.Table, []row.Key{record.Key}, func(_ int, present row.Row) {
-			if !isRestored(stop, record, present) {
-				needed = append(needed, record)
-			}
-		})
-		if !readable {
-			return nil, group.ErrNotLeader
-		}
+	if !v.lookUp(candidates) {
+		return nil, group.ErrNotLeader
 	}
-	return needed, nil
+	return slices.DeleteFunc(candidates, func(c candidate) bool { return isRestored(stop, c.Record, c.present) }), nil
 }
 
-func isRestored(stop Stop, record undo.Record, present row.Row) bool {
-	if present.Deleted() {
+// lookUp fills in how the rows stand. It takes a copy's lock for many rows at a time, since senders hold it for long. It reports as Read does.
+func (v View) lookUp(candidates []candidate) bool {
+	const rowsUnderLock = 256
+	type place struct {
+		copy  int
+		table row.Table
+	}
+	l := v.ledger
+	l.swapping.RLock()
+	defer l.swapping.RUnlock()
+	byPlace := map[place][]*candidate{}
+	for i, c := range candidates {
+		at, ok := l.copyOfRow(c.Table, c.Key)
+		if !ok || v.incarnation != l.incarnation || l.missedEntry.Load() {
+			return false
+		}
+		byPlace[place{at, c.Table}] = append(byPlace[place{at, c.Table}], &candidates[i])
+	}
+	for at, all := range byPlace {
+		for some := range slices.Chunk(all, rowsUnderLock) {
+			keys := make([]row.Key, len(some))
+			for i, c := range some {
+				keys[i] = c.Key
+			}
+			for i, standing := range l.copies[at.copy].Standings(at.table, keys) {
+				some[i].present = standing
+			}
+		}
+	}
+	return !slices.ContainsFunc(l.copies, (*exporter.Copy).Damaged)
+}
+
+func isRestored(stop Stop, record undo.Record, present exporter.Standing) bool {
+	if present.Deleted {
 		return record.Deleted() // a row that is not found has the frontier's version, which says nothing
 	}
 	return present.Version > stop.At
@@ -166,6 +220,7 @@ func (l *Ledger) applyRestore(now time.Duration, body []byte) error {
 	}
 	// Only now, so that whoever sees the new Stop sees its rows too.
 	stop.Steps++
+	stop.Recalled = step.Recalled
 	stop.Undone = step.Undone
 	stop.Counts = stop.Counts.Plus(step.Counts)
 	next.Stops = with(next.Stops, stop.Release, stop)

@@ -82,6 +82,8 @@ type Stop struct {
 	Resumed bool
 	// At is the group's last version before the Stop. The changes from the restore point up to Undone have been undone.
 	At, Undone row.Version
+	// Recalled is how far the first pass has got; see restore.go.
+	Recalled row.Version
 	// Steps counts the entries that have restored rows, and Counts their rows.
 	Steps  uint64
 	Counts Counts
@@ -180,6 +182,7 @@ func (l *Ledger) applyStop(body []byte) error {
 	}
 	stop.At = l.version
 	stop.Undone = stop.Point() - 1
+	stop.Recalled = stop.Undone
 	next.Stops = with(next.Stops, stop.Release, stop)
 	l.rollbacks.Store(&next)
 	return nil

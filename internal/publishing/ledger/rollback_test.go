@@ -234,3 +234,19 @@ func TestATableIsNotDroppedWhileItIsRestored(t *testing.T) {
 		t.Errorf("the drop: %v", err)
 	}
 }
+
+func TestRowsThatWaitForEveryLinkAreRestoredFirstAndTakeNoRoom(t *testing.T) {
+	f := beginUndoFixture(t)
+	for id := range uint64(3) {
+		f.write(-time.Second, id+1, 10)
+	}
+	f.write(0, 1, 11)
+	for _, held := range f.copies {
+		held.AddRegion("europe") // which is believed to have all rows so far
+	}
+	f.write(0, 2, 11)
+	f.write(0, 3, 11)
+	f.take(StopEntry("base", 1, noon, false), nil)
+	f.take(f.nextRestore(1))
+	f.expectRows(table, 11, 10, 10)
+}

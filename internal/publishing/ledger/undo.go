@@ -92,12 +92,20 @@ func checkUndoable(held *exporter.Copy, point row.Version, tables []row.Table) e
 type Counts struct {
 	// Restored get an earlier value, of so many Bytes in all. Deleted did not exist at the restore point.
 	Restored, Deleted, Bytes uint64
+	// WaitingBytes is the part of LinkBytes that took the place of values which had yet to be sent to any region.
+	WaitingBytes uint64 `json:",omitempty"`
 }
 
 // Plus returns the sum of two counts.
 func (c Counts) Plus(other Counts) Counts {
-	return Counts{c.Restored + other.Restored, c.Deleted + other.Deleted, c.Bytes + other.Bytes}
+	return Counts{c.Restored + other.Restored, c.Deleted + other.Deleted, c.Bytes + other.Bytes, c.WaitingBytes + other.WaitingBytes}
 }
+
+// LinkBytes returns about what the rows take on a link, uncoded.
+func (c Counts) LinkBytes() int { return int(c.Bytes + RowOverhead*(c.Restored+c.Deleted)) }
+
+// AddedBytes returns how much of that is new to the regions' backlogs.
+func (c Counts) AddedBytes() int { return c.LinkBytes() - int(c.WaitingBytes) }
 
 func (c *Counts) add(r row.Row) {
 	if r.Deleted() {
