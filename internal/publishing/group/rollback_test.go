@@ -112,6 +112,8 @@ func (o *operator) nextEntry(p *process) []byte {
 		return o.wanted
 	case o.stop.ID == 0 || o.stop.Resumed:
 		newest := row.Version(o.version).Time()
+		// If a clock ran ahead before the group's first row, its versions may never pass another restore point.
+		o.gone = o.leaving && !o.began.IsZero() && newest.Unix() <= o.began.Unix()+1
 		to := newest.Add(-o.upTo(8 * time.Second)).Truncate(time.Second)
 		if o.now > o.nextAt && !o.began.IsZero() && to.After(o.began) {
 			o.want(to, false)
@@ -127,6 +129,7 @@ func (o *operator) nextEntry(p *process) []byte {
 		return nil
 	}
 	entry, _, err := leader.View().RestoreEntry(p.wall(), stop, o.readAnyNode, 1+o.random.IntN(100))
+	o.note("%s restores from %+v: %v", p.name, stop, err)
 	if errors.Is(err, undo.ErrGap) && o.mayLoseHistory {
 		o.counts["rollbacks given up for a gap"]++
 		o.want(time.Time{}, true)

@@ -51,7 +51,7 @@ func (l *Ledger) TablesOf(release string) (tables []row.Table) {
 
 // RestoreEntry returns the entry that takes an unfinished Stop further, and adds about so many bytes at most to the backlogs. It also returns the rows in it.
 func (v View) RestoreEntry(wall time.Time, stop Stop, source undo.Source, maxBytes int) ([]byte, Counts, error) {
-	query, err := v.Query(stop.Point(), stop.At, v.ledger.TablesOf(stop.Release))
+	query, err := v.queryByVersion(stop.Point(), stop.At, v.ledger.TablesOf(stop.Release))
 	if err != nil {
 		return nil, Counts{}, err
 	}

@@ -47,15 +47,20 @@ func (l *Ledger) resumeRecording() {
 
 // Query returns the query for all that some tables had at a restore point, and have lost up to a version.
 // It fails with ErrNotUndoable if the answer would not be exact.
-func (v View) Query(point, through row.Version, tables []row.Table) (query undo.Query, err error) {
+func (v View) Query(point, through row.Version, tables []row.Table) (undo.Query, error) {
+	if err := v.ledger.currentDating().check(point); err != nil {
+		return undo.Query{}, err
+	}
+	return v.queryByVersion(point, through, tables)
+}
+
+// queryByVersion is Query for a restore point that has been accepted already. A clock that goes wrong later changes nothing about it.
+func (v View) queryByVersion(point, through row.Version, tables []row.Table) (query undo.Query, err error) {
 	l := v.ledger
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
 	if v.incarnation != l.incarnation || len(l.copies) == 0 {
 		return query, group.ErrNotLeader
-	}
-	if err := l.currentDating().check(point); err != nil {
-		return query, err
 	}
 	for _, held := range l.copies {
 		if err := checkUndoable(held, point, tables); err != nil {
