@@ -103,6 +103,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Ten gigabits take many connections, not lanes](filling-ten-gigabits.md)
 - [A lookup reads all its partitions together](the-cost-of-a-lookup.md)
 - [A ranking request takes one round trip, and as a rule no gRPC](one-round-trip.md)
+- [A small lookup costs what it wakes](a-lookup-costs-what-it-wakes.md)
 - [Receiving a row was mostly waiting for the index](receiving-a-row.md)
 - [A tenth of a row's CPU was Go's monitor thread](waking-up.md)
 - [A quiet node pays for waking up](the-fixed-cost-of-a-node.md)

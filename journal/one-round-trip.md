@@ -53,8 +53,7 @@ No change to how rows are read can meet that target under TLS on this machine.
 
 ## What to try next
 
-The Go client allocates and clears all its rows before it sends, and copies all answers on one goroutine. It also starts a goroutine for each host, which a small request feels.
-Python's `asyncio` form still uses gRPC. So does every client with an interceptor or a dialer, such as the audit's Go `Reader`.
+[The next round](a-lookup-costs-what-it-wakes.md) took the goroutines out of a small lookup, and gave `asyncio` direct connections.
 
 ## Tests that changed
 

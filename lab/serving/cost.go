@@ -36,7 +36,7 @@ func (c contender) rowsPerCoreSecond() float64 { return float64(c.rows) / c.cpu.
 
 // measureCost compares the rows that the host and Redis serve for each second of their CPU, the kernel's included.
 func (b *bench) measureCost(ctx context.Context) (err error) {
-	peer, err := b.startRedis(ctx)
+	peer, err := b.startRedis(ctx, "redis")
 	if err != nil {
 		return err
 	}
@@ -108,14 +108,14 @@ func (b *bench) lookUp(ctx context.Context, reader traffic.Reader, batch int) (t
 }
 
 // startRedis starts Redis on the host's cores, with the same rows.
-func (b *bench) startRedis(ctx context.Context) (peer *redis.Server, err error) {
+func (b *bench) startRedis(ctx context.Context, name string) (peer *redis.Server, err error) {
 	machine, err := b.network.AddMachine(b.node.Site)
 	if err != nil {
 		return nil, err
 	}
 	if err := b.cores.server.run(func() (err error) {
 		peer, err = redis.Start(ctx, redis.Options{
-			Name: "redis", Program: b.RedisServer, Scratch: b.scratch, Logs: b.Out, Machine: machine, Client: machine,
+			Name: name, Program: b.RedisServer, Scratch: b.scratch, Logs: b.Out, Machine: machine, Client: machine,
 			Died: func(err error) { b.abort(fmt.Errorf("redis ended by itself: %w", err)) },
 		})
 		return err

@@ -21,7 +21,7 @@ func (b *bench) measureLatency(ctx context.Context) error {
 // measureControl times a Redis that is given no rows, while this process publishes to Freshet as it does for "applying".
 // Whatever that adds to a lookup is added in the client or by the machine, and not by a host.
 func (b *bench) measureControl(ctx context.Context) (err error) {
-	peer, err := b.startRedis(ctx)
+	peer, err := b.startRedis(ctx, "idle-redis")
 	if err != nil {
 		return err
 	}

@@ -142,12 +142,14 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 	defer workers.close()
 	dispatcher := &dispatcher{workers: workers, ctx: s.socket.ctx, allowances: allowances}
 	s.peer.SetDispatcher(dispatcher)
+	rests := false // whether the last frame was of a catch-up, which makes way for lookups by resting
 	deliver := func(frame []byte) error {
 		// Rows come over several connections, which together could take every core from the lookups.
 		// But within a region, one that is so busy that it shares out its messages must keep up first.
 		arrived := clock.Now()
 		isLong := len(frame) >= longFrame && remote.Role != replica.Host
-		if s.socket.permit != nil || isLong && !workers.shared {
+		mayWait := !rests && !workers.shared
+		if s.socket.permit != nil || isLong && mayWait {
 			dispatcher.core = pacer.TakeCore()
 		}
 		if isLong && dispatcher.core.Taken() {
@@ -160,7 +162,8 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		workers.frameRead(arrived, clock.Now())
 		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
 		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.
-		if s.socket.permit == nil && s.peer.ReceivedBulk() {
+		rests = s.socket.permit == nil && s.peer.ReceivedBulk()
+		if rests {
 			pacer.Done(began)
 		} else {
 			pacer.DoneWithoutRest(began)

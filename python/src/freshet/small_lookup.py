@@ -61,7 +61,7 @@ class SmallLookup:
         """Returns the rows by table, or None if a Lookup must take over. The inbox then has all the calls."""
         if not self._suits or not self._send():
             return None
-        over = []
+        over: list[DirectCall] = []
         while len(over) < len(self.calls):
             call = await self._inbox.get(max(until - time.monotonic(), 0))
             if not isinstance(call, DirectCall):
