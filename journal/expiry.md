@@ -72,7 +72,7 @@ The lab's `chaos` trains a table with a `ttl` of 5 s. It has been run only on tw
 With `--size 8MB --budget-scale 8 --regions 1 --shards 1 --speed 4 --warm-up 30s --measure 8m`, 117 rows expired through 35 faults, and none early.
 That run failed all the same, with 140,262 failed lookups and a drain that did not end in time: the origin had a cold start while a relay of the only region was down.
 The commit before expiry had 139,131 failed lookups there.
-With `--size 4MB --budget-scale 8 --shards 1 --partitions 6 --speed 2 --warm-up 20s --measure 3m`, 219 rows expired in four regions, and no promise was broken.
+With `--size 4MB --budget-scale 8 --shards 1 --partitions 6 --speed 2 --warm-up 20s --measure 3m`, 219 rows expired in four regions through 41 faults. No promise was broken, and 28,585 looked-up rows failed.
 That run missed one expectation: `ready_after_s` was not measured. Its quiet end was only 18 real seconds.
 
 One expectation changed. In `e2e/access_test.go`, origin nodes may now call `BulkService/Reserve`, since leaders ask the pacer for room.
