@@ -126,3 +126,32 @@ func TestAlertsEachHaveATestAndARunbookEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestAlertsDashboardHasAFigureForEveryQuery(t *testing.T) {
+	c := start(t, smallest())
+	p := c.prometheus()
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	c.must(json.Unmarshal([]byte(c.read("../deploy/grafana/freshet.json")), &dashboard))
+
+	p.awaitLabel(`count by (job) (up == 1) == count by (job) (up)`, "job", "freshet-host", "freshet-origin", "freshet-relay")
+	p.awaitLabel(`freshet_published_rows_total`, "instance", local.Addresses(c.Origins)...)
+	trainer, reader := newTrainer(c.publisher("trainer")), c.reader("europe")
+	variables, queries := strings.NewReplacer("$site", ".*", "$__rate_interval", "10m"), 0
+	for _, panel := range dashboard.Panels {
+		c.must(trainer.step(c.ctx))
+		c.await(func() error {
+			_, err := reader.Lookup(c.ctx, "users", []uint64{1, 2, 3, 4, 5, 6, 7, 8})
+			return err
+		})
+		for _, target := range panel.Targets {
+			// A quantile of nothing is NaN, which this comparison drops.
+			p.awaitLabel(fmt.Sprintf(`count((%s) >= 0)`, variables.Replace(target.Expr)), "none", "")
+			queries++
+		}
+	}
+	if queries == 0 {
+		t.Error("the dashboard has no queries")
+	}
+}

@@ -157,7 +157,7 @@ func TestBrowserIsToldWhenThePageIsOld(t *testing.T) {
 	c := start(t, smallest())
 	url, stop := servePage(t, "watch", "--config", c.ConfigPath, "--tls", c.Credentials(trust.Monitor), "--listen", "127.0.0.1:0")
 	b := openTab(t, url)
-	b.see(`[data-region="europe"]`, `(?s)target 10 min.*bound 15 min.*3 of 3 ready`)
+	b.see(`[data-region="europe"]`, `(?s)target 10 min.*bound 15 min.*60 min ago.*3 of 3 ready`)
 	b.see("#doubt, button", "^$")
 	b.check("all comes from the binary", `performance.getEntriesByType("resource").every(r => r.name.startsWith(origin) && r.responseStatus == 200)`)
 	response, err := http.Post(url+"demo/europe/off", "", nil)
@@ -207,6 +207,13 @@ func largest(context.Context) (*freshetv1.StatusResponse, error) {
 			RoundingError: proto.Float64(509e-6), HeldAtLimit: i%2 == 0,
 		})
 	}
+	for i := range 1024 {
+		mirror := &freshetv1.MirrorStatus{State: freshetv1.MirrorState_MIRROR_STATE_RUNNING, Behind: durationpb.New(time.Second), ReportedAgo: durationpb.New(time.Second)}
+		if i == 700 {
+			mirror.State, mirror.ReportedAgo = freshetv1.MirrorState_MIRROR_STATE_SILENT, durationpb.New(3*time.Minute)
+		}
+		status.Writers = append(status.Writers, &freshetv1.WriterStatus{Name: fmt.Sprint("<b>rank-", i), PublishedAgo: mirror.ReportedAgo, Mirror: mirror})
+	}
 	return status, nil
 }
 
@@ -215,10 +222,11 @@ func TestBrowserShowsThousandsOfHostsOnAnyScreen(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go page.New(largest).Serve(t.Context(), listener)
+	go page.New(time.Hour, largest).Serve(t.Context(), listener)
 	b := openTab(t, "http://"+listener.Addr().String())
 	b.see(`[data-region="region-7"]`, `(?s)14 min.*1,996 of 2,000 ready.*1 too stale to answer.*<img id=injected>.*90% of 10 Gbps`)
 	b.see("#tables", `(?s)long0\s+auto\s+2\^-7.*at its limit.*509e-6.*2\^-8 for 25% of rows`)
+	b.see("#writers", `(?s)1 with a silent mirror, 1,023 publishing.*Mirror\s+<b>rank-700\s+with a silent mirror\s+3m ago`)
 	for _, width := range []int64{360, 1440} {
 		b.do(chromedp.EmulateViewport(width, 900))
 		b.check("nothing sticks out sideways", `[document.documentElement, ...document.querySelectorAll(".card")].every(e => e.scrollWidth <= e.clientWidth)`)

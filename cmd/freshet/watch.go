@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
@@ -21,7 +22,7 @@ func (c *watchCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w; choose a free address with --listen", err)
 	}
 	fmt.Printf("The status page is at http://%s/\n", listener.Addr())
-	return page.New(func(ctx context.Context) (*freshetv1.StatusResponse, error) {
+	return page.New(time.Hour, func(ctx context.Context) (*freshetv1.StatusResponse, error) {
 		return client.Status(ctx, c.Origin, c.dialOption)
 	}).Serve(ctx, listener)
 }

@@ -83,6 +83,7 @@ func merge(cluster *config.Config, reports []*report.ReportResponse) *freshetv1.
 	m.addTables()
 	m.addLoads()
 	m.addWriters()
+	m.warnOfSilentMirrors()
 	for _, link := range cluster.Links {
 		m.addLink(link)
 	}
@@ -191,6 +192,7 @@ func (m *merger) addRegion(configured config.Region) {
 	m.warnOfRelays(region, silent)
 	if region.RelaysUp > 0 {
 		m.warnOfAge(region, unfed)
+		m.warnOfBacklog(region)
 		m.warnOfHosts(region, held.unserved(), hosts)
 	}
 }

@@ -139,19 +139,19 @@ func (m *merger) warnOfAge(region *freshetv1.RegionStatus, unfed int) {
 func (m *merger) warnOfHosts(region *freshetv1.RegionStatus, unserved int, hosts *report.HostCounts) {
 	notReady, lost, troubled := notReady(hosts), hosts.Lost, hosts.Troubled
 	if unserved > 0 {
-		text := "lookups of their rows fail"
+		text := "lookups of their rows fail. Run `freshet hosts` in the region to see why"
 		if region.Hosts == 0 {
 			text = "start a host for each shard"
 		}
 		m.warn(rowsUnserved, region.Name, "no ready host holds %d of the %d partitions: %s", unserved, m.cluster.Partitions, text)
 	}
 	if notReady.Count > 0 {
-		m.warn(hostsNotReady, region.Name, "%d of %d hosts not ready, such as %s", notReady.Count, region.Hosts, notReady.Example)
+		m.warn(hostsNotReady, region.Name, "%d of %d hosts not ready, such as %s. `freshet hosts` lists them", notReady.Count, region.Hosts, notReady.Example)
 	}
 	if troubled.Count > 0 {
 		m.warn(nodeTrouble, region.Name, "%d of %d hosts in trouble, such as %s", troubled.Count, region.Hosts, troubled.Example)
 	}
 	if lost.Count > 0 {
-		m.warn(hostsLost, region.Name, "%d of %d hosts gone in the last %s, such as %s", lost.Count, region.Hosts, roughly(rememberLost), lost.Example)
+		m.warn(hostsLost, region.Name, "%d of %d hosts gone in the last %s, such as %s: start them again, unless they were removed", lost.Count, region.Hosts, roughly(rememberLost), lost.Example)
 	}
 }

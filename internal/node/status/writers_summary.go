@@ -21,7 +21,11 @@ const (
 	// A mirror that is further behind than laggingAfter is lagging, and a writer that has not published for quietAfter is quiet.
 	laggingAfter = 10 * time.Second
 	quietAfter   = time.Minute
+	// A silent mirror is warned of for warnOfSilenceFor, since its job may have been made smaller on purpose.
+	warnOfSilenceFor = time.Hour
 )
+
+var writerStopped = problem{"writer_silent", warning}
 
 // addWriters takes each writer's latest epoch, and of that the latest publish and report that any node has had.
 func (m *merger) addWriters() {
@@ -46,6 +50,23 @@ func (m *merger) addWriters() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(merged)) {
 		m.status.Writers = append(m.status.Writers, merged[name])
+	}
+}
+
+// warnOfSilentMirrors finds a rank that has died among others. A job that has ended as a whole is FreshetNothingPublished's to tell of.
+func (m *merger) warnOfSilentMirrors() {
+	var running, silent []*freshetv1.WriterStatus
+	for _, writer := range m.status.Writers {
+		switch state := writer.Mirror.GetState(); {
+		case state == freshetv1.MirrorState_MIRROR_STATE_RUNNING:
+			running = append(running, writer)
+		case state == freshetv1.MirrorState_MIRROR_STATE_SILENT && writer.Mirror.ReportedAgo.AsDuration() < warnOfSilenceFor:
+			silent = append(silent, writer)
+		}
+	}
+	if len(running) > 0 && len(silent) > 0 {
+		m.warn(writerStopped, silent[0].Name, "has been silent for %s, while %d of %d mirrors go on. Hosts serve its rows as it last published them: restart that rank, or check its network",
+			Age(silent[0].Mirror.ReportedAgo), len(running), len(running)+len(silent))
 	}
 }
 
@@ -88,25 +109,52 @@ func classify(writer *freshetv1.WriterStatus) (writerClass, time.Duration) {
 	}
 }
 
-// printWriters writes the writers that most need a look, and counts them all if those are not all.
-func printWriters(w io.Writer, writers []*freshetv1.WriterStatus) {
-	if len(writers) == 0 {
-		return
-	}
+// WritersDigest is the writers that most need a look, in words, for the command and the page.
+type WritersDigest struct {
+	Lines []WriterLine `json:"lines"`
+	// Summary counts them all by their state.
+	Summary string `json:"summary"`
+}
+
+// WriterLine is one writer of a WritersDigest.
+type WriterLine struct {
+	Name      string `json:"name"`
+	State     string `json:"state"`
+	Published string `json:"published"`
+	Mirror    string `json:"mirror"`
+	Troubled  bool   `json:"troubled"`
+}
+
+// DigestWriters has lines for at most so many writers.
+func DigestWriters(writers []*freshetv1.WriterStatus, most int) WritersDigest {
 	ordered := slices.SortedStableFunc(slices.Values(writers), func(a, b *freshetv1.WriterStatus) int {
 		classA, rankA := classify(a)
 		classB, rankB := classify(b)
 		return cmp.Or(cmp.Compare(classA, classB), cmp.Compare(rankA, rankB))
 	})
-	printTable(w, "WRITER\tLAST PUBLISH\tMIRROR", ordered[:min(len(ordered), writersShown)], func(writer *freshetv1.WriterStatus) string {
-		published := "-"
+	digest := WritersDigest{Summary: countByClass(writers)}
+	for _, writer := range ordered[:min(len(ordered), most)] {
+		class, _ := classify(writer)
+		line := WriterLine{Name: writer.Name, State: class.String(), Published: "-", Mirror: mirrorText(writer.Mirror), Troubled: class <= writerLagging}
 		if writer.PublishedAgo != nil {
-			published = Age(writer.PublishedAgo) + " ago"
+			line.Published = Age(writer.PublishedAgo) + " ago"
 		}
-		return fmt.Sprintf("%s\t%s\t%s", writer.Name, published, mirrorText(writer.Mirror))
+		digest.Lines = append(digest.Lines, line)
+	}
+	return digest
+}
+
+// printWriters writes the writers that most need a look, and counts them all if those are not all.
+func printWriters(w io.Writer, writers []*freshetv1.WriterStatus) {
+	if len(writers) == 0 {
+		return
+	}
+	digest := DigestWriters(writers, writersShown)
+	printTable(w, "WRITER\tLAST PUBLISH\tMIRROR", digest.Lines, func(line WriterLine) string {
+		return fmt.Sprintf("%s\t%s\t%s", line.Name, line.Published, line.Mirror)
 	})
-	if len(ordered) > writersShown {
-		fmt.Fprintf(w, "%s writers in all: %s. --json lists each.\n", humanize.Comma(int64(len(ordered))), countByClass(ordered))
+	if len(writers) > writersShown {
+		fmt.Fprintf(w, "%s writers in all: %s. --json lists each.\n", humanize.Comma(int64(len(writers))), digest.Summary)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
@@ -53,7 +54,7 @@ func newSwitches(cluster *local.Cluster) (all []*powerSwitch) {
 // newPage returns the status page, with the switches added.
 func (d *demo) newPage() *page.Page {
 	origins := local.Addresses(d.cluster.Origins)
-	p := page.New(func(ctx context.Context) (*freshetv1.StatusResponse, error) { return client.Status(ctx, origins) })
+	p := page.New(3*time.Minute, func(ctx context.Context) (*freshetv1.StatusResponse, error) { return client.Status(ctx, origins) })
 	p.Script = "demo/switches.js"
 	p.Handle("GET /demo/", http.StripPrefix("/demo/", http.FileServerFS(switchFiles)))
 	p.HandleFunc("GET /demo/switches", d.listSwitches)

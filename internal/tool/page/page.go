@@ -41,9 +41,9 @@ type Page struct {
 	record record
 }
 
-// New returns a page that shows what ask answers.
-func New(ask func(context.Context) (*freshetv1.StatusResponse, error)) *Page {
-	p := &Page{ServeMux: http.NewServeMux(), ask: ask}
+// New returns a page that shows what ask answers. Its charts look back by span.
+func New(span time.Duration, ask func(context.Context) (*freshetv1.StatusResponse, error)) *Page {
+	p := &Page{ServeMux: http.NewServeMux(), ask: ask, record: record{span: span}}
 	files, _ := fs.Sub(assets, "assets") // fails only for a malformed name
 	p.Handle("GET /", http.FileServerFS(files))
 	p.HandleFunc("GET /view.json", p.serveView)

@@ -9,13 +9,17 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/node/status"
 )
 
-// The charts look back spanTargets times the staleness target, in at most maxSamples steps.
-const spanTargets, maxSamples = 3, 180
+// The charts have at most maxSamples steps, and the card of writers at most maxWriters lines.
+const maxSamples, maxWriters = 360, 50
 
 // record is the latest status and the recent staleness. It is safe for concurrent use.
 type record struct {
+	// span is how far the charts look back.
+	span time.Duration
+
 	mu       sync.Mutex
 	status   *freshetv1.StatusResponse // the last that came
 	answered time.Time
@@ -37,20 +41,19 @@ type point struct {
 
 // view is what the browser gets. Times are seconds before now, so the browser's clock does not matter.
 type view struct {
-	Status  json.RawMessage `json:"status,omitempty"`
-	Ago     float64         `json:"ago"`
-	Failure string          `json:"failure,omitempty"`
-	Span    float64         `json:"span"`
-	History []moment        `json:"history"`
-	Script  string          `json:"script,omitempty"`
+	Status  json.RawMessage      `json:"status,omitempty"`
+	Ago     float64              `json:"ago"`
+	Failure string               `json:"failure,omitempty"`
+	Span    float64              `json:"span"`
+	History []moment             `json:"history"`
+	Writers status.WritersDigest `json:"writers"`
+	Script  string               `json:"script,omitempty"`
 }
 
 type moment struct {
 	Ago     float64          `json:"ago"`
 	Regions map[string]point `json:"regions"`
 }
-
-func (r *record) span() time.Duration { return spanTargets * r.status.GetTarget().AsDuration() }
 
 // add takes the outcome of one attempt. A failure leaves a gap in the charts.
 func (r *record) add(now time.Time, status *freshetv1.StatusResponse, err error) {
@@ -60,10 +63,10 @@ func (r *record) add(now time.Time, status *freshetv1.StatusResponse, err error)
 	if err == nil {
 		r.status, r.answered = status, now
 	}
-	for len(r.samples) > 0 && now.Sub(r.samples[0].at) > r.span() {
+	for len(r.samples) > 0 && now.Sub(r.samples[0].at) > r.span {
 		r.samples = r.samples[1:]
 	}
-	if n := len(r.samples); n > 0 && now.Sub(r.samples[n-1].at) < r.span()/maxSamples {
+	if n := len(r.samples); n > 0 && now.Sub(r.samples[n-1].at) < r.span/maxSamples {
 		return
 	}
 	next := sample{at: now, regions: map[string]point{}}
@@ -84,10 +87,11 @@ func (r *record) view(now time.Time) (v view, err error) {
 	if r.status == nil {
 		return v, nil
 	}
-	v.Ago, v.Span = now.Sub(r.answered).Seconds(), r.span().Seconds()
+	v.Ago, v.Span = now.Sub(r.answered).Seconds(), r.span.Seconds()
 	for _, s := range r.samples {
 		v.History = append(v.History, moment{Ago: now.Sub(s.at).Round(100 * time.Millisecond).Seconds(), Regions: s.regions})
 	}
+	v.Writers = status.DigestWriters(r.status.Writers, maxWriters)
 	v.Status, err = protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(r.status)
 	return v, err
 }

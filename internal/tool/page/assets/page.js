@@ -4,6 +4,7 @@ import { modelsCard, releasesCard } from "./models.js";
 import { regionCard } from "./region.js";
 import { tablesCard } from "./tables.js";
 import { duration, html, plural, show } from "./write.js";
+import { writersCard } from "./writers.js";
 
 const pollEvery = 1000, timeout = 4000;
 // Seconds. An answer takes two when an origin node hangs.
@@ -50,7 +51,7 @@ function verdict(warnings) {
   return warnings.some(isCritical) ? ["critical", plural(warnings.length, "problem")] : ["warning", plural(warnings.length, "warning")];
 }
 
-function draw({ status }) {
+function draw({ status, writers }) {
   part("cluster").textContent = status.cluster;
   show(part("warnings"), status.warnings.map((warning) =>
     html("li", { class: isCritical(warning) ? "critical" : "warning", "data-code": warning.code },
@@ -60,6 +61,8 @@ function draw({ status }) {
     part(name).hidden = !status[name]?.length;
     show(part(name), part(name).hidden ? [] : [card(status[name])]);
   }
+  part("writers").hidden = !writers.lines;
+  show(part("writers"), writers.lines ? [writersCard(writers)] : []);
   part("tables").hidden = status.tables.length === 0;
   show(part("tables"), [tablesCard(status.tables)]);
   show(part("origin"), [originCard(status)]);
