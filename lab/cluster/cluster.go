@@ -31,6 +31,7 @@ type Options struct {
 	// Joining are further nodes, which get machines, folders and certificates, and wait for [Cluster.Change].
 	Joining []scenario.Node
 	Tables  []Table
+	Models  []Model
 	Network network.Network
 	Program string // the freshet binary
 	Scratch string // for the configuration and the data folders

@@ -49,6 +49,13 @@ func Tables(w *workload.Workload, ofRun precision.Precision) (tables []Table) {
 	return tables
 }
 
+// Model is a further model in the configuration file.
+type Model struct {
+	Name   string
+	Share  float64
+	Tables []Table
+}
+
 type section = map[string]any
 
 // SetBudgets writes new budgets for some links to the configuration file.
@@ -71,7 +78,7 @@ func (c *Cluster) SetEgress(bitsPerSecond float64) {
 func (c *Cluster) configPath() string { return filepath.Join(c.options.Scratch, "freshet.yaml") }
 
 func (c *Cluster) writeLocked() error {
-	config := Config{Setting: c.options.Setting, Tables: c.options.Tables, Roster: rosterOf(c.members), Budgets: c.budgets, Egress: c.egress}
+	config := Config{Setting: c.options.Setting, Tables: c.options.Tables, Models: c.options.Models, Roster: rosterOf(c.members), Budgets: c.budgets, Egress: c.egress}
 	return errors.Join(config.Write(c.configPath()), config.Write(filepath.Join(c.options.Logs, "freshet.yaml")))
 }
 
@@ -79,6 +86,7 @@ func (c *Cluster) writeLocked() error {
 type Config struct {
 	Setting scenario.Setting
 	Tables  []Table
+	Models  []Model
 	Roster  Roster
 	Certs   Certs
 	// Budgets are in bits a second. A link that has none here is wide open.
@@ -148,7 +156,7 @@ func (c Config) sections() section {
 		links = append(links, section{"from": link.From, "to": link.To, "budget": rate(cmp.Or(c.Budgets[link], unlimited))})
 	}
 	groups, partitions := setting.Shape()
-	return section{
+	all := section{
 		"cluster":    "lab",
 		"groups":     groups,
 		"partitions": partitions,
@@ -159,6 +167,10 @@ func (c Config) sections() section {
 		"regions":    regions,
 		"links":      links,
 	}
+	if len(c.Models) > 0 {
+		all["models"] = c.Models
+	}
+	return all
 }
 
 func (c Config) feeds() section {

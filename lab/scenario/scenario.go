@@ -32,6 +32,8 @@ type Scenario struct {
 	Import *Import
 	// Rollbacks are in order of time.
 	Rollbacks []Rollback
+	// Neighbour, if set, is a second model on the same cluster.
+	Neighbour *Neighbour
 	// Chaos, if set, is the mean time between further faults, drawn from the seed.
 	Chaos Span
 	// Concerned matches the hosts that the faults may take out of service. A relay that serves
@@ -54,9 +56,19 @@ type Import struct {
 	At Span // from the end of the warm-up
 	// Scale is the table's size, in models.
 	Scale float64
-	// Release puts the table in a new release, which is then promoted. Share, if set, is that release's share of the links.
+	// Release imports a retrained model in its place, into a new release. That is then promoted, and the trainer moves over.
+	// Share, if set, is that release's share of the links.
 	Release bool
 	Share   float64
+	// Churn imports the table into one release after another. Each is read in one region, and then retired.
+	Churn bool
+}
+
+// Neighbour is a model of the same size as the first, with a trainer and readers of its own.
+type Neighbour struct {
+	Workload string
+	// Share is its part of the links.
+	Share float64
 }
 
 // Names lists the scenarios that ship with the lab.
@@ -123,6 +135,12 @@ func (s *Scenario) Timeline() ([]Fault, error) {
 	}
 	if s.Import != nil && (s.Import.Scale <= 0 || s.System != Freshet) {
 		return nil, errors.New("import: only Freshet can, and it needs a scale, such as 1 for a table as large as the model")
+	}
+	if s.Import != nil && s.Import.Release && (s.Import.Churn || s.Neighbour != nil) {
+		return nil, errors.New("import: release goes with neither churn nor a neighbour")
+	}
+	if s.Neighbour != nil && (s.Neighbour.Share <= 0 || s.Neighbour.Share >= 1 || s.System != Freshet) {
+		return nil, errors.New("neighbour: only Freshet can have one, and it needs a share, such as 0.5")
 	}
 	var faults []Fault
 	var err error

@@ -19,6 +19,7 @@ import (
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/tally"
+	"github.com/larkfeed/freshet/lab/traffic"
 )
 
 // importedTable is what a scenario's import fills. Nobody trains it, and its ids count from 0.
@@ -33,7 +34,7 @@ const (
 // tables returns the workload's tables, and those to import and to expire.
 func (s *stage) tables() []cluster.Table {
 	tables := cluster.Tables(s.laws, s.Precision)
-	if s.Import != nil && !s.Import.Release {
+	if s.Import != nil && !s.Import.Release && !s.Import.Churn {
 		tables = append(tables, importedTable)
 	}
 	if s.drawsExpiry() {
@@ -63,6 +64,9 @@ func (s *stage) writeImport(context.Context) error {
 	if s.Import == nil {
 		return nil
 	}
+	if s.Import.Release {
+		return s.writeRetrained()
+	}
 	file, err := os.Create(s.importPath())
 	if err != nil {
 		return err
@@ -80,11 +84,11 @@ func (s *stage) writeImport(context.Context) error {
 }
 
 // playImport runs `freshet import`, and notes when every region had all of its rows. If the run ends first, it notes nothing.
-func (s *stage) playImport(ctx context.Context) error {
+func (s *stage) playImport(whole context.Context) error {
 	if s.Import == nil {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, s.start.Add(s.Real(s.Length())))
+	ctx, cancel := context.WithDeadline(whole, s.start.Add(s.Real(s.Length())))
 	defer cancel()
 	if !sleep(ctx, time.Until(s.start.Add(s.Real(s.importBegins())))) {
 		return nil
@@ -94,37 +98,42 @@ func (s *stage) playImport(ctx context.Context) error {
 		return err
 	}
 	defer log.Close()
-	err = s.runImport(ctx, log)
+	err = s.runImport(ctx, whole, log)
 	switch {
+	case err == nil:
 	case ctx.Err() != nil:
-		s.note("the import had not reached every region when the run ended: see %s", log.Name())
-	case err != nil:
+		s.note("the import was not over when the run ended: see %s", log.Name())
+	default:
 		return fmt.Errorf("the import failed (see %s): %w", log.Name(), err)
 	}
 	return nil
 }
 
-func (s *stage) runImport(ctx context.Context, log io.Writer) (err error) {
+func (s *stage) runImport(ctx, whole context.Context, log io.Writer) error {
 	readers := map[string]*client.Reader{}
 	for _, region := range s.RegionNames() {
-		readers[region], err = client.NewReader(ctx, s.cluster.Addresses(scenario.Relay, region), cluster.From(s.clients[region]), s.cluster.As.Reader)
+		reader, err := traffic.DialReader(ctx, s.cluster.Addresses(scenario.Relay, region), cluster.From(s.clients[region]), s.cluster.As.Reader)
 		if err != nil {
 			return err
 		}
-		defer readers[region].Close()
+		defer reader.Close()
+		readers[region] = reader.Reader
 	}
-	awaitEverywhere := func(release string) error {
+	awaitEverywhere := func() error {
 		regions, ctx := errgroup.WithContext(ctx)
 		for region, reader := range readers {
-			regions.Go(func() error { return s.awaitImported(ctx, region, reader.InRelease(release)) })
+			regions.Go(func() error { return s.awaitImported(ctx, region, reader) })
 		}
 		return regions.Wait()
+	}
+	if s.Import.Churn {
+		return s.churnReleases(ctx, log, readers)
 	}
 	if !s.Import.Release {
 		if err := s.cluster.Command(ctx, log, "import", s.importPath()); err != nil {
 			return err
 		}
-		if err := awaitEverywhere(baseRelease); err != nil {
+		if err := awaitEverywhere(); err != nil {
 			return err
 		}
 		s.loadedAt = s.now()
@@ -134,11 +143,7 @@ func (s *stage) runImport(ctx context.Context, log io.Writer) (err error) {
 		return err
 	}
 	s.loadedAt = s.now()
-	if err := awaitEverywhere(retrained); err != nil {
-		return err
-	}
-	s.longestSwitch, err = s.playSwitches(ctx, log, readers)
-	return err
+	return s.switchOver(ctx, whole, log, readers)
 }
 
 func (s *stage) importBegins() time.Duration {
@@ -156,7 +161,7 @@ func (s *stage) awaitImported(ctx context.Context, region string, reader *client
 		for len(missing) > 0 {
 			if rows, err := reader.Lookup(ctx, importedTable.Name, missing); err == nil {
 				missing = s.checkImported(region, rows, want)
-				if len(missing) > 0 && s.Import.Release {
+				if len(missing) > 0 && s.Import.Churn {
 					s.violate(tally.Fresh, "%s answered from the new release without its row %d", region, missing[0])
 				}
 			}
@@ -182,10 +187,15 @@ func (s *stage) checkImported(region string, rows *client.Rows, chunk []byte) (m
 
 // reviewImport says how long the import took, and what it cost the live rows meanwhile.
 func (r *review) reviewImport() {
+	if r.Import != nil && r.Import.Churn {
+		r.set("releases_read", float64(r.releasesRead))
+	}
 	if r.loadedAt == 0 {
 		return
 	}
-	if r.longestSwitch > 0 {
+	if r.switched {
+		r.set("requests_ranked", float64(r.ranked.requests.Load()))
+		r.set("ranked_rows_failed", float64(r.ranked.rowsFailed.Load()))
 		r.set("switch_real_s", r.longestSwitch.Seconds())
 	}
 	r.set("loaded_after_s", (r.loadedAt - r.importBegins()).Seconds())

@@ -32,6 +32,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 	r.reviewSteps()
 	r.reviewImport()
 	r.reviewRollbacks()
+	r.reviewSecondTraffic()
 	r.reviewSharing()
 	if s.shaped {
 		r.reviewLinks()

@@ -22,8 +22,12 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	if err != nil {
 		return err
 	}
+	models, err := s.models()
+	if err != nil {
+		return err
+	}
 	s.cluster, err = cluster.Start(cluster.Options{
-		Setting: s.Setting, Tables: s.tables(), Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
+		Setting: s.Setting, Tables: s.tables(), Models: models, Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
 		Joining: scenario.Joining(s.timeline), NewFolder: s.newFolder, Died: s.nodeDied, NoTLS: s.options.NoTLS,
 	})
 	if err != nil {
@@ -54,6 +58,9 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 		return traffic.DialOrigin(ctx, origins, from, s.cluster.As.Trainer)
 	})
 	if err != nil {
+		return err
+	}
+	if err := s.newSecondTraffic(options); err != nil {
 		return err
 	}
 	return s.connectReaders(ctx)
@@ -128,6 +135,7 @@ func (s *stage) connectReaders(ctx context.Context) error {
 			return err
 		}
 		s.traffic.AddRegion(region, reader)
+		s.second.addRegion(region, reader)
 	}
 	return nil
 }
@@ -140,6 +148,7 @@ func (s *stage) connectHost(ctx context.Context, node *cluster.Node) error {
 	})
 	if err == nil {
 		s.traffic.AddHost(node.Site, node.Name, host)
+		s.second.addHost(node.Site, node.Name, host)
 	}
 	return err
 }

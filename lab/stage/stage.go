@@ -80,6 +80,7 @@ type stage struct {
 	servers map[scenario.Role][]*process.Process
 	origin  traffic.Reader
 	traffic *traffic.Traffic
+	second  *secondTraffic // nil in most scenarios
 	meter   *meter
 	calls   PublishLog
 	start   time.Time
@@ -93,9 +94,12 @@ type stage struct {
 	rollbacks     rollbacks
 	loadedAt      time.Duration // when every region had the import, or zero; written only by playImport
 	longestSwitch time.Duration // in real time; likewise
-	coresBusy     float64       // the share of their time, or zero if that is unknown
-	harmedFolders sync.Map      // has the name of each node whose folder a fault has destroyed or filled
-	resumes       int           // how often the operator has resumed the origin; written only by monitor
+	switched      bool          // all of the switches were made; likewise
+	releasesRead  int           // likewise
+	ranked        ranked
+	coresBusy     float64  // the share of their time, or zero if that is unknown
+	harmedFolders sync.Map // has the name of each node whose folder a fault has destroyed or filled
+	resumes       int      // how often the operator has resumed the origin; written only by monitor
 
 	mutex      sync.Mutex
 	notes      []string
@@ -115,7 +119,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 			err = errors.Join(err, cleanup())
 		}
 	}()
-	for _, step := range []func(context.Context) error{st.fitHistory, st.prepare, st.writeImport, st.load, st.throttle, st.awaitRestorePoint, st.perform} {
+	for _, step := range []func(context.Context) error{st.fitHistory, st.prepare, st.writeImport, st.load, st.loadNeighbour, st.throttle, st.awaitRestorePoint, st.perform} {
 		if err := step(ctx); ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		} else if err != nil {
@@ -232,6 +236,7 @@ func (s *stage) perform(ctx context.Context) error {
 	players.Go(func() error { return s.playImport(playing) })
 	players.Go(func() error { return s.playExpiry(playing) })
 	players.Go(func() error { return s.playRollbacks(playing) })
+	players.Go(func() error { return s.playNeighbour(playing) })
 	if err := players.Wait(); err != nil {
 		return err
 	}
@@ -246,6 +251,9 @@ func (s *stage) finish(ctx context.Context) (err error) {
 		return s.traffic.Finish(ctx, s.origin, 0)
 	}
 	if err := s.traffic.Finish(ctx, s.origin, ConvergeWithin(s.Setting)); err != nil {
+		return err
+	}
+	if err := s.finishSecondTraffic(ctx); err != nil {
 		return err
 	}
 	s.tombstones, err = s.watchTombstones(ctx)

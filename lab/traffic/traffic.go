@@ -61,6 +61,7 @@ type Traffic struct {
 
 	// The lags are copied into the result whenever that is used.
 	trainerLag, readerLag worst
+	trainingStopped       atomic.Bool
 	// named finds a *host by its name.
 	named     sync.Map
 	questions questions

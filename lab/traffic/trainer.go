@@ -50,7 +50,7 @@ func (t *Traffic) train(ctx context.Context, length time.Duration) {
 	var rows int64
 	defer t.update(func(r *tally.Result) { r.RowsHandedOver = rows })
 	for due := time.Second; due <= length; due += time.Second {
-		if _, ok := t.sleepUntil(ctx, due); !ok {
+		if _, ok := t.sleepUntil(ctx, due); !ok || t.trainingStopped.Load() {
 			return
 		}
 		rows += int64(t.outbox.handOver(t.trainOrIdle, due))

@@ -1,7 +1,6 @@
 about: >-
   A release as large as the model is imported while the live one trains. Meanwhile a relay and an origin leader die, and
-  Europe is cut off for 3 minutes. Then the release is promoted, and Europe goes back and forward again. The trainer stays with
-  the old release, so at the end all regions go back to that.
+  Europe is cut off for 3 minutes. Then the release is promoted, the trainer moves over, and Europe goes back and forward again.
 measure: 260m
 import: {at: 5m, scale: 1, release: true}
 concerned: europe-relay-1
@@ -11,6 +10,8 @@ faults:
   - {at: 95m, do: cut, links: ["*>europe", "europe>*"], for: 3m}
 expect:
   - {figure: rows_failed, at_most: 0}
+  - {figure: retrained_rows_failed, at_most: 0}
+  - {figure: ranked_rows_failed, at_most: 0}
   - {figure: bystanders_not_ready, at_most: 0}
   - {figure: switch_real_s, at_least: 0}
 targets:
