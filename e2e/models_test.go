@@ -71,11 +71,12 @@ func TestAModelIsAddedWhileAnotherServesAndHasItsOwnReleases(t *testing.T) {
 	c.addAdsModel()
 	c.mustCommand("import", c.checkpointOf(2, 100, 4), "--model", "ads")
 	ads := c.modelReader(base, "ads")
-	c.awaitRanking(2, ads.Live)
+	c.awaitTableKnown("items@ads", c.Serving("europe"))
 	_, err := base.LookupMany(c.ctx, []client.Query{{Table: "items", IDs: []uint64{1}}, {Table: "items@ads", IDs: []uint64{1}}})
 	if !strings.Contains(fmt.Sprint(err), "one model at a time") {
-		t.Errorf("a lookup in two models: %v", err)
+		t.Fatalf("a lookup in two models: %v", err)
 	}
+	c.awaitRanking(2, ads.Live)
 
 	c.mustCommand("release", "create", "ads-2", "--model", "ads")
 	c.mustCommand("import", c.checkpointOf(3, 100, 4), "--release", "ads-2")

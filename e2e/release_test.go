@@ -175,6 +175,9 @@ func TestARegionSwitchesOnlyOnceItHasTheWholeReleaseAndNoRestartUndoesThat(t *te
 	c.mustCommand("release", "promote", "v2", "--when-ready")
 	c.await(func() error {
 		_, err := rankWith(c.ctx, reader.InRelease("v2"))
+		if strings.Contains(fmt.Sprint(err), "and found") {
+			t.Fatalf("a canary was answered before the release had arrived: %v", err)
+		}
 		if !strings.Contains(fmt.Sprint(err), "does not have all of release v2") {
 			return fmt.Errorf("a canary got: %v", err)
 		}
