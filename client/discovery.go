@@ -44,6 +44,8 @@ type routes struct {
 	// holders lists each partition's hosts by address, so that the partitions
 	// of one shard have equal lists, and one choice sends them to one host.
 	holders [][]*server
+	// refusing has, by model, the hosts that are ready only for others.
+	refusing map[string]map[*server]bool
 }
 
 // server is a host as a Reader knows it.
@@ -274,7 +276,7 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 	if !d.releases.confirmed {
 		d.askHostsForReleases(ctx, ready)
 	}
-	view.releases = d.releases
+	view.releases, view.refusing = d.releases, d.refusingHosts(descriptions)
 	if len(d.releases.tables) > len(view.tables) {
 		view.tables = d.releases.tables
 	}

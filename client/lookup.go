@@ -33,8 +33,9 @@ type lookup struct {
 	routes     *routes
 	hedgeDelay *hedgeDelay
 	rows       results
-	partitions []partition.ID // by position
-	turn       int            // picks among equally good hosts
+	partitions []partition.ID   // by position
+	refusing   map[*server]bool // the hosts that are ready only for other models
+	turn       int              // picks among equally good hosts
 	unanswered int
 	waiting    []*request
 	failures   []error
@@ -85,7 +86,7 @@ type request struct {
 func newLookup(view *routes, hedgeDelay *hedgeDelay, rows results) *lookup {
 	return &lookup{
 		routes: view, hedgeDelay: hedgeDelay, rows: rows, partitions: rows.partitions(len(view.holders)),
-		turn: rand.Int(), unanswered: rows.count(), sources: make([]*request, rows.count()),
+		turn: rand.Int(), unanswered: rows.count(), sources: make([]*request, rows.count()), refusing: view.refusingHosts(rows),
 	}
 }
 
@@ -224,15 +225,20 @@ func (l *lookup) ask(ctx context.Context, positions []int, earlier *request) (un
 // The last resort is a second try of those that were out of reach.
 func (l *lookup) choose(now time.Time, p partition.ID, before []*server) *server {
 	well := make([]*server, 0, 8) // on the stack
-	var doubtful []*server
+	var doubtful, refusing []*server
 	for _, host := range l.routes.holders[p] {
 		switch until := host.avoidUntil.Load(); {
 		case slices.Contains(before, host):
+		case l.refusing[host]:
+			refusing = append(refusing, host)
 		case host.ready.Load() && (until == nil || now.After(*until)):
 			well = append(well, host)
 		default:
 			doubtful = append(doubtful, host)
 		}
+	}
+	if !slices.ContainsFunc(doubtful, func(host *server) bool { return host.ready.Load() }) && len(well) == 0 {
+		doubtful = append(doubtful, refusing...)
 	}
 	if len(before) >= maxCopies-provenCopies {
 		if proven := provenOf(well); len(proven) > 0 {

@@ -67,3 +67,34 @@ func modelsAmong(all []*freshetv1.Release) []string {
 	}
 	return models
 }
+
+// refusingHosts lists, by model, the hosts that are ready only for others.
+// Any host can list another's address, so one listing that serves a model outweighs those that do not.
+func (d *discovery) refusingHosts(relays []*freshetv1.DescribeResponse) map[string]map[*server]bool {
+	models := modelsAmong(d.releases.all)
+	if len(models) == 1 {
+		return nil
+	}
+	byModel := map[string]map[*server]bool{}
+	for _, model := range models {
+		refuses := map[*server]bool{}
+		for _, relay := range relays {
+			for _, listing := range relay.Hosts {
+				host := d.servers[listing.Address]
+				soFar, listed := refuses[host]
+				if listing.Ready && (soFar || !listed) {
+					refuses[host] = slices.Contains(listing.UnreadyModels, model)
+				}
+			}
+		}
+		byModel[model] = refuses
+	}
+	return byModel
+}
+
+func (view *routes) refusingHosts(rows results) map[*server]bool {
+	if view.refusing == nil || len(rows) == 0 {
+		return nil
+	}
+	return view.refusing[modelOf(view.releases.all, rows[0].Table.Release())]
+}

@@ -29,7 +29,7 @@ import (
 type scenarioHost struct {
 	Holds, Refuses, Late []uint32
 	Copies               int
-	Doubted              bool
+	Doubted, OtherModel  bool
 	Fault                string
 }
 
@@ -129,6 +129,7 @@ func testReaderScenarios(t *testing.T, directly bool) {
 
 func scenarioRoutes(t *testing.T, hosts []scenarioHost, calls *atomic.Int64, directly bool) *routes {
 	view := &routes{tables: []Table{scenarioTable("users"), scenarioTable("items")}, holders: make([][]*server, 4)}
+	view.refusing = map[string]map[*server]bool{"base": {}}
 	for _, host := range hosts {
 		// The interceptor answers by itself, so nothing is ever dialled.
 		options := []grpc.DialOption{grpc.WithChainUnaryInterceptor(
@@ -147,6 +148,7 @@ func scenarioRoutes(t *testing.T, hosts []scenarioHost, calls *atomic.Int64, dir
 				listing.direct = host.connectDirectly(t, calls)
 			}
 			listing.ready.Store(!host.Doubted)
+			view.refusing["base"][listing] = host.OtherModel
 			for p := range view.holders {
 				if host.Holds == nil || slices.Contains(host.Holds, uint32(p)) {
 					view.holders[p] = append(view.holders[p], listing)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -125,6 +126,14 @@ func TestAModelThatOverloadsItsShareFailsNoRowOfAnother(t *testing.T) {
 	if c.metric(host, `freshet_model_ready{model="ads"}`) != 1 || c.metric(host, "freshet_ready") != 1 {
 		t.Error("the host is not ready for ads")
 	}
+	c.await(func() error {
+		for _, listed := range c.describe(c.Relays["europe"][0]).Hosts {
+			if !listed.Ready || !slices.Equal(listed.UnreadyModels, []string{"base"}) {
+				return fmt.Errorf("readers are told of %v", listed)
+			}
+		}
+		return nil
+	})
 	stopRanking()
 
 	// New rows of ads still cross, and a host that starts now comes to serve them.

@@ -44,7 +44,8 @@ Doing it properly needs each model's claims summed over a link's connections. Th
 | Any model | A rolling restart moves on while the host still refuses a healthy model. |
 | **Any, but after a start each is awaited for up to its target** | A model that holds its target is restored within it. |
 
-The clients' choice of hosts did not change. A refusal lists the ready partitions of the model that was asked for, and a call may name only one model.
+At first the clients' choice of hosts was left alone. But a cut can leave half of a shard's hosts past one model's bound and ready for another, and a lookup has only four tries.
+So relays list each host's unready models, and readers ask those hosts last. A refusal lists the ready partitions of the model that was asked for, and a call may name only one model.
 
 ## Traps
 

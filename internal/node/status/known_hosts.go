@@ -63,6 +63,7 @@ func (r knownHosts) hear(at time.Duration, name, address string, said *report.Ho
 		said.CountedBy = old.report.CountedBy
 	}
 	if said.ShardIndex < said.ShardCount {
+		said.UnreadyModels = soundModelNames(said.UnreadyModels)
 		said.Refusal, said.Trouble = abridge(said.Refusal), abridge(said.Trouble)
 		r[name] = &member{address: address, report: said, heard: at}
 	}
@@ -86,7 +87,7 @@ func (r knownHosts) list(now time.Duration) (hosts []*freshetv1.Host) {
 		if m := r[name]; !m.lost(now) {
 			hosts = append(hosts, &freshetv1.Host{
 				Name: name, Address: m.address, ShardIndex: m.report.ShardIndex, ShardCount: m.report.ShardCount,
-				Ready: m.report.Refusal == "", Reason: m.report.Refusal,
+				Ready: m.report.Refusal == "", Reason: m.report.Refusal, UnreadyModels: m.report.UnreadyModels,
 			})
 		}
 	}

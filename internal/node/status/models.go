@@ -53,6 +53,11 @@ func allReady(copies []replica.CopyStatus) bool {
 	return len(copies) > 0 && !slices.ContainsFunc(copies, func(held replica.CopyStatus) bool { return held.NotReady != nil })
 }
 
+// soundModelNames limits what a host can have its relay pass on to every client.
+func soundModelNames(names []string) []string {
+	return slices.DeleteFunc(names[:min(len(names), partition.MaxModels)], func(name string) bool { return len(name) > partition.MaxModelName })
+}
+
 // serves reports whether a host answers lookups of a model.
 func serves(host *report.Host, model partition.Model) bool {
 	return host.Refusal == "" && !slices.Contains(host.UnreadyModels, model.String())

@@ -16,7 +16,7 @@ from freshet.direct import Pool
 from freshet.errors import FreshetError
 from freshet.interrupts import close_or_abandon
 from freshet.node import ClusterPin, Node, describe
-from freshet.releases import Releases
+from freshet.releases import Releases, release_of
 from freshet.table import Table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 
@@ -87,6 +87,13 @@ class Routes:
     #: For each partition, its place in holders.
     places: NDArray[np.uint16]
     releases: Releases = field(default_factory=Releases)
+    #: By model, the hosts that are ready only for others.
+    refusing: dict[str, frozenset[Host]] = field(default_factory=dict)
+
+    def hosts_refusing(self, table: str) -> frozenset[Host]:
+        if not self.refusing:
+            return frozenset()
+        return self.refusing.get(self.releases.model_of(release_of(table)), frozenset())
 
     def hosts(self) -> set[Host]:
         return {host for holders in self.holders for host in holders}
@@ -227,7 +234,19 @@ class Discovery:
         if not self._releases.confirmed:
             self._ask_hosts_for_releases()
         tables = tables_of(self._releases.source) | tables
-        return replace(self._routes(tables, first.partitions), releases=self._releases)
+        routes = self._routes(tables, first.partitions)
+        return replace(routes, releases=self._releases, refusing=self._refusing_hosts(descriptions))
+
+    def _refusing_hosts(self, relays: list[DescribeResponse]) -> dict[str, frozenset[Host]]:
+        """Any host can list another's address, so one listing that serves a model outweighs those that do not."""
+        listings = [listing for relay in relays for listing in relay.hosts if listing.ready]
+        by_model = {}
+        for model in self._releases.models():
+            serving = {listing.address for listing in listings if model not in listing.unready_models}
+            refusing = frozenset(self._hosts[each.address] for each in listings if each.address not in serving)
+            if refusing:
+                by_model[model] = refusing
+        return by_model
 
     def _ask_hosts_for_releases(self) -> None:
         """Takes the newest word of a few ready hosts. Those have heard from the origin within the bound."""

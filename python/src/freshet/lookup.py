@@ -260,6 +260,9 @@ class Lookup:
         guesses = sum(host.is_relay and not host.answered and host not in self._found_dead for host in before)
         allowed = _MAX_COPIES + min(dead, _MOST_FOUND_DEAD) + min(guesses, _PROVEN_COPIES)
         left = [host for host in holders if host not in before] if len(before) < allowed else []
+        refusing = self._routes.hosts_refusing(next(iter(self._rows.tables)))
+        if refusing and any(host.ready and host not in refusing for host in left):
+            left = [host for host in left if host not in refusing]
         well = [host for host in left if host.ready and now > host.avoid_until]
         if len(before) >= _MAX_COPIES - _PROVEN_COPIES:
             proven = [host for host in left if (host.answered or host.is_relay) and host.ready]

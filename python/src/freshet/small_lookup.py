@@ -102,6 +102,7 @@ class SmallLookup:
     def _share_out(self) -> list[Share]:
         """Returns none unless each row has a host that is ready, and has answered in time since it last failed."""
         places = self._routes.places
+        refusing = self._routes.hosts_refusing(self._asked[0][0].name)
         shares: dict[int, Share] = {}
         position = 0
         for table, array in self._asked:
@@ -113,7 +114,7 @@ class SmallLookup:
                     holders = self._routes.holders[place]
                     well = [host for host in holders if host.ready and self.sent > host.avoid_until]
                     host = _random.choice(well) if well else None
-                    if host is None or host.avoid_until or host.is_silent():
+                    if host is None or host.avoid_until or host.is_silent() or host in refusing:
                         return []
                     share = shares[place] = Share(holders, host, [], [], [], {})
                 share.positions.append(position)

@@ -120,6 +120,7 @@ def test_reader_scenarios(scenario, way, monkeypatch, request):
             request.addfinalizer(listing.close)
             hosts[len(hosts)] = listing
     routes = Discovery._routes(SimpleNamespace(_hosts=hosts), TABLES, 4)
+    routes.refusing["base"] = frozenset(each for each in hosts.values() if each.node.host.get("otherModel"))
     discovery = SimpleNamespace(first_routes=lambda *_: routes, refresh=lambda _: routes, close=lambda: None)
     monkeypatch.setattr("freshet.reader.Discovery", lambda *_: discovery)
     with Reader("stand-in:1", timeout=60, hedge=0.02 if scenario.get("hedge") else 3600) as reader:
