@@ -35,6 +35,9 @@ func (c cluster) modelReader(reader *client.Reader, model string) (lent *client.
 		lent, err = reader.InModel(model)
 		return err
 	})
+	if lent.Model() != model {
+		c.t.Fatalf("a reader of %s has release %s", model, lent.Release())
+	}
 	return lent
 }
 
