@@ -92,7 +92,11 @@ func describeOrigin(ctx context.Context, addresses []string, options []grpc.Dial
 }
 
 // nextOriginAfter is how long a new client waits for one origin node before it asks another too.
-const nextOriginAfter = 250 * time.Millisecond
+// The wait then doubles up to longestHeadStart, since several slow nodes are more likely busy than down.
+const (
+	nextOriginAfter  = 250 * time.Millisecond
+	longestHeadStart = time.Second
+)
 
 // describeAnyOrigin is describeOrigin for trainers, which may start in thousands. As a rule it dials one node, at random.
 func describeAnyOrigin(ctx context.Context, addresses []string, options []grpc.DialOption) (*freshetv1.DescribeResponse, error) {
@@ -136,6 +140,7 @@ func raceOrigins(
 			go try(addresses[tried])
 			tried++
 			tryNext = time.After(headStart)
+			headStart = min(2*headStart, longestHeadStart)
 		}
 		select {
 		case node := <-reached:

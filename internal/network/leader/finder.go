@@ -24,11 +24,6 @@ import (
 )
 
 const (
-	// silence is how long a node may say nothing before it is dialled afresh.
-	// After a cut, TCP can take far longer than that to try again.
-	silence = 4 * time.Second
-	// leaderlessPause is how often a call that waits for a leader checks whether the nodes refuse its client.
-	leaderlessPause = 100 * time.Millisecond
 	// detourAfter is how long a leader must be known of only through other nodes before publishes go
 	// through one. It is above silence, after which those nodes forget a leader that has died.
 	detourAfter = silence + 2*time.Second
@@ -120,13 +115,12 @@ func (f *Finder) do(ctx context.Context, to route, call func(context.Context, *g
 	for {
 		term := f.current(to)
 		var err error
-		var pause <-chan time.Time
+		var pause <-chan time.Time // with no leader there is none: the end of the term wakes the call
 		if term.connection == nil {
 			err = f.whyNoLeader()
 			if status.Code(err) == codes.PermissionDenied {
 				return err
 			}
-			pause = time.After(leaderlessPause)
 		} else {
 			attempt, cancel := context.WithCancel(ctx)
 			release := context.AfterFunc(term.ctx, cancel)
@@ -279,6 +273,7 @@ func (f *Finder) watchAll(addresses []string) {
 
 // follow watches a node on one connection after another.
 func (f *Finder) follow(address string, endDial func()) {
+	defer time.AfterFunc(silence, endDial).Stop() // so that a run of silent nodes holds the others up no longer
 	var redials backoff
 	for f.ctx.Err() == nil {
 		f.watch(address, endDial)
@@ -301,8 +296,10 @@ func (f *Finder) watch(address string, onAnswer func()) {
 	defer f.record(address, nil, nil)
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
-	silent := time.AfterFunc(silence, cancel)
+	silent := time.AfterFunc(handshakeTimeout, cancel)
 	defer silent.Stop()
+	var limit silenceLimit
+	heardAt := Now()
 
 	client := freshetv1.NewPublishServiceClient(connection)
 	stream, err := client.WatchLeaders(ctx, &freshetv1.WatchLeadersRequest{Client: f.client, OnlyChanges: true})
@@ -312,7 +309,8 @@ func (f *Finder) watch(address string, onAnswer func()) {
 		if err != nil {
 			break
 		}
-		silent.Reset(silence)
+		silent.Reset(limit.after(Now() - heardAt))
+		heardAt = Now()
 		onAnswer()
 		if news.Unchanged {
 			f.reviewDetours()
@@ -354,8 +352,9 @@ func (f *Finder) reroute() {
 			f.grids = node.reachedGrids
 		}
 	}
+	refused := status.Code(f.lost) == codes.PermissionDenied // calls that wait for a leader may have to fail now
 	for to, term := range f.terms {
-		if f.choose(to) != term.connection {
+		if f.choose(to) != term.connection || refused && term.connection == nil {
 			term.end()
 			delete(f.terms, to)
 		}

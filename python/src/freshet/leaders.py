@@ -21,13 +21,12 @@ from freshet.errors import transient
 from freshet.grid import Grid
 from freshet.interrupts import Condition
 from freshet.node import ClusterPin, Node, Stream, shuffled
+from freshet.silence import SILENCE, SilenceLimit
 from freshet.v1.publish_pb2 import WatchLeadersResponse
 
-#: How long a node may say nothing before it is dialled afresh. After a cut, TCP can take far longer to try again.
-_SILENCE = 4.0
 #: How long a leader must be known of only through other nodes before publishes go through one.
-#: It is above _SILENCE, after which those nodes forget a leader that has died.
-_DETOUR_AFTER = _SILENCE + 2
+#: It is above SILENCE, after which those nodes forget a leader that has died.
+_DETOUR_AFTER = SILENCE + 2
 
 
 @dataclass
@@ -36,10 +35,12 @@ class _Watch:
 
     node: Node
     stream: Stream[WatchLeadersResponse]
+    place: int  # in the dial window
     terms: dict[int, int] = field(default_factory=dict)
     reached: dict[int, int] = field(default_factory=dict)  # the terms of the leaders that it reaches
     grids: dict[str, Grid] = field(default_factory=dict)  # as it has them from the leader of group 0
     heard: float = field(default_factory=time.monotonic)
+    silence_limit: SilenceLimit = field(default_factory=SilenceLimit)
 
     def hear(self, news: WatchLeadersResponse) -> None:
         self.terms = dict(news.terms)
@@ -157,7 +158,7 @@ class Leaders:
             with contextlib.closing(Node(address, "origin", self._credentials.current(), self._pin)) as node:
                 refusal = None
                 try:
-                    self._listen(_Watch(node, node.watch_leaders(self._client)), place)
+                    self._listen(_Watch(node, node.watch_leaders(self._client), place))
                 except grpc.RpcError as error:
                     refusal = None if transient(error) else error
                 with self._changed:
@@ -167,27 +168,32 @@ class Leaders:
                     self._reroute()
             self._closed.wait(0 if node.hung_up else backoff.redial_pause(time.monotonic()))
 
-    def _listen(self, watch: _Watch, place: int) -> None:
+    def _listen(self, watch: _Watch) -> None:
         with self._changed:
             self._watches[watch.node.address] = watch
             if self._closed.is_set():
                 return
         for news in watch.stream:
             with self._changed:
+                watch.silence_limit.note_answer(time.monotonic() - watch.heard)
                 watch.heard = time.monotonic()
                 if not news.unchanged:
                     watch.hear(news)
                     self._refusals[watch.node.address] = None
-                    self._dials.end(place)
+                    self._dials.end(watch.place)
                     self._watch_all(news.origins)
                 if not news.unchanged or self._hidden_since:  # Time alone changes a way only while a leader is hidden.
                     self._reroute()
 
     def _drop_silent(self) -> None:
-        while not self._closed.wait(_SILENCE / 8):
+        while not self._closed.wait(SILENCE / 8):
             with self._changed:
                 for watch in self._watches.values():
-                    if time.monotonic() - watch.heard > _SILENCE:
+                    silent_for = time.monotonic() - watch.heard
+                    if silent_for > SILENCE:  # so that a run of silent nodes holds the others up no longer
+                        self._dials.end(watch.place)
+                        self._changed.notify_all()
+                    if silent_for > watch.silence_limit.seconds:
                         watch.stream.cancel()
 
 

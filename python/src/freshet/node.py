@@ -191,6 +191,7 @@ def describe(
     """Asks the nodes until an answer suffices. After the first it waits only linger seconds for each other.
 
     Each node is asked head_start seconds after the one before, or sooner if that one has failed.
+    That wait doubles twice, since several slow nodes are more likely busy than down.
     """
     finished: queue.SimpleQueue[grpc.Future[DescribeResponse]] = queue.SimpleQueue()
     calls: dict[grpc.Future[DescribeResponse], Node] = {}
@@ -204,7 +205,7 @@ def describe(
             call.add_done_callback(finished.put)
             if head_start:
                 with contextlib.suppress(queue.Empty):
-                    return finished.get(timeout=head_start)
+                    return finished.get(timeout=head_start * 2 ** min(len(calls) - 1, 2))
         return finished.get(timeout=linger if answers else None)
 
     for _ in nodes:

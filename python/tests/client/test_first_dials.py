@@ -3,8 +3,8 @@
 import contextlib
 import socket
 
-import freshet.leaders
 import freshet.publisher
+import freshet.silence
 from freshet import Publisher
 from freshet.credentials import Credentials
 from freshet.dial_window import DialWindow
@@ -21,7 +21,8 @@ def test_a_new_publisher_asks_one_node_for_the_tables(cluster, monkeypatch):
 
 
 def test_nodes_that_do_not_answer_are_dialled_a_few_at_a_time(monkeypatch, eventually):
-    monkeypatch.setattr(freshet.leaders, "_SILENCE", 60)
+    monkeypatch.setattr(freshet.silence, "_HANDSHAKE_TIMEOUT", 60)
+    monkeypatch.setattr("freshet.leaders.SILENCE", 60)
     with contextlib.ExitStack() as cleanup:
         listeners = [cleanup.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(12)]
         leaders = Leaders([f"127.0.0.1:{each.getsockname()[1]}" for each in listeners], Credentials(None))

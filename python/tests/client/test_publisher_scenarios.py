@@ -22,6 +22,7 @@ from freshet.lane import Part
 from freshet.leaders import Leaders
 from freshet.packed_rows import PackedRows
 from freshet.router import Router
+from freshet.silence import SilenceLimit
 from freshet.v1.publish_pb2 import (
     CallAnswer,
     CallRefusal,
@@ -154,3 +155,10 @@ def test_pauses_grow_with_jitter_and_start_again_after_a_calm(failure):
         last_pauses.add(pause)
         now += 5
     assert len(last_pauses) >= 10
+
+
+def test_a_slow_node_is_allowed_a_longer_silence():
+    limit = SilenceLimit()
+    for gap, allowed in FILE["silences"]:
+        limit.note_answer(gap / 1000)
+        assert limit.seconds == pytest.approx(allowed / 1000)
