@@ -123,6 +123,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The Python client is NumPy and threads](the-python-client.md)
 - [The trainer copies its own weights, at safe moments](copying-at-safe-moments.md)
 - [One copy for all of a kernel's tables](a-step-of-many-tables.md)
+- [Mirroring tables that are sharded by column](columns-of-one-step.md)
 - [Mirroring tables that are keyed by raw id](raw-ids.md)
 - [Rankers that can be saved, compiled and exported](rankers-in-graphs.md)
 - [Finding the rows that a training step moved](mirroring-a-model.md)
