@@ -19,7 +19,7 @@ import (
 //   - A backlog waits for the blocks that were coded before the last join, since those may hold its bases.
 
 const (
-	// optimism allows for the errors in a session's rate and in its rows' sizes. A wrong guess costs one age limit in order of arrival.
+	// optimism allows for the errors in a session's rate and in its rows' sizes.
 	optimism = 1.25
 	// A backlog has one drainParts-th of the time that is left until its oldest row misses the target.
 	drainParts = 4
@@ -81,7 +81,11 @@ func (f *Feed) planDrain(now time.Duration, pace Pace) (plan drain, feasible boo
 		return drain{}, false
 	}
 	needed := measured.bytesPerSecond(now) + float64(f.backlog.Bytes())/length.Seconds()
-	return drain{rows: f.pendingRows(), began: now, ends: now + length}, needed <= optimism*pace.BytesPerSecond
+	room := pace.BytesPerSecond
+	if f.isHeldUp() {
+		room *= optimism
+	}
+	return drain{rows: f.pendingRows(), began: now, ends: now + length}, needed <= room
 }
 
 // backOff follows an attempt to share that the link had no room for.

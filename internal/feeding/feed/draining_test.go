@@ -145,6 +145,20 @@ func TestAnOverloadedLinkKeepsToItsBacklog(t *testing.T) {
 	}
 }
 
+func TestALinkThatIsALittleTooThinLetsNoRowWaitInOrderOfArrival(t *testing.T) {
+	s := newStream(t, 960)
+	feed := s.links[0].sender.feed
+	for range 1500 {
+		s.run(1, rowsInTick)
+		if feed.hasUnsentShared() && s.now-s.from.shared.Oldest(feed.shared.cursor).Logged > s.from.ageLimit()+3*streamTick {
+			t.Fatalf("at %v a change is over the age limit", s.now)
+		}
+	}
+	if sent := feed.TakeSent(); sent.Own < sent.Shared {
+		t.Errorf("%+v were sent", sent)
+	}
+}
+
 func TestAWideLinkWhoseTurnsShrinkGoesOnSharing(t *testing.T) {
 	o := newSharingOrigin(t)
 	wide := Pace{Bytes: 64 << 10, BytesPerSecond: 16e6}

@@ -56,6 +56,7 @@ type sharedState struct {
 	stoppedAt row.Version
 	// lateSince is when the oldest unsent change passed the age limit, if some change has been over it ever since, and otherwise zero.
 	lateSince time.Duration
+	holdUp    holdUp
 	// drain and probeInterval are for a backlog beside the blocks; see draining.go.
 	drain         drain
 	probeInterval time.Duration
@@ -246,10 +247,8 @@ func (f *Feed) stopSharingIfLate(now time.Duration) {
 	}
 }
 
-// stopSharingIfOverloaded ends the sharing of a late session if more has arrived than its link could have carried meanwhile.
-//
-// Otherwise the sender or the receiver was held up, most likely for want of CPU. A backlog would
-// take several times as much of that. The next batch merges the changes of the pause, and so catches up.
+// stopSharingIfOverloaded ends the sharing of a late session, unless it was held up and its link could have carried
+// all that has arrived meanwhile. The next batch then merges the changes of the pause, and so catches up.
 func (f *Feed) stopSharingIfOverloaded(now time.Duration, pace Pace) {
 	if !f.hasUnsentShared() || f.shared.lateSince == 0 {
 		return
@@ -257,7 +256,7 @@ func (f *Feed) stopSharingIfOverloaded(now time.Duration, pace Pace) {
 	log := &f.partition.shared
 	_, unsent := log.Backlog(f.shared.cursor)
 	waited := now - log.Oldest(f.shared.cursor).Logged
-	if float64(unsent) > optimism*pace.BytesPerSecond*waited.Seconds() {
+	if !f.isHeldUp() || float64(unsent) > optimism*pace.BytesPerSecond*waited.Seconds() {
 		f.fallBack(now)
 	}
 }
