@@ -7,8 +7,9 @@ import "time"
 
 // holdUp tells the two apart. It adds up the time by which a session's turns came later than its part of the link accounts for.
 type holdUp struct {
-	// lastTurn is zero unless that turn left something to send.
+	// lastTurn is zero unless that turn left something to send. It took lastBytes.
 	lastTurn, lost time.Duration
+	lastBytes      int
 }
 
 // beginTurn takes in the wait for a turn.
@@ -21,14 +22,15 @@ func (f *Feed) beginTurn(now time.Duration, pace Pace) {
 		return
 	}
 	// Turns that are on time pay the sum off, within a few age limits.
-	usual := optimism * float64(pace.Bytes) / max(pace.BytesPerSecond, 1)
+	usual := optimism * float64(max(pace.Bytes, h.lastBytes)) / max(pace.BytesPerSecond, 1)
 	lost := h.lost + now - since - time.Duration(usual*float64(time.Second))
 	h.lost = min(max(lost, 0), 2*f.partition.ageLimit())
 }
 
-func (f *Feed) endTurn(now time.Duration) {
+func (f *Feed) endTurn(now time.Duration, bytes int) {
 	if f.hasUnsentShared() || f.hasPendingRows() {
 		f.shared.holdUp.lastTurn = now
+		f.shared.holdUp.lastBytes = bytes
 	} else {
 		f.shared.holdUp = holdUp{}
 	}
