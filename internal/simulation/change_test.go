@@ -161,8 +161,10 @@ func TestNewRelaysCostNoLookupAndTakeNoRowsFromTheLink(t *testing.T) {
 
 		// A restarted host needs none of the old relays.
 		w.restartAmong(host, relays[2:], bound)
-		w.run(bound/2, w.checkRestored)
+		w.membership.described = true // otherwise it finds the new ones by chance, which can take any time
+		w.run(time.Second, w.checkRestored)
 		w.expectReady(host)
+		w.run(bound/2-time.Second, w.checkRestored, func() { w.expectReady(host) })
 	})
 }
 
