@@ -39,6 +39,8 @@ const (
 	// When the target is missed anyway, this share still goes by index, provided
 	// that the bound is safe. A little of the link keeps most reads fresh.
 	keptForHotRows = 1.0 / 8
+	// keptInAHurry is the same while a restarted host waits for the oldest rows. The other hosts are serving meanwhile.
+	keptInAHurry = 1.0 / 6
 	// mostForMargin is the largest share that rows get for the margin alone.
 	mostForMargin = 3.0 / 4
 )
@@ -150,7 +152,7 @@ func (d *deadlines) isDue(now, oldest tick, bytesInTick float32) bool {
 		d.share = max(d.share, mostForMargin)
 	}
 	if oldest < d.hurried {
-		d.share = max(d.share, 1-keptForHotRows)
+		d.share = max(d.share, 1-keptInAHurry)
 	}
 	return d.share == 1 || d.credit > 0
 }
