@@ -3,6 +3,7 @@ package headroom
 import (
 	"context"
 	"os"
+	"runtime/metrics"
 	"time"
 	"unsafe"
 
@@ -15,6 +16,10 @@ import (
 const (
 	hugePage    = 2 << 20
 	gatherEvery = 5 * time.Second
+	// A move takes up to 6 ms on a virtual machine, and the collector soon splits the huge pages that hold only garbage.
+	// So a heap is left alone while under leastGathered of it is live, and a stretch is moved again only after gatherAgainAfter.
+	leastGathered    = 32 << 20
+	gatherAgainAfter = 2 * time.Minute
 )
 
 // Gather moves the full stretches of the heap into huge pages, until ctx ends. Indexes and
@@ -23,8 +28,14 @@ const (
 //
 // It is advice, which a kernel before Linux 6.1 refuses.
 func Gather(ctx context.Context) {
-	for range clock.Ticks(ctx, gatherEvery) {
-		gather(heap())
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	due := gatherTimes{}
+	for now := range clock.Ticks(ctx, gatherEvery) {
+		metrics.Read(live)
+		if live[0].Value.Uint64() >= leastGathered {
+			first, end := heap()
+			due.gather(now, first, end)
+		}
 	}
 }
 
@@ -43,15 +54,19 @@ func heap() (first, end uintptr) {
 	return 0, 0
 }
 
+// gatherTimes has, by its address, when a stretch that has been moved may be moved again.
+type gatherTimes map[uintptr]time.Duration
+
 // gather gives up when the kernel has no huge page, since it works hard to find each.
-func gather(first, end uintptr) {
+func (due gatherTimes) gather(now time.Duration, first, end uintptr) {
 	for at := (first + hugePage - 1) &^ (hugePage - 1); at+hugePage <= end; at += hugePage {
-		if !nearlyFull(at) {
+		if now < due[at] || !nearlyFull(at) {
 			continue
 		}
 		if _, _, failure := unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE); failure == unix.ENOMEM {
 			return
 		}
+		due[at] = now + gatherAgainAfter
 	}
 }
 
