@@ -268,17 +268,23 @@ func (l *lane) stream(ctx context.Context, node *grpc.ClientConn) error {
 
 // awaitStall returns once the current stream has owed an answer for too long, or ctx ends.
 func (l *lane) awaitStall(ctx context.Context) {
-	checks := time.NewTicker(laneTimeout / 10)
-	defer checks.Stop()
+	earliest := time.NewTimer(laneTimeout)
+	defer earliest.Stop()
 	for stalled := false; !stalled; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-checks.C:
+		case <-earliest.C:
 		}
 		l.mu.Lock()
-		waited := time.Since(l.owedSince)
-		if stalled = l.sent > 0 && waited > max(l.timeout, laneTimeout); stalled {
+		var waited time.Duration
+		if l.sent > 0 {
+			waited = time.Since(l.owedSince)
+		}
+		left := max(l.timeout, laneTimeout) - waited
+		earliest.Reset(min(left, laneTimeout)) // an answer may shorten the timeout
+		stalled = left <= 0
+		if stalled {
 			l.timeout = 2 * waited
 		}
 		l.mu.Unlock()
