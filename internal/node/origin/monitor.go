@@ -45,8 +45,12 @@ func (o *origin) reportGroups() (groups []*report.Group) {
 	for _, held := range o.replica.Status(clock.Now()).Copies {
 		versions[held.ID.Group(o.shape.Groups)] = uint64(held.Frontier)
 	}
+	hasQuarantines := o.quarantines.exist() // asked once, since each question lists the folder
 	for _, s := range o.groups.status() {
-		quarantined := o.quarantines.describe(s.Group)
+		var quarantined []string
+		if hasQuarantines {
+			quarantined = o.quarantines.describe(s.Group)
+		}
 		if !s.Seated && s.Waiting == "" {
 			if len(quarantined) > 0 {
 				groups = append(groups, &report.Group{Group: uint32(s.Group), Quarantined: quarantined, Seatless: true, Waiting: "it has no seat"})

@@ -103,6 +103,11 @@ func (o *origin) writeQuarantine(now time.Duration, state group.QuarantinedState
 	return o.ledgers[state.Group].QuarantineIn(now, state, folder, o.quarantines.owner, id)
 }
 
+// exist reports whether describe has anything to say of any group.
+func (a *quarantines) exist() bool {
+	return len(a.list(leftOutPrefix))+len(a.list(guessedPrefix))+len(a.list(outvotedPrefix)) > 0
+}
+
 // describe says, for status, where a group's folders are and what to do about each.
 func (a *quarantines) describe(group int) (folders []string) {
 	const advice = "To load them, give such folders to `freshet salvage --partial`, and the result to `freshet import` and `freshet redelete`. " +
