@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/machine/background"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/network/rawio"
 )
 
 // silence is how long a connection may bring nothing. Peers ping twice a second.
@@ -176,14 +177,14 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// read is conn.Read, by way of readNow.
+// read is conn.Read, by way of rawio.Read.
 func (s *socket) read(p []byte) (int, error) {
 	var n int
 	var failure error
 	err := s.raw.Read(func(descriptor uintptr) (done bool) {
-		n, failure = readNow(descriptor, p)
+		n, failure = rawio.Read(descriptor, p)
 		for failure == syscall.EINTR {
-			n, failure = readNow(descriptor, p)
+			n, failure = rawio.Read(descriptor, p)
 		}
 		return failure != syscall.EAGAIN
 	})
@@ -268,7 +269,7 @@ func (s *socket) write(p []byte) (int, error) {
 // writeAtOnce writes what the kernel has room for. It leaves any error for the next write to find.
 func (s *socket) writeAtOnce(p []byte) (written int) {
 	_ = s.raw.Write(func(descriptor uintptr) (done bool) {
-		written, _ = writeNow(descriptor, p)
+		written, _ = rawio.Write(descriptor, p)
 		return true
 	})
 	return written

@@ -6,25 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These calls cannot block, since Go's sockets never do, so they do not tell Go's scheduler. Telling it wakes the
-// runtime's monitor thread, which then polls every 20 µs. A feed wakes hundreds of times a second, and
-// that polling took a tenth of a relay's CPU. See journal/waking-up.md.
-
-func readNow(descriptor uintptr, p []byte) (int, error) {
-	return transfer(unix.SYS_READ, descriptor, p)
-}
-
-func writeNow(descriptor uintptr, p []byte) (int, error) {
-	return transfer(unix.SYS_WRITE, descriptor, p)
-}
-
-func transfer(call, descriptor uintptr, p []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
-}
+// These calls cannot block, so they do not tell Go's scheduler; see package rawio.
 
 func readTCPInfo(descriptor int, info *unix.TCPInfo) error {
 	size := uint32(unix.SizeofTCPInfo)
