@@ -109,6 +109,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A tenth of a row's CPU was Go's monitor thread](waking-up.md)
 - [A quiet node pays for waking up](the-fixed-cost-of-a-node.md)
 - [What a row costs in the log and in checkpoints](what-the-log-costs.md)
+- [Fewer messages and wake-ups in the origin](fewer-messages.md)
+- [The origin under many trainers](the-origin-under-many-trainers.md)
 - [A thousand tables, and a relay's restart](many-tables-and-quick-restarts.md)
 - [What the origin holds beside its rows](the-origins-memory.md)
 - [What an idle host costs](two-thousand-hosts.md)
