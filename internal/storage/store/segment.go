@@ -152,30 +152,11 @@ func countBelow(entries []entry, target entry) int {
 	return below
 }
 
-// searchBlindly is search with no branch on how far a key lies from its home, which no processor can predict.
-// A flipped entry just beyond the key can lead it astray, so it serves only for a guess.
-func (s *segment) searchBlindly(prefix uint32) int {
-	const window = probeBytes / 8
-	home := s.home(prefix)
-	if home+window > len(s.entries) {
-		return s.search(prefix)
-	}
-	var below uint64
-	for _, e := range s.entries[home : home+window] {
-		_, isBelow := bits.Sub64(uint64(e), uint64(prefix)<<32, 0)
-		below += isBelow
-	}
-	if below == window {
-		return s.search(prefix)
-	}
-	return home + int(below)
-}
-
 // guess returns the slot of the first entry from a prefix on, or NoSlot if there is none nearby.
 // It never follows a flipped entry, which may name a slot that holds no row.
 func (s *segment) guess(prefix uint32) Slot {
 	const near = 8
-	position := s.searchBlindly(prefix)
+	position := s.search(prefix)
 	for _, e := range s.entries[position:min(position+near, len(s.entries))] {
 		if e != vacant && !e.flipped() {
 			return e.slot()
