@@ -68,7 +68,7 @@ func (s *stage) playRollback(ctx context.Context, planned scenario.Rollback) err
 	if s.now() > s.Length() {
 		return nil
 	}
-	if err := s.traffic.StopTrainer(ctx); err != nil {
+	if err := s.stopTrainer(ctx); err != nil {
 		return err
 	}
 	point := s.restorePointAfter(time.Now())
@@ -76,7 +76,7 @@ func (s *stage) playRollback(ctx context.Context, planned scenario.Rollback) err
 	s.say("%9s  every step is %g times its usual size, for %s", report.Clock(s.now().Seconds()), planned.Steps, planned.For)
 	s.traffic.TrainBadly(planned.Steps)
 	sleep(ctx, planned.For.Real(s.Setting))
-	if err := s.traffic.StopTrainer(ctx); err != nil {
+	if err := s.stopTrainer(ctx); err != nil {
 		return err
 	}
 
@@ -117,6 +117,16 @@ func (s *stage) playRollback(ctx context.Context, planned scenario.Rollback) err
 	}
 	s.rollbacks.undoneAfter = max(s.rollbacks.undoneAfter, <-undone-began)
 	return nil
+}
+
+// stopTrainer waits for as long as faults may keep the origin from acknowledging the last rows.
+func (s *stage) stopTrainer(ctx context.Context) error {
+	for {
+		err := s.traffic.StopTrainer(ctx)
+		if err == nil || ctx.Err() != nil || s.now() > s.Length() {
+			return err
+		}
+	}
 }
 
 func (s *stage) resumeWriters(ctx context.Context) error {
