@@ -268,8 +268,11 @@ func (q *scheduler) choose(bytesInTick float32) (ticket Ticket, found bool) {
 		q.price.start(q.now, q.guessPrice(q.row(ticket)))
 	}
 	due := q.deadlines.isDue(q.now, born, bytesInTick)
+	if restored, found := q.chooseUndoing(born, due); found {
+		return restored, true
+	}
 	if !due {
-		ticket = q.nextByWorth(ticket)
+		ticket = q.nextInTurn(ticket)
 	}
 	row := q.row(ticket)
 	q.deadlines.spend(due, row.bytes)

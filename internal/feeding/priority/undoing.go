@@ -31,10 +31,17 @@ func (q *scheduler) nextUndoing() (ticket Ticket, found bool) {
 	return 0, false
 }
 
-// nextByWorth returns the row to send while no deadline presses.
-func (q *scheduler) nextByWorth(fallback Ticket) Ticket {
-	if ticket, found := q.nextUndoing(); found {
-		return ticket
+// chooseUndoing returns a restored row, if one should go next. It goes even ahead of an oldest row that is due, while that is due only
+// to keep a margin for a cut. Such rows take about half of a full link, and would double the time for which bad values are served.
+func (q *scheduler) chooseUndoing(oldestBorn tick, due bool) (ticket Ticket, found bool) {
+	const nearItsDeadline = ticksInTarget * 4 / 5
+	cannotWait := q.now-oldestBorn >= nearItsDeadline || oldestBorn < q.deadlines.hurried
+	if len(q.undoing) == 0 || due && cannotWait {
+		return 0, false
 	}
-	return q.nextInTurn(fallback)
+	ticket, found = q.nextUndoing()
+	if found && !due {
+		q.deadlines.spend(false, q.row(ticket).bytes)
+	}
+	return ticket, found
 }

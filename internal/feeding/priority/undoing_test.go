@@ -25,3 +25,14 @@ func TestRestoredRowsGoAheadOfAllButDeadlines(t *testing.T) {
 		t.Errorf("the order is %v, want the overdue row, the restored ones, and then the hot one", order)
 	}
 }
+
+func TestRestoredRowsGoAheadOfRowsThatAreDueEarly(t *testing.T) {
+	planner := NewPlanner(target, bound)
+	queue, now := planner.NewQueue(Priority), time.Hour
+	queue.Put(now, 0, Item{Ref: Ref{Slot: 0}, Born: now - target/2, Bytes: 1 << 20})
+	queue.Put(now, 1, Item{Ref: Ref{Slot: 1}, Born: now, Bytes: 100, Importance: Undoing})
+	const narrowLink = 100 // on which the older row needs every byte from now on
+	if first, _ := queue.Pop(now, narrowLink); first.Ticket != 1 {
+		t.Error("a row that had half of its time left went first")
+	}
+}
