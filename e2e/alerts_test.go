@@ -128,7 +128,9 @@ func TestAlertsEachHaveATestAndARunbookEntry(t *testing.T) {
 }
 
 func TestAlertsDashboardHasAFigureForEveryQuery(t *testing.T) {
-	c := start(t, smallest())
+	plan := smallest()
+	plan.Settings += "\nstaleness: {target: 40s, bound: 15m}" // so that lookups are reported every second
+	c := start(t, plan)
 	p := c.prometheus()
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
@@ -138,13 +140,14 @@ func TestAlertsDashboardHasAFigureForEveryQuery(t *testing.T) {
 	p.awaitLabel(`count by (job) (up == 1) == count by (job) (up)`, "job", "freshet-host", "freshet-origin", "freshet-relay")
 	p.awaitLabel(`freshet_published_rows_total`, "instance", local.Addresses(c.Origins)...)
 	trainer, reader := newTrainer(c.publisher("trainer")), c.reader("europe")
+	users := c.publishRandomRows(c.publisher("loader"), "users", 8, 4)
+	// A table's counters appear at its first use, and have a rate only once they have grown between two scrapes.
+	defer c.inBackground(func() error {
+		_, _ = reader.Lookup(c.ctx, "users", users) // the queries below wait for some to succeed
+		return trainer.step(c.ctx)
+	})()
 	variables, queries := strings.NewReplacer("$site", ".*", "$__rate_interval", "10m"), 0
 	for _, panel := range dashboard.Panels {
-		c.must(trainer.step(c.ctx))
-		c.await(func() error {
-			_, err := reader.Lookup(c.ctx, "users", []uint64{1, 2, 3, 4, 5, 6, 7, 8})
-			return err
-		})
 		for _, target := range panel.Targets {
 			// A quantile of nothing is NaN, which this comparison drops.
 			p.awaitLabel(fmt.Sprintf(`count((%s) >= 0)`, variables.Replace(target.Expr)), "none", "")

@@ -123,6 +123,8 @@ func TestBrowserBreaksTheDemoAndSeesItRecover(t *testing.T) {
 	b.see(`[data-region="europe"]`, `(?s)fresh.*target 60 s.*bound 90 s.*6 of 6 ready.*% of 500 kbps`)
 
 	b.see(`[data-table="items"]`, `exact\s+none\s+0\s+0`)
+	b.see(`[data-activity="items"]`, `(?s)[1-9][\d,]*/s.*s ago.*s europe.*% training -> europe.*% europe`)
+	b.photograph("demo-well")
 	b.flip("europe", false)
 	b.flip("origin-1", false)
 	b.flip("asia-host-2", false)
@@ -214,6 +216,16 @@ func largest(context.Context) (*freshetv1.StatusResponse, error) {
 		}
 		status.Writers = append(status.Writers, &freshetv1.WriterStatus{Name: fmt.Sprint("<b>rank-", i), PublishedAgo: mirror.ReportedAgo, Mirror: mirror})
 	}
+	for i := range uint64(1000) {
+		table := &freshetv1.TableActivity{
+			Name: fmt.Sprint("<b>table-", i), Rows: new(i * 1e7), Bytes: new(i * 256e7), PublishedRowsPerSecond: 23_000, PublishedAgo: durationpb.New(time.Second),
+		}
+		for _, region := range status.Regions[:3] {
+			table.Links = append(table.Links, &freshetv1.TableOnLink{From: "training", To: region.Name, BudgetShare: 0.002})
+			table.Regions = append(table.Regions, &freshetv1.TableInRegion{Region: region.Name, ReadStaleness: region.FrontierAge, NotFoundShare: new(0.01)})
+		}
+		status.Activity = append(status.Activity, table)
+	}
 	return status, nil
 }
 
@@ -227,6 +239,7 @@ func TestBrowserShowsThousandsOfHostsOnAnyScreen(t *testing.T) {
 	b.see(`[data-region="region-7"]`, `(?s)14 min.*1,996 of 2,000 ready.*1 too stale to answer.*<img id=injected>.*90% of 10 Gbps`)
 	b.see("#tables", `(?s)long0\s+auto\s+2\^-7.*at its limit.*509e-6.*2\^-8 for 25% of rows`)
 	b.see("#writers", `(?s)1 with a silent mirror, 1,023 publishing.*Mirror\s+<b>rank-700\s+with a silent mirror\s+3m ago`)
+	b.see("#activity", `(?s)100 of 1,000 tables.*<b>table-999\s+9,990,000,000\s+2.6 TB\s+23,000/s\s+1.0s ago\s+4m region-2`)
 	for _, width := range []int64{360, 1440} {
 		b.do(chromedp.EmulateViewport(width, 900))
 		b.check("nothing sticks out sideways", `[document.documentElement, ...document.querySelectorAll(".card")].every(e => e.scrollWidth <= e.clientWidth)`)

@@ -195,6 +195,8 @@ type StatusResponse struct {
 	Releases []*ReleaseStatus `protobuf:"bytes,82,rep,name=releases,proto3" json:"releases,omitempty"`
 	// Those that have published or reported in the last day, by name.
 	Writers []*WriterStatus `protobuf:"bytes,95,rep,name=writers,proto3" json:"writers,omitempty"`
+	// For each table, by name. Those of releases are named like items@v2.
+	Activity []*TableActivity `protobuf:"bytes,96,rep,name=activity,proto3" json:"activity,omitempty"`
 	// Empty in a cluster with one model. The target, the bound and the regions' rows and ages above are the base model's.
 	Models        []*ModelStatus `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -332,6 +334,13 @@ func (x *StatusResponse) GetReleases() []*ReleaseStatus {
 func (x *StatusResponse) GetWriters() []*WriterStatus {
 	if x != nil {
 		return x.Writers
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetActivity() []*TableActivity {
+	if x != nil {
+		return x.Activity
 	}
 	return nil
 }
@@ -1454,8 +1463,8 @@ var File_freshet_v1_operator_proto protoreflect.FileDescriptor
 const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x19freshet/v1/operator.proto\x12\n" +
-	"freshet.v1\x1a\x15freshet/v1/bulk.proto\x1a\x18freshet/v1/release.proto\x1a\x18freshet/v1/writers.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
-	"\rStatusRequest\"\xa4\x06\n" +
+	"freshet.v1\x1a\x19freshet/v1/activity.proto\x1a\x15freshet/v1/bulk.proto\x1a\x18freshet/v1/release.proto\x1a\x18freshet/v1/writers.proto\x1a\x1egoogle/protobuf/duration.proto\"\x0f\n" +
+	"\rStatusRequest\"\xdb\x06\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1d\n" +
 	"\n" +
@@ -1472,7 +1481,8 @@ const file_freshet_v1_operator_proto_rawDesc = "" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x12R\n" +
 	"\x18cut_margin_while_loading\x18Q \x01(\v2\x19.google.protobuf.DurationR\x15cutMarginWhileLoading\x125\n" +
 	"\breleases\x18R \x03(\v2\x19.freshet.v1.ReleaseStatusR\breleases\x122\n" +
-	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\x12/\n" +
+	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\x125\n" +
+	"\bactivity\x18` \x03(\v2\x19.freshet.v1.TableActivityR\bactivity\x12/\n" +
 	"\x06models\x18x \x03(\v2\x17.freshet.v1.ModelStatusR\x06models\"\xcf\x01\n" +
 	"\vModelStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -1614,6 +1624,7 @@ var file_freshet_v1_operator_proto_goTypes = []any{
 	(*LoadStatus)(nil),          // 20: freshet.v1.LoadStatus
 	(*ReleaseStatus)(nil),       // 21: freshet.v1.ReleaseStatus
 	(*WriterStatus)(nil),        // 22: freshet.v1.WriterStatus
+	(*TableActivity)(nil),       // 23: freshet.v1.TableActivity
 }
 var file_freshet_v1_operator_proto_depIdxs = []int32{
 	19, // 0: freshet.v1.StatusResponse.target:type_name -> google.protobuf.Duration
@@ -1629,33 +1640,34 @@ var file_freshet_v1_operator_proto_depIdxs = []int32{
 	19, // 10: freshet.v1.StatusResponse.cut_margin_while_loading:type_name -> google.protobuf.Duration
 	21, // 11: freshet.v1.StatusResponse.releases:type_name -> freshet.v1.ReleaseStatus
 	22, // 12: freshet.v1.StatusResponse.writers:type_name -> freshet.v1.WriterStatus
-	4,  // 13: freshet.v1.StatusResponse.models:type_name -> freshet.v1.ModelStatus
-	19, // 14: freshet.v1.ModelStatus.target:type_name -> google.protobuf.Duration
-	19, // 15: freshet.v1.ModelStatus.bound:type_name -> google.protobuf.Duration
-	9,  // 16: freshet.v1.ModelStatus.regions:type_name -> freshet.v1.RegionStatus
-	6,  // 17: freshet.v1.TableStatus.expiry:type_name -> freshet.v1.ExpiryStatus
-	19, // 18: freshet.v1.ExpiryStatus.ttl:type_name -> google.protobuf.Duration
-	19, // 19: freshet.v1.ExpiryStatus.trained:type_name -> google.protobuf.Duration
-	19, // 20: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
-	12, // 21: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
-	10, // 22: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
-	11, // 23: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
-	0,  // 24: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
-	19, // 25: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
-	19, // 26: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
-	19, // 27: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
-	1,  // 28: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
-	18, // 29: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
-	17, // 30: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
-	2,  // 31: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
-	15, // 32: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
-	3,  // 33: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
-	16, // 34: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
-	33, // [33:35] is the sub-list for method output_type
-	31, // [31:33] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	23, // 13: freshet.v1.StatusResponse.activity:type_name -> freshet.v1.TableActivity
+	4,  // 14: freshet.v1.StatusResponse.models:type_name -> freshet.v1.ModelStatus
+	19, // 15: freshet.v1.ModelStatus.target:type_name -> google.protobuf.Duration
+	19, // 16: freshet.v1.ModelStatus.bound:type_name -> google.protobuf.Duration
+	9,  // 17: freshet.v1.ModelStatus.regions:type_name -> freshet.v1.RegionStatus
+	6,  // 18: freshet.v1.TableStatus.expiry:type_name -> freshet.v1.ExpiryStatus
+	19, // 19: freshet.v1.ExpiryStatus.ttl:type_name -> google.protobuf.Duration
+	19, // 20: freshet.v1.ExpiryStatus.trained:type_name -> google.protobuf.Duration
+	19, // 21: freshet.v1.RegionStatus.frontier_age:type_name -> google.protobuf.Duration
+	12, // 22: freshet.v1.RegionStatus.catch_up:type_name -> freshet.v1.CatchUp
+	10, // 23: freshet.v1.RegionStatus.unready:type_name -> freshet.v1.UnreadyHosts
+	11, // 24: freshet.v1.RegionStatus.silence:type_name -> freshet.v1.Silence
+	0,  // 25: freshet.v1.UnreadyHosts.cause:type_name -> freshet.v1.UnreadyCause
+	19, // 26: freshet.v1.Silence.duration:type_name -> google.protobuf.Duration
+	19, // 27: freshet.v1.Silence.worst_age:type_name -> google.protobuf.Duration
+	19, // 28: freshet.v1.CatchUp.remaining:type_name -> google.protobuf.Duration
+	1,  // 29: freshet.v1.Warning.severity:type_name -> freshet.v1.Severity
+	18, // 30: freshet.v1.VerifyResponse.audits:type_name -> freshet.v1.Audit
+	17, // 31: freshet.v1.VerifyResponse.divergences:type_name -> freshet.v1.Divergence
+	2,  // 32: freshet.v1.OperatorService.Status:input_type -> freshet.v1.StatusRequest
+	15, // 33: freshet.v1.OperatorService.Verify:input_type -> freshet.v1.VerifyRequest
+	3,  // 34: freshet.v1.OperatorService.Status:output_type -> freshet.v1.StatusResponse
+	16, // 35: freshet.v1.OperatorService.Verify:output_type -> freshet.v1.VerifyResponse
+	34, // [34:36] is the sub-list for method output_type
+	32, // [32:34] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_operator_proto_init() }
@@ -1663,6 +1675,7 @@ func file_freshet_v1_operator_proto_init() {
 	if File_freshet_v1_operator_proto != nil {
 		return
 	}
+	file_freshet_v1_activity_proto_init()
 	file_freshet_v1_bulk_proto_init()
 	file_freshet_v1_release_proto_init()
 	file_freshet_v1_writers_proto_init()

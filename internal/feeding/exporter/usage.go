@@ -42,7 +42,8 @@ func (c *Copy) HandleReads(now time.Duration, out *replica.Outbound, report *wir
 		return
 	}
 	if report.Span == 0 && c.Partition.Rows.Existing(row.Table(report.Table)) != nil {
-		c.recent.Add(report)
+		picks := c.recent.Add(report)
+		c.countStaleness(now, out, row.Table(report.Table), picks)
 	}
 	out.CountReads(now, report, func(row.Key, float32) {})
 }

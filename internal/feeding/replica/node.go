@@ -66,6 +66,7 @@ type Node struct {
 	freezes   *freeze.Detector
 	sealing   sealing
 	sent      sentRows
+	traffic   Traffic
 	// canQuarantine says that the driver has called KeepLostRows.
 	canQuarantine atomic.Bool
 	// suspectsLossUntil is a little after some copy last had a sign that the origin has lost its rows.

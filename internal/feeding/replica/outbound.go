@@ -68,6 +68,8 @@ type Outbound struct {
 	keepsUp bool
 	// movedAt is when the session was last seen to get somewhere; see stall.go.
 	movedAt time.Duration
+	// numberedTables has the id behind each table number that the session has sent; see countSent.
+	numberedTables map[uint32]uint64
 	announcing
 }
 
@@ -338,6 +340,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	}
 	if out.Region != nil {
 		c.Node.sent.add(out.Region.Site, out.Feed.TakeSent())
+		out.countSent(messages[before:])
 	}
 	out.noteLateness(turn.Now)
 	out.stream.SetStanding(out.standing())

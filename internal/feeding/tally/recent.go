@@ -25,19 +25,21 @@ type Pick struct {
 }
 
 // Add lines up a report's lookups, and picks some at even distances. A hot row may be picked several times.
-func (r *Recent) Add(report *wire.Reads) {
+// It returns the new picks, which are good until the next Add.
+func (r *Recent) Add(report *wire.Reads) []Pick {
 	var total float64
 	for _, count := range Counts(report) {
 		total += float64(count)
 	}
 	if total == 0 {
-		return
+		return nil
 	}
 	table := row.Table(report.Table)
 	picks, distance := r.picks[table], total/picksPerReport
 	if len(picks) > RecentPicks-picksPerReport {
 		picks = slices.Delete(picks, 0, picksPerReport)
 	}
+	kept := len(picks)
 	passed, next := 0.0, distance/2
 	for keys, count := range Counts(report) {
 		passed += float64(count)
@@ -49,6 +51,7 @@ func (r *Recent) Add(report *wire.Reads) {
 		r.picks = map[row.Table][]Pick{}
 	}
 	r.picks[table] = picks
+	return picks[kept:]
 }
 
 // Picks returns a table's sample, which is good until the next Add.

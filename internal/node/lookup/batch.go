@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"bytes"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -8,6 +9,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
+	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/answer"
@@ -28,10 +30,32 @@ type batch struct {
 	// rowBytes is the size of the values, without dense layers, whose sizes are known only once they have been read.
 	rowBytes  int
 	hasLayers bool
+	// counter is told of tables and totals, which have an entry for each table that has ids.
+	counter *tally.Totals
+	tables  []row.Table
+	totals  []tally.Total
 }
 
 func (b *batch) reset(clock callClock) {
-	*b = batch{reader: b.reader, clock: clock, keys: b.keys[:0], tableOf: b.tableOf[:0]}
+	*b = batch{
+		reader: b.reader, clock: clock, keys: b.keys[:0], tableOf: b.tableOf[:0],
+		counter: b.counter, tables: b.tables[:0], totals: b.totals[:0],
+	}
+}
+
+// count records for status how many ids each table was asked for, and how many of them had no row.
+func (b *batch) count(counts []uint32, found []byte) {
+	first := uint32(0)
+	for _, count := range counts {
+		if count == 0 {
+			continue
+		}
+		missing := bytes.Count(found[first:first+count], []byte{0})
+		b.tables = append(b.tables, b.tableOf[first])
+		b.totals = append(b.totals, tally.Total{Count: float64(count), Sum: float64(missing)})
+		first += count
+	}
+	b.counter.AddAll(b.tables, b.totals)
 }
 
 // read fills in an answer's columns.

@@ -86,6 +86,7 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 	if err := held.checkNotRetired(request.Tables...); err != nil {
 		return nil, err
 	}
+	b.count(request.Counts, response.Found)
 	return response, nil
 }
 

@@ -84,7 +84,9 @@ type shardRows struct {
 func (s *Service) Open(source Source) {
 	rows := &shardRows{Source: source, copies: make([]*serving.Copy, source.Partitions), holds: s.shard.Partitions(source.Partitions)}
 	rows.region = source.Node.Replica.Options().Self.Site
-	rows.batches.New = func() any { return &batch{reader: source.Node.Replica.NewReader()} }
+	rows.batches.New = func() any {
+		return &batch{reader: source.Node.Replica.NewReader(), counter: source.Node.Replica.Traffic().LookupCounter()}
+	}
 	for _, p := range rows.holds {
 		rows.copies[p] = source.Node.Replica.Copy(partition.BaseModel.Copy(p))
 	}

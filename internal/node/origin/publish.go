@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -129,6 +130,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	stamp := request.Stamp
 	sequence := stamp.GetSequence()
 	trained := trainedTable(request.Rows)
+	table, _ := o.replica.Catalog().Table(request.Rows.GetTable())
 	finish := func(applied ledger.Outcome) {
 		err := applied.Err
 		done := published{err: err, sequence: sequence}
@@ -143,7 +145,9 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 			o.metrics.latency.Observe((clock.Now() - began).Seconds())
 		}
 		if err == nil && rows > 0 {
-			o.writers.NotePublish(clock.Now(), stamp)
+			now := clock.Now()
+			o.writers.NotePublish(now, stamp)
+			o.replica.Traffic().Published.Add(tally.Subject{Table: table}, tally.Total{Count: float64(rows), Last: now})
 		}
 		answer(done)
 	}

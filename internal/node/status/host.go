@@ -8,6 +8,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -16,12 +17,15 @@ import (
 // Ready returns why the host refuses lookups, or nil. Only a relay that isOwn counts the host: any other has it for a while.
 func ReportHost(ctx context.Context, node Node, shard partition.Shard, ready func() error, isOwn func(relay string) bool) {
 	audits := auditLog{}
+	lookups := newWindow(clock.Now(), trendSpan, node.Replica.Traffic().Lookups)
 	node.watch(ctx, func(now time.Duration, state replica.Status) {
 		said := hostReport(shard, ready())
 		said.Trouble, said.Audits = node.trouble(), audits.observe(now, state.Copies)
 		said.Eras, said.Keeping = erasOf(state.Copies), report.Keeping(node.Replica.Keeping())
 		said.UnreadyModels = unreadyModels(state.Copies)
 		said.Releases = node.observeReleases(now, state.Copies)
+		lookups.advance(now)
+		said.Lookups = drawLookups(lookups.rates(), mostTablesFromHost, false)
 		for _, peer := range state.Peers {
 			if isOwn(peer.Name) && (said.CountedBy == "" || peer.Name < said.CountedBy) {
 				said.CountedBy = peer.Name

@@ -2,6 +2,7 @@ package status
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,7 +13,7 @@ import (
 )
 
 // No metric has a label for a partition or a host, so that the number of
-// series grows only with the number of nodes.
+// series grows only with the numbers of nodes and tables.
 var (
 	rowsMetric       = metric("rows", "Live rows held.")
 	tombstonesMetric = metric("tombstones", "Deleted rows that are still remembered.")
@@ -51,7 +52,7 @@ func (c Collector) Describe(out chan<- *prometheus.Desc) {
 	} {
 		out <- description
 	}
-	for _, description := range modelMetrics {
+	for _, description := range slices.Concat(modelMetrics, activityMetrics) {
 		out <- description
 	}
 }
@@ -63,6 +64,7 @@ func (c Collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	c.collectModels(state.Copies, gauge)
+	c.collectActivity(clock.Now(), state.Copies, out)
 	var total replica.CopyStatus
 	var age, notReady, imported, rawFeeds float64
 	for _, held := range state.Copies {

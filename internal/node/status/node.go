@@ -41,7 +41,12 @@ func (n Node) trouble() string {
 
 // watch shows the node's state to observe, again and again until ctx ends.
 func (n Node) watch(ctx context.Context, observe func(now time.Duration, state replica.Status)) {
+	nextForgetting := clock.Now() + forgetTablesEvery
 	for now := range clock.Ticks(ctx, observeEvery) {
+		if now >= nextForgetting {
+			n.forgetDroppedTables()
+			nextForgetting = now + forgetTablesEvery
+		}
 		observe(now, n.Replica.Status(now))
 	}
 }

@@ -32,6 +32,7 @@ type Origin struct {
 	ages    atomic.Pointer[groupAges]
 	started time.Duration
 	relays  hearing
+	traffic *originTraffic
 	rounds  singleflight.Group
 }
 
@@ -61,6 +62,7 @@ func NewOrigin(node Node, options OriginOptions, server grpc.ServiceRegistrar) *
 	o := &Origin{node: node, options: options, started: clock.Now()}
 	o.sender.Store(&report.Sender{Name: node.Self.Name})
 	o.ages.Store(&groupAges{})
+	o.traffic = newOriginTraffic(o.started, node.Replica)
 	freshetv1.RegisterOperatorServiceServer(server, o)
 	report.RegisterReportServiceServer(server, o)
 	freshetv1.RegisterWriterServiceServer(server, options.Writers)
@@ -74,6 +76,7 @@ func (o *Origin) Run(ctx context.Context) {
 		o.sender.Store(o.node.observeSender(now, state, links))
 		o.relays.hear(now, state.Peers)
 		current, _ := o.relays.reports(now)
+		o.traffic.observe(now, current)
 		o.ages.Store(newGroupAges(now, o.options.Config(), current))
 	})
 }
@@ -92,6 +95,9 @@ func (o *Origin) Report(_ context.Context, request *report.ReportRequest) (*repo
 	}
 	response.Tables, response.WaitingWeight = o.options.Tables(), o.options.Config().Feeds.WaitingWeight
 	state := o.node.Replica.Status(now)
+	if request.WithActivity {
+		response.Activity = o.traffic.describe(now, state.Copies)
+	}
 	response.Releases = o.node.observeReleases(now, state.Copies)
 	o.relays.hear(now, state.Peers)
 	response.Relays, response.SilentRelays = o.relays.reports(now)
@@ -122,12 +128,13 @@ type statusRound struct {
 
 func (o *Origin) statusRound() (any, error) {
 	began := clock.Now()
-	reports := askAll(context.Background(), o.options, report.ReportServiceClient.Report, &report.ReportRequest{WithWriters: true})
+	reports := askAll(context.Background(), o.options, report.ReportServiceClient.Report, &report.ReportRequest{WithWriters: true, WithActivity: true})
 	cluster := o.options.Config()
 	status := merge(cluster, reports)
 	addModels(status, cluster, o.options.Catalog(), reports)
 	warnOfChanges(status, cluster, o.options.Catalog(), reports)
 	status.Releases = describeReleases(cluster, o.options.Catalog(), reports)
+	status.Activity = describeActivity(cluster, o.options.Catalog(), status.Links, reports)
 	return statusRound{began, status}, nil
 }
 

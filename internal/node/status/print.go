@@ -31,6 +31,7 @@ func Print(w io.Writer, s *freshetv1.StatusResponse) {
 	printTable(w, "LINK\tBUDGET\tIN USE", links, func(l *freshetv1.LinkStatus) string {
 		return fmt.Sprintf("%s -> %s\t%s\t%.0f%%", l.From, cmp.Or(l.To, "(egress)"), budgetText(l), 100*l.UsedBitsPerSecond/l.BudgetBitsPerSecond)
 	})
+	printActivity(w, s.Activity)
 	PrintTables(w, s.Tables)
 	PrintReleases(w, s)
 	printWriters(w, s.Writers)

@@ -41,6 +41,9 @@ func NewRelay(node Node, partitions int, serving *Serving) *Relay {
 
 // Run reports until ctx ends.
 func (r *Relay) Run(ctx context.Context) {
+	traffic := r.node.Replica.Traffic()
+	lookups := newWindow(clock.Now(), trendSpan, traffic.Lookups)
+	sent := newWindow(clock.Now(), trendSpan, traffic.Sent.Snapshot)
 	r.node.watch(ctx, func(now time.Duration, state replica.Status) {
 		said := r.observe(now, state)
 		said.Sender = r.node.observeSender(now, state, r.links)
@@ -48,6 +51,9 @@ func (r *Relay) Run(ctx context.Context) {
 		said.Region = r.node.Self.Site
 		said.Foreign = countForeign(r.node.Exchange.Cluster.Foreign())
 		said.CatalogRevision = r.node.Replica.ConfirmedRevision()
+		lookups.advance(now)
+		sent.advance(now)
+		r.addTraffic(now, said, lookups.rates(), sent.rates())
 		r.node.send(said)
 	})
 }

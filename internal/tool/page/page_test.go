@@ -18,7 +18,7 @@ func TestTheRecordIsBoundedAndKeepsTheLastStatusThroughAFailure(t *testing.T) {
 		Target:  durationpb.New(10 * time.Minute),
 		Regions: []*freshetv1.RegionStatus{{Name: "eu", FrontierAge: durationpb.New(time.Minute)}, {Name: "unproved"}},
 	}
-	var r record
+	r := record{span: 30 * time.Minute}
 	now := time.Now()
 	for range 10_000 {
 		now = now.Add(askEvery)

@@ -15,6 +15,9 @@ import (
 // The charts have at most maxSamples steps, and the card of writers at most maxWriters lines.
 const maxSamples, maxWriters = 360, 50
 
+// maxTables is the most lines in the card of the tables' activity.
+const maxTables = 100
+
 // record is the latest status and the recent staleness. It is safe for concurrent use.
 type record struct {
 	// span is how far the charts look back.
@@ -41,13 +44,14 @@ type point struct {
 
 // view is what the browser gets. Times are seconds before now, so the browser's clock does not matter.
 type view struct {
-	Status  json.RawMessage      `json:"status,omitempty"`
-	Ago     float64              `json:"ago"`
-	Failure string               `json:"failure,omitempty"`
-	Span    float64              `json:"span"`
-	History []moment             `json:"history"`
-	Writers status.WritersDigest `json:"writers"`
-	Script  string               `json:"script,omitempty"`
+	Status   json.RawMessage       `json:"status,omitempty"`
+	Ago      float64               `json:"ago"`
+	Failure  string                `json:"failure,omitempty"`
+	Span     float64               `json:"span"`
+	History  []moment              `json:"history"`
+	Writers  status.WritersDigest  `json:"writers"`
+	Activity status.ActivityDigest `json:"activity"`
+	Script   string                `json:"script,omitempty"`
 }
 
 type moment struct {
@@ -92,6 +96,7 @@ func (r *record) view(now time.Time) (v view, err error) {
 		v.History = append(v.History, moment{Ago: now.Sub(s.at).Round(100 * time.Millisecond).Seconds(), Regions: s.regions})
 	}
 	v.Writers = status.DigestWriters(r.status.Writers, maxWriters)
+	v.Activity = status.DigestActivity(r.status.Activity, maxTables)
 	v.Status, err = protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(r.status)
 	return v, err
 }

@@ -407,6 +407,7 @@ type ReportRequest struct {
 	OnlyEnrolment bool `protobuf:"varint,40,opt,name=only_enrolment,json=onlyEnrolment,proto3" json:"only_enrolment,omitempty"`
 	// There may be thousands, and only status needs them.
 	WithWriters   bool `protobuf:"varint,95,opt,name=with_writers,json=withWriters,proto3" json:"with_writers,omitempty"`
+	WithActivity  bool `protobuf:"varint,96,opt,name=with_activity,json=withActivity,proto3" json:"with_activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *ReportRequest) GetWithWriters() bool {
 	return false
 }
 
+func (x *ReportRequest) GetWithActivity() bool {
+	if x != nil {
+		return x.WithActivity
+	}
+	return false
+}
+
 type ReportResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -475,6 +483,7 @@ type ReportResponse struct {
 	Loads         []*v1.LoadStatus   `protobuf:"bytes,80,rep,name=loads,proto3" json:"loads,omitempty"`
 	Releases      *Releases          `protobuf:"bytes,81,opt,name=releases,proto3" json:"releases,omitempty"`
 	Writers       []*v1.WriterStatus `protobuf:"bytes,95,rep,name=writers,proto3" json:"writers,omitempty"`
+	Activity      *Activity          `protobuf:"bytes,96,opt,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +595,293 @@ func (x *ReportResponse) GetWriters() []*v1.WriterStatus {
 	return nil
 }
 
+func (x *ReportResponse) GetActivity() *Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
+// Activity is what one origin node knows of the tables' use.
+type Activity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sizes are those of the partitions that it leads.
+	PartitionsLed []uint32     `protobuf:"varint,1,rep,packed,name=partitions_led,json=partitionsLed,proto3" json:"partitions_led,omitempty"`
+	Sizes         []*TableSize `protobuf:"bytes,2,rep,name=sizes,proto3" json:"sizes,omitempty"`
+	// These three are as in replica.Traffic.
+	Published []*TableTotal `protobuf:"bytes,3,rep,name=published,proto3" json:"published,omitempty"`
+	Sent      []*TableTotal `protobuf:"bytes,4,rep,name=sent,proto3" json:"sent,omitempty"`
+	Staleness []*TableTotal `protobuf:"bytes,5,rep,name=staleness,proto3" json:"staleness,omitempty"`
+	// In nanoseconds, by table.
+	PublishedAgo map[uint64]int64 `protobuf:"bytes,6,rep,name=published_ago,json=publishedAgo,proto3" json:"published_ago,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By relay.
+	Lookups       map[string]*Lookups `protobuf:"bytes,7,rep,name=lookups,proto3" json:"lookups,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_report_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Activity) GetPartitionsLed() []uint32 {
+	if x != nil {
+		return x.PartitionsLed
+	}
+	return nil
+}
+
+func (x *Activity) GetSizes() []*TableSize {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
+func (x *Activity) GetPublished() []*TableTotal {
+	if x != nil {
+		return x.Published
+	}
+	return nil
+}
+
+func (x *Activity) GetSent() []*TableTotal {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
+}
+
+func (x *Activity) GetStaleness() []*TableTotal {
+	if x != nil {
+		return x.Staleness
+	}
+	return nil
+}
+
+func (x *Activity) GetPublishedAgo() map[uint64]int64 {
+	if x != nil {
+		return x.PublishedAgo
+	}
+	return nil
+}
+
+func (x *Activity) GetLookups() map[string]*Lookups {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+type TableSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Rows          uint64                 `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableSize) Reset() {
+	*x = TableSize{}
+	mi := &file_report_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableSize) ProtoMessage() {}
+
+func (x *TableSize) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
+func (*TableSize) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TableSize) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *TableSize) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *TableSize) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// TableTotal is by how much a tally.Total has lately grown each second.
+type TableTotal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Count         float32                `protobuf:"fixed32,3,opt,name=count,proto3" json:"count,omitempty"`
+	Sum           float32                `protobuf:"fixed32,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableTotal) Reset() {
+	*x = TableTotal{}
+	mi := &file_report_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableTotal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableTotal) ProtoMessage() {}
+
+func (x *TableTotal) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableTotal.ProtoReflect.Descriptor instead.
+func (*TableTotal) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TableTotal) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *TableTotal) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *TableTotal) GetCount() float32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *TableTotal) GetSum() float32 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+// Lookups counts the ids that were looked up, and sums those not found.
+type Lookups struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*TableTotal          `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// Other tables were read too, and had no room.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lookups) Reset() {
+	*x = Lookups{}
+	mi := &file_report_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lookups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lookups) ProtoMessage() {}
+
+func (x *Lookups) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lookups.ProtoReflect.Descriptor instead.
+func (*Lookups) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Lookups) GetTables() []*TableTotal {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *Lookups) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // Table is how one origin node takes a table to be rounded.
 type Table struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +900,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +912,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[7]
+	mi := &file_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +925,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{7}
+	return file_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Table) GetName() string {
@@ -691,7 +987,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +999,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[8]
+	mi := &file_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +1012,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{8}
+	return file_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Expiry) GetTtlSeconds() float64 {
@@ -769,7 +1065,7 @@ type TrainingRequest struct {
 
 func (x *TrainingRequest) Reset() {
 	*x = TrainingRequest{}
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1077,7 @@ func (x *TrainingRequest) String() string {
 func (*TrainingRequest) ProtoMessage() {}
 
 func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[9]
+	mi := &file_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1090,7 @@ func (x *TrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingRequest.ProtoReflect.Descriptor instead.
 func (*TrainingRequest) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{9}
+	return file_report_proto_rawDescGZIP(), []int{13}
 }
 
 type TrainingResponse struct {
@@ -807,7 +1103,7 @@ type TrainingResponse struct {
 
 func (x *TrainingResponse) Reset() {
 	*x = TrainingResponse{}
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1115,7 @@ func (x *TrainingResponse) String() string {
 func (*TrainingResponse) ProtoMessage() {}
 
 func (x *TrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[10]
+	mi := &file_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1128,7 @@ func (x *TrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingResponse.ProtoReflect.Descriptor instead.
 func (*TrainingResponse) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{10}
+	return file_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TrainingResponse) GetTables() map[string]*TableTraining {
@@ -854,7 +1150,7 @@ type TableTraining struct {
 
 func (x *TableTraining) Reset() {
 	*x = TableTraining{}
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1162,7 @@ func (x *TableTraining) String() string {
 func (*TableTraining) ProtoMessage() {}
 
 func (x *TableTraining) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[11]
+	mi := &file_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1175,7 @@ func (x *TableTraining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableTraining.ProtoReflect.Descriptor instead.
 func (*TableTraining) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{11}
+	return file_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TableTraining) GetTtlNanoseconds() int64 {
@@ -921,7 +1217,7 @@ type Guards struct {
 
 func (x *Guards) Reset() {
 	*x = Guards{}
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1229,7 @@ func (x *Guards) String() string {
 func (*Guards) ProtoMessage() {}
 
 func (x *Guards) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[12]
+	mi := &file_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1242,7 @@ func (x *Guards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guards.ProtoReflect.Descriptor instead.
 func (*Guards) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{12}
+	return file_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Guards) GetLimits() string {
@@ -1008,7 +1304,7 @@ type Rounding struct {
 
 func (x *Rounding) Reset() {
 	*x = Rounding{}
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1316,7 @@ func (x *Rounding) String() string {
 func (*Rounding) ProtoMessage() {}
 
 func (x *Rounding) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[13]
+	mi := &file_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1329,7 @@ func (x *Rounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rounding.ProtoReflect.Descriptor instead.
 func (*Rounding) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{13}
+	return file_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rounding) GetStep() float64 {
@@ -1090,7 +1386,7 @@ type ErrorSums struct {
 
 func (x *ErrorSums) Reset() {
 	*x = ErrorSums{}
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1398,7 @@ func (x *ErrorSums) String() string {
 func (*ErrorSums) ProtoMessage() {}
 
 func (x *ErrorSums) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[14]
+	mi := &file_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1411,7 @@ func (x *ErrorSums) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorSums.ProtoReflect.Descriptor instead.
 func (*ErrorSums) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{14}
+	return file_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ErrorSums) GetCount() float64 {
@@ -1154,7 +1450,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1462,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[15]
+	mi := &file_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1475,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{15}
+	return file_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Enrolment) GetClusterId() string {
@@ -1213,7 +1509,7 @@ type RefusedRelay struct {
 
 func (x *RefusedRelay) Reset() {
 	*x = RefusedRelay{}
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1521,7 @@ func (x *RefusedRelay) String() string {
 func (*RefusedRelay) ProtoMessage() {}
 
 func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[16]
+	mi := &file_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1534,7 @@ func (x *RefusedRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedRelay.ProtoReflect.Descriptor instead.
 func (*RefusedRelay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{16}
+	return file_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RefusedRelay) GetName() string {
@@ -1293,7 +1589,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1601,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[17]
+	mi := &file_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1614,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{17}
+	return file_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Group) GetGroup() uint32 {
@@ -1459,7 +1755,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1767,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[18]
+	mi := &file_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1780,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{18}
+	return file_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sender) GetName() string {
@@ -1541,7 +1837,7 @@ type Sickness struct {
 
 func (x *Sickness) Reset() {
 	*x = Sickness{}
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1849,7 @@ func (x *Sickness) String() string {
 func (*Sickness) ProtoMessage() {}
 
 func (x *Sickness) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[19]
+	mi := &file_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1862,7 @@ func (x *Sickness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sickness.ProtoReflect.Descriptor instead.
 func (*Sickness) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{19}
+	return file_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sickness) GetNode() string {
@@ -1611,7 +1907,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_report_proto_msgTypes[20]
+	mi := &file_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1919,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[20]
+	mi := &file_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1932,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{20}
+	return file_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetTo() string {
@@ -1717,7 +2013,7 @@ func (x *Link) GetModels() map[string]*Link {
 }
 
 // Relay crosses a budgeted link every second. Its size depends on the number
-// of partitions and links, and not on the number of hosts.
+// of partitions and links, and not on the number of hosts or tables.
 type Relay struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender *Sender                `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -1738,6 +2034,10 @@ type Relay struct {
 	Keeping Keeping `protobuf:"varint,79,opt,name=keeping,proto3,enum=freshet.report.v1.Keeping" json:"keeping,omitempty"`
 	// Of itself and its hosts together.
 	Releases *Releases `protobuf:"bytes,10,opt,name=releases,proto3" json:"releases,omitempty"`
+	// Of itself and the hosts that it counts.
+	Lookups *Lookups `protobuf:"bytes,11,opt,name=lookups,proto3" json:"lookups,omitempty"`
+	// The few tables of which it sends the most to other regions.
+	Sent []*TableTotal `protobuf:"bytes,12,rep,name=sent,proto3" json:"sent,omitempty"`
 	// The revision of its catalog. A change of relays rests on this; see package placement.
 	CatalogRevision uint64 `protobuf:"varint,76,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	// Its region, which the origin cannot look up once the relay has been removed.
@@ -1756,7 +2056,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_report_proto_msgTypes[21]
+	mi := &file_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +2068,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[21]
+	mi := &file_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +2081,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{21}
+	return file_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Relay) GetSender() *Sender {
@@ -1854,6 +2154,20 @@ func (x *Relay) GetReleases() *Releases {
 	return nil
 }
 
+func (x *Relay) GetLookups() *Lookups {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+func (x *Relay) GetSent() []*TableTotal {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
+}
+
 func (x *Relay) GetCatalogRevision() uint64 {
 	if x != nil {
 		return x.CatalogRevision
@@ -1919,7 +2233,7 @@ type HostCounts struct {
 
 func (x *HostCounts) Reset() {
 	*x = HostCounts{}
-	mi := &file_report_proto_msgTypes[22]
+	mi := &file_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2245,7 @@ func (x *HostCounts) String() string {
 func (*HostCounts) ProtoMessage() {}
 
 func (x *HostCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[22]
+	mi := &file_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2258,7 @@ func (x *HostCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounts.ProtoReflect.Descriptor instead.
 func (*HostCounts) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{22}
+	return file_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HostCounts) GetReady() uint32 {
@@ -1995,7 +2309,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[23]
+	mi := &file_report_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2321,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[23]
+	mi := &file_report_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2334,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{23}
+	return file_report_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -2050,7 +2364,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[24]
+	mi := &file_report_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2376,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[24]
+	mi := &file_report_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2389,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{24}
+	return file_report_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -2117,13 +2431,14 @@ type Host struct {
 	Eras          []uint32  `protobuf:"varint,8,rep,packed,name=eras,proto3" json:"eras,omitempty"`
 	Keeping       Keeping   `protobuf:"varint,9,opt,name=keeping,proto3,enum=freshet.report.v1.Keeping" json:"keeping,omitempty"`
 	Releases      *Releases `protobuf:"bytes,10,opt,name=releases,proto3" json:"releases,omitempty"`
+	Lookups       *Lookups  `protobuf:"bytes,11,opt,name=lookups,proto3" json:"lookups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[25]
+	mi := &file_report_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2450,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[25]
+	mi := &file_report_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2463,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{25}
+	return file_report_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -2228,6 +2543,13 @@ func (x *Host) GetReleases() *Releases {
 	return nil
 }
 
+func (x *Host) GetLookups() *Lookups {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
 // Releases is what a node, or a relay with its hosts, has of the releases.
 type Releases struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2243,7 +2565,7 @@ type Releases struct {
 
 func (x *Releases) Reset() {
 	*x = Releases{}
-	mi := &file_report_proto_msgTypes[26]
+	mi := &file_report_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2577,7 @@ func (x *Releases) String() string {
 func (*Releases) ProtoMessage() {}
 
 func (x *Releases) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[26]
+	mi := &file_report_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2590,7 @@ func (x *Releases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Releases.ProtoReflect.Descriptor instead.
 func (*Releases) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{26}
+	return file_report_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Releases) GetHeld() []string {
@@ -2320,10 +2642,11 @@ const file_report_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"\x0e\n" +
 	"\fAuditRequest\"\x0f\n" +
-	"\rAuditResponse\"Y\n" +
+	"\rAuditResponse\"~\n" +
 	"\rReportRequest\x12%\n" +
 	"\x0eonly_enrolment\x18( \x01(\bR\ronlyEnrolment\x12!\n" +
-	"\fwith_writers\x18_ \x01(\bR\vwithWriters\"\xae\x04\n" +
+	"\fwith_writers\x18_ \x01(\bR\vwithWriters\x12#\n" +
+	"\rwith_activity\x18` \x01(\bR\fwithActivity\"\xe7\x04\n" +
 	"\x0eReportResponse\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x120\n" +
 	"\x06groups\x18\x02 \x03(\v2\x18.freshet.report.v1.GroupR\x06groups\x120\n" +
@@ -2335,7 +2658,35 @@ const file_report_proto_rawDesc = "" +
 	"\x0ewaiting_weight\x18= \x01(\x01R\rwaitingWeight\x12,\n" +
 	"\x05loads\x18P \x03(\v2\x16.freshet.v1.LoadStatusR\x05loads\x127\n" +
 	"\breleases\x18Q \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x122\n" +
-	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\"\xf3\x01\n" +
+	"\awriters\x18_ \x03(\v2\x18.freshet.v1.WriterStatusR\awriters\x127\n" +
+	"\bactivity\x18` \x01(\v2\x1b.freshet.report.v1.ActivityR\bactivity\"\xc3\x04\n" +
+	"\bActivity\x12%\n" +
+	"\x0epartitions_led\x18\x01 \x03(\rR\rpartitionsLed\x122\n" +
+	"\x05sizes\x18\x02 \x03(\v2\x1c.freshet.report.v1.TableSizeR\x05sizes\x12;\n" +
+	"\tpublished\x18\x03 \x03(\v2\x1d.freshet.report.v1.TableTotalR\tpublished\x121\n" +
+	"\x04sent\x18\x04 \x03(\v2\x1d.freshet.report.v1.TableTotalR\x04sent\x12;\n" +
+	"\tstaleness\x18\x05 \x03(\v2\x1d.freshet.report.v1.TableTotalR\tstaleness\x12R\n" +
+	"\rpublished_ago\x18\x06 \x03(\v2-.freshet.report.v1.Activity.PublishedAgoEntryR\fpublishedAgo\x12B\n" +
+	"\alookups\x18\a \x03(\v2(.freshet.report.v1.Activity.LookupsEntryR\alookups\x1a?\n" +
+	"\x11PublishedAgoEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aV\n" +
+	"\fLookupsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.freshet.report.v1.LookupsR\x05value:\x028\x01\"K\n" +
+	"\tTableSize\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x04R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"^\n" +
+	"\n" +
+	"TableTotal\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x02R\x05count\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\x02R\x03sum\"Z\n" +
+	"\aLookups\x125\n" +
+	"\x06tables\x18\x01 \x03(\v2\x1d.freshet.report.v1.TableTotalR\x06tables\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"\xf3\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprecision\x18\x02 \x01(\tR\tprecision\x12\x19\n" +
@@ -2438,7 +2789,7 @@ const file_report_proto_rawDesc = "" +
 	"\x06models\x18x \x03(\v2#.freshet.report.v1.Link.ModelsEntryR\x06models\x1aR\n" +
 	"\vModelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xe1\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xca\x06\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -2452,7 +2803,9 @@ const file_report_proto_rawDesc = "" +
 	"\x04eras\x18N \x03(\rR\x04eras\x124\n" +
 	"\akeeping\x18O \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x127\n" +
 	"\breleases\x18\n" +
-	" \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x12)\n" +
+	" \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x124\n" +
+	"\alookups\x18\v \x01(\v2\x1a.freshet.report.v1.LookupsR\alookups\x121\n" +
+	"\x04sent\x18\f \x03(\v2\x1d.freshet.report.v1.TableTotalR\x04sent\x12)\n" +
 	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x12\x16\n" +
 	"\x06region\x18M \x01(\tR\x06region\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
@@ -2476,7 +2829,7 @@ const file_report_proto_rawDesc = "" +
 	"\aTrouble\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x18\n" +
 	"\aexample\x18\x02 \x01(\tR\aexample\x12.\n" +
-	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xa8\x03\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x18.freshet.v1.UnreadyCauseR\x05cause\"\xde\x03\n" +
 	"\x04Host\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12\x1f\n" +
@@ -2492,7 +2845,8 @@ const file_report_proto_rawDesc = "" +
 	"\x04eras\x18\b \x03(\rR\x04eras\x124\n" +
 	"\akeeping\x18\t \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x127\n" +
 	"\breleases\x18\n" +
-	" \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\"_\n" +
+	" \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x124\n" +
+	"\alookups\x18\v \x01(\v2\x1a.freshet.report.v1.LookupsR\alookups\"_\n" +
 	"\bReleases\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\tR\x04held\x12\x12\n" +
 	"\x04read\x18\x02 \x03(\tR\x04read\x12\x1e\n" +
@@ -2523,7 +2877,7 @@ func file_report_proto_rawDescGZIP() []byte {
 }
 
 var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_report_proto_goTypes = []any{
 	(Keeping)(0),             // 0: freshet.report.v1.Keeping
 	(*CatalogRequest)(nil),   // 1: freshet.report.v1.CatalogRequest
@@ -2533,86 +2887,104 @@ var file_report_proto_goTypes = []any{
 	(*AuditResponse)(nil),    // 5: freshet.report.v1.AuditResponse
 	(*ReportRequest)(nil),    // 6: freshet.report.v1.ReportRequest
 	(*ReportResponse)(nil),   // 7: freshet.report.v1.ReportResponse
-	(*Table)(nil),            // 8: freshet.report.v1.Table
-	(*Expiry)(nil),           // 9: freshet.report.v1.Expiry
-	(*TrainingRequest)(nil),  // 10: freshet.report.v1.TrainingRequest
-	(*TrainingResponse)(nil), // 11: freshet.report.v1.TrainingResponse
-	(*TableTraining)(nil),    // 12: freshet.report.v1.TableTraining
-	(*Guards)(nil),           // 13: freshet.report.v1.Guards
-	(*Rounding)(nil),         // 14: freshet.report.v1.Rounding
-	(*ErrorSums)(nil),        // 15: freshet.report.v1.ErrorSums
-	(*Enrolment)(nil),        // 16: freshet.report.v1.Enrolment
-	(*RefusedRelay)(nil),     // 17: freshet.report.v1.RefusedRelay
-	(*Group)(nil),            // 18: freshet.report.v1.Group
-	(*Sender)(nil),           // 19: freshet.report.v1.Sender
-	(*Sickness)(nil),         // 20: freshet.report.v1.Sickness
-	(*Link)(nil),             // 21: freshet.report.v1.Link
-	(*Relay)(nil),            // 22: freshet.report.v1.Relay
-	(*HostCounts)(nil),       // 23: freshet.report.v1.HostCounts
-	(*Audits)(nil),           // 24: freshet.report.v1.Audits
-	(*Trouble)(nil),          // 25: freshet.report.v1.Trouble
-	(*Host)(nil),             // 26: freshet.report.v1.Host
-	(*Releases)(nil),         // 27: freshet.report.v1.Releases
-	nil,                      // 28: freshet.report.v1.TrainingResponse.TablesEntry
-	nil,                      // 29: freshet.report.v1.Link.ModelsEntry
-	nil,                      // 30: freshet.report.v1.Relay.ModelsEntry
-	(*v1.LoadStatus)(nil),    // 31: freshet.v1.LoadStatus
-	(*v1.WriterStatus)(nil),  // 32: freshet.v1.WriterStatus
-	(v1.UnreadyCause)(0),     // 33: freshet.v1.UnreadyCause
+	(*Activity)(nil),         // 8: freshet.report.v1.Activity
+	(*TableSize)(nil),        // 9: freshet.report.v1.TableSize
+	(*TableTotal)(nil),       // 10: freshet.report.v1.TableTotal
+	(*Lookups)(nil),          // 11: freshet.report.v1.Lookups
+	(*Table)(nil),            // 12: freshet.report.v1.Table
+	(*Expiry)(nil),           // 13: freshet.report.v1.Expiry
+	(*TrainingRequest)(nil),  // 14: freshet.report.v1.TrainingRequest
+	(*TrainingResponse)(nil), // 15: freshet.report.v1.TrainingResponse
+	(*TableTraining)(nil),    // 16: freshet.report.v1.TableTraining
+	(*Guards)(nil),           // 17: freshet.report.v1.Guards
+	(*Rounding)(nil),         // 18: freshet.report.v1.Rounding
+	(*ErrorSums)(nil),        // 19: freshet.report.v1.ErrorSums
+	(*Enrolment)(nil),        // 20: freshet.report.v1.Enrolment
+	(*RefusedRelay)(nil),     // 21: freshet.report.v1.RefusedRelay
+	(*Group)(nil),            // 22: freshet.report.v1.Group
+	(*Sender)(nil),           // 23: freshet.report.v1.Sender
+	(*Sickness)(nil),         // 24: freshet.report.v1.Sickness
+	(*Link)(nil),             // 25: freshet.report.v1.Link
+	(*Relay)(nil),            // 26: freshet.report.v1.Relay
+	(*HostCounts)(nil),       // 27: freshet.report.v1.HostCounts
+	(*Audits)(nil),           // 28: freshet.report.v1.Audits
+	(*Trouble)(nil),          // 29: freshet.report.v1.Trouble
+	(*Host)(nil),             // 30: freshet.report.v1.Host
+	(*Releases)(nil),         // 31: freshet.report.v1.Releases
+	nil,                      // 32: freshet.report.v1.Activity.PublishedAgoEntry
+	nil,                      // 33: freshet.report.v1.Activity.LookupsEntry
+	nil,                      // 34: freshet.report.v1.TrainingResponse.TablesEntry
+	nil,                      // 35: freshet.report.v1.Link.ModelsEntry
+	nil,                      // 36: freshet.report.v1.Relay.ModelsEntry
+	(*v1.LoadStatus)(nil),    // 37: freshet.v1.LoadStatus
+	(*v1.WriterStatus)(nil),  // 38: freshet.v1.WriterStatus
+	(v1.UnreadyCause)(0),     // 39: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
-	19, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
-	18, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
-	22, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
-	22, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
-	16, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
-	8,  // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	31, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
-	27, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
-	32, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
-	14, // 10: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
-	13, // 11: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
-	9,  // 12: freshet.report.v1.Table.expiry:type_name -> freshet.report.v1.Expiry
-	28, // 13: freshet.report.v1.TrainingResponse.tables:type_name -> freshet.report.v1.TrainingResponse.TablesEntry
-	15, // 14: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
-	15, // 15: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
-	17, // 16: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
-	21, // 17: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
-	20, // 18: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	29, // 19: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
-	19, // 20: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	30, // 21: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
-	0,  // 22: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	27, // 23: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
-	24, // 24: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	23, // 25: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	25, // 26: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	25, // 27: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	25, // 28: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	25, // 29: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	24, // 30: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	33, // 31: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	24, // 32: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	33, // 33: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 34: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	27, // 35: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	12, // 36: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
-	21, // 37: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
-	22, // 38: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
-	6,  // 39: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 40: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 41: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	10, // 42: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
-	7,  // 43: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 44: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 45: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	11, // 46: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
-	43, // [43:47] is the sub-list for method output_type
-	39, // [39:43] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 1: freshet.report.v1.ReportResponse.sender:type_name -> freshet.report.v1.Sender
+	22, // 2: freshet.report.v1.ReportResponse.groups:type_name -> freshet.report.v1.Group
+	26, // 3: freshet.report.v1.ReportResponse.relays:type_name -> freshet.report.v1.Relay
+	26, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
+	20, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
+	12, // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
+	37, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	31, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
+	38, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
+	8,  // 10: freshet.report.v1.ReportResponse.activity:type_name -> freshet.report.v1.Activity
+	9,  // 11: freshet.report.v1.Activity.sizes:type_name -> freshet.report.v1.TableSize
+	10, // 12: freshet.report.v1.Activity.published:type_name -> freshet.report.v1.TableTotal
+	10, // 13: freshet.report.v1.Activity.sent:type_name -> freshet.report.v1.TableTotal
+	10, // 14: freshet.report.v1.Activity.staleness:type_name -> freshet.report.v1.TableTotal
+	32, // 15: freshet.report.v1.Activity.published_ago:type_name -> freshet.report.v1.Activity.PublishedAgoEntry
+	33, // 16: freshet.report.v1.Activity.lookups:type_name -> freshet.report.v1.Activity.LookupsEntry
+	10, // 17: freshet.report.v1.Lookups.tables:type_name -> freshet.report.v1.TableTotal
+	18, // 18: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
+	17, // 19: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
+	13, // 20: freshet.report.v1.Table.expiry:type_name -> freshet.report.v1.Expiry
+	34, // 21: freshet.report.v1.TrainingResponse.tables:type_name -> freshet.report.v1.TrainingResponse.TablesEntry
+	19, // 22: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
+	19, // 23: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
+	21, // 24: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
+	25, // 25: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
+	24, // 26: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
+	35, // 27: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
+	23, // 28: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	36, // 29: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
+	0,  // 30: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	31, // 31: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	11, // 32: freshet.report.v1.Relay.lookups:type_name -> freshet.report.v1.Lookups
+	10, // 33: freshet.report.v1.Relay.sent:type_name -> freshet.report.v1.TableTotal
+	28, // 34: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	27, // 35: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	29, // 36: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	29, // 37: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	29, // 38: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	29, // 39: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	28, // 40: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	39, // 41: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	28, // 42: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	39, // 43: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 44: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	31, // 45: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	11, // 46: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
+	11, // 47: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
+	16, // 48: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
+	25, // 49: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
+	26, // 50: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
+	6,  // 51: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 52: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 53: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	14, // 54: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
+	7,  // 55: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 56: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 57: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	15, // 58: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
+	55, // [55:59] is the sub-list for method output_type
+	51, // [51:55] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -2620,16 +2992,16 @@ func file_report_proto_init() {
 	if File_report_proto != nil {
 		return
 	}
-	file_report_proto_msgTypes[11].OneofWrappers = []any{}
-	file_report_proto_msgTypes[12].OneofWrappers = []any{}
-	file_report_proto_msgTypes[26].OneofWrappers = []any{}
+	file_report_proto_msgTypes[15].OneofWrappers = []any{}
+	file_report_proto_msgTypes[16].OneofWrappers = []any{}
+	file_report_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

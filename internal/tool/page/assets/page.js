@@ -1,5 +1,6 @@
 // Polls view.json, and draws it. Whatever is not current is greyed, under a notice that says why.
 
+import { activityCard } from "./activity.js";
 import { modelsCard, releasesCard } from "./models.js";
 import { regionCard } from "./region.js";
 import { tablesCard } from "./tables.js";
@@ -51,7 +52,7 @@ function verdict(warnings) {
   return warnings.some(isCritical) ? ["critical", plural(warnings.length, "problem")] : ["warning", plural(warnings.length, "warning")];
 }
 
-function draw({ status, writers }) {
+function draw({ status, writers, activity }) {
   part("cluster").textContent = status.cluster;
   show(part("warnings"), status.warnings.map((warning) =>
     html("li", { class: isCritical(warning) ? "critical" : "warning", "data-code": warning.code },
@@ -63,6 +64,8 @@ function draw({ status, writers }) {
   }
   part("writers").hidden = !writers.lines;
   show(part("writers"), writers.lines ? [writersCard(writers)] : []);
+  part("activity").hidden = !activity.lines;
+  show(part("activity"), activity.lines ? [activityCard(activity)] : []);
   part("tables").hidden = status.tables.length === 0;
   show(part("tables"), [tablesCard(status.tables)]);
   show(part("origin"), [originCard(status)]);
