@@ -13,7 +13,7 @@ from freshet.inbox import ThreadInbox
 from freshet.lane import Part
 from freshet.node import Node
 from freshet.publisher import _wait
-from freshet.v1.publish_pb2 import PublishToGroupRequest, PublishToGroupResponse
+from freshet.v1.publish_pb2 import PublishToGroupResponse
 
 
 def test_no_python_code_runs_between_taking_a_lanes_lock_and_its_block(publisher):
@@ -92,7 +92,7 @@ def test_a_fork_waits_for_a_connection_that_is_closing_but_not_for_good(monkeypa
 
 @pytest.mark.parametrize("place", range(40))
 def test_an_answer_can_be_given_wherever_the_wait_for_it_was_interrupted(place):
-    answer, response = Part(PublishToGroupRequest(), 0, 0).answer, PublishToGroupResponse(version=7)
+    answer, response = Part(None, None, 0).answer, PublishToGroupResponse(version=7)
     events, before = [], sys.getprofile()
 
     def interrupt(frame, event, _):
