@@ -40,6 +40,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One version at a time, and stored data of every version](one-version-at-a-time.md)
 - [Every publish has a stamp and an expiry](every-publish-expires.md)
 - [A trainer keeps one stream to each node](one-stream-to-each-node.md)
+- [Opening a thousand trainers](opening-a-thousand-trainers.md)
 - [Restarting every node in turn](restarting-in-turn.md)
 - [Where the time goes in `chaos`, and a host that hurries its frontier](hurrying-a-frontier.md)
 - [A restarted relay need not wait for its frontier](restoring-a-relay.md)
@@ -126,6 +127,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The trainer copies its own weights, at safe moments](copying-at-safe-moments.md)
 - [One copy for all of a kernel's tables](a-step-of-many-tables.md)
 - [Mirroring tables that are sharded by column](columns-of-one-step.md)
+- [A cheaper Python publisher, mirror and import](a-cheaper-python-publisher.md)
 - [Mirroring tables that are keyed by raw id](raw-ids.md)
 - [Rankers that can be saved, compiled and exported](rankers-in-graphs.md)
 - [Finding the rows that a training step moved](mirroring-a-model.md)
