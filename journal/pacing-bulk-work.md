@@ -53,3 +53,16 @@ All are `--size 16MB --speed 30 --regions 1 --shards 1 --partitions 6`, two at a
 | `retrain` | 9d5353a5 | 3h12m | 71 s | 823 s | 2.3 real s |
 
 A run with four regions on those cores was void.
+
+`retrain` later got a second trainer and record, so that the trainer moves over and a row of the wrong release counts as never published. These runs had the same flags, and cores that were 90 to 94% busy. Again no row failed, and no promise was broken.
+
+| loading | in every region after | live mean meanwhile | stalest row | longest switch | requests that followed the switches |
+|---|---|---|---|---|---|
+| all that can be spared | 3h11m | 73 s | 814 s | 2.3 real s | 3,444 |
+| `share: 0.1` | 7h19m | 45 s | 710 s | 2.3 real s | 1,653 |
+| all that can be spared, with `auto` | 1h26m | 32 s | 636 s | 2.3 real s | 9,532 |
+
+## A mirror's load never ended
+
+A mirror never told the origin that its first load was over, so status showed its last progress until the load was forgotten. It now says so after the round that had all rows.
+It must begin again before any later paced batch: a load that the pacer does not know, and that asks for rows, is taken for one from under another leader, and waits out a whole window.

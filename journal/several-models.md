@@ -60,3 +60,19 @@ Feed memory is still one account. It sheds bases only from copies that are over 
 ## Tests that changed
 
 `TestAViewHasNoOtherRelease` became `TestAViewHasNoOtherModel`. It no longer tries `Read`, which now finds the model from the table. Three other tests name a model where they named release 1 or 2.
+
+## Runs
+
+`two-models` and `direct`, alternately on 32 quiet cores, with `--size 48MB --speed 50 --warm-up 20m --measure 20m --shards 1 --folders memory`: four regions, and links of 16 and 8 Mbit/s.
+The neighbour published 11.5 times its share, and was refused from its bound on. No row of the other failed, and no promise was broken for either.
+
+| seed | mean alone, on half the budget | mean beside the neighbour |
+|---|---|---|
+| 1 | 25.6 s | 25.0 s |
+| 2 | 25.7 s | 25.0 s |
+| 3 | 25.4 s | 24.9 s |
+
+The likely reason for the small gain is that the two share the pings, headers and reports.
+
+The first try shared three cores, which were 98% busy, with a second run and a compiler. There the other model passed its bound too, while the run without a neighbour only went to a mean of 73 s.
+That run is void as a figure, but it shows a real limit: only the links are divided, so a neighbour that uses up the origin's CPU harms everyone.
