@@ -98,7 +98,7 @@ func TestAbsentAgreesWithAModelOfEveryShortHistory(t *testing.T) {
 			}
 		})
 		for _, o := range outcomes {
-			r := &Record{Tables: []Table{{"stepped", true}}, Rows: []Row{{}}, Hosts: []Host{{}}, Losses: []Span{modelLoss}, Overrides: []moment{40 * second}}
+			r := &Record{Tables: []Table{{Name: "stepped", Rounded: true}}, Rows: []Row{{}}, Hosts: []Host{{}}, Losses: []Span{modelLoss}, Overrides: []moment{40 * second}}
 			for i, c := range calls {
 				r.Batches = append(r.Batches, &Batch{Writer: c.at.String(), Rows: []int32{0}, Hashes: []uint64{c.hash}, Versions: o.versions[i : i+1], Sent: c.at, Done: c.at + second})
 			}

@@ -91,19 +91,22 @@ func freeze(roles ...string) mischief {
 // badFolder keeps to the documents' one lost disk at a time at the origin.
 func badFolder(roles ...string) mischief {
 	return func(r *run, random *rand.Rand) {
-		n := pick(random, r.find(anySite, roles...))
-		if n.role == "origin" {
-			if !r.originDisk.TryLock() {
-				return
-			}
-			defer r.rejoin(n)
-		}
-		using(one(n), func() {
-			end := r.down(random, n)
-			r.spoil(n, random)
-			hold(moments(random, 6), end)
-		})
+		r.restartOnBadFolder(pick(random, r.find(anySite, roles...)), random)
 	}
+}
+
+func (r *run) restartOnBadFolder(n *node, random *rand.Rand) {
+	if n.role == "origin" {
+		if !r.originDisk.TryLock() {
+			return
+		}
+		defer r.rejoin(n)
+	}
+	using(one(n), func() {
+		end := r.down(random, n)
+		r.spoil(n, random)
+		hold(moments(random, 6), end)
+	})
 }
 
 // rejoin lets the origin lose another disk, once a node that lost its own is a full member again.

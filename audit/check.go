@@ -25,7 +25,7 @@ var promises = map[string]string{
 	"pace":       "P5",
 	"order":      "P12 P16 P17",
 	"retry":      "P12",
-	"fencing":    "P13",
+	"fencing":    "P13 P93",
 	"late":       "P7 P56",
 	"export":     "P45",
 	"rescued":    "P1 P48 P57 P59",
@@ -33,6 +33,9 @@ var promises = map[string]string{
 	"checksum":   "P63",
 	"mixed":      "P85 P86",
 	"switch":     "P87",
+	"past":       "P92 P95",
+	"refused":    "P97 P98",
+	"expired":    "P100",
 	"scan":       "P22",
 	"converge":   "P20",
 	"failover":   "P23",
@@ -73,6 +76,8 @@ func check(r *Record) *findings {
 	v.checkRescues()
 	v.checkMixing()
 	v.checkSwitches()
+	v.checkPasts()
+	v.checkGuards()
 	v.checkBudgets()
 	v.checkPaces()
 	v.checkFailover()
@@ -421,7 +426,7 @@ func (v *findings) checkCalms() {
 			}
 		}
 		for _, b := range v.Batches {
-			if c.Region != "" || b.Impatient || b.Fenced || b.Sent < c.From || b.Sent > c.To {
+			if c.Region != "" || b.Impatient || b.Fenced || b.Forbidden != nil || b.Sent < c.From || b.Sent > c.To {
 				continue
 			}
 			if took := min(b.Done, c.To) - b.Sent; took > c.Patience || b.Err != "" && b.Done < c.To && !strings.Contains(b.Err, "canceled") {

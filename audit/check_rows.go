@@ -21,7 +21,7 @@ type write struct {
 	hash     uint64
 	version  uint64 // Zero while unknown: there was no acknowledgement, and no reader has seen it.
 	acked    bool
-	fencedAt moment // From when its epoch was replaced, so that it can no longer land.
+	fencedAt moment // From when its epoch was replaced, or stopped by a rollback, so that it can no longer land.
 }
 
 // A fact is that a row had some value, or was deleted, at some version.
@@ -53,6 +53,9 @@ func (v *findings) learnFromWriters() {
 			if open.Writer == b.Writer && open.Epoch > b.Epoch && !v.mayBeLost(open.Done-time.Second, open.Done) {
 				fencedAt = min(fencedAt, open.Done)
 			}
+			if open.Writer == b.Writer && open.Epoch == b.Epoch {
+				fencedAt = min(fencedAt, v.stoppedAt(open))
+			}
 		}
 		for i, row := range b.Rows {
 			w := write{Batch: b, hash: b.Hashes[i], fencedAt: fencedAt}
@@ -60,7 +63,7 @@ func (v *findings) learnFromWriters() {
 				w.version, w.acked = b.Versions[i], true
 				v.acknowledged++
 				if b.Sent > fencedAt {
-					v.breach("fencing", "%s was replaced at %s, but its publish of %s at %s was acknowledged", b.Writer, seconds(fencedAt), v.name(row), seconds(b.Sent))
+					v.breach("fencing", "%s was replaced or stopped at %s, but its publish of %s at %s was acknowledged", b.Writer, seconds(fencedAt), v.name(row), seconds(b.Sent))
 				}
 				v.learn(fact{Seen{row, w.version, w.hash}, b.Sent, b.Done, v.mayBeLost(b.Sent, b.Done)})
 			}
@@ -128,7 +131,7 @@ func (v *findings) explain(a Answer, s Seen) {
 		return
 	}
 	if w.Sent > w.fencedAt {
-		v.breach("fencing", "%s was replaced at %s, but %s served its write of %s from %s", w.Writer, seconds(w.fencedAt), v.Hosts[a.Host].Name, v.name(s.Row), seconds(w.Sent))
+		v.breach("fencing", "%s was replaced or stopped at %s, but %s served its write of %s from %s", w.Writer, seconds(w.fencedAt), v.Hosts[a.Host].Name, v.name(s.Row), seconds(w.Sent))
 	}
 	overridden := slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end }) && s.Version >= era
 	if overridden && w.acked {
@@ -254,7 +257,12 @@ func (v *findings) checkAbsence(a Answer, s Seen) {
 		mayHaveDeleted := func(w write) bool {
 			return w.hash == 0 && (!w.acked || v.mayBeLost(w.Sent, w.Done) && w.Done >= f.sent) && w.Sent <= a.Got && w.fencedAt >= f.sent
 		}
-		if !slices.ContainsFunc(v.writes[s.Row], mayHaveDeleted) {
+		if slices.ContainsFunc(v.writes[s.Row], mayHaveDeleted) {
+			return
+		}
+		if v.ttl(s.Row) > 0 {
+			v.checkExpiry(a, f)
+		} else {
 			v.breach("absent", "%s answered %v for %s at %s, but it was then %v, known since %s", v.Hosts[a.Host].Name, s, v.name(s.Row), seconds(a.Got), f.Seen, seconds(f.known))
 		}
 		return
@@ -384,13 +392,14 @@ func (v *findings) checkAnswer(a *Answer, h *view, s Seen, lacks fact) {
 	if a.Sent < v.BoundSince {
 		return
 	}
-	if v.stalest = max(v.stalest, age); age > v.Bound {
+	bound := cmp.Or(v.Tables[v.Rows[s.Row].Table].Bound, v.Bound)
+	if v.stalest = max(v.stalest, age); age > bound {
 		checker := "fresh"
 		if lacks.Hash == 0 {
 			checker = "deleted"
 		}
 		v.breach(checker, "%s answered %v for %s at %s, %s after %v was published", host, s, v.name(s.Row), seconds(a.Sent), seconds(age), lacks.Seen)
-	} else if arrived := a.Got - lacks.known; a.Kind == lookup && arrived > v.Bound+v.Lateness+handOver {
+	} else if arrived := a.Got - lacks.known; a.Kind == lookup && arrived > bound+v.Lateness+handOver {
 		v.breach("late", "a Reader returned %s's answer %v for %s at %s, %s after %v was published", host, s, v.name(s.Row), seconds(a.Got), seconds(arrived), lacks.Seen)
 	}
 }

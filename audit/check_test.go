@@ -34,7 +34,7 @@ func TestALostDeleteMayComeBackOnlyOverAWriteThatMayBeOlder(t *testing.T) {
 		{"the delete was not lost", []*Batch{loaded, write(10*second, 0, 20), write(26*second, value, 0)}, value, false},
 		{"nothing was deleted", []*Batch{loaded, write(26*second, value, 0)}, value, false},
 	} {
-		r := &Record{Tables: []Table{{"stepped", true}}, Rows: []Row{{}}, Hosts: []Host{{}}, Batches: c.batches,
+		r := &Record{Tables: []Table{{Name: "stepped", Rounded: true}}, Rows: []Row{{}}, Hosts: []Host{{}}, Batches: c.batches,
 			Losses: []Span{{20 * second, 30 * second}}, Overrides: []moment{40 * second}}
 		answer(r, origin, 50*second, Seen{0, era + 100, c.raised})
 		answer(r, origin, 60*second, Seen{0, era + 200, 0})
@@ -158,7 +158,7 @@ func TestAValueThatWasOnlySeenMayBeLostIfAnyWriteThatCanHaveMadeItMayBe(t *testi
 		{"they were seen with a version from after the override", []*Batch{during, overridden}, era + 20, true, false},
 		{"the table is exact", []*Batch{during, after}, 20, false, false},
 	} {
-		r := &Record{Tables: []Table{{"t", c.rounded}}, Rows: []Row{{}}, Hosts: []Host{{}, {}}, Batches: append([]*Batch{write(second, value, 10)}, c.batches...),
+		r := &Record{Tables: []Table{{Name: "t", Rounded: c.rounded}}, Rows: []Row{{}}, Hosts: []Host{{}, {}}, Batches: append([]*Batch{write(second, value, 10)}, c.batches...),
 			Opens: []Open{{Writer: "replaced", Epoch: 1, Done: 5 * second}}, Losses: []Span{{20 * second, 30 * second}}, Overrides: []moment{40 * second}}
 		at, lacking := 32*second, Seen{0, 10, value}
 		if c.seen >= era {

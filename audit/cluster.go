@@ -47,20 +47,24 @@ type layout struct {
 	layer           int  // The most weights in a dense layer.
 	load            int  // In percent.
 	target, bound   time.Duration
-	memory          string // feeds.memory
-	feeds           string // Its other fields.
-	disks           bool   // Each node has an ext4 of its own, and can lose power.
-	python          bool   // A Python Publisher writes too, and each region has a Python Reader.
-	careless        bool   // A further writer sends malformed batches, and some without a stamp or an expiry.
-	ballast         int    // The rows of a further table. See ballast.go.
-	sparse          int    // Further tables of a few rows, which begin empty and in no file. See sparse.go.
-	odd             bool   // Some weights and importances are extreme.
-	boundOff        bool   // The files say `bound: off`.
-	extraTable      int    // The dimension of a table that is in the files, but not in the model.
-	unlisted        int    // A region that the files leave out, or zero.
-	unprivileged    bool   // Nodes are held to the modes of their files.
-	interrupted     bool   // The commands of a rescue are killed, and so are nodes while those run.
-	earlier         bool   // Nodes run the program of --earlier until they are upgraded.
+	memory          string        // feeds.memory
+	feeds           string        // Its other fields.
+	disks           bool          // Each node has an ext4 of its own, and can lose power.
+	python          bool          // A Python Publisher writes too, and each region has a Python Reader.
+	careless        bool          // A further writer sends malformed batches, and some without a stamp or an expiry.
+	ballast         int           // The rows of a further table. See ballast.go.
+	sparse          int           // Further tables of a few rows, which begin empty and in no file. See sparse.go.
+	guards          bool          // Every table has limits, and a further writer breaks them. See guards.go.
+	expiry          bool          // A further table has a ttl. See expiry.go.
+	ads             bool          // There is a second model. See two_models.go.
+	history         time.Duration // origin.history, or zero for the default.
+	odd             bool          // Some weights and importances are extreme.
+	boundOff        bool          // The files say `bound: off`.
+	extraTable      int           // The dimension of a table that is in the files, but not in the model.
+	unlisted        int           // A region that the files leave out, or zero.
+	unprivileged    bool          // Nodes are held to the modes of their files.
+	interrupted     bool          // The commands of a rescue are killed, and so are nodes while those run.
+	earlier         bool          // Nodes run the program of --earlier until they are upgraded.
 }
 
 // linked says whether two sites have a link.
@@ -77,7 +81,7 @@ func (l *layout) change(list string) {
 		numbers := map[string]*int{"regions": &l.regions, "shards": &l.shards, "hosts": &l.hosts, "hostShards": &l.hostShards, "relays": &l.relays,
 			"origins": &l.origins, "groups": &l.groups, "partitions": &l.partitions, "budget": &l.budget, "egress": &l.egress, "load": &l.load, "layer": &l.layer}
 		switches := map[string]*bool{"dedicated": &l.dedicated, "mesh": &l.mesh, "disks": &l.disks, "python": &l.python, "careless": &l.careless, "boundOff": &l.boundOff,
-			"interrupted": &l.interrupted}
+			"interrupted": &l.interrupted, "guards": &l.guards, "expiry": &l.expiry, "ads": &l.ads}
 		times := map[string]*time.Duration{"target": &l.target, "bound": &l.bound}
 		switch {
 		case numbers[name] != nil:
@@ -261,10 +265,15 @@ func (r *run) configuration() string {
 	}
 	b.WriteString("tables:\n")
 	for _, t := range r.model.tables[:r.model.listed.Load()] {
-		fmt.Fprintf(&b, "  - %s\n", t.yaml())
+		if t.name != adsTable.name {
+			fmt.Fprintf(&b, "  - %s\n", t.yaml())
+		}
 	}
 	if l.extraTable > 0 {
 		fmt.Fprintf(&b, "  - {name: extra, format: fp32, dimension: %d}\n", l.extraTable)
+	}
+	if l.ads {
+		b.WriteString(adsConfiguration())
 	}
 	list := func(site int, indent string) {
 		for _, n := range r.find(site) {
@@ -276,6 +285,9 @@ func (r *run) configuration() string {
 		}
 	}
 	fmt.Fprintf(&b, "origin:\n  site: training\n  networks: %s\n", networks(0))
+	if l.history > 0 {
+		fmt.Fprintf(&b, "  history: %v\n", l.history)
+	}
 	if l.egress > 0 {
 		fmt.Fprintf(&b, "  egress: %dkbps\n", l.egress/1000)
 	}

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
@@ -20,7 +23,10 @@ type table struct {
 	rows                    int
 	retired                 bool
 	sparse                  bool
-	first                   int // The number of its first row.
+	guarded                 bool
+	ttl                     time.Duration
+	bound                   time.Duration // Set only in a table of the second model.
+	first                   int           // The number of its first row.
 }
 
 // The tables, by their place in the model.
@@ -36,10 +42,20 @@ const (
 const graveyard = 1000
 
 func (t table) yaml() string {
+	name, _, _ := strings.Cut(t.name, "@")
+	fields := fmt.Sprintf("name: %s, format: %s", name, t.format)
 	if t.dimension == 0 {
-		return fmt.Sprintf("{name: %s, format: %s, dense: true}", t.name, t.format)
+		fields += ", dense: true"
+	} else {
+		fields += fmt.Sprintf(", dimension: %d, precision: %s, retired: %v", t.dimension, t.precision, t.retired)
 	}
-	return fmt.Sprintf("{name: %s, format: %s, dimension: %d, precision: %s, retired: %v}", t.name, t.format, t.dimension, t.precision, t.retired)
+	if t.guarded {
+		fields += fmt.Sprintf(", max_norm: %d, max_move: %d", maxNorm, maxMove)
+	}
+	if t.ttl > 0 {
+		fields += fmt.Sprintf(", ttl: %v, max_expiry_share: 1", t.ttl)
+	}
+	return "{" + fields + "}"
 }
 
 func (t table) encoding() client.Format { return get(client.ParseFormat(t.format)) }
@@ -70,7 +86,7 @@ type model struct {
 	weights [][]float32
 }
 
-func newModel(random *rand.Rand, ballast bool, sparse int) *model {
+func newModel(random *rand.Rand, l layout) *model {
 	m := &model{tables: []table{
 		pick(random, []table{
 			{name: "exact", format: "fp16", precision: "exact", dimension: 48, rows: 8000},
@@ -81,11 +97,23 @@ func newModel(random *rand.Rand, ballast bool, sparse int) *model {
 		{name: "steered", format: pick(random, []string{"fp16", "bf16"}), precision: "auto", dimension: 32, rows: 2500},
 		{name: "layers", format: "fp32", rows: 4},
 	}}
-	if ballast {
+	if l.ballast > 0 {
 		m.tables = append(m.tables, table{name: "ballast", format: "fp32", precision: "exact", dimension: 1, rows: ballastSample})
 	}
+	if l.guards {
+		m.tables = append(m.tables, guardedTable)
+		for i := range m.tables {
+			m.tables[i].guarded = true
+		}
+	}
+	if l.expiry {
+		m.tables = append(m.tables, expiringTable)
+	}
+	if l.ads {
+		m.tables = append(m.tables, adsTable)
+	}
 	m.listed.Store(int32(len(m.tables)))
-	m.tables = append(m.tables, sparseTables(sparse)...)
+	m.tables = append(m.tables, sparseTables(l.sparse)...)
 	m.cells = make([][mostPartitions][]int32, len(m.tables))
 	for index := range m.tables {
 		t := &m.tables[index]
@@ -142,6 +170,11 @@ func makeOdd(random *rand.Rand, format string, weights []float32) {
 	for i, every := 0, pick(random, []int{1, 1, 2, 7}); i < len(weights); i += every {
 		weights[i] = pick(random, choices) * pick(random, []float32{-1, 1})
 	}
+}
+
+// indexOf returns a table's place in the model.
+func (m *model) indexOf(wanted table) int {
+	return slices.IndexFunc(m.tables, func(t table) bool { return t.name == wanted.name })
 }
 
 func (m *model) ids(rows []int32) (ids []uint64) {

@@ -45,6 +45,7 @@ type run struct {
 	dropping     atomic.Bool  // The stepped table is not to be written.
 	buried       atomic.Int64 // How much of the graveyard has been deleted.
 	onBackup     atomic.Bool  // The origin has lost publishes, and the operator has yet to deal with that.
+	adsRefusals  atomic.Int64 // How often hosts have refused the second model.
 	newRelays    int
 	originDisk   sync.Mutex // Held from the loss of an origin node's disk until it has rejoined.
 
@@ -66,7 +67,7 @@ func play(s scenario, seed uint64, freshet, out string) int {
 	r.layout = s.layout(r.random)
 	r.layout.change(changes)
 	partitions = cmp.Or(r.layout.partitions, partitions)
-	r.model = newModel(r.random, r.layout.ballast > 0, r.layout.sparse)
+	r.model = newModel(r.random, r.layout)
 	r.model.layer, r.model.odd = r.layout.layer, r.layout.odd
 	r.timeline = get(os.Create(filepath.Join(out, "timeline.txt")))
 	var stopReaders func()
@@ -104,7 +105,7 @@ func (r *run) begin() {
 	}
 	r.record.Hosts[origin].Partitions = shard{0, 1}.partitions()
 	for _, t := range r.model.tables {
-		r.record.Tables = append(r.record.Tables, Table{t.name, t.dimension > 0 && t.precision != "exact"})
+		r.record.Tables = append(r.record.Tables, Table{Name: t.name, Rounded: t.dimension > 0 && t.precision != "exact", TTL: t.ttl, Bound: t.bound})
 	}
 	for i := range l.origins {
 		r.add("origin", 0, fmt.Sprintf("origin-%d", i+1), shard{})

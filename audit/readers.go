@@ -144,6 +144,11 @@ func (r *run) sweepHost(n *node) {
 			// A host that calls a table unknown says that it has never had a row.
 			response, err = &freshetv1.LookupResponse{Versions: make([]uint64, len(rows)), Found: make([]bool, len(rows))}, nil
 		}
+		if r.model.tables[table].name == adsTable.name && notReady(err) != nil {
+			// That says nothing of the base model, which the record's refusals are about.
+			r.adsRefusals.Add(1)
+			return nil
+		}
 		if err != nil {
 			refusal := Refusal{n.host, p, sent, notReady(err) != nil}
 			r.update(func(record *Record) { record.Refusals = append(record.Refusals, refusal) })

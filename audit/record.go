@@ -39,6 +39,10 @@ type Record struct {
 	Promotions []Promotion
 	Requests   []Request
 
+	Rollbacks []Rollback
+	Pasts     []Past
+	Pauses    []Span // Times in which nothing was published to the table with a ttl.
+
 	Senders []Sender
 	Samples []Sample
 	Budgets []Budget
@@ -59,6 +63,8 @@ type Record struct {
 type Table struct {
 	Name    string
 	Rounded bool
+	TTL     time.Duration
+	Bound   time.Duration // That of its model, if not the record's.
 }
 
 type Row struct {
@@ -90,6 +96,7 @@ type Batch struct {
 	Versions        []uint64 // Zero, or nil, where there was no acknowledgement.
 	Impatient       bool     // Given a short timeout on purpose.
 	Fenced          bool
+	Forbidden       []int32 // The rows that share a request with one that breaks a guard.
 	Err             string
 }
 
@@ -208,6 +215,16 @@ type Request struct {
 	Live            bool // Reader.Live chose the release, by Got. A ranker's requests are recorded in order.
 	Got             moment
 	Rows            []Seen
+}
+
+// A Rollback had stopped all writers by Done. Those that were opened before ResumeBegan stay stopped for good.
+type Rollback struct{ Done, ResumeBegan moment }
+
+// A Past is what a rollback or an export gave as every row's state at one moment.
+type Past struct {
+	Source string
+	At     moment
+	Rows   []Seen // By row. Only an export gives the versions of that moment, so the others have none.
 }
 
 // A Sender is a kernel counter of what one node sends to another site.

@@ -27,7 +27,16 @@ func (r *run) startWriters() {
 	writers.Go(func() { r.train(ctx, "lasting", 3600, 3600) })
 	writers.Go(func() { r.trainByHand(ctx, "by-hand") })
 	if r.layout.careless {
-		writers.Go(func() { r.trainCarelessly(ctx) })
+		writers.Go(func() { r.trainCarelessly(ctx, "careless") })
+	}
+	if r.layout.guards {
+		writers.Go(func() { r.trainWildly(ctx) })
+	}
+	if r.layout.expiry {
+		writers.Go(func() { r.trainSeldom(ctx) })
+	}
+	if r.layout.ads {
+		writers.Go(func() { r.trainAds(ctx) })
 	}
 	if r.python != nil {
 		writers.Go(func() { r.trainInPython(ctx, "python") })
@@ -115,6 +124,11 @@ func (r *run) submit(ctx context.Context, p *client.Publisher, b *Batch, c chang
 			batch.Importance = append(batch.Importance, pick(random, []float32{0, 0, 1, math.SmallestNonzeroFloat32, math.MaxFloat32}))
 		}
 	}
+	return r.submitBatch(ctx, p, b, c, batch)
+}
+
+// submitBatch is submit for a change whose weights have been chosen.
+func (r *run) submitBatch(ctx context.Context, p *client.Publisher, b *Batch, c change, batch client.Batch) (wait func() error) {
 	batch, err := p.Round(ctx, batch)
 	if err != nil {
 		return func() error { return err }
@@ -131,6 +145,9 @@ func (r *run) submit(ctx context.Context, p *client.Publisher, b *Batch, c chang
 	}
 }
 
+// isLoaded says whether a table's ith row is in the first load.
+func isLoaded(i int) bool { return i%50 != 49 }
+
 // load publishes the whole model, apart from a few rows that start out absent.
 func (r *run) load() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
@@ -141,7 +158,7 @@ func (r *run) load() {
 	for index, t := range r.model.tables[:r.model.listed.Load()] {
 		var rows []int32
 		for i := range t.rows {
-			if i%50 != 49 {
+			if isLoaded(i) {
 				rows = append(rows, int32(t.first+i))
 			}
 		}
@@ -192,13 +209,51 @@ func (r *run) trainUntilFenced(ctx context.Context, end func(), p *client.Publis
 		waiting.Go(func() {
 			defer cancel()
 			if err := wait(); err != nil && !b.Impatient {
-				if ctx.Err() == nil && (writer == "lasting" || !errors.Is(err, client.ErrFenced)) {
+				if ctx.Err() == nil && !isRolledBack(err) && (writer == "lasting" || !errors.Is(err, client.ErrFenced)) {
 					r.logf("%s: %v", writer, err)
 				}
 				end()
 			}
 			<-window
 		})
+	}
+}
+
+// A step is one batch of a writer that has a table to itself.
+type step struct {
+	rows      []int32
+	weights   []float32
+	forbidden []int32 // See Batch.Forbidden.
+}
+
+// healthyStep trains some rows as the usual writers do.
+func (r *run) healthyStep(random *rand.Rand, rows []int32) step {
+	s := step{rows: rows}
+	for _, row := range rows {
+		s.weights = append(s.weights, r.model.train(random, row)...)
+	}
+	return s
+}
+
+// trainInSteps publishes one step at a time to a table, and tells next whether the last was acknowledged.
+// It replaces its Publisher after any error but a guard's.
+func (r *run) trainInSteps(ctx context.Context, writer string, table int, next func(lastSucceeded bool) step) {
+	for sleep(ctx, 200*time.Millisecond) {
+		p, err := client.NewPublisher(ctx, addresses(r.origins()), writer, r.as("trainer"))
+		if err != nil {
+			continue
+		}
+		epoch := r.opened(writer)
+		for sequence := 1; sleep(ctx, 100*time.Millisecond); sequence++ {
+			s := next(sequence > 1 && err == nil)
+			b := &Batch{Writer: writer, Epoch: epoch, Sequence: sequence, Forbidden: s.forbidden}
+			batch := client.Batch{Table: r.model.tables[table].name, IDs: r.model.ids(s.rows), Weights: s.weights}
+			err = r.submitBatch(ctx, p, b, change{table: table, writes: s.rows}, batch)()
+			if err != nil && !isGuardRefusal(err.Error()) {
+				break
+			}
+		}
+		p.Close()
 	}
 }
 
@@ -286,15 +341,14 @@ func (r *run) trainByHand(ctx context.Context, writer string) {
 
 // trainCarelessly sends publishes to any origin node, each once, without waiting for the one before. One in five is malformed
 // in its last row, and others lack their stamp or expiry. Those are left out of the record, so no row of them may ever be seen.
-func (r *run) trainCarelessly(ctx context.Context) {
-	random := r.stream("careless")
+func (r *run) trainCarelessly(ctx context.Context, writer string) {
+	random := r.stream(writer)
 	var nodes []*plainClient
 	for _, n := range r.origins() {
 		conn := r.dial(n, "trainer", "origin")
 		defer conn.Close()
 		nodes = append(nodes, &plainClient{PublishServiceClient: freshetv1.NewPublishServiceClient(conn)})
 	}
-	const writer = "careless"
 	var opened *freshetv1.OpenWriterResponse
 	for opened == nil {
 		if !sleep(ctx, 100*time.Millisecond) {
