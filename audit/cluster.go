@@ -341,7 +341,7 @@ func (r *run) start(nodes ...*node) {
 		}
 		program := r.freshet
 		if r.layout.earlier && !n.upgraded.Load() {
-			program = cmp.Or(earlier, program)
+			program = earlier
 		}
 		args := []string{"--net=/run/netns/" + n.name, program, n.role, "--name", n.listedAs(), "--data", r.folder(n)}
 		if r.layout.unprivileged {

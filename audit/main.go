@@ -44,7 +44,7 @@ func main() {
 	flags.StringVar(&changes, "layout", "", "changes to the layout that the seed chose, such as shards=2,budget=200000,mesh=0,bound=60")
 	flags.StringVar(&checkout, "checkout", ".", "the source of that program, and of its Python client")
 	flags.StringVar(&interpreter, "python", "", "a Python that has the client's dependencies (default CHECKOUT/.venv/bin/python)")
-	flags.StringVar(&earlier, "earlier", "", "the program from which the scenario upgrade begins (default the one under audit)")
+	flags.StringVar(&earlier, "earlier", "", "the program from which the scenario upgrade begins (default one built from "+previousVersion+")")
 	row := flags.String("row", "", "with a record, print the story of this TABLE/ID")
 	// --plant shows why a false entry was missed, without a new run. It is off by default because a record is mostly checked again for its
 	// own breaches. Give it with the record of the scenario planted. Nothing was measured, and there is no journal entry.
@@ -96,6 +96,10 @@ func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out stri
 	if slices.ContainsFunc(chosen, func(s scenario) bool { return s.clocks }) {
 		buildWithSteppedClock(freshet + "-stepped")
 	}
+	if earlier == "" && slices.ContainsFunc(chosen, func(s scenario) bool { return s.upgrades }) {
+		earlier = freshet + "-previous"
+		buildPreviousVersion(earlier)
+	}
 	fmt.Printf("seed %d: %d runs, %d at a time, kept in %s\n", seed, len(chosen)*rounds, jobs, out)
 	var (
 		mu       sync.Mutex
@@ -135,6 +139,17 @@ func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out stri
 		fmt.Println("  " + f)
 	}
 	return worst
+}
+
+// previousVersion is the last commit in the table of docs/upgrade.md.
+const previousVersion = "09d9d624"
+
+// buildPreviousVersion needs the checkout's history.
+func buildPreviousVersion(program string) {
+	source := get(os.MkdirTemp("", "freshet-previous-"))
+	defer os.RemoveAll(source)
+	shell("git -C %q archive %s | tar -x -C %q; go build -C %[3]q -buildvcs=false -o %q ./cmd/freshet",
+		checkout, previousVersion, source, get(filepath.Abs(program)))
 }
 
 // sandbox plays one scenario as the first process of new network, mount and process

@@ -65,6 +65,7 @@ func play(s scenario, seed uint64, freshet, out string) int {
 		latest: map[int][]Seen{}, streams: map[string]uint64{}}
 	r.random = r.stream(s.name)
 	r.layout = s.layout(r.random)
+	r.layout.earlier = s.upgrades
 	r.layout.change(changes)
 	partitions = cmp.Or(r.layout.partitions, partitions)
 	r.model = newModel(r.random, r.layout)

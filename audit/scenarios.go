@@ -20,6 +20,7 @@ type scenario struct {
 	play        func(*run)
 	large       bool // It needs the cores of two clusters.
 	clocks      bool // It steps wall clocks.
+	upgrades    bool // Nodes run the program of --earlier until they are upgraded.
 	plant       bool // If all held, plant false entries in its record.
 }
 
@@ -137,8 +138,8 @@ var scenarios = []scenario{
 	{name: "standstill", about: "whole sites, or all nodes, are paused for about the bound", layout: with(either, shortBound), play: standstill},
 	{name: "names-return", about: "a shard's relays are replaced and then listed again, while hosts restart on old folders", layout: with(either, small), play: namesReturn},
 	{name: "region-returns", about: "a region is taken out of the files while it runs, and is added again", layout: with(either, small, shortBound), play: regionReturns},
-	{name: "upgrade", about: "every node goes from the program of --earlier to this one, among cuts", layout: with(either, small, longBound, fromEarlier), play: upgrade},
-	{name: "upgrade-in-chaos", about: "the program of --earlier loses power everywhere; this one takes over its folders, among all kinds of fault", layout: with(either, small, disks, fromEarlier), play: upgradeInChaos},
+	{name: "upgrade", about: "every node goes from the program of --earlier to this one, among cuts", layout: with(either, small, longBound), play: upgrade, upgrades: true},
+	{name: "upgrade-in-chaos", about: "the program of --earlier loses power everywhere; this one takes over its folders, among all kinds of fault", layout: with(either, small, disks), play: upgradeInChaos, upgrades: true},
 	{name: "wandering-seats", about: "of five origin nodes one after another is replaced and comes back, among cuts and losses of power", layout: with(direct, small, disks, longBound, fiveOrigins), play: wanderingSeats},
 	{name: "audits", about: "all kinds of fault, while every copy is audited every few seconds and tombstones expire", layout: with(either, small, shortBound, spare, feeds("audit_every: 3s")), play: chaos},
 	{name: "plain-feeds", about: "all kinds of fault, with oldest-first, raw rows and no refills", layout: with(either, small, shortBound, spare, feeds("policy: oldest-first, coding: raw, refill: off")), play: chaos},
@@ -292,8 +293,6 @@ func sparse(l *layout) {
 }
 
 func noBound(l *layout) { l.boundOff = true }
-
-func fromEarlier(l *layout) { l.earlier = true }
 
 func feeds(fields string) func(*layout) { return func(l *layout) { l.feeds = fields } }
 
