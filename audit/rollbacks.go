@@ -68,7 +68,7 @@ func (r *run) undo(whileStopped func()) (succeeded bool) {
 	r.opened(b.Writer)
 	r.readers.Go(func() { r.trainCarelessly(ctx, "restarted") })
 	whileStopped()
-	restored := r.awaitCensus()
+	restored := r.awaitCensusFor(length + time.Minute) // A cold start beside a cut region may last as long as the faults.
 	for row := range restored {
 		restored[row].Version = 0
 		b.Rows = append(b.Rows, int32(row))

@@ -111,9 +111,11 @@ func (r *run) rollBack(folder string, rows []Seen) {
 }
 
 // awaitCensus returns every row of the origin, as read after this call began, or nil if the origin does not answer.
-func (r *run) awaitCensus() (rows []Seen) {
+func (r *run) awaitCensus() []Seen { return r.awaitCensusFor(time.Minute) }
+
+func (r *run) awaitCensusFor(limit time.Duration) (rows []Seen) {
 	from := r.now()
-	r.await("every row of the origin is read", "P14", time.Minute, func() string {
+	r.await("every row of the origin is read", "P14", limit, func() string {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		swept := map[[2]int]bool{}
