@@ -30,6 +30,8 @@ if ((machine < nodes)); then
 fi
 
 mkdir -p records
+# Slices share a machine, and idle threads of each would keep waking one another.
+export GOMAXPROCS=$(($(nproc) * drivers / trainers + 1))
 for ((slice = machine - nodes; slice < trainers; slice += drivers)); do
 	freshet-lab --profiles "127.0.0.1:$((7500 + slice))" drive "${plan[@]}" --slice "$slice/$trainers" 2>"records/slice-$slice.log" &
 done

@@ -4,7 +4,7 @@ size: 10GB
 speed: 40
 precision: auto
 rtt: 80ms
-origins: 24
+origins: 32
 groups: 96
 partitions: 96
 shards: 4

@@ -14,11 +14,9 @@ import (
 
 const (
 	// mostCalls and batchBytes limit what is in flight. The bytes are those of fp32 weights.
+	// Freshet's client has no more batches on their way. Others would wait inside it, time out there, and be sent twice.
 	mostCalls  = 32
 	batchBytes = 2 << 20
-	// mostCallsSampled takes the place of mostCalls at the rates that need a sample.
-	// It is half a second of the reference rows at a million a second.
-	mostCallsSampled = 128
 	// publishTimeout and retryPause are real times.
 	publishTimeout = 10 * time.Second
 	retryPause     = 50 * time.Millisecond
@@ -36,7 +34,6 @@ const (
 type outbox struct {
 	traffic   *Traffic
 	client    Client
-	callLimit int
 	publishes sync.WaitGroup
 	spare     sync.Pool // of *batch
 
@@ -81,11 +78,8 @@ type batch struct {
 }
 
 func newOutbox(t *Traffic, client Client) *outbox {
-	o := &outbox{traffic: t, client: client, callLimit: mostCalls, states: make([]rowState, t.model.Rows()), queues: map[string]*queue{}}
+	o := &outbox{traffic: t, client: client, states: make([]rowState, t.model.Rows()), queues: map[string]*queue{}}
 	o.spare.New = func() any { return new(batch) }
-	if t.options.JudgeOneIn > 1 {
-		o.callLimit = mostCallsSampled
-	}
 	for name := range t.tables {
 		o.queues[name] = &queue{table: name}
 	}
@@ -134,7 +128,7 @@ func (o *outbox) oldestQueue() (oldest *queue) {
 func (o *outbox) dispatch(ctx context.Context) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.calls < o.callLimit {
+	for o.calls < mostCalls {
 		q := o.oldestQueue()
 		if q == nil {
 			return
