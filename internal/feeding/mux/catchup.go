@@ -7,9 +7,9 @@ package mux
 // A connection therefore favours one such session until it has caught up, and then the next. Those that
 // are forwarding are favoured too, so that they stay there. The others still have turns, only fewer.
 
-// favouredWait gives a stream eight turns for each of another's. With 40 partitions on a connection,
-// the favoured one catches up if the connection has room for a seventh of all their raw rows.
-const favouredWait = evenWait / 8
+// favouredWait gives a stream 32 turns for each of another's. With 24 partitions on a connection,
+// the favoured one catches up if the connection has room for a fourteenth of all their raw rows.
+const favouredWait = evenWait / 32
 
 // Standing says how far a session inside a site is from forwarding.
 type Standing uint8
