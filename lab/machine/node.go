@@ -33,6 +33,9 @@ type Node struct {
 	Freshet string            `required:"" type:"existingfile" placeholder:"PATH" help:"The freshet program."`
 	Data    string            `required:"" placeholder:"FOLDER" help:"Where the nodes keep their data, each in a folder of its name."`
 	MTU     int               `default:"1500" help:"The largest packet to another site. Raise it only where small packets cost too much, as in a tunnel."`
+	// PaceLoad keeps the first load from swamping the relays, which would be found sick and begin the run in a handover.
+	// It is off by default because the load then takes 42 model minutes. Turn it on at high speeds. See journal/three-million-rows.md.
+	PaceLoad bool `help:"Have the budgets bind while the model is loaded, too."`
 
 	config  cluster.Config
 	servers []*server
@@ -48,13 +51,16 @@ type server struct {
 	sentRows atomic.Pointer[map[cluster.Route]float64]
 }
 
-// Run keeps the budgets wide open until the start is known. From then on it has
+// Run keeps the budgets wide open until the start is known, unless the load is paced. From then on it has
 // them lowered and shaped, and records, until the context ends.
 func (n *Node) Run(ctx context.Context) (err error) {
 	if err := n.prepare(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.stop()) }()
+	if n.PaceLoad {
+		n.lowerBudgets()
+	}
 	if _, err := os.Stat(n.StartFile); err != nil {
 		if err := n.start(); err != nil {
 			return err

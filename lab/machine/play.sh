@@ -26,7 +26,7 @@ fi
 for ((i = 0; i < nodes; i++)); do echo "${names[i]} ${machines[i]}:7400"; done >roster
 plan=("$@" --roster roster --start-file start --out records --certs certs)
 if ((machine < nodes)); then
-	exec freshet-lab node "${plan[@]}" --name "${names[machine]}" --freshet "$(command -v freshet)" --data "${FOLDER:-data}" --mtu "${MTU:-1500}"
+	exec freshet-lab node "${plan[@]}" --name "${names[machine]}" --freshet "$(command -v freshet)" --data "${FOLDER:-data}" --pace-load --mtu "${MTU:-1500}"
 fi
 
 mkdir -p records

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Plays a small copy of three-million.yaml on one Linux machine, with a network namespace in place of each machine.
 # It tries the steps of docs/separate-machines.md before any machine is rented, and misses the scenario's rate by design.
-# It takes two minutes and four cores. Run it as root, with freshet, freshet-lab and ip on the PATH.
+# It takes three minutes and four cores. Run it as root, with freshet, freshet-lab and ip on the PATH.
 #
 #   rehearse.sh EMPTY-FOLDER
 set -eu
