@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -36,6 +37,10 @@ type planCommand struct {
 	RMS           float64 `name:"rms" default:"0.1" help:"The root mean square of the weights, against which a step is large or small."`
 	MaxStep       string  `placeholder:"2^-8" help:"The coarsest step that auto may take. The default is an eighth of --rms."`
 	WaitingWeight float64 `default:"10" help:"How many times more the error of waiting counts for auto than that of rounding."`
+
+	Cores   int    `and:"machine" placeholder:"32" help:"The cores of an origin machine. With it and --memory, the origin is sized too."`
+	Memory  string `and:"machine" placeholder:"768GB" help:"The memory of an origin machine."`
+	Regions int    `default:"4" help:"How many regions the origin feeds."`
 }
 
 // percent is a share, written like 6%.
@@ -65,9 +70,14 @@ func (c *planCommand) Run() error {
 	case c.Target <= 0 || c.Bound <= c.Target:
 		return errors.New("--target must be above zero, and --bound above that")
 	}
+	machine, err := c.machine()
+	if err != nil {
+		return err
+	}
 	inbound := float64(budget) * float64(c.Links)
 	if c.Precision == "" {
 		c.print(os.Stdout, budget, model.Estimate(inbound, c.Target, c.Bound))
+		c.printOrigin(os.Stdout, model, machine)
 		return nil
 	}
 	precision, steering, err := c.rounding(model.Format)
@@ -85,7 +95,34 @@ func (c *planCommand) Run() error {
 	if heldAtLimit {
 		fmt.Println("\nAuto would be held at its coarsest step, and rows would still wait. For fresher rows, raise the budget or max_step.")
 	}
+	c.printOrigin(os.Stdout, model, machine)
 	return nil
+}
+
+// machine returns nil unless the origin is to be sized.
+func (c *planCommand) machine() (*plan.Machine, error) {
+	if c.Memory == "" && c.Cores == 0 {
+		return nil, nil
+	}
+	memory, err := humanize.ParseBytes(c.Memory)
+	if err != nil || memory < humanize.GByte {
+		return nil, fmt.Errorf("--memory: %q is not a size of 1GB or more: write it like 768GB", c.Memory)
+	}
+	if c.Cores < 1 || c.Regions < 1 {
+		return nil, errors.New("--cores and --regions must be above zero")
+	}
+	return &plan.Machine{Cores: float64(c.Cores), Memory: float64(memory)}, nil
+}
+
+func (c *planCommand) printOrigin(w io.Writer, model plan.Model, machine *plan.Machine) {
+	if machine == nil {
+		return
+	}
+	origin := model.Origin(*machine, c.Regions)
+	fmt.Fprintf(w, "\n%-20s %s rows a second\n", "published", humanize.Comma(int64(math.Ceil(origin.RowsPerSecond))))
+	fmt.Fprintf(w, "%-20s %d: cores alone need %d, and memory %d\n", "origin machines", origin.Machines, origin.ForCores, origin.ForMemory)
+	fmt.Fprintf(w, "%-20s holds %s of rows, receives %s/s, and writes %s/s to its disk\n", "each",
+		humanize.Bytes(uint64(origin.Holds)), humanize.Bytes(uint64(origin.Receives)), humanize.Bytes(uint64(origin.Writes)))
 }
 
 func (c *planCommand) rounding(format row.Format) (precision config.Precision, steering plan.Steering, err error) {
