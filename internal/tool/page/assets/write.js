@@ -11,9 +11,13 @@ export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 // Replaces an element's children only if they differ, so that text which stands still can be selected.
+// A list inside it stays where it was scrolled to.
 export function show(parent, children) {
   const same = children.length === parent.children.length && children.every((child, i) => child.isEqualNode(parent.children[i]));
-  if (!same) parent.replaceChildren(...children);
+  if (same) return;
+  const { scrollLeft = 0, scrollTop = 0 } = parent.querySelector(".rows") ?? {};
+  parent.replaceChildren(...children);
+  parent.querySelector(".rows")?.scrollTo(scrollLeft, scrollTop);
 }
 
 // A protobuf duration such as "1.5s". An absent one is NaN, which no comparison passes.
