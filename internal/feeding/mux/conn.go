@@ -78,6 +78,8 @@ type Conn struct {
 	served float64
 	// promisedAge is the proved age of the frontier in the last Progress that was sent. It sizes turns.
 	promisedAge time.Duration
+	// tablesInTurn is about how many tables the rows of a turn have lately been of. It sizes turns too.
+	tablesInTurn int
 	// frameEnded is for EndFrame.
 	frameEnded bool
 	// restUntil is for RestUntil.
