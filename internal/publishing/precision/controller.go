@@ -74,6 +74,7 @@ type Controller struct {
 	history history
 	// wantedFiner counts the decisions in a row that found more bytes to be worth spending.
 	wantedFiner int
+	lastSearch  search
 	// period is from SetPeriodLength.
 	period time.Duration
 }
@@ -143,11 +144,16 @@ func (c *Controller) Decide(settings Settings, tables []Table) Decision {
 		}
 	}
 	model := tradeoff.New(c.link(settings, recent), described)
+	staying := model.Predict(present)
+	if c.lastSearch.stillHolds(settings, staying) {
+		return Decision{Grids: present, Expected: staying}
+	}
 	best := model.Best(limits)
-	staying, moving := model.Predict(present), model.Predict(best)
+	moving := model.Predict(best)
 	switch {
 	case !isWorthAMove(staying, moving, len(recent)):
 		c.wantedFiner = 0
+		c.lastSearch = fruitlessSearch(settings, staying, limits)
 		return Decision{Grids: present, Expected: staying}
 	case moving.Load > staying.Load && c.wantedFiner < periodsBeforeFiner:
 		c.wantedFiner++
