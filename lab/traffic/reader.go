@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/record"
@@ -36,8 +35,8 @@ func (t *Traffic) read(ctx context.Context, r *region, length time.Duration) {
 	if rate == 0 {
 		return
 	}
-	var lookups sync.WaitGroup
-	defer lookups.Wait()
+	lookups := newWorkers()
+	defer lookups.wait()
 	for due := r.audience.Gap(rate); due < length; due += r.audience.Gap(rate) {
 		lag, ok := t.sleepUntil(ctx, due)
 		if !ok {
@@ -45,7 +44,7 @@ func (t *Traffic) read(ctx context.Context, r *region, length time.Duration) {
 		}
 		t.readerLag.note(lag)
 		rows := r.audience.Lookup(due)
-		lookups.Go(func() { t.lookUp(ctx, asker{source: tally.Reader, region: r.name, reader: r.reader}, rows) })
+		lookups.start(func() { t.lookUp(ctx, asker{source: tally.Reader, region: r.name, reader: r.reader}, rows) })
 	}
 }
 
