@@ -27,7 +27,15 @@ func (f *Feed) remove(ticket backlog.Ticket) {
 // believe replaces the belief about a row: the receiver holds version held,
 // and the row's changes up to floor. No base is known for it.
 func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor row.Version) {
-	f.forget(ref)
+	var importance float32
+	if ticket, pending := f.backlog.Find(ref); pending {
+		if f.backlog.Importance(ticket) == priority.Undoing {
+			importance = priority.Undoing // or a bad value that was in flight at a change of leader would stay until its deadline
+		}
+		f.remove(ticket)
+	} else {
+		f.backlog.RemoveOverflowed(ref)
+	}
 	current := f.partition.row(ref)
 	if held.version > current.Version {
 		f.noteAhead(rowName{ref.Table, current.Key}, held.version)
@@ -44,7 +52,7 @@ func (f *Feed) believe(now time.Duration, ref priority.Ref, held holding, floor 
 	entry := f.entryWithoutBase(ref, floor)
 	entry.HeldDeleted = held.deleted
 	if f.admit(&entry) {
-		f.addWithoutBase(now, entry)
+		f.addWithoutBase(now, entry, importance)
 	}
 }
 
@@ -54,10 +62,13 @@ func (f *Feed) entryWithoutBase(ref priority.Ref, floor row.Version) backlog.Ent
 }
 
 // addWithoutBase enters and queues a row that is not pending.
-func (f *Feed) addWithoutBase(now time.Duration, entry backlog.Entry) {
+func (f *Feed) addWithoutBase(now time.Duration, entry backlog.Entry, importance float32) {
 	ticket := f.order.added(f.backlog.Add(&entry, nil), entry.Ref)
+	if importance > 0 {
+		f.backlog.AddImportance(ticket, importance)
+	}
 	if !f.order.standby {
-		f.order.schedule(now, ticket, priority.Item{Ref: entry.Ref, Born: f.order.born(entry.Floor), Bytes: int(entry.Bytes)})
+		f.order.schedule(now, ticket, priority.Item{Ref: entry.Ref, Born: f.order.born(entry.Floor), Bytes: int(entry.Bytes), Importance: importance})
 	}
 }
 

@@ -71,7 +71,7 @@ func (f *Feed) readmit(now time.Duration, turnBytes int) {
 			return
 		}
 		f.chargeForEntry()
-		f.addWithoutBase(now, f.entryWithoutBase(ref, floor))
+		f.addWithoutBase(now, f.entryWithoutBase(ref, floor), 0)
 	}
 }
 
