@@ -5,7 +5,7 @@
 A row cost the origin 13 to 16 µs against a target of 9, and 59 to 70 at a low rate against 30. The full shape idled on 20 cores against 8.
 System calls were 31% of the last profile and Go's scheduler 13%, so we took the fixed costs of Raft's entries for the cause.
 
-**That guess was mostly wrong, and none of the three targets is met by these changes.** They about halve Raft's messages, which shows in an idle node and hardly under load.
+**That guess was mostly wrong, and none of the three targets is met by these changes.** They about halve Raft's messages, which shows most in an idle node.
 
 This is `perf` of three origin nodes at 79,000 rounded rows a second, with one region, on five busy cores. A row took 19 µs, and an entry had 640.
 
@@ -41,6 +41,15 @@ These include [the changes for many trainers](the-origin-under-many-trainers.md)
 | `direct --size 128MB --speed 20 --judge-one-in 64 --warm-up 5m --measure 6m` on 8 cores, in turn: origin µs a row | 53.1, 52.3, 53.2 | 51.4, 51.9, 53.3 |
 | its mean staleness, s. The host was busy in the last two pairs | 23.9, 28.2, 31.7 | 23.7, 32.0, 33.3 |
 | `cost --size 512MB --speed 40 --precision 2^-11 --budget-scale 10 --real-read-rate 1000`, 24 s on 16 cores: origin µs a row | our time limit cut off all three | 14.3, cut off, 16.7 |
+| the same with `--size 256MB --speed 20 --regions 1`, 16 s, **both at once** on five cores: origin µs a row | 24.7, 24.1, 19.4 | 22.5, 22.3, 16.8 |
+| its mean staleness, s. The cores were 90, 86 and 67% busy | 0.163, 0.101, 0.036 | 0.205, 0.099, 0.040 |
+| its publish p99, ms | 154, 91, 43 | 205, 153, 47 |
+| `FullShape -origins 10 -groups 40 -shards 1 -regions 1`, both at once: the idle origin's cores | 1.68, 1.61 | 1.07, 1.15 |
+| its publish p99, ms | 448, 607 | 321, 299 |
+
+So a rounded row costs a tenth less, an idle origin a third less, and an exact row at a low rate the same.
+**These runs do not rule out a little more delay.** The mean was higher in two pairs of three, and the p99 in all. The first five changes alone gave a mean of 0.106 s against 0.067, in one run each.
+If it is real, the likely cause is that one goroutine now encrypts an entry for both followers in turn.
 
 ## What failed
 

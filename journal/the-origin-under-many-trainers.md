@@ -48,6 +48,11 @@ So the reading of the free room now outlasts its round. No test shows that cutti
 
 **What they cost.** A second node whose only symptom is slow commits keeps its groups while it stands in for the first. A node on a small disk may need to send a snapshot where the log would have done.
 
+## A thousand tables
+
+`BenchmarkTables`, both cases at once on five busy cores, gave 0.89 cores against 0.56, or 1.59 times. A checkpoint grew a new buffer for each table of each partition, and the collector then took twice as long as the checkpoint.
+With one buffer (45d512f3) it gave 0.74 against 0.53, or 1.41, in one run. The target of 1.3 is still missed. An idle origin also costs more, 0.34 cores against 0.20, which was not profiled.
+
 ## Tests that changed
 
 `TestANodeWhoseDiskHasFilledStartsAgainAndCutsItsLog` held up a round until the log had filled the disk, which no longer happens. Its disk now overstates its room until the node has exited. Its assertions are the same.
