@@ -120,6 +120,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Other designs for a row's CPU](other-designs-for-a-rows-cpu.md)
 - [A smaller backlog, and plain queues](a-smaller-backlog.md)
 - [Coding a block once for all regions](shared-blocks.md)
+- [Getting back onto shared blocks](getting-back-onto-shared-blocks.md)
+- [Entries that give way](entries-that-give-way.md)
 - [The client waits 20 ms, unless every host is slow](when-a-host-stalls.md)
 
 **Python**

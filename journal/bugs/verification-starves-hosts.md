@@ -64,3 +64,5 @@ Now a feed to another site keeps a hash wherever it keeps no base, and the test 
 The real runs above were not repeated.
 
 Hashes are not saved in checkpoints, and a row that a comparison finds has none. Such a row is still sent whole if it is waiting when a verification comes to it.
+
+So is a row that has [overflowed](../entries-that-give-way.md), under a `feeds.memory` that is too small even for the entries.
