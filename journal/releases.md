@@ -65,3 +65,15 @@ An A/B test can be two complete releases, read with `in_release`. But they share
 A model with its own target, bound and readiness needs its own frontier, which is the first option above. Its copies would then hold that model's releases as tables,
 so `CopyID` would name the model, and copies would come and go with models and not with every retraining. The commands, the catalog's records and the readers would stay as they are.
 That is [how it was built](several-models.md).
+
+## Releases in `chaos`
+
+`chaos` now creates, fills, reads and retires releases throughout. It has no valid run yet. These had three cores, seed 1, and `--size 24MB --speed 8 --regions 2 --shards 1 --partitions 6 --warm-up 1m`.
+
+| measured for | releases | outcome |
+|---|---|---|
+| 16m | yes | No violation, and one release was read. But the hosts were never all ready again, and the run was void, with cores 83% busy. |
+| 30m | yes | The lab gave up after the fault at 24m44s, since nothing was acknowledged for a real minute. |
+| 30m | no | The same, after the same fault. |
+
+In the last two, built from 5b23f812, group 5 was in a cold start, waiting for relays that other faults had hit. So releases are not the cause. Whether it could have ended sooner is not known.

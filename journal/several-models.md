@@ -76,3 +76,5 @@ The likely reason for the small gain is that the two share the pings, headers an
 
 The first try shared three cores, which were 98% busy, with a second run and a compiler. There the other model passed its bound too, while the run without a neighbour only went to a mean of 73 s.
 That run is void as a figure, but it shows a real limit: only the links are divided, so a neighbour that uses up the origin's CPU harms everyone.
+
+What the change costs a cluster with one model has not been measured. The commits to compare with `cost` are 5a961fba and e5b38e38.
