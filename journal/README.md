@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One copy, three roles](one-copy-three-roles.md)
 - [A copy is named by release and partition](a-copys-id.md)
 - [Pacing bulk work](pacing-bulk-work.md)
+- [Rolling back](rolling-back.md)
 - [Releases](releases.md)
 - [Several models](several-models.md)
 - [Guards](guards.md)
