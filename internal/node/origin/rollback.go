@@ -92,6 +92,18 @@ func (s *rollbackService) restorePoint(now time.Time, point *freshetv1.RestorePo
 	return to, nil
 }
 
+// checkWasComplete refuses to take a release back to when it was loading. It would stay complete, so hosts would serve a part of it.
+func (s *rollbackService) checkWasComplete(release string, to time.Time) error {
+	recorded, _ := s.origin.ledgers[0].Catalog().Release(release)
+	for _, completed := range recorded.Versions {
+		if !to.After(completed.Time()) {
+			return refusal("release %s was not complete until %s, so at %s it may have lacked rows: "+
+				"choose a later time, or go back to another release with `freshet release promote`", release, formatTime(completed.Time()), formatTime(to))
+		}
+	}
+	return nil
+}
+
 // isUnderWay reports whether a release is being rolled back to a time, or still has the rows of such a rollback.
 func isUnderWay(latest ledger.Rollback, to time.Time) bool {
 	return latest.To == to.Unix() && (latest.Phase.Running() || latest.Phase == ledger.Done)
@@ -109,6 +121,9 @@ func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.P
 	}
 	to, err := s.restorePoint(time.Now(), request.To, latest)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.checkWasComplete(release, to); err != nil {
 		return nil, err
 	}
 	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, ledger.Rollback{Release: release, To: to.Unix()})
@@ -155,6 +170,9 @@ func (s *rollbackService) BeginRollback(ctx context.Context, request *freshetv1.
 	now := time.Now()
 	to, err := s.restorePoint(now, request.To, latest)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.checkWasComplete(release, to); err != nil {
 		return nil, err
 	}
 	if isUnderWay(latest, to) {

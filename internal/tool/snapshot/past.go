@@ -141,6 +141,17 @@ func (p *Past) List(ctx context.Context, request *freshetv1.ListRequest) (*fresh
 	return page, nil
 }
 
+// readLayer returns nil for a layer that did not exist at the restore point.
+func (p *Past) readLayer(ctx context.Context, table client.Table, id uint64) ([]byte, error) {
+	key := idOf(table).Key(id)
+	request := &freshetv1.ListRequest{Table: table.Name, Partition: uint32(partition.Of(key, p.shape.Partitions)), From: uint64(key)}
+	page, err := callWithTimeout(ctx, p.List, request)
+	if err != nil || !slices.Equal(page.Ids, []uint64{id}) {
+		return nil, err
+	}
+	return page.Values, nil
+}
+
 type summedRow struct {
 	row.Row
 	sum row.Sum

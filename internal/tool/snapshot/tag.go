@@ -112,13 +112,23 @@ func (c *contents) salvagedTags(table client.Table) ([]tag, error) {
 
 // taggedLayout returns the text for layoutKey if some pages have a layer 0 that is tagged, or else nothing.
 // The export's own row of tags will not do, since it may have been read before those weights were tagged, or long after.
+// That of a Past will, since it is of the same moment. The origin's own may have dropped their tag by now.
 func (e Export) taggedLayout(ctx context.Context, table client.Table, pages []*freshetv1.ListResponse) (string, error) {
-	origin, live := e.Origin.(*client.Origin)
 	at := slices.IndexFunc(pages, func(page *freshetv1.ListResponse) bool { return slices.Equal(page.Ids, []uint64{0}) })
-	if !live || table.Dimension > 0 || at < 0 {
+	if table.Dimension > 0 || at < 0 {
 		return "", nil
 	}
-	tags, err := readLayer(ctx, origin, table, tagsID(table, origin.Partitions()))
+	var origin *client.Origin
+	var tags []byte
+	var err error
+	switch source := e.Origin.(type) {
+	case *client.Origin:
+		origin = source
+		tags, err = readLayer(ctx, origin, table, tagsID(table, origin.Partitions()))
+	case *Past:
+		origin = source.Origin
+		tags, err = source.readLayer(ctx, table, tagsID(table, origin.Partitions()))
+	}
 	if err != nil || tags == nil {
 		return "", err
 	}
