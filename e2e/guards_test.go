@@ -151,3 +151,27 @@ func TestStatusWarnsOfAChangeOfScaleWithNoGuardSet(t *testing.T) {
 		t.Error("no metric shows it")
 	}
 }
+
+func TestTheWarningOfAChangeOfScaleEndsWithTheRollbackThatUndoesIt(t *testing.T) {
+	c := startWithHistory(t, smallest())
+	publisher := c.publisher("trainer")
+	c.publishNorm(publisher, 0, 300, 1)
+	good := c.awaitRestorePoint()
+	c.publishNorm(publisher, 0, 300, 100)
+	tooLate := c.awaitRestorePoint()
+
+	c.awaitCommand("rollback", "--to", tooLate)
+	c.awaitStatus(`users: \w+ ago, rows began to be published with 100 times the norm`)
+
+	c.awaitCommand("rollback", "--to", good)
+	c.awaitCommand("rollback", "--resume-writers")
+	c.await(func() error {
+		if c.metricOfUsers("freshet_table_scale_changed") != 0 {
+			return errors.New("the alert outlasts the rollback")
+		}
+		return nil
+	})
+
+	c.publishNorm(c.publisher("trainer"), 0, 300, 50)
+	c.awaitStatus(`users: \w+ ago, rows began to be published with 50 times the norm`)
+}

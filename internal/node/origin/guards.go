@@ -11,6 +11,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
@@ -30,6 +31,11 @@ type tableWatch struct {
 	// firstJump began the changes of scale that went on until lastJumpAt. An operator rolls back to before the first.
 	firstJump  *guard.Jump
 	lastJumpAt time.Duration
+	// firstJump was in the group jumpedIn, in the Unix second jumpedAt.
+	jumpedIn *ledger.Ledger
+	jumpedAt int64
+	// earlierRollback is the ID of that group's last rollback before lastJumpAt.
+	earlierRollback uint64
 
 	refusals      uint64
 	lastRefusal   string
@@ -76,7 +82,7 @@ func (o *origin) guard(ctx context.Context, request *freshetv1.PublishToGroupReq
 		watch.noteRefusal(fmt.Sprintf("writer %q: %v", request.Stamp.GetWriter(), violation))
 		return refusalFor(table.Name, *violation)
 	}
-	if jump := watch.observe(rows, view.Values); jump != nil {
+	if jump := watch.observe(o.ledgers[request.Group], catalog.ReleaseOf(table.Name), rows, view.Values); jump != nil {
 		o.log.Warn("a table's weights have changed scale", "table", table.Name, "factor", jump.Factor, "writer", request.Stamp.GetWriter())
 	}
 	return nil
@@ -116,9 +122,10 @@ func (w *tableWatch) noteRefusal(text string) {
 }
 
 // observe takes rows that are about to be proposed. It returns a change of scale, unless that only continues an earlier one.
-func (w *tableWatch) observe(rows batch.Batch, published guard.Published) *guard.Jump {
+func (w *tableWatch) observe(in *ledger.Ledger, release string, rows batch.Batch, published guard.Published) *guard.Jump {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.forgetUndoneJumps(release)
 	now := clock.Now()
 	jump, jumped := w.scale.Observe(now, rows, published)
 	if !jumped {
@@ -126,11 +133,26 @@ func (w *tableWatch) observe(rows batch.Batch, published guard.Published) *guard
 	}
 	continues := w.hasJumped(now)
 	w.lastJumpAt = now
+	if !continues {
+		w.firstJump, w.jumpedIn, w.jumpedAt = new(jump), in, time.Now().Unix()
+	}
+	w.earlierRollback = w.jumpedIn.LastRestored()[release].ID
 	if continues {
 		return nil
 	}
-	w.firstJump = new(jump)
 	return w.firstJump
+}
+
+// forgetUndoneJumps starts afresh once a rollback has gone from after the last jump to before the first.
+// Otherwise status would ask for another rollback, and would date the next accident from this one.
+func (w *tableWatch) forgetUndoneJumps(release string) {
+	if w.firstJump == nil {
+		return
+	}
+	rollback := w.jumpedIn.LastRestored()[release]
+	if rollback.ID != w.earlierRollback && rollback.To <= w.jumpedAt {
+		w.firstJump, w.scale = nil, guard.ScaleWatch{}
+	}
 }
 
 func (w *tableWatch) hasJumped(now time.Duration) bool {
@@ -146,6 +168,7 @@ func (o *origin) reportGuards(table config.Table) *report.Guards {
 	if w.refusals > 0 && now-w.lastRefusalAt < warningLife {
 		guards.LastRefusal, guards.LastRefusalSeconds = w.lastRefusal, (now - w.lastRefusalAt).Seconds()
 	}
+	w.forgetUndoneJumps(catalog.ReleaseOf(table.Name))
 	if w.hasJumped(now) {
 		guards.ScaleFactor, guards.ScaleChangeSeconds = new(w.firstJump.Factor), (now - w.firstJump.At).Seconds()
 	}

@@ -223,6 +223,9 @@ func (l *Ledger) applyRestore(now time.Duration, body []byte) error {
 	stop.Recalled = step.Recalled
 	stop.Undone = step.Undone
 	stop.Counts = stop.Counts.Plus(step.Counts)
+	if stop.Finished() {
+		l.lastRestored.Store(new(with(l.LastRestored(), stop.Release, stop)))
+	}
 	next.Stops = with(next.Stops, stop.Release, stop)
 	l.rollbacks.Store(&next)
 	return nil

@@ -163,6 +163,15 @@ func (l *Ledger) applyRollback(body []byte) error {
 // Stop returns the group's part in a release's latest rollback. It may be called at any time.
 func (l *Ledger) Stop(release string) Stop { return l.currentRollbacks().Stops[release] }
 
+// LastRestored returns, by release, the latest Stop whose last rows this process has restored. A resumed Stop does not
+// say whether it got that far. It is not saved. It may be called at any time, and the caller must not change it.
+func (l *Ledger) LastRestored() map[string]Stop {
+	if stops := l.lastRestored.Load(); stops != nil {
+		return *stops
+	}
+	return nil
+}
+
 // StopEntry returns the entry that stops a release's writers in a group, or that lets new ones go on. It is safe to repeat.
 func StopEntry(release string, id uint64, to time.Time, resumed bool) []byte {
 	return jsonEntry(kindStop, Stop{Release: release, ID: id, To: to.Unix(), Resumed: resumed})
