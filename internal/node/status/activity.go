@@ -25,10 +25,13 @@ type activitySums struct {
 	publishedAgo map[row.Table]time.Duration
 }
 
-// describeActivity returns an entry for each table of the catalog, by name.
+// describeActivity returns an entry for each table of the catalog, by name, apart from those of retired releases.
 func describeActivity(cluster *config.Config, known *catalog.Catalog, links []*freshetv1.LinkStatus, reports []*report.ReportResponse) (tables []*freshetv1.TableActivity) {
 	sums := newMerger(cluster, reports).sumActivity(links)
 	for _, name := range known.Names() {
+		if known.StateOfTable(name) == catalog.Retired {
+			continue
+		}
 		id, _ := known.Table(name)
 		tables = append(tables, sums.describe(name, id))
 	}

@@ -116,3 +116,14 @@ func TestTheTextOfAThousandTablesIsShortAndHasTheOddOne(t *testing.T) {
 		t.Errorf("there are %d lines", lines)
 	}
 }
+
+func TestActivityLeavesOutRetiredReleases(t *testing.T) {
+	known := &catalog.Catalog{
+		Tables:   map[string]row.Table{"items": 7, "items@v2": 8},
+		Releases: map[string]catalog.Release{"base": {State: catalog.Retired}, "v2": {State: catalog.Complete}},
+	}
+	tables := describeActivity(&config.Config{}, known, nil, nil)
+	if len(tables) != 1 || tables[0].Name != "items@v2" {
+		t.Errorf("status lists %v", tables)
+	}
+}
