@@ -32,7 +32,10 @@ func (m Import) findBlocks(sources []*source, tables map[string]client.Table) ([
 	if err := m.checkNames(tensors); err != nil {
 		return nil, err
 	}
-	m.Renames = m.nestedRenames(tensors, tables)
+	m.Renames, err = m.nestedRenames(tensors, tables)
+	if err != nil {
+		return nil, err
+	}
 	a := &assignment{ids: map[inSave][]*tensor{}, modules: map[client.Table][]moduleTensor{}, within: map[string][]*tensor{}}
 	for _, t := range tensors {
 		if !m.ignores(t) {

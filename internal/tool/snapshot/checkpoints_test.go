@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -233,6 +234,7 @@ func TestAModelGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 		"TorchRec's shards":    {saved: attempt{folder: "torchrec-sharded", job: Import{Ranks: 3, Renames: bagNames}}, want: attempt{folder: "plain", job: bothTables}},
 		"positions from 0":     {saved: attempt{folder: "plain", change: beside("position_ids", "I64", 0, 1, 10), job: onlyUsers}, want: plainUsers},
 		"an optimizer's state": {saved: attempt{folder: "plain", change: beside("users.weight.exp_avg", "F32", 0, 10, 8), job: onlyUsers}, want: plainUsers},
+		"an optimizer as opt":  {saved: attempt{folder: "plain", change: beside("opt.state.tower.0.bias.exp_avg", "F32", 0, 4)}, want: plain},
 		"another module":       {saved: attempt{folder: "plain", change: beside("users_scale.weight", "F32", 0, 10, 1), job: onlyUsers}, want: plainUsers},
 		"unrelated integers":   {saved: attempt{folder: "plain", change: integers("cross.order", 5, 6, 5, 8), job: onlyUsers}, want: plainUsers},
 		"many large integers":  {saved: attempt{folder: "plain", change: beside("bucket_edges", "I64", 500, 99), job: onlyUsers}, want: plainUsers},
@@ -266,6 +268,13 @@ func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.
 	secondMatrix := func(job Import) attempt {
 		return attempt{folder: "hash-table", change: beside("users-context", "F32", 0, 10, 8), job: job}
 	}
+	withAverage := func(folder string) error {
+		return errors.Join(
+			beside("ema.users.weight", "F32", 0, 10, 8)(folder),
+			os.Rename(filepath.Join(folder, "more"+suffix), filepath.Join(folder, "ema"+suffix)),
+			beside("model.users.weight", "F32", 0, 10, 8)(folder),
+		)
+	}
 	besideUsers := func(change func(string) error) attempt {
 		return attempt{folder: "plain", change: change, job: onlyUsers}
 	}
@@ -292,6 +301,7 @@ func TestFilesThatMayNotBeTheModelAreRefusedWithTheCauseAndTheRemedy(t *testing.
 		"an adapter beside its base": {attempt{folder: "peft-beside-base", job: onlyUsers}, "lora_embedding", "merge_and_unload"},
 		"the base of an adapter":     {attempt{folder: "peft-state-dict", job: only("base_model.model.users.base_layer.weight", "users")}, "base_layer", "merge_and_unload"},
 		"a tie, or a slice":          {attempt{folder: "safetensors-tied"}, "memory of shops.weight", "--rename users.weight=users.weight"},
+		"a model and its average":    {attempt{folder: "plain", change: withAverage, job: Import{Ignore: []string{"users.weight"}}}, "ema.users.weight and model.users.weight", "--ignore 'ema.*'"},
 		"a quantised tower":          {attempt{folder: "quanto"}, "tower.0.weight._data", "as F32"},
 
 		"ranks that nobody counted": {attempt{folder: "dcp-rows"}, "one rank's part", "--ranks"},

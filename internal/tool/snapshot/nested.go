@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -13,10 +14,11 @@ import (
 // A table that no tensor names outright takes the module of its name, if the files have just one.
 
 // optimizerState matches what an optimizer's state dict has for each parameter, such as optimizer.state.tower.0.bias.exp_avg.
-var optimizerState = regexp.MustCompile(`(^|\.)\w*optim\w*\.(state|param_groups)\.`)
+// Trainers also call it optim, opt, dense_opt or opt_dense.
+var optimizerState = regexp.MustCompile(`(^|\.)(\w*optim\w*|(\w+_)?opt(_\w+)?)\.(state|param_groups)\.`)
 
 // nestedRenames returns m.Renames, and the renames that an operator would add for such modules.
-func (m Import) nestedRenames(tensors []*tensor, tables map[string]client.Table) map[string]string {
+func (m Import) nestedRenames(tensors []*tensor, tables map[string]client.Table) (map[string]string, error) {
 	named := map[client.Table]bool{}
 	// modules has the tensors of each module that has a table's name, by what comes before that name.
 	modules := map[client.Table]map[string][]*tensor{}
@@ -38,6 +40,9 @@ func (m Import) nestedRenames(tensors []*tensor, tables map[string]client.Table)
 	renames := map[string]string{}
 	maps.Copy(renames, m.Renames)
 	for table, byPrefix := range modules {
+		if len(byPrefix) > 1 && !named[table] && m.chooses(table) {
+			return nil, severalModulesError(table, byPrefix)
+		}
 		for prefix, module := range byPrefix {
 			// A tied table needs the operator's word. See checkTies.
 			isTied := table.Dimension > 0 && slices.ContainsFunc(module, func(t *tensor) bool { return t.tiedTo != nil })
@@ -49,7 +54,19 @@ func (m Import) nestedRenames(tensors []*tensor, tables map[string]client.Table)
 			}
 		}
 	}
-	return renames
+	return renames, nil
+}
+
+// severalModulesError asks which module is meant, as when a checkpoint has a model and its moving average.
+func severalModulesError(table client.Table, byPrefix map[string][]*tensor) error {
+	prefixes := slices.Sorted(maps.Keys(byPrefix))
+	var examples []string
+	for _, prefix := range prefixes {
+		examples = append(examples, byPrefix[prefix][0].Name)
+	}
+	return fmt.Errorf("the files have %d modules for table %s, with %s: "+
+		"leave out those that you do not want, as with --ignore '%s*', or give them other tables with --rename",
+		len(prefixes), table.Name, strings.Join(examples, " and "), prefixes[0])
 }
 
 // nestedTable finds the outermost module around a tensor that has a table's name.
