@@ -123,6 +123,7 @@ func TestMistakesAreRefusedWithTheirRemedy(t *testing.T) {
 		{flag: "image=", want: "--set image="},
 		{flag: "hosts.replicas=3", want: "replicas"},
 		{old: "name: europe-relay-1,", new: "name: europe-relay-2,", want: "must be called europe-relay-1"},
+		{old: "europe-relay.freshet.svc", new: "europe-relay.ranking.svc", want: "install with -n ranking"},
 		{old: "networks: [10.1.0.0/16]", want: "list the pods' range"},
 		{old: "tables:", new: "tables: [", want: "freshet check"},
 	} {

@@ -18,6 +18,10 @@ ordinal, size and port of their StatefulSet. A pod's name is its node's, so orig
   {{- $pod := printf "%s-%d" $name (add $start $i) | lower | replace "_" "-" | replace "." "-" -}}
   {{- if ne $node.name $pod }}{{ fail (printf "node %s must be called %s: a site's nodes are the pods of one StatefulSet, in order" $node.name $pod) }}{{ end -}}
   {{- if not (hasSuffix (print ":" $port) $node.address) }}{{ fail (printf "node %s must use port %s, as %s does" $node.name $port $first.name) }}{{ end -}}
+  {{- $namespace := regexFind (printf "^%s[.]%s[.][^.]+[.]svc[.:]" $pod $name) $node.address | splitList "." | rest | rest | first -}}
+  {{- if and $namespace (ne $namespace $.Release.Namespace) -}}
+    {{- fail (printf "the address of node %s names no pod in namespace %s: correct it, or install with -n %s" $node.name $.Release.Namespace $namespace) -}}
+  {{- end -}}
   {{- $addresses = append $addresses $node.address -}}
 {{- end -}}
 {{- dict "role" $site.role "name" $name "start" $start "count" (len $site.nodes) "port" $port "addresses" $addresses | toYaml -}}
