@@ -24,6 +24,7 @@ func TestAnExportOfOneMomentHasItsTowersLayout(t *testing.T) {
 
 func TestAReleaseIsNotRolledBackToBeforeItWasComplete(t *testing.T) {
 	c := startForRankersWithHistory(t)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
 	empty := c.awaitRestorePoint()
 	c.fillRelease("v2", 2)
 	reader := c.switchTo("v2", 2)
