@@ -129,6 +129,7 @@ func (r *run) sweepHost(n *node) {
 	var l line
 	var due [mostPartitions]time.Time
 	var lastProbe, lastLog time.Time
+	var adsRefused bool
 	ask := func(table, p int) (err error) {
 		rows := r.model.cells[table][p]
 		if len(rows) == 0 {
@@ -147,6 +148,7 @@ func (r *run) sweepHost(n *node) {
 		if r.model.tables[table].name == adsTable.name && notReady(err) != nil {
 			// That says nothing of the base model, which the record's refusals are about.
 			r.adsRefusals.Add(1)
+			adsRefused = true
 			return nil
 		}
 		if err != nil {
@@ -164,6 +166,16 @@ func (r *run) sweepHost(n *node) {
 		r.swept(Answer{Kind: sweep, Host: n.host, Table: table, Partition: p, Sent: sent, Got: got}, all)
 		return nil
 	}
+	// A host is ready while any of its models is, so a probe shows something only if it refuses the second one too.
+	noOtherModelIsReady := func(p int) bool {
+		if !r.layout.ads {
+			return true
+		}
+		adsRefused = false
+		ask(r.model.indexOf(adsTable), p)
+		return adsRefused
+	}
+	isRefused := func(p int) bool { return notReady(ask(exactTable, p)) != nil && noOtherModelIsReady(p) }
 	for sleep(r.ctx, 25*time.Millisecond) && !n.retired.Load() {
 		if !l.connect(r, n, "reader", "host") {
 			refusal := Refusal{Host: n.host, Sent: r.now()}
@@ -190,12 +202,12 @@ func (r *run) sweepHost(n *node) {
 			if time.Since(l.process.started) > 2*time.Second {
 				due[p] = time.Now().Add(200 * time.Millisecond)
 			}
-			if time.Since(lastProbe) > 500*time.Millisecond {
+			if time.Since(lastProbe) > 500*time.Millisecond && noOtherModelIsReady(p) {
 				lastProbe = time.Now()
-				probe := Probe{Host: n.host, Sent: r.now(), Ready: readyz(n) == "", Refused: notReady(ask(exactTable, p)) != nil}
+				probe := Probe{Host: n.host, Sent: r.now(), Ready: readyz(n) == "", Refused: isRefused(p)}
 				r.update(func(record *Record) { record.Probes = append(record.Probes, probe) })
 				if probe.Refused {
-					probe = Probe{Host: n.host, Sent: r.now(), ByGRPC: true, Ready: l.healthy(), Refused: notReady(ask(exactTable, p)) != nil}
+					probe = Probe{Host: n.host, Sent: r.now(), ByGRPC: true, Ready: l.healthy(), Refused: isRefused(p)}
 					r.update(func(record *Record) { record.Probes = append(record.Probes, probe) })
 				}
 			}
