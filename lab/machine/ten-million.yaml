@@ -1,11 +1,14 @@
 # For separate machines: see docs/separate-machines.md. The faults are the operator's to make.
+# This has not been run. An origin node has about the load of three-million.yaml, and a shard half of it.
 about: 10 million rows a second. Steady state, and then an origin leader and a relay lose power.
-size: 45GB
-speed: 30
+size: 33GB
+speed: 40
 precision: auto
 rtt: 80ms
-origins: 80
-shards: 16
+origins: 112
+groups: 336
+partitions: 336
+shards: 28
 bound: 60s real
 warm_up: 60s real
 measure: 150s real

@@ -1,11 +1,14 @@
 # For separate machines: see docs/separate-machines.md. The faults are the operator's to make.
+# This has not been run. An origin node has about the load of three-million.yaml, and a shard half of it.
 about: 23 million rows a second. Steady state, and then an origin leader and a relay lose power.
-size: 100GB
-speed: 31
+size: 76GB
+speed: 40
 precision: auto
 rtt: 80ms
-origins: 180
-shards: 30
+origins: 240
+groups: 720
+partitions: 720
+shards: 60
 bound: 60s real
 warm_up: 60s real
 measure: 150s real

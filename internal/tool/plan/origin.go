@@ -6,7 +6,7 @@ import "math"
 const (
 	measuredRowBytes, measuredRegions = 256, 4
 	// These are the CPU seconds of all three copies, for each row published.
-	roundedRowSeconds, exactRowSeconds = 26e-6, 31e-6
+	roundedRowSeconds, exactRowSeconds = 29e-6, 45e-6
 	furtherRegionSeconds               = 4.5e-6
 	// coreUse leaves room for a machine that is slower than the rest, and for the groups of one that has died.
 	coreUse = 0.6
@@ -14,7 +14,7 @@ const (
 	memoryInCut = 2.25
 	memoryUse   = 0.95
 	// diskWrites is the bytes that a copy writes for each byte published: its log, checkpoints and history.
-	diskWrites = 2.5
+	diskWrites = 2.7
 
 	copies = 3
 )
