@@ -1,5 +1,8 @@
 # Three million rows a second
 
+**The step has not passed.** The origin took 3.08 million rows a second in one run, and held them through the loss of a leader. In every run that went to its end with faults, hosts dropped out.
+No run showed a wrong answer or a lost row.
+
 ## The question
 
 This was written before any machine was borrowed.
@@ -17,3 +20,106 @@ The first step is ten times that rate: [`three-million.yaml`](../lab/machine/thr
 | 64 trainers, and the readers | 8 µs a row is 25 cores, and they send 6.6 Gbit/s | 16 of 3 |
 
 That is 88 machines and 368 cores. A run takes about seven minutes, or 43 core-hours.
+
+## The runs
+
+All had TLS, 64 trainers, 80 ms from the training site to each of four regions, four shards, and a bound of 60 real seconds. From the second on, the model was 10 GB at speed 40.
+The machines were virtual, with AMD EPYC cores that their hosts shared with other tenants. Their network was a tunnel, which took 1.6 cores of an origin machine.
+For that reason packets between sites had 9,000 bytes, which spares the budget about 4% of headers. The six runs took 474 core-hours.
+
+Figures are of the minute before the faults. Failed rows and dropouts are of the whole measured time, and dropouts of the warm-up too.
+
+| run | product | origin machines; groups | cores: origin, relay, host | outcome | million rows a second | p99, ms | mean, real s | origin, µs a row | others that dropped out | rows failed |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `09d9d624` | 24; 24 | 6, 4, 3 | spoiled by the lab, stopped | about 2.6 | | | about 27 | all | |
+| 2 | `a41cdf01` | 24; 24 | 8, 5, 4 | failed, stopped | 1.1 to 1.4 | | 20 and rising | | | |
+| 3 | `ec181db6` | 24; 96 | 8, 5, 4 | failed; faults not made | 2.37 | 60,185 | 6.1 | 24.3 | 0 | 0 |
+| 4 | `85434fae` | 32; 96 | 8, 5, 3 | failed; started late | **3.08** | **226** | 3.4 | 26.1 | 12 | 0 |
+| 5 | `c8f8ed49` | 32; 96 | 8, 8, 4 | void | 2.45 | 3,774 | 2.8 | 29.0 | 11 | 56,901 |
+| 6, exact | `c8f8ed49` | the same machines | | failed | 2.36 | 7,287 | 2.7 | 44.6 | 6 | 59,953 |
+
+Runs 3 to 6 ended by comparing every row on every host and at the origin. Their fullest windows were 0.92, 0.95, 0.93 and 0.99 of the budget.
+Each but the last had new machines, so **no two of them show what a change gained.**
+
+### 1. The lab cut every region off
+
+`--mtu` was new, and the shaper still dropped frames over 1,546 bytes. The rehearsal had used 1500. There is now a test.
+The accident was a cut of all regions at full rate, and it found two faults. Logs and checkpoints filled disks of 8 GB in a minute, beside 1.7 GB of rows, and 16 nodes exited.
+After that each campaign had Raft read the whole unapplied log. `d4819842` mends both. The model was made smaller.
+
+### 2. A group waited for its partitions' locks
+
+A group took about 55,000 rows a second, with half of its machine idle. Our first guess was that its one core was full, but that was busy a fifth of the time.
+It applied each trainer's 50 rows by themselves, under the lock of each of its four partitions in turn. So it ran only while no sender held any of them. One trainer with large batches never shows that.
+`7482b26b` takes each lock once for a merged entry, and later runs had a group for each partition.
+
+Two things made it worse. Ten nodes found themselves sick for their queues, and piled their groups on their neighbours (`cdb181a4`). And **`auto` chose no grid for 22 s.**
+Its decision waits for a barrier in group 0, and gave that up after one period of 0.7 s, while the group was 3 s behind.
+
+| option | |
+|---|---|
+| wait longer | The controller throws away a period that is three times too long, so it would learn nothing new |
+| one barrier for each leadership | It would decide from grids that lack its own last decision |
+| **keep the barrier for the next period** | Chosen. In run 3 the first grid came after a second |
+
+### 3. One slow machine, and a lab that made it slower
+
+One origin machine lost up to a quarter of its time to its host, and took 4.9 cores where the others took 2.7. The lab kept 128 publishes open, of which the client sends 32.
+The others waited, timed out after 10 s, and were sent again: 33,873 of them. The lab now keeps 32, and no publish has failed since. Late in the run the cluster recovered, at up to 4.4 million for 5 s.
+
+The node was never found sick. Its publishes waited 0.75 s against 0.02, and under 1 s counts as harmless. With 32 batches on their way and 40 a second, they hardly can wait longer. That is not mended.
+We were looking into it when the faults were due, and missed them.
+
+### 4. The origin held, and regions did not
+
+Of 36 origin machines, the four slowest at hashing were left out. The start reached the machines 3 s after it had passed. So the lab was over its limit of lateness, and reports that it could not check the budget from the start.
+
+The origin kept the rate. The loss of a leader held publishes up for 1.6 s, none failed, and the node led again 9 s after its restart. 99% of the rows went in shared blocks.
+Europe, where nothing went wrong until the faults, had a mean of 0.05 to 0.13 real seconds.
+
+| at the peak | cores for the process | busiest machine | its Gbit/s in; out | mean disk writes, MB a second |
+|---|---|---|---|---|
+| an origin node | 2.5 | 69% | 0.64; 0.59 | 167 |
+| a relay | 2.2 | 82% | 0.34; 0.69 | 132 |
+| a plain host | 1.1 | 81% | 0.54; 0.03 | 0 |
+| four slices | 2.2 | 80% | 0.09; 0.44 | |
+
+But **a feed inside a region that leaves forwarding does not get back.** One relay had all 48 of its feeds on raw rows, and 9 million rows waiting. Its sibling and its host refused until the writes stopped.
+A connection carried 40,000 to 250,000 raw rows a second, and its 24 partitions changed by 770,000. Recording those changes also took the relay's spare cores.
+In some shards it began when the unpaced first load had relays found sick. In others one relay was just on a slow machine.
+
+A connection favours one session, so that they catch up in turn. But eight turns to one gave it a quarter of the rows, which is about what its partition changed by. It now has 32.
+
+### 5 and 6. That was not enough
+
+The load was paced, and relays had 8 cores. No machines were left out, and some lost a third of their time. One of those was an origin node, and set the rate of run 5.
+In run 6 the busiest origin machines were short of cores with little stolen.
+
+Sixteen relays had raw feeds 50 s into run 5. So **neither the 32 turns, the pacing nor the cores were shown to gain anything.** In run 6 the load took three minutes, hosts dropped out during it, and relays were sick in the warm-up.
+In each run one region refused rows, and it was not the one whose relay lost power. That relay was not ready again while the writes lasted in run 4, and in neither of these were all hosts ready at the end.
+
+## What to try next
+
+- Reproduce the raw feeds on one machine: one shard of 24 partitions at 770,000 rows a second, with a relay paused for 10 s. No more machines are needed until that recovers.
+- Raw rows go in turns of 16 KB, from one goroutine, under the partition's exclusive lock. Try larger turns, and several senders. Or fill a partition from a frozen point and keep its blocks meanwhile, so that nothing is recorded.
+- Find out why a handover ends forwarding at all. One old row in a block ends it for every receiver.
+- Judge a slow origin node by its trainers' full windows.
+
+## The lab's own cost
+
+The target is 3 µs a row, and it is **missed**: the slices took 10.4 to 12.0, with Freshet's clients in them. In their profile no part is large. Training is an eighth, and the rest is mostly the clients, TLS and waking threads.
+
+On one machine the lab's readers had never used direct connections, because its dialer switched them off. `client.Dialer` keeps them.
+These are single runs of `cost --size 128MB --speed 50 --regions 1 --copies 2 --precision auto`, measured for 15 s on four cores of a busy machine. At 49,000 rows a second, lookups are most of the cost.
+
+| µs a row | by gRPC | with the change |
+|---|---|---|
+| direct connections, when a cancelled call still closed its own | 18.1 | 20.5: each hedge cost a TLS handshake |
+| direct connections | 20.8 | 17.7 |
+| those, and goroutines that are used again, at a quieter time | 14.2 | 11.5. Growing stacks fell from 4.9% of the profile to 1.6% |
+
+With many slices, each now probes a host less often, and they take turns. Otherwise 64 would have made 2,500 calls a second to every host. Together they still probe it every 15 ms.
+
+## Tests replaced
+
+`TestTheTwentyGigabyteScenarioIsValid` became `TestTheScenariosAreValid`, which checks that file and three more.

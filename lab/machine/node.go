@@ -33,7 +33,7 @@ type Node struct {
 	Freshet string            `required:"" type:"existingfile" placeholder:"PATH" help:"The freshet program."`
 	Data    string            `required:"" placeholder:"FOLDER" help:"Where the nodes keep their data, each in a folder of its name."`
 	MTU     int               `default:"1500" help:"The largest packet to another site. Raise it only where small packets cost too much, as in a tunnel."`
-	// PaceLoad keeps the first load from swamping the relays, which would be found sick and begin the run in a handover.
+	// PaceLoad bounds the rate at which the first load reaches the relays. Swamped ones are found sick, and begin the run in a handover.
 	// It is off by default because the load then takes 42 model minutes. Turn it on at high speeds. See journal/three-million-rows.md.
 	PaceLoad bool `help:"Have the budgets bind while the model is loaded, too."`
 
