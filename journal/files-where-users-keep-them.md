@@ -26,6 +26,19 @@ Each chunk is a zip archive with its values uncompressed, so it is read in place
 The first guess was that chunks are always contiguous. They are not: a transposed tensor keeps its strides, and would have been imported scrambled, with the right shape.
 So each chunk's own pickle is read too, and such a tensor is refused. The archives' CRCs are not checked. PyTorch can be told to write none.
 
+## Times
+
+A million rows of 128 fp16, twice each. The cluster, the command and SeaweedFS shared two cores. The origin already had the rows, so an import only read and compared them, and found every one equal.
+
+| files | import, s | export, s |
+|---|---|---|
+| one safetensors file | 4.2, 4.1 | |
+| `.distcp`, behind 2.3 GB of an optimizer's state | 3.2, 3.6 | |
+| a local export | 3.8, 3.2 | 1.7, 1.9 |
+| an export in S3 | 6.5, 6.2 | 5.0, 4.5 |
+
+A distant store was not tried. Six reads of 8 MiB are in flight at a time, each after a request for the object's ETag.
+
 ## Names
 
 A table that no tensor names outright takes the one module of its name. With two, such as a model and its moving average, the import stops as before.
