@@ -13,4 +13,4 @@ A mild overload that lasts builds its backlog no faster than its age, so there `
 
 A rank counts as dead if its mirror is silent while others report. A writer without a mirror only shows as quiet: an import that has ended looks the same, so a warning would be wrong daily.
 
-The dashboard's first query used the metrics by model. Against a real Prometheus it gave nothing, since a cluster with one model does not have them. The dashboard has never been loaded into Grafana.
+The dashboard's first query used the metrics by model. Against a real Prometheus it gave nothing, since a cluster with one model did not have them. An alert met the same gap, so now every cluster has them. The dashboard has never been loaded into Grafana.

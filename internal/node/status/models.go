@@ -165,7 +165,6 @@ var (
 
 type gaugeWriter func(description *prometheus.Desc, value float64, labels ...string)
 
-// collectModels writes nothing in a cluster with one model and one release.
 func (c Collector) collectModels(all []replica.CopyStatus, gauge gaugeWriter) {
 	self, known := c.Replica.Options().Self, c.Replica.Catalog()
 	for _, name := range known.ReleaseNames() {
@@ -174,11 +173,7 @@ func (c Collector) collectModels(all []replica.CopyStatus, gauge gaugeWriter) {
 			gauge(releaseLiveMetric, oneIf(live), known.ModelOfRelease(name).String(), name)
 		}
 	}
-	models := c.Replica.Models()
-	if len(models) == 1 {
-		return
-	}
-	for _, model := range models {
+	for _, model := range c.Replica.Models() {
 		copies, name := copiesOf(model, all), model.String()
 		var age, rows float64
 		for _, held := range copies {
