@@ -3,6 +3,89 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## The run from 85434fae to 287b2460
+
+These runs followed rollback, guards, expiry, several models, the rebuilt publish path and the new Python publisher. The tester wrote none of that.
+43 runs played 33 of the 104 scenarios. **42 held, and one failed by the audit's own fault. None showed lost data, a wrong answer or a broken budget,** and the fullest window was 98.3%.
+All 22 at 287b2460 held. Clusters shared their cores, at about two for each, and those were over 90% busy.
+
+| commit | held, with the seed |
+|---|---|
+| 85434fae | `origin-chaos` 5501002, `power` 5501001, `upgrade-in-chaos` 5501101, `mixed-folders` 4401017 |
+| after 85434fae, before 075e4ffa | `expiry` 5501202, `two-models` 5501203, `rollbacks` 5501201, `upgrade` 5501102 |
+| 075e4ffa | `chaos-mesh` 5501003, `full-disks` 5501004, `flips` 5501005, `python` 5501006 |
+| 632b2316 | `override` 5501010, `elections` 5501007 with guards and expiry, `releases` 5501008, `growing` 5501011 with guards and expiry, `chaos-direct` 5501009, `budgets` 5501013, `restore-salvage` 5501012, `clocks` 5501014 |
+| 287b2460 | `power` 5502003, `rollbacks` 5502001, `python` 5502005, `origin-chaos` 5502004, `two-models` 5502002, `clocks` 5502006, `rolling` 5502007, `expiry` 5502008, `two-disks` 5502011, `flipped-versions` 5502010, `failing-disks` 5502012, `upgrade-in-chaos` 5502009, `late-answers` 5502014, `idle` 5502013, `cold-starts` 5502015, `snapshots` 5502016, `planted` 5502017, `islands` 5502018, `unstamped` 5502021, `tombstones` 5502019, `tangle` 5502020, `full-disks` 5502022 |
+
+`mixed-folders` 4401017 is the seed that failed in the run before this one. `elections` 5501007 and `releases` 5501008 were also begun at 075e4ffa, and stopped with no verdict because their cores were needed.
+
+### What did not hold
+
+**The first run of `rollbacks`, on 5501201, failed, and the new scenario was wrong.** After a rollback it allowed 60 s to read every row of the origin, though the faults went on.
+For 54 of those the origin was in a cold start, with relays down or cut off, and then it answers no read (P61). So that rollback's rows were missing from the record, and five checkers took them for unpublished.
+That wait now lasts as long as the faults, and a minute more. The same seed then held. Nobody else has read this change, nor the one to `readyz` below.
+
+### What is new in the audit
+
+P92 to P105 are new, and so are the scenarios `rollbacks`, `expiry` and `two-models`. The upgrades now begin from 09d9d624. By default they began from the program under audit, and showed nothing.
+
+The checks use only the clients' times, and read no time out of a version. Three choices were not obvious:
+
+- **A rollback is recorded as a publish of every row that has no acknowledgement.** So every older checker still applies. Its values are those that the origin gives afterwards, which alone would prove nothing.
+  `past` holds them to the publishes before the restore point. That leaves a choice for a publish that was in flight, so an export of the same moment must also agree in every row.
+- **A stopped writer counts as a replaced one,** so `fencing` needed only a time. A `Publisher` gives up at its first refusal, so two plain gRPC writers go on sending.
+- **Expiry's deletes are in no client's record.** An absence that no delete explains is held to the `ttl`, from the last publish at that version, less the trainer's rests.
+
+Each new check has cases made by hand, in `check_undo_test.go`. These faults were also built into one program, for two runs that are not counted above:
+
+| run | planted fault | caught by |
+|---|---|---|
+| `rollbacks` 5501301 | A rollback does not bring deleted rows back. | `past`, 1,181 times |
+| | Old writers go on after `--resume-writers`. | `fencing`, 3,021 times, and `absent` |
+| | A publish of the same bytes does not renew a row. | `expired`, 21 times |
+| | One group's guard refuses nothing. | `refused`, 62 times |
+| `two-models` 5501302 | The second model always goes first on a connection. | `outage`, 1,112 times |
+| | It has the bound of `base`. | `fresh`, 111 times, and `hang` |
+
+That last run also failed `readyz`, and there the audit was behind the documents: with several models, a host passes `/readyz` while any of them is ready.
+The probe now counts only between refusals of both models. With one model it is unchanged. **That is less than P8 asks,** and P104 says so.
+
+### The tests that changed since 09d9d624
+
+The tester read every change that removed or altered a line of a test, scenario or mutant, up to 287b2460, and the changes to the lab's probes and figures. No limit was raised, and no skip added.
+Most changes only follow a new name. These needed judgement:
+
+| test | finding | verdict |
+|---|---|---|
+| the simulation's `checkHeld` | Once a bit has flipped, it passes over a row that is not found in a copy which then calls itself damaged. | Slightly weaker, and accepted. A host's lookups have no such excuse. |
+| `TestNewRelaysCostNoLookupAndTakeNoRowsFromTheLink` | The restarted host is told of the new relays, where it found them by chance. | Accepted. It has one second where it had half a bound, and must stay ready. |
+| the lab's probes | On separate machines, a slice's probes are at least 15 ms apart for each slice. | Coarser in time, with as many rows. Accepted. |
+| `TestANodeWhoseDiskHasFilledStartsAgainAndCutsItsLog` | Its disk overstates its room, since back pressure would keep it from filling. | As strict. A new test has the honest disk. |
+| `lane_answers_test.go` and `test_lost_answers.py` | Deleted. | As strict. All six cases are among the 15 of `publisher_scenarios.json`, for both clients. |
+| Python's tests of damaged rows, fences and lanes | They drive the lane without a socket. | As strict. The shared scenarios have the damage and the fence over gRPC. |
+| `TestAnAbandonedCallClosesItsConnection` | The connection is now kept. | As strict. Its replacement checks that the next call does not get the abandoned answer. |
+| `TestGarbageFollowsTheRateOfAllocationUpToItsLimit` | 4 seconds of garbage became 32. | It follows a changed constant. The upper limits are the same. |
+| the table of roles in `access_test.go` | Origin nodes may call `Reserve`. | Wider by design, for the pacing of expiry. |
+| `TestFeedsThatAreCutOffStayUnderTheLimitAndGiveItBack` | Feeds must now stay under the limit itself, down to 3 MiB. | Stricter. That ends the weakness which the last review found. |
+
+**`checkImports` allows a drain of one second, and still guards its rule:** a relay takes no row that its sender made after hearing that the relay is leaving.
+It uses the same record of the sender's catalog as the product does, so faults were planted to see what it can catch:
+
+| planted fault | `TestFaultsWhileRelaysAreAddedAndRemoved` | `TestARemovedRelayTakesNoRowThatFollowsTheNews` |
+|---|---|---|
+| The drain lasts ten times as long. | fails in `checkImports` | not run |
+| The relay ignores its sender's catalog. | passes all 24 seeds | passes |
+| It does, and the sender does not end the session. | fails in `checkImports`, in 5 of 6 seeds | fails |
+
+The sender ends the session before it sends the catalog, so the second fault alone breaks nothing there. Neither test would miss the relay's own defence.
+
+### What was not covered
+
+- The other 71 scenarios, among them `lopsided` and `jumbled-lopsided`, which failed in the run before. Anything after the commit of each run.
+- Rollbacks of another release or model, in Python, with a stepped clock or lost history, or beside an override. P99, P102 and P105. A `Reader` of the second model.
+- High rates and many trainers. So merged entries, back pressure on the log and shared blocks were barely strained.
+- The mutants that were ported were read, and not run.
+
 ## The run from 3f2c37aa to 2a1e822f
 
 These runs followed the rebuilding of the hot path: shared blocks, the backlog, the coder, the log, publish streams and lookups. The tester wrote none of that.
