@@ -7,7 +7,7 @@ It is in [audit/](../audit/README.md), and was written from the documents and th
 
 These runs followed rollback, guards, expiry, several models, the rebuilt publish path and the new Python publisher. The tester wrote none of that.
 43 runs played 33 of the 104 scenarios. **42 held, and one failed by the audit's own fault. None showed lost data, a wrong answer or a broken budget,** and the fullest window was 98.3%.
-All 22 at 287b2460 held. Clusters shared their cores, at about two for each, and those were over 90% busy.
+All 22 at 287b2460 held. Most clusters had about two shared cores each, which were over 90% busy both times that they were sampled.
 
 | commit | held, with the seed |
 |---|---|
