@@ -45,6 +45,39 @@ The newer commit has no run that passed, and there was no time for its third.
 | `2a1e822f` | 48 | failed | 346,301 | 30.57 | 2.67 | 2.04 | 3,505 | 1.73 | 76% | 222 |
 | `62fd7946` | 28 | passed | 215,325 | 30.76 | 3.26 | 2.02 | 38 | 1.60 | 50% | 103 |
 
+## Both precisions in turn, with history on
+
+`6db4fadc` has the [changes to sharing](getting-back-onto-shared-blocks.md), and 30 model minutes of history. Loading and the last checks take 90 to 160 s a run, so twelve runs fitted only when shortened.
+There was no separate search. The newer commit began at speed 28, fell by 4 after a run that did not pass, and rose only if the cores were under 77% busy.
+
+`cost --precision auto --warm-up '15s real' --measure '20s real'`:
+
+| commit | speed | outcome | rows a second | µs a row: origin | relay | host | lab | publish p99, ms | mean, s | error ×1e-6 | shared | an origin node's memory | cores busy | cores waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `62fd7946` | 14 | void | 178,385 | 62.70 | 5.80 | 4.75 | 14.6 | 13,051 | 29.9 | 85.4 | | 1.27 | 82% | 259 |
+| `6db4fadc` | 28 | passed | 424,692 | 18.05 | 3.37 | 2.38 | 6.7 | 351 | 1.339 | 10.2 | 99.59% | 1.34 | 81% | 22 |
+| `62fd7946` | 14 | passed | 216,738 | 46.43 | 5.34 | 3.79 | 12.3 | 381 | 0.631 | 6.8 | | 1.25 | 81% | 21 |
+| `6db4fadc` | 28 | passed | 430,508 | 17.08 | 3.25 | 2.31 | 6.7 | 92 | 0.206 | 5.5 | 99.95% | 1.30 | 80% | 8 |
+| `62fd7946` | 14 | passed | 215,962 | 45.32 | 5.52 | 3.72 | 12.3 | 163 | 0.113 | 5.0 | | 1.24 | 80% | 4 |
+| `6db4fadc` | 28 | passed | 431,284 | 15.91 | 3.14 | 2.27 | 6.6 | 83 | 0.179 | 5.1 | 99.95% | 1.30 | 79% | 27 |
+
+On another machine, `cost --warm-up '25s real' --measure '20s real'`:
+
+| commit | speed | outcome | rows a second | µs a row: origin | relay | host | lab | publish p99, ms | mean, s | error ×1e-6 | an origin node's memory | cores busy | cores waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `62fd7946` | 16 | passed | 246,306 | 37.72 | 3.03 | 1.97 | 10.6 | 71 | 20.0 | 65.9 | 1.52 | 68% | 42 |
+| `6db4fadc` | 28 | void | 378,172 | 35.47 | 2.64 | 1.51 | 7.5 | 760 | 30.5 | 90.5 | 1.57 | 81% | 4 |
+| `62fd7946` | 16 | passed | 246,307 | 35.40 | 3.27 | 2.02 | 10.9 | 53 | 19.4 | 64.1 | 1.52 | 63% | 2 |
+| `6db4fadc` | 24 | passed | 369,244 | 27.56 | 2.10 | 1.27 | 6.7 | 56 | 24.0 | 75.9 | 1.54 | 66% | 5 |
+| `62fd7946` | 16 | passed | 246,307 | 33.31 | 3.13 | 1.91 | 10.2 | 50 | 19.3 | 63.8 | 1.51 | 61% | 2 |
+| `6db4fadc` | 28 | passed | 432,045 | 28.10 | 1.98 | 1.21 | 6.4 | 102 | 25.9 | 80.3 | 1.55 | 77% | 4 |
+
+`auto` now takes a higher rate, but **a row costs the origin no less than in the sections above, and perhaps more:** 0.37 of the old product against 0.33, and 28 µs against 25 to 26 for an exact row.
+History is one suspect. The machines differ too, and so does the warm-up. No run had `--history 0`, so the cause is not known.
+
+The exact means do not compare: the old product was measured from 7 to 12 model minutes, and the new from 10 to 18 or 12 to 21. At full length [the old one's was 25.6 s](a-faster-lab.md).
+There was no time for a run at full length, for `direct` at a low rate, or for `cost-faults`.
+
 ## A mirrored step
 
 `python/bench/torchrec_step.py --turns 2` of `2a1e822f`, on 24 cores, with each commit's own library and servers.
