@@ -74,3 +74,8 @@ Three shared cores restored 120,000 rows in 4.6 s. At that rate for each core, 1
 - In `chaos`, a clock that jumps hours ahead has all later rollbacks refused, so it draws most of them early.
 
 No test was replaced or deleted. The lab's check that no row expires early now passes over the rows that were published before a rollback's end, since that may have deleted them.
+
+## In `chaos`
+
+Six small runs on two or three cores were void, or gave up. One of `56176f34` on 12 cores passed: `chaos --size 32MB`, seed 1, without faults of clocks. It had 190 faults, four rollbacks and no violation.
+Its worst row was 1,330 s stale, counted from the trainer's hand-over while the origin took no publishes. None was past the bound from its publication.
