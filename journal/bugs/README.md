@@ -152,6 +152,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - [A new cluster keeps deleted rows if the copy that loaded it is not salvaged again](forgotten-delete-without-the-first-copy.md)
 - [A host that is frozen with its clock serves rows that are past the bound](frozen-clock.md)
 - [A full mesh can pass the bound while a region changes its relays](full-mesh-changes-relays.md)
+- [Hosts refuse just after a cut of 8 minutes](refusals-after-a-cut-of-8-minutes.md)
 - [A module that `fully_shard` had gathered passed for a whole one](gathered-by-fsdp.md)
 - [A second override went back to a history that the first had given up, if that had a leader](given-up-history-has-a-leader.md)
 - [A guessed folder stayed though the group had its log, and importing it overwrote newer rows](guessed-folder-outlived-an-override.md)
