@@ -29,8 +29,8 @@ type bucket struct {
 	cluster
 	client   *s3.Client
 	endpoint string
-	// uploadsLeft counts down. Below zero, the commands' uploads fail.
-	uploadsLeft atomic.Int64
+	// refused ends the names of the files that commands cannot upload. Counting uploads would count their retries too.
+	refused atomic.Pointer[string]
 }
 
 func (c cluster) startBucket() *bucket {
@@ -58,10 +58,10 @@ func (c cluster) startBucket() *bucket {
 		BaseEndpoint: new("http://" + address), UsePathStyle: true, Region: "us-east-1",
 		Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
 	})}
-	b.uploadsLeft.Store(1000)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPut && b.uploadsLeft.Add(-1) < 0 {
+		refused := b.refused.Load()
+		if r.Method == http.MethodPut && refused != nil && strings.HasSuffix(r.URL.Path, *refused) {
 			http.Error(w, "interrupted", http.StatusForbidden)
 			return
 		}
@@ -116,10 +116,10 @@ func TestS3TakesAnInterruptedExportAndGivesItBack(t *testing.T) {
 	b.upload("plain")
 	c.mustCommand("import", c.checkpointOf(1, 30000, 4))
 
-	b.uploadsLeft.Store(12) // two tables of six partitions, and no manifest
+	b.refused.Store(new("manifest.json"))
 	b.expect(`error: s3://models/monday/manifest.json.*run the command again`, "export", "s3://models/monday/")
 	b.expect(`error.*export with no manifest.json`, "import", "s3://models/monday")
-	b.uploadsLeft.Store(1)
+	b.refused.Store(new(".safetensors")) // they are all there
 	b.expect(`items +30000`, "export", "s3://models/monday")
 	b.expect(`error.*already holds a finished snapshot`, "export", "s3://models/monday")
 
