@@ -80,6 +80,7 @@ type Judge struct {
 	depositions []time.Duration
 	frontiers   frontiers
 	slowPaths   slowPaths
+	slowness    slowness
 	// loneWitnessFrom is when one relay's evidence will count again.
 	loneWitnessFrom time.Duration
 }
@@ -167,6 +168,7 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 		"cpu":         examineCPU(own, j.state, peers),
 		"contact":     examineContact(own, peers),
 		publishers:    examinePublishers(own, peers),
+		slowMachine:   j.examineSpeed(own, peers),
 		"depositions": examineDepositions(len(j.depositions), peers),
 	}
 	for _, w := range waits {
@@ -202,6 +204,13 @@ func (j *Judge) observe(now time.Duration, own Vitals, peers []*Report) {
 			s.evidence = found.evidence
 		}
 	}
+}
+
+func (j *Judge) examineSpeed(own Vitals, peers []*Report) finding {
+	if j.state == Sick && j.symptoms[slowMachine].Lasts() {
+		return j.slowness.examineAgain(own, peers)
+	}
+	return j.slowness.examine(own, peers)
 }
 
 // loneWitnessWeight weakens evidence that rests on one relay, which may be the sick one, or may be slow

@@ -15,6 +15,8 @@ type Vitals struct {
 	Slowdown health.Slowdown
 	// Disk, Commit and Follow are the means of a [Sample]'s. Follow is zero while the node is catching up.
 	Disk, Commit, Follow time.Duration
+	// Pace is how quickly it has worked.
+	Pace Pace `json:",omitzero"`
 	// These are the last [Sample]'s.
 	AwaitsGroup bool
 	InTouch     bool
@@ -71,6 +73,8 @@ type Sample struct {
 	Publishers int
 	// Depositions counts the groups that it has lost without handing them over, since it started.
 	Depositions int
+	// Work is what it has done since it started.
+	Work Work
 	// Groups lists those that it leads, and has had time to start feeding. Share is their part of all groups.
 	Groups []int
 	Share  float64
@@ -120,6 +124,7 @@ func (r *Recorder) Take(connections map[string][]budget.Progress, budgets map[st
 		Running:     1 - r.pauses.Share(),
 		Disk:        r.sum.Disk / samples,
 		Commit:      r.sum.Commit / samples,
+		Pace:        r.last.Work.paceSince(r.first.Work, max(r.sampled-r.began, interval)),
 		InTouch:     r.last.InTouch,
 		Publishers:  r.last.Publishers,
 		Groups:      r.last.Groups,

@@ -84,7 +84,9 @@ func (m *member) apply(now time.Duration, message *raftpb.Message) {
 	// A checksum shows that an entry is whole, but not that it is the right one: a flipped pointer may lead to another.
 	// So each is held to the log's own record of its place. A follower that skipped one would not know.
 	logged := make([]wal.Entry, len(entries))
+	timed := timedApply{asFollower: m.leadership == nil}
 	for i, e := range entries {
+		timed.bytes += int64(len(e.Data))
 		logged[i] = m.storage.record(m.handed.Index + 1)
 		if l := logged[i]; l.Index != e.GetIndex() || l.Term != e.GetTerm() || l.Type != e.GetType() {
 			m.node.fail(errDamagedEntry)
@@ -95,11 +97,13 @@ func (m *member) apply(now time.Duration, message *raftpb.Message) {
 			m.applyMembership(now)
 		}
 		if r := m.leadership; r != nil && len(r.proposals) > 0 && r.proposals[0].index == e.GetIndex() {
+			timed.proposedAt = append(timed.proposedAt, r.proposals[0].at)
 			waiting[i], r.proposals = r.proposals[0].done, r.proposals[1:]
 		}
 	}
 	tellRaft := m.deliverLater(message.Responses)
 	m.onMachine(func(now time.Duration) {
+		began := m.node.options.Wall()
 		for i, e := range entries {
 			// Raft logs an empty entry at the start of a term, and in place of a change of members that it is not ready for.
 			if l := logged[i]; l.Type != raftpb.EntryNormal && e.GetType() != raftpb.EntryNormal || l.Length == 0 && len(e.Data) == 0 {
@@ -109,7 +113,9 @@ func (m *member) apply(now time.Duration, message *raftpb.Message) {
 				waiting[i](result, err)
 			}
 		}
+		timed.took = m.node.options.Wall().Sub(began)
 	}, func(now time.Duration) {
+		timed.addTo(&m.node.work, now)
 		tellRaft(now)
 		if m.established() && m.membership.voters() < seats {
 			m.leadership.promote() // at once, since a move leaves the group with two voters until then

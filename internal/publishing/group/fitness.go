@@ -83,6 +83,15 @@ func (l *leadership) isFitVoter(now time.Duration, s seat) bool {
 	return s.Voter && l.member.seated(now, s.Node) && !l.member.answers[s.Node].Unfit
 }
 
+// hasQuickerSuccessor reports whether a fit voter has a clearly quicker machine than the one in some seat.
+func (l *leadership) hasQuickerSuccessor(now time.Duration, place int) bool {
+	m := l.member
+	reportOf := func(s seat) *fitness.Report { return m.node.othersFitness[s.Node].report }
+	return slices.ContainsFunc(m.membership.Seats[:], func(other seat) bool {
+		return l.isFitVoter(now, other) && reportOf(m.membership.Seats[place]).SlowerThan(reportOf(other))
+	})
+}
+
 // mustStepDown reports whether an unfit leader has failed to hand over, and can safely leave.
 //
 // A handover first sends the successor the rest of the log, and that may be just what does not
@@ -120,9 +129,30 @@ func (n *Node) dateWrites(now time.Duration) {
 	}
 }
 
+// timedApply measures one call of member.apply, for [fitness.Work].
+type timedApply struct {
+	asFollower bool
+	bytes      int64
+	// proposedAt has the times of the entries that somebody waits for.
+	proposedAt []time.Duration
+	// took is for how long the machine worked on them.
+	took time.Duration
+}
+
+func (t *timedApply) addTo(work *fitness.Work, now time.Duration) {
+	for _, at := range t.proposedAt {
+		work.Published++
+		work.Publishing += now - at
+	}
+	if t.asFollower {
+		work.Followed += t.bytes
+		work.Following += t.took
+	}
+}
+
 // Sample says how the node's part in the groups is going at this moment.
 func (n *Node) Sample(now time.Duration) fitness.Sample {
-	sample := fitness.Sample{Depositions: n.depositions, InTouch: n.answeredAt > 0 && now-n.answeredAt < absence}
+	sample := fitness.Sample{Depositions: n.depositions, Work: n.work, InTouch: n.answeredAt > 0 && now-n.answeredAt < absence}
 	if n.writingSince != 0 {
 		sample.Disk = now - n.writingSince
 	}

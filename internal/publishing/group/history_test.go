@@ -151,6 +151,7 @@ type place struct{ Count, Chain uint64 }
 
 func (w *watcher) Apply(now time.Duration, entry []byte) (uint64, error) {
 	version, err := w.Ledger.Apply(now, entry)
+	w.process.wallSkew += w.process.applyTime
 	if w.missedEntry && errors.Is(err, group.ErrNotLeader) {
 		return version, err
 	}

@@ -138,8 +138,12 @@ func (l *leadership) wouldLeadBetter(now time.Duration, a *answer, place int) bo
 	case a.Unfit:
 		return false
 	case m.unfit():
-		// The first to answer would do, but one that is warm and reaches as far is given time to answer too.
-		return a.Warm && a.Reach >= m.condition.Reach || a.Reach > 0 && now-l.fitAt > 2*askIdly
+		// The first to answer would do, but one that is warm, reaches as far and is quick is given time to answer too.
+		isReady := a.Warm && a.Reach >= m.condition.Reach
+		if now-l.fitAt > 2*askIdly {
+			return isReady || a.Reach > 0
+		}
+		return isReady && !l.hasQuickerSuccessor(now, place)
 	case a.Reach > m.condition.Reach && now-l.furthestAt > settleTime:
 		return true
 	}

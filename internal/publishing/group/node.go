@@ -42,6 +42,9 @@ type Node struct {
 	answeredAt time.Duration
 	// depositions counts the times that it has lost a group which it was not handing over.
 	depositions int
+	work        fitness.Work
+	// cacheShare is each member's part of Options.CacheBytes.
+	cacheShare int64
 	// err is final. Once it is set, nothing is sent, written or applied.
 	err error
 }
@@ -106,6 +109,7 @@ func (n *Node) Tick(now time.Duration) {
 		return
 	}
 	n.rhythm.tick(now)
+	n.shareCache()
 	for _, g := range n.groups {
 		g.tick(now)
 	}

@@ -76,7 +76,7 @@ type Options struct {
 	CheckpointBytes int64
 	// LongestRest is how long changes may wait for a checkpoint while the log hardly grows.
 	LongestRest time.Duration
-	// CacheBytes is the most of its newest entries that each group keeps in memory.
+	// CacheBytes is the most of their newest entries that the node's members keep in memory, together.
 	CacheBytes int64
 	// AuditEvery is how often a leader does as Node.Audit says. Zero is never.
 	AuditEvery time.Duration

@@ -42,6 +42,10 @@ type machine struct {
 	reach int
 	// losesEntries drops the messages with entries that it sends, and lets heartbeats through.
 	losesEntries bool
+	// entryDelay holds up the messages with entries that come to it.
+	entryDelay time.Duration
+	// applyTime moves its wall clock on for each entry that it applies.
+	applyTime time.Duration
 	// forgery, unless zero, is XORed into the rows that it loads.
 	forgery byte
 }
@@ -83,7 +87,7 @@ func (m *machine) start() {
 	termIDs := rand.New(rand.NewPCG(uint64(m.now), uint64(m.name[1])))
 	options := group.Options{
 		Name: m.name, Nodes: m.names, MayFound: true, Folder: m.folder, World: p, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
-		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, LongestRest: 3 * time.Minute, CacheBytes: 2 << 10,
+		Log: slog.New(tracer{machine: m}), CheckpointBytes: m.checkpointBytes, LongestRest: 3 * time.Minute, CacheBytes: int64(len(m.histories)) * 2 << 10,
 		AuditEvery: max(m.auditEvery, 5*time.Second),
 		OverrideEntry: func(int) []byte {
 			return ledger.OverrideEntry(time.Unix(0, int64(m.now)+int64(m.name[1])), termIDs.Uint64(), 0)

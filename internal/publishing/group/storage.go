@@ -122,9 +122,22 @@ func (s *storage) append(stored []wal.Entry, entries []*raftpb.Entry) {
 		s.cachedBytes += int64(len(e.Data)) + entryOverhead
 	}
 	// The newest stay whatever their size: they are about to be applied.
-	for s.cachedBytes > s.node.options.CacheBytes && len(s.cache) > len(entries) {
+	for s.cachedBytes > s.node.cacheShare && len(s.cache) > len(entries) {
 		s.evict(1)
 	}
+}
+
+// shareCache divides the cache among the groups in which the node has a member. In a large cluster those are few of all.
+// An entry that has left the cache is read from the disk while the whole node waits. So with
+// too small a share, one follower that lags by a moment holds up all of its leader's groups.
+func (n *Node) shareCache() {
+	var members int64
+	for _, g := range n.groups {
+		if g.member != nil {
+			members++
+		}
+	}
+	n.cacheShare = n.options.CacheBytes / max(members, 1)
 }
 
 // evictThrough drops the data of entries up to an index from memory.

@@ -173,6 +173,9 @@ func (w *world) send(from *machine, node string, message group.Message) {
 	if w.chance(w.rough) {
 		delay = w.upTo(maxDelay / 10)
 	}
+	if message.Bulky() {
+		delay += to.entryDelay
+	}
 	w.carry(func() {
 		// It goes to whichever process then runs there.
 		if p := to.process; p != nil {

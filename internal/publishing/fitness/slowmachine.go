@@ -1,0 +1,145 @@
+package fitness
+
+// Every batch has rows for every group, and a trainer keeps only so many batches in flight. So one leader that cannot
+// keep up sets the pace of all trainers, and its publishes never wait long enough to look like a stall.
+//
+// A queue alone does not show a slow machine. When all machines are equally busy, the trainers' batches gather at
+// whichever is last by a hair, and its groups would only overload the next. So there must be two signs:
+// its publishes queue, and it takes much longer than the others for the same work. See journal/a-slow-origin-machine.md.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/health"
+)
+
+// Work adds up what a node has done since it started.
+type Work struct {
+	// Published counts the entries that it has committed and applied as leader. Publishing is the time that they took from their proposal.
+	Published  int64
+	Publishing time.Duration
+	// Followed counts the bytes that it has applied as a follower, and Following is the time for which it was applying them.
+	// That work is the same on every node, whether or not it leads other groups.
+	Followed  int64
+	Following time.Duration
+}
+
+// Pace is how quickly a node has worked in one interval.
+type Pace struct {
+	// Publish is the mean time of an entry in the groups that it leads, or zero if there was none.
+	Publish time.Duration
+	// Load is the bytes a second that it applied as a follower.
+	Load float64
+	// Speed is those bytes over the time that they took. It is zero if the load was too light to tell.
+	Speed float64
+}
+
+// leastLoad is in bytes a second. Below it, the time of an entry depends on cold caches more than on the machine.
+const leastLoad = 1 << 20
+
+func (w Work) paceSince(before Work, elapsed time.Duration) Pace {
+	bytes := float64(w.Followed - before.Followed)
+	pace := Pace{Load: bytes / elapsed.Seconds()}
+	if entries := w.Published - before.Published; entries > 0 {
+		pace.Publish = (w.Publishing - before.Publishing) / time.Duration(entries)
+	}
+	if took := w.Following - before.Following; took > 0 && pace.Load >= leastLoad {
+		pace.Speed = bytes / took.Seconds()
+	}
+	return pace
+}
+
+const (
+	// A node is slow if its work takes muchSlower times as long as the others'. It stays so down to slower times.
+	muchSlower = 1.4
+	slower     = 1.2
+	// Its publishes queue if they take queueing times as long as the others', and longer than harmlessPublish.
+	queueing        = 3
+	harmlessPublish = 50 * time.Millisecond
+	// A slow node is tried again once the load has fallen to this part of the one that was too much for it.
+	lighterLoad = 0.6
+)
+
+// SlowerThan reports whether one node's machine is known to be clearly slower than another's. Either report may be nil.
+func (r *Report) SlowerThan(other *Report) bool {
+	if r == nil || other == nil || r.Vitals.Pace.Speed == 0 {
+		return false
+	}
+	return other.Vitals.Pace.Speed >= slower*r.Vitals.Pace.Speed
+}
+
+// slowMachine names the symptom of [slowness].
+const slowMachine = "slow machine"
+
+// slowness finds a node whose machine is too slow for its groups.
+type slowness struct {
+	// outdoneBy is the other nodes' pace when this one's publishes last queued. That was before its groups slowed them.
+	outdoneBy Pace
+}
+
+// examine judges a node that leads.
+func (s *slowness) examine(own Vitals, peers []*Report) finding {
+	usual, usualShare, known := usualPace(peers)
+	if !known || own.Pace.Speed == 0 || standsIn(own, peers) {
+		return absent
+	}
+	// More groups make a machine slower at everything, as they do when it leads those of a dead node.
+	extraWork := max(own.Share/usualShare, 1)
+	isSlow := usual.Speed >= muchSlower*extraWork*own.Pace.Speed
+	queues := own.Pace.Publish > max(harmlessPublish, queueing*usual.Publish)
+	if !isSlow || !queues {
+		return absent
+	}
+	s.outdoneBy = usual
+	return slowFinding(own.Pace, usual)
+}
+
+// examineAgain judges a node that has given up its groups for being slow. It has no publishes to go by, and a trial
+// would hold up all trainers once more. So it waits until its machine is quicker, or the load is lighter.
+func (s *slowness) examineAgain(own Vitals, peers []*Report) finding {
+	usual, _, known := usualPace(peers)
+	if !known || own.Pace.Speed == 0 {
+		return absent
+	}
+	if s.outdoneBy.Speed < slower*own.Pace.Speed || usual.Load < lighterLoad*s.outdoneBy.Load {
+		return absent
+	}
+	return slowFinding(own.Pace, s.outdoneBy)
+}
+
+func slowFinding(own, usual Pace) finding {
+	const evidence = "its machine is slow: the same work took %.1f times as long as on the other origin nodes, and publishes queued for it"
+	return finding{health.Present, fmt.Sprintf(evidence, usual.Speed/own.Speed)}
+}
+
+// usualPace returns the medians of the healthy nodes that lead under load. It takes two, so that one is never left with all groups.
+func usualPace(peers []*Report) (pace Pace, share float64, known bool) {
+	var leaders []Vitals
+	for _, peer := range peers {
+		if v := peer.Vitals; peer.State == Healthy && v.Share > 0 && v.Pace.Speed > 0 {
+			leaders = append(leaders, v)
+		}
+	}
+	if len(leaders) < 2 {
+		return Pace{}, 0, false
+	}
+	pace = Pace{
+		Publish: median(leaders, func(v Vitals) time.Duration { return v.Pace.Publish }),
+		Load:    median(leaders, func(v Vitals) float64 { return v.Pace.Load }),
+		Speed:   median(leaders, func(v Vitals) float64 { return v.Pace.Speed }),
+	}
+	return pace, median(leaders, func(v Vitals) float64 { return v.Share }), true
+}
+
+// median takes the lower of two middle values.
+func median[T cmp.Ordered](all []Vitals, of func(Vitals) T) T {
+	var values []T
+	for _, v := range all {
+		values = append(values, of(v))
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,101 @@
+package group_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/publishing/fitness"
+	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/disk"
+)
+
+func TestASampleShowsASlowFollowerAndThatNoPublishWaitsForIt(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		leader, quick, slow := w.machines[0], w.machines[1], w.machines[2]
+		w.await(5*time.Second, w.leads(leader))
+		quick.applyTime, slow.applyTime, slow.entryDelay = time.Microsecond, 10*time.Microsecond, 400*time.Millisecond
+		before := leader.sample().Work
+		w.run(3 * time.Second)
+		after := leader.sample().Work
+		entries := after.Published - before.Published
+		if wait := after.Publishing - before.Publishing; entries < 10 || wait <= 0 || wait > time.Duration(entries)*100*time.Millisecond {
+			w.violate("%d entries took %v", entries, wait)
+		}
+		if after.Followed != before.Followed {
+			w.violate("what a leader applies counts as a follower's work")
+		}
+		if q, s := quick.sample().Work, slow.sample().Work; s.Followed == 0 || q.Following == 0 || s.Following < 2*q.Following {
+			w.violate("the quick follower did %+v, and the slow one %+v", q, s)
+		}
+		slow.entryDelay = 0
+	})
+}
+
+func TestASickNodeHandsItsGroupToTheQuickerMachine(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		first := w.machines[0]
+		for _, quick := range w.machines[1:] {
+			w.await(10*time.Second, w.leads(first))
+			for _, m := range w.machines[1:] {
+				pace := fitness.Pace{Speed: 1}
+				if m == quick {
+					pace.Speed = 1.5
+				}
+				m.process.node.SetFitness(&fitness.Report{Vitals: fitness.Vitals{Pace: pace}})
+			}
+			w.run(3 * time.Second)
+			first.declare(fitness.Sick)
+			w.await(2*time.Second, w.leads(quick))
+			first.declare(fitness.Healthy)
+		}
+	})
+}
+
+// Each node has members in 3 of the 24 groups. A read of the log stops the whole node.
+func TestALeaderInALargeClusterFeedsALaggingFollowerFromMemory(t *testing.T) {
+	t.Parallel()
+	w := newWorld(*from, 24, 24)
+	reads := 0
+	w.checkpointBytes = 1 << 30
+	w.bug.wrapDisk = func(folder disk.FS) disk.FS { return countedLogs{folder, &reads} }
+	err := w.play(func() {
+		w.begin()
+		w.await(5*time.Second, func() string { return w.unwhole(time.Second) })
+		w.run(3 * time.Second)
+		reads = 0
+		w.machines[1].entryDelay = time.Second
+		w.run(5 * time.Second)
+		// Messages overtake each other now and then, and nothing is kept for a follower that has refused one.
+		if reads > 10 {
+			w.violate("the logs were read %d times", reads)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// countedLogs counts the reads of the log segments that are created in it.
+type countedLogs struct {
+	disk.FS
+	reads *int
+}
+
+func (c countedLogs) Create(name string) (disk.File, error) {
+	file, err := c.FS.Create(name)
+	if err != nil || !strings.HasPrefix(name, wal.SegmentPrefix) {
+		return file, err
+	}
+	return countedLog{file, c.reads}, nil
+}
+
+type countedLog struct {
+	disk.File
+	reads *int
+}
+
+func (c countedLog) ReadAt(buffer []byte, offset int64) (int, error) {
+	*c.reads++
+	return c.File.ReadAt(buffer, offset)
+}
