@@ -61,6 +61,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The full shape, idle](the-idle-full-shape.md)
 - [Regions and links change without a restart](regions-without-a-restart.md)
 - [A sick origin node judges itself](a-sick-origin-node.md)
+- [A slow origin machine](a-slow-origin-machine.md)
 - [Retries, order and fences are decided when an entry is applied](safe-retries.md)
 - [Comparing the origin's members](comparing-the-members.md)
 

@@ -132,6 +132,15 @@ func (s *clientSet) len() int {
 	return len(s.streams)
 }
 
+// speed is [fitness.Pace.Speed], as of the node's latest report.
+func (c *checkup) speed() float64 {
+	own := (*c.reports.Load())[c.origin.self.Name]
+	if own == nil {
+		return 0
+	}
+	return own.Vitals.Pace.Speed
+}
+
 // sicknesses lists the origin nodes that say that they are sick, or are on trial after that.
 func (c *checkup) sicknesses() (all []*report.Sickness) {
 	reports := *c.reports.Load()

@@ -26,6 +26,8 @@ var groupGauges = []struct {
 var (
 	unwitnessedGauge = groupGauge("unwitnessed", "1 while the group acknowledges and feeds nothing, after a cold start.")
 	suspendedGauge   = groupGauge("suspended_relays", "Absent relays that a cold start would not wait for.")
+	speedGauge       = prometheus.NewDesc("freshet_apply_speed_bytes_per_second",
+		"Bytes that this node applies as a follower, over the time that they take. It compares machines, and is 0 under a light load.", nil, nil)
 )
 
 func groupGauge(name, help string) *prometheus.Desc {
@@ -69,6 +71,7 @@ func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 	m.latency.Describe(out)
 	out <- unwitnessedGauge
 	out <- suspendedGauge
+	out <- speedGauge
 	for _, gauge := range groupGauges {
 		out <- gauge.description
 	}
@@ -78,6 +81,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	m.rows.Collect(out)
 	m.refused.Collect(out)
 	m.latency.Collect(out)
+	out <- prometheus.MustNewConstMetric(speedGauge, prometheus.GaugeValue, m.origin.checkup.speed())
 	for _, s := range m.origin.groups.status() {
 		if !s.Seated {
 			continue

@@ -78,45 +78,46 @@ const slowMachine = "slow machine"
 type slowness struct {
 	// outdoneBy is the other nodes' pace when this one's publishes last queued. That was before its groups slowed them.
 	outdoneBy Pace
+	evidence  string
 }
 
 // examine judges a node that leads.
 func (s *slowness) examine(own Vitals, peers []*Report) finding {
-	usual, usualShare, known := usualPace(peers)
+	usual, known := usualVitals(peers)
 	if !known || own.Pace.Speed == 0 || standsIn(own, peers) {
 		return absent
 	}
 	// More groups make a machine slower at everything, as they do when it leads those of a dead node.
-	extraWork := max(own.Share/usualShare, 1)
-	isSlow := usual.Speed >= muchSlower*extraWork*own.Pace.Speed
-	queues := own.Pace.Publish > max(harmlessPublish, queueing*usual.Publish)
+	extraWork := max(own.Share/usual.Share, 1)
+	isSlow := usual.Pace.Speed >= muchSlower*extraWork*own.Pace.Speed
+	queues := own.Pace.Publish > max(harmlessPublish, queueing*usual.Pace.Publish)
 	if !isSlow || !queues {
 		return absent
 	}
-	s.outdoneBy = usual
-	return slowFinding(own.Pace, usual)
+	s.outdoneBy = usual.Pace
+	s.evidence = fmt.Sprintf("its machine is slow: the same work took %.1f times as long as on the other origin nodes, and publishes queued for it",
+		usual.Pace.Speed/own.Pace.Speed)
+	return finding{health.Present, s.evidence}
 }
 
 // examineAgain judges a node that has given up its groups for being slow. It has no publishes to go by, and a trial
 // would hold up all trainers once more. So it waits until its machine is quicker, or the load is lighter.
 func (s *slowness) examineAgain(own Vitals, peers []*Report) finding {
-	usual, _, known := usualPace(peers)
-	if !known || own.Pace.Speed == 0 {
+	usual, known := usualVitals(peers)
+	if !known || own.Pace.Speed == 0 || usual.Pace.Load < lighterLoad*s.outdoneBy.Load {
 		return absent
 	}
-	if s.outdoneBy.Speed < slower*own.Pace.Speed || usual.Load < lighterLoad*s.outdoneBy.Load {
+	isSlow := s.outdoneBy.Speed >= slower*own.Pace.Speed
+	// What little work it has now may fit in a time slice, and look quick, on cores that other programs keep busy.
+	waitsForCores := own.Slowdown >= muchSlower*max(usual.Slowdown, 1)
+	if !isSlow && !waitsForCores {
 		return absent
 	}
-	return slowFinding(own.Pace, s.outdoneBy)
+	return finding{health.Present, s.evidence}
 }
 
-func slowFinding(own, usual Pace) finding {
-	const evidence = "its machine is slow: the same work took %.1f times as long as on the other origin nodes, and publishes queued for it"
-	return finding{health.Present, fmt.Sprintf(evidence, usual.Speed/own.Speed)}
-}
-
-// usualPace returns the medians of the healthy nodes that lead under load. It takes two, so that one is never left with all groups.
-func usualPace(peers []*Report) (pace Pace, share float64, known bool) {
+// usualVitals returns the medians of the healthy nodes that lead under load. It takes two, so that one is never left with all groups.
+func usualVitals(peers []*Report) (usual Vitals, known bool) {
 	var leaders []Vitals
 	for _, peer := range peers {
 		if v := peer.Vitals; peer.State == Healthy && v.Share > 0 && v.Pace.Speed > 0 {
@@ -124,14 +125,16 @@ func usualPace(peers []*Report) (pace Pace, share float64, known bool) {
 		}
 	}
 	if len(leaders) < 2 {
-		return Pace{}, 0, false
+		return Vitals{}, false
 	}
-	pace = Pace{
+	usual.Pace = Pace{
 		Publish: median(leaders, func(v Vitals) time.Duration { return v.Pace.Publish }),
 		Load:    median(leaders, func(v Vitals) float64 { return v.Pace.Load }),
 		Speed:   median(leaders, func(v Vitals) float64 { return v.Pace.Speed }),
 	}
-	return pace, median(leaders, func(v Vitals) float64 { return v.Share }), true
+	usual.Share = median(leaders, func(v Vitals) float64 { return v.Share })
+	usual.Slowdown = median(leaders, func(v Vitals) health.Slowdown { return v.Slowdown })
+	return usual, true
 }
 
 // median takes the lower of two middle values.

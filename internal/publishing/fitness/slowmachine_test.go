@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/health"
 	"github.com/larkfeed/freshet/internal/model/seating"
 	"github.com/larkfeed/freshet/internal/publishing/fitness"
 )
@@ -30,6 +31,7 @@ type fleet struct {
 type fleetMachine struct {
 	// speed is 1 for a usual machine, and 0 for a dead one.
 	speed    float64
+	slowdown health.Slowdown
 	recorder fitness.Recorder
 	judge    *fitness.Judge
 	report   *fitness.Report
@@ -105,7 +107,9 @@ func (f *fleet) runSecond(m *fleetMachine, led int, isBottleneck bool, others ma
 	for at := 50 * time.Millisecond; at <= time.Second; at += 50 * time.Millisecond {
 		m.recorder.Add(f.now+at, sample)
 	}
-	report := m.judge.Step(f.now+time.Second, m.recorder.Take(nil, nil, 0), others)
+	vitals := m.recorder.Take(nil, nil, 0)
+	vitals.Slowdown = m.slowdown
+	report := m.judge.Step(f.now+time.Second, vitals, others)
 	if report.State == sick && m.report.State != sick {
 		m.verdicts++
 	}
@@ -170,6 +174,18 @@ func TestASlowMachineLeadsAgainWhenItCan(t *testing.T) {
 				t.Errorf("it leads %d groups", led)
 			}
 		})
+	}
+}
+
+func TestASlowMachineThatLooksQuickWithoutGroupsIsNotTriedWhileItWaitsForCores(t *testing.T) {
+	f := newFleet(t, 3, 0.6)
+	slow := f.machines["o1"]
+	slow.speed, slow.slowdown = 0.5, 2
+	f.run(time.Minute)
+	slow.speed = 1
+	f.run(10 * time.Minute)
+	if slow.report.State != sick {
+		t.Errorf("it is in state %d", slow.report.State)
 	}
 }
 
