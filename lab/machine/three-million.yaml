@@ -4,10 +4,10 @@ size: 10GB
 speed: 40
 precision: auto
 rtt: 80ms
-origins: 32
+origins: 48
 groups: 96
 partitions: 96
-shards: 4
+shards: 8
 bound: 60s real
 warm_up: 60s real
 measure: 150s real
