@@ -66,3 +66,15 @@ A run with four regions on those cores was void.
 
 A mirror never told the origin that its first load was over, so status showed its last progress until the load was forgotten. It now says so after the round that had all rows.
 It must begin again before any later paced batch: a load that the pacer does not know, and that asks for rows, is taken for one from under another leader, and waits out a whole window.
+
+## A load that began as a region became ready was not paced
+
+`test_paced_first_publish.py` failed once, with a host at its bound. The suspects were smaller turns on connections, and pacing for each model. Both were wrong.
+We logged what the pacer saw in 24 runs. In 23 the region's age peaked at 3.3 to 4.4 s, of a bound of 10. In one the pacer saw no region at all, and granted the whole load at once.
+Every host was ready, but the relays' reports, which are up to three seconds old at the origin, counted none yet. A load that asked at once met that in 4 of 40 new clusters.
+
+| option | verdict |
+|---|---|
+| Ask the relays afresh when a load begins | A new message, and a wait for a region that is cut off |
+| Let every connected region pace loads | A region that fills from empty disks would hold loads up for 44 minutes. It misses a relay that has not reported yet |
+| **A region that seems out of service paces a load's first 5 s** | Chosen. By then a report from after the load's start has come. Meanwhile the load gets a minute of the link, and twice its rate |

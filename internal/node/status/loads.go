@@ -19,7 +19,7 @@ import (
 )
 
 // ForPacing asks the origin nodes what the relays have told them. It returns the regions
-// that a model's loads must wait for, whether any region holds rows, and the nodes' spare memory.
+// as a model's pacer needs them, whether any region holds rows, and the nodes' spare memory.
 func (o *Origin) ForPacing(ctx context.Context, model config.Model) (regions []pacing.Region, hasRows bool, room Room) {
 	asked, cluster := clock.Now(), o.options.Config()
 	reports := o.gather(ctx)
@@ -51,11 +51,12 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 		hasRows = hasRows || heard.rows() > 0 || lastHeard.rows() > 0
 
 		ageHeard, age := pacingAges(heard, lastHeard, cluster.Staleness.Bound)
-		if age < 0 || hosts.Ready+notReady(hosts).Count == 0 {
-			continue // it answers no lookup, whatever a load does
-		}
 		in := m.inflowOf(region.Name)
-		bitsPerSecond := max(in.budget, in.used)
+		bitsPerSecond := max(in.budget, in.used, 1)
+		if age < 0 || hosts.Ready+notReady(hosts).Count == 0 {
+			regions = append(regions, pacing.Region{Name: region.Name, OutOfService: true, CompleteAt: now, BytesPerSecond: bitsPerSecond / 8})
+			continue
+		}
 		if ageHeard > trendSpan {
 			// Rows have waited for as long as use is measured over. So that is all that gets through, whatever the budget.
 			bitsPerSecond = max(in.used, 1)

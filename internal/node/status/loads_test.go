@@ -25,6 +25,7 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 	europe := func(age time.Duration, bytesPerSecond float64) []pacing.Region {
 		return []pacing.Region{{Name: "europe", CompleteAt: now - age, BytesPerSecond: bytesPerSecond}}
 	}
+	outOfService := []pacing.Region{{Name: "europe", OutOfService: true, CompleteAt: now, BytesPerSecond: 1000}}
 	for name, test := range map[string]struct {
 		age, silence time.Duration
 		hosts        uint32
@@ -36,10 +37,10 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 		"a full mesh: both links":          {age: time.Minute, hosts: 1, usedOfEach: 8000, want: europe(time.Minute, 2000)},
 		"links below their budgets":        {age: time.Minute, hosts: 1, usedOfEach: 800, want: europe(time.Minute, 200)},
 		"cut off: the age goes on growing": {age: time.Minute, silence: 13 * time.Minute, hosts: 1, want: europe(14*time.Minute, 1000)},
-		"cut off and past the bound":       {age: time.Minute, silence: 15 * time.Minute, hosts: 1},
+		"cut off and past the bound":       {age: time.Minute, silence: 15 * time.Minute, hosts: 1, want: outOfService},
 		"back, and catching up":            {age: 20 * time.Minute, hosts: 1, usedOfEach: 8000, want: europe(20*time.Minute, 2000)},
-		"no hosts":                         {age: time.Minute},
-		"no proof of its age":              {age: -1, hosts: 1},
+		"no hosts":                         {age: time.Minute, want: outOfService},
+		"no proof of its age":              {age: -1, hosts: 1, want: outOfService},
 	} {
 		relay := &report.Relay{
 			Sender: &report.Sender{Name: "europe-1"}, Hosts: &report.HostCounts{Ready: test.hosts}, HeardAgo: inAgeUnits(test.silence),
@@ -55,7 +56,11 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 		} else {
 			origin.Relays = append(origin.Relays, relay)
 		}
-		if got, hasRows := pacingRegions(now, cluster, []*report.ReportResponse{origin}); !slices.Equal(got, test.want) || !hasRows {
+		got, hasRows := pacingRegions(now, cluster, []*report.ReportResponse{origin})
+		if !got[1].OutOfService {
+			t.Errorf("%s: asia has no hosts, but got %v", name, got[1])
+		}
+		if !slices.Equal(got[:1], test.want) || !hasRows {
 			t.Errorf("%s: got %v and hasRows %v, want %v", name, got, hasRows, test.want)
 		}
 	}

@@ -84,9 +84,10 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 	if !load.First && rows > 0 {
 		load.waiting = true
 		size := float64(request.RowBytes + rowOverhead)
-		room, tightest := p.room(now, request.Urgent)
+		regions := p.regionsPacing(now, load)
+		room, tightest := p.room(now, regions, request.Urgent)
 		if request.Standby {
-			room, tightest = p.standbyRoom(now, request, room, tightest)
+			room, tightest = p.standbyRoom(now, regions, request, room, tightest)
 		}
 		// Rounding up lets through a dense layer that is larger than any window.
 		fitting := math.Ceil(max(0, room) / float64(p.waitingLoads(now)) / size)
@@ -96,8 +97,8 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 		}
 		load.waiting = rows < request.Rows
 		if rows > 0 {
-			p.recordGrant(now, float64(rows)*size)
-			p.chargeShare(now, request.Share, float64(rows)*size)
+			p.recordGrant(now, regions, float64(rows)*size)
+			p.chargeShare(now, regions, request.Share, float64(rows)*size)
 		}
 	}
 	load.Rows += int64(rows)

@@ -21,9 +21,11 @@ import (
 	"time"
 )
 
-// Region is what was last heard of a region that serves lookups.
+// Region is what was last heard of a region.
 type Region struct {
 	Name string
+	// OutOfService: by its last report, the region answers no lookup whatever a load does. It holds back only a load's start.
+	OutOfService bool
 	// CompleteAt is the time up to which the region is known to have every change.
 	CompleteAt time.Duration
 	// BytesPerSecond is how fast its links bring rows in.
@@ -46,6 +48,8 @@ const (
 	burstsInBound = 15
 	// Grants that are less than 1/stepsInBound of the bound apart are recorded as one.
 	stepsInBound = 100
+	// reportLag is the longest that news of a region takes to get here, from a host through a relay and an origin node.
+	reportLag = 5 * time.Second
 )
 
 // Limit returns the age up to which loads may push a region's frontier. It stays
@@ -92,10 +96,23 @@ func (p *Pacer) RetryAfter() time.Duration {
 	return min(max(p.bound/500, 20*time.Millisecond), time.Second)
 }
 
-// room returns the bytes that every region can take now, and the region that can take the fewest.
-func (p *Pacer) room(now time.Duration, urgent bool) (bytes float64, tightest string) {
+// regionsPacing returns the regions that a load must not push past the limit. Those that were serving when it began are among them,
+// even if their reports did not yet say so. A script may well start a load the moment that the hosts are ready.
+func (p *Pacer) regionsPacing(now time.Duration, load *Load) []Region {
+	if now-load.began < reportLag {
+		return p.regions
+	}
+	return p.regionsInService()
+}
+
+func (p *Pacer) regionsInService() []Region {
+	return slices.DeleteFunc(slices.Clone(p.regions), func(region Region) bool { return region.OutOfService })
+}
+
+// room returns the bytes that each of the regions can take now, and the region that can take the fewest.
+func (p *Pacer) room(now time.Duration, regions []Region, urgent bool) (bytes float64, tightest string) {
 	bytes = math.Inf(1)
-	for _, region := range p.regions {
+	for _, region := range regions {
 		unpaid := max(0, p.paidUntil[region.Name]-now)
 		burst := (p.bound/burstsInBound - overdrive*unpaid).Seconds() * region.BytesPerSecond
 		window := p.window(now, region)
@@ -137,11 +154,12 @@ func (p *Pacer) widestWindow(region Region) float64 {
 
 // assumeFullWindow stands in for the grants of an earlier leader, which may have filled the narrowest window just now.
 func (p *Pacer) assumeFullWindow(now time.Duration) {
-	if len(p.regions) == 0 {
+	regions := p.regionsInService()
+	if len(regions) == 0 {
 		return
 	}
 	bytes := math.Inf(1)
-	for _, region := range p.regions {
+	for _, region := range regions {
 		bytes = min(bytes, p.window(now, region))
 	}
 	p.grants = append(p.grants, grant{by: now, bytes: max(0, bytes)})
@@ -156,8 +174,8 @@ func (p *Pacer) grantedAfter(moment time.Duration) (bytes float64) {
 	return bytes
 }
 
-func (p *Pacer) recordGrant(now time.Duration, bytes float64) {
-	for _, region := range p.regions {
+func (p *Pacer) recordGrant(now time.Duration, regions []Region, bytes float64) {
+	for _, region := range regions {
 		// A link that has just stalled shows next to no rate, and one row must not cost hours of it.
 		crossing := min(bytes/(overdrive*region.BytesPerSecond), (p.bound / burstsInBound).Seconds())
 		p.paidUntil[region.Name] = max(p.paidUntil[region.Name], now) + time.Duration(crossing*float64(time.Second))

@@ -201,3 +201,20 @@ func TestARollbackWaitsOnlyForWhatIsInFlight(t *testing.T) {
 		t.Errorf("in seconds of the link, a load got %v, a rollback %v, and one that had published 100 got %v", load, fresh, resumed)
 	}
 }
+
+func TestARegionWhoseReportSaysOutOfServiceHoldsBackOnlyALoadsStart(t *testing.T) {
+	const anHourOfTheLink = 3600 * linkRate / 256
+	p := New()
+	reserveAt := func(now time.Duration) int {
+		p.Observe(target, bound, []Region{{Name: "europe", OutOfService: true, CompleteAt: now, BytesPerSecond: linkRate}})
+		rows, _ := p.Reserve(now, Request{Load: 1, Rows: anHourOfTheLink, RowBytes: rowBytes})
+		return rows
+	}
+	p.Reserve(time.Hour, Request{Load: 1})
+	if rows := reserveAt(time.Hour); rows != anHourOfTheLink/60 {
+		t.Errorf("while the report may be outdated the load got %d rows, want a minute of the link", rows)
+	}
+	if rows := reserveAt(time.Hour + reportLag); rows != anHourOfTheLink {
+		t.Errorf("once a report from after its start said the same, the load got %d rows, want all", rows)
+	}
+}

@@ -23,10 +23,10 @@ func (p *Pacer) ObserveMemory(site string, bytes float64) {
 }
 
 // standbyRoom narrows the room that the regions' deadlines leave.
-func (p *Pacer) standbyRoom(now time.Duration, request Request, bytes float64, tightest string) (float64, string) {
-	if request.Share > 0 && len(p.regions) > 0 {
+func (p *Pacer) standbyRoom(now time.Duration, regions []Region, request Request, bytes float64, tightest string) (float64, string) {
+	if request.Share > 0 && len(regions) > 0 {
 		unpaid := max(0, p.standby.paidUntil-now)
-		free := (p.bound/burstsInBound - unpaid).Seconds() * request.Share * p.narrowestLink()
+		free := (p.bound/burstsInBound - unpaid).Seconds() * request.Share * narrowestLink(regions)
 		if free < bytes {
 			bytes, tightest = free, "its share"
 		}
@@ -34,7 +34,7 @@ func (p *Pacer) standbyRoom(now time.Duration, request Request, bytes float64, t
 	if p.standby.site != "" {
 		// Rows in flight will take memory that no report shows yet.
 		var inFlight float64
-		for _, region := range p.regions {
+		for _, region := range regions {
 			inFlight = max(inFlight, p.grantedAfter(region.CompleteAt))
 		}
 		linkBytesPerMemoryByte := float64(request.RowBytes+rowOverhead) / float64(request.RowBytes+RowMemoryOverhead)
@@ -46,16 +46,16 @@ func (p *Pacer) standbyRoom(now time.Duration, request Request, bytes float64, t
 	return bytes, tightest
 }
 
-func (p *Pacer) chargeShare(now time.Duration, share, bytes float64) {
+func (p *Pacer) chargeShare(now time.Duration, regions []Region, share, bytes float64) {
 	if share > 0 {
-		crossing := min(bytes/(share*p.narrowestLink()), p.bound.Seconds())
+		crossing := min(bytes/(share*narrowestLink(regions)), p.bound.Seconds())
 		p.standby.paidUntil = max(p.standby.paidUntil, now) + time.Duration(crossing*float64(time.Second))
 	}
 }
 
-func (p *Pacer) narrowestLink() (bytesPerSecond float64) {
+func narrowestLink(regions []Region) (bytesPerSecond float64) {
 	bytesPerSecond = math.Inf(1)
-	for _, region := range p.regions {
+	for _, region := range regions {
 		bytesPerSecond = min(bytesPerSecond, region.BytesPerSecond)
 	}
 	return bytesPerSecond
