@@ -1,11 +1,16 @@
 """A ranker is copied, saved, compiled and exported like any model, and its dense layers refresh themselves."""
 
+import collections
+import contextlib
+import contextvars
 import copy
+import functools
 import gc
 import io
 import subprocess
 import sys
 import threading
+import types
 import weakref
 
 import pytest
@@ -207,3 +212,85 @@ def test_a_model_that_reaches_its_layers_past_self_is_refused(reader, retrain, r
     model.__class__ = type("Tied", (Model,), {"forward": forward})
     with pytest.raises(ValueError, match="'forward' is tied to the model"):
         ranker_of(model)
+
+
+def import_inside(self, ids):
+    from served_models import tower
+
+    return tower(self.items(ids))
+
+
+def import_module_inside(self, ids):
+    import served_models as served
+
+    return served.tower(self.items(ids))
+
+
+@pytest.mark.parametrize(
+    "way", ["cache", "proxy", "deque", "read-only", "thread", "context", "import", "import module", "state dict"]
+)
+def test_layers_are_found_wherever_a_program_keeps_them(reader, retrain, ranker_of, monkeypatch, way):
+    retrain()
+    model = Model(reader)
+    served, local, variable = types.ModuleType("served_models"), threading.local(), contextvars.ContextVar("model")
+    served.tower = local.tower = model.tower
+    variable.set(model)
+    monkeypatch.setitem(sys.modules, "served_models", served)
+    get_model, proxy, recent = functools.cache(lambda: model), weakref.proxy(model), collections.deque([model])
+    by_name, state = types.MappingProxyType({"main": model}), model.tower.state_dict()
+    forward = {
+        "cache": lambda self, ids: get_model().tower(self.items(ids)),
+        "proxy": lambda self, ids: proxy.tower(self.items(ids)),
+        "deque": lambda self, ids: recent[-1].tower(self.items(ids)),
+        "read-only": lambda self, ids: by_name["main"].tower(self.items(ids)),
+        "thread": lambda self, ids: local.tower(self.items(ids)),
+        "context": lambda self, ids: variable.get().tower(self.items(ids)),
+        "import": import_inside,
+        "import module": import_module_inside,
+        "state dict": lambda self, ids: torch.func.functional_call(self.tower, state, self.items(ids)),
+    }[way]
+    model.__class__ = type("Tied", (Model,), {"forward": forward})
+    with pytest.raises(ValueError, match="'forward' is tied to the model"):
+        ranker_of(model)
+
+
+@pytest.mark.parametrize("kept_as", ["attribute", "list", "buffer"])
+def test_a_model_that_keeps_a_view_of_a_weight_is_refused(reader, retrain, ranker_of, kept_as):
+    """In the trainer the view follows its weight. In a copy it would not."""
+    retrain()
+    model = Model(reader)
+    view = model.tower[0].weight.detach().T
+    if kept_as == "buffer":
+        model.register_buffer("transposed", view, persistent=False)
+    else:
+        model.transposed = view if kept_as == "attribute" else [view]
+    with pytest.raises(ValueError, match="'transposed' is tied to the model"):
+        ranker_of(model)
+
+
+def test_a_model_that_only_seems_tied_is_served(reader, publisher, eventually, ranker_of):
+    """A GRU keeps a list of its weights, and these share one buffer, as cuDNN would have them."""
+
+    class Recurrent(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.tower = nn.GRU(3, 2)
+            weights = list(self.tower.parameters())
+            nn.utils.vector_to_parameters(nn.utils.parameters_to_vector(weights), weights)
+            self.graph, self.recent = torch.eye(2).to_sparse(), collections.deque([torch.empty(0)])
+
+        @torch.no_grad()
+        def forward(self, features):
+            import math
+
+            return self.tower(features)[0] * math.pi
+
+    trained = Recurrent()
+    freshet.torch.attach(publisher, [], {"tower": trained.tower}).close()
+
+    def scores_as_trained():
+        with contextlib.suppress(ValueError):  # Some host may still have the last test's tower.
+            return torch.equal(ranker_of(Recurrent())(IDS.float()), trained(IDS.float()))
+        return False
+
+    eventually(scores_as_trained)

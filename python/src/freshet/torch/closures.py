@@ -2,20 +2,26 @@
 
 copy.deepcopy copies neither functions nor classes. After `model.forward = torch.compile(model.forward)`, a copy's
 forward still runs the original, and weights that are loaded into the copy never serve. The same goes for a method that
-names the original by a global variable.
+names the original by a global variable. And a view of a weight, such as `weight.detach().T`, follows that weight only
+in the original.
 """
 
+import contextlib
+import contextvars
 import dis
-import functools
 import gc
+import importlib.util
 import sys
 import types
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 
+import torch
 from torch import nn
 
-_HOLDERS = (dict, list, tuple, set, functools.partial, types.MethodType, types.CellType)
+_HOLDERS = (dict, list, tuple, set, frozenset, types.MappingProxyType, types.MethodType, types.CellType)
+#: Their objects hold only what the user has put in them, as a deque, a cached function or a threading.local does.
+_HOLDER_MODULES = {"_thread", "collections", "functools", "weakref"}
 _METHOD_WRAPPERS = (property, staticmethod, classmethod)
 #: Their code cannot name the user's variables, and following it would lead to the whole process.
 _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch", "torchrec"}
@@ -24,10 +30,41 @@ _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch
 def attribute_leading_to(originals: Iterable[object], copied: nn.Module) -> str | None:
     """The path of an attribute or method of the copy through which one of the originals can be reached, if any."""
     wanted = set(map(id, originals))
-    seen: dict[int, object] = {id(part): part for part in copied.modules()}
-    for path, part in copied.named_modules():
-        for name, value in [*vars(part).items(), *_class_attributes(type(part))]:
-            if any(id(each) in wanted for each in _reachable(value, seen)):
+    return _find_attribute(copied, lambda value: id(value) in wanted)
+
+
+def attribute_viewing(tensors: Collection[torch.Tensor], model: nn.Module) -> str | None:
+    """The path of an attribute or method that reaches the memory of the model's tensors through some other tensor."""
+    own, spans = set(map(id, tensors)), [_addresses(tensor) for tensor in tensors]
+
+    def is_view(value: object) -> bool:
+        span = _addresses(value)
+        if not span or id(value) in own:
+            return False
+        return any(span.start < other.stop and other.start < span.stop for other in spans)
+
+    return _find_attribute(model, is_view)
+
+
+def _addresses(value: object) -> range:
+    """From a plain tensor's first byte to its last. Its storage would not do: all of a mapped file may be one."""
+    if type(value) not in (torch.Tensor, nn.Parameter):
+        return range(0)
+    assert isinstance(value, torch.Tensor)
+    if value.layout != torch.strided or value.is_nested or value.is_meta or not value.numel():
+        return range(0)
+    last = sum((size - 1) * stride for size, stride in zip(value.shape, value.stride(), strict=True))
+    return range(value.data_ptr(), value.data_ptr() + (last + 1) * value.element_size())
+
+
+def _find_attribute(model: nn.Module, is_wanted: Callable[[object], bool]) -> str | None:
+    seen: dict[int, object] = {id(part): part for part in model.modules()}
+    for path, part in model.named_modules():
+        attributes = part._parameters | part._buffers | vars(part)
+        for name, value in [*attributes.items(), *_class_attributes(type(part))]:
+            if f"{name}_orig" in part._parameters:
+                continue  # spectral_norm and pruning compute it again for each call.
+            if any(map(is_wanted, _reachable(value, seen))):
                 return f"{path}.{name}".lstrip(".")
     return None
 
@@ -44,16 +81,23 @@ def _reachable(start: object, seen: dict[int, object]) -> Iterator[object]:
 
 def _referents(value: object) -> Iterable[object]:
     kind = type(value)  # isinstance would ask a proxy, and so run its code.
-    if issubclass(kind, _HOLDERS + _METHOD_WRAPPERS):
+    if issubclass(kind, weakref.ref):
+        assert isinstance(value, weakref.ref)
+        return [value()]
+    if kind in weakref.ProxyTypes:
+        with contextlib.suppress(ReferenceError, AttributeError):
+            return [value.__repr__.__self__]  # type: ignore[attr-defined]  # A proxy gives its target's methods.
+    if kind is contextvars.ContextVar:
+        assert isinstance(value, contextvars.ContextVar)
+        with contextlib.suppress(LookupError):
+            return [value.get()]
+    if issubclass(kind, _HOLDERS + _METHOD_WRAPPERS) or kind.__module__ in _HOLDER_MODULES:
         return gc.get_referents(value)
     if issubclass(kind, types.ModuleType):
         return []  # _globals_used takes what is named of it.
     if kind is types.FunctionType:
         assert isinstance(value, types.FunctionType)
         return [value.__closure__, value.__defaults__, value.__kwdefaults__, *_globals_used(value)]
-    if issubclass(kind, weakref.ref):
-        assert isinstance(value, weakref.ref)
-        return [value()]
     if issubclass(kind, type):
         assert isinstance(value, type)
         return [attribute for _, attribute in _class_attributes(value)]
@@ -74,6 +118,7 @@ def _globals_used(function: types.FunctionType) -> Iterator[object]:
     while pending:
         code = pending.pop()
         pending += [constant for constant in code.co_consts if isinstance(constant, types.CodeType)]
+        yield from _imports_used(code, function.__globals__.get("__package__"))
         named: object = None
         for instruction in dis.get_instructions(code):
             if instruction.opname == "LOAD_GLOBAL":
@@ -83,6 +128,23 @@ def _globals_used(function: types.FunctionType) -> Iterator[object]:
             elif instruction.opname != "EXTENDED_ARG":
                 named = None
             yield named
+
+
+def _imports_used(code: types.CodeType, package: str | None) -> Iterator[object]:
+    """Of the user's modules that the code imports for itself, whatever has a name that occurs in it."""
+    instructions = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+    for at, instruction in enumerate(instructions):
+        if instruction.opname != "IMPORT_NAME":
+            continue
+        dots = "." * instructions[at - 2].argval  # An import's level is pushed first, and then its names.
+        with contextlib.suppress(ImportError, KeyError):
+            name = importlib.util.resolve_name(dots + instruction.argval, package)
+            pending = [] if _is_library(name) else [sys.modules[name]]
+            for module in pending:
+                used = [getattr(module, "__dict__", {}).get(each) for each in code.co_names]
+                modules = [each for each in used if type(each) is types.ModuleType]
+                pending += [each for each in modules if each not in pending and not _is_library(each.__name__)]
+                yield from used
 
 
 def _is_library(module: object) -> bool:

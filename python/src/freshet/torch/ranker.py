@@ -20,7 +20,7 @@ from torch import nn
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
-from freshet.torch.closures import attribute_leading_to
+from freshet.torch.closures import attribute_leading_to, attribute_viewing
 from freshet.torch.layout import Layout
 from freshet.torch.moments import untraced
 from freshet.torch.operator import check_fit, exported_release
@@ -204,7 +204,14 @@ def _call_with_own_code() -> Callable[..., Any]:
 def _check_copies_stand_alone(model: nn.Module, paths: list[str]) -> None:
     """A copy that reached the model's towers or stand-ins would score with weights or a release that never change."""
     stand_ins = [part for part in model.modules() if isinstance(part, ConnectedModule)]
-    attribute = attribute_leading_to([*_tower_tensors(model, paths), *stand_ins], _copy_with_own_towers(model, paths))
+    tensors = _tower_tensors(model, paths)
+    attribute = attribute_viewing(tensors, model)
+    if attribute:
+        raise ValueError(
+            f"{attribute!r} is tied to the model that it was made for, by a view of a tower's weights, so it would "
+            "not see new ones: take the view in each call, from self"
+        )
+    attribute = attribute_leading_to([*tensors, *stand_ins], _copy_with_own_towers(model, paths))
     if attribute:
         raise ValueError(
             f"{attribute!r} is tied to the model that it was made for, by a closure or a global variable, so it would "
