@@ -30,7 +30,10 @@ func (r *Reader) Release() string { return r.release }
 // Live returns a reader of its model's release that is live in the region now. Call it once for each request that you rank.
 // It makes no call, shares r's connections, and need not be closed.
 func (r *Reader) Live() *Reader {
-	return r.InRelease(r.routes.Load().releases.liveInPlaceOf(r.release))
+	known := &r.routes.Load().releases
+	live := r.InRelease(known.liveInPlaceOf(r.release))
+	live.presumed = !known.confirmed
+	return live
 }
 
 // InRelease is like Live for any release that the region has, such as a canary.

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/leader"
@@ -77,6 +79,9 @@ func (o *Origin) Reopen(ctx context.Context, force bool) (reopened []int, _ erro
 	for group := range answers {
 		calls.Go(func() (err error) {
 			answers[group], err = leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group), Force: force})
+			if status.Code(err) == codes.FailedPrecondition {
+				return fmt.Errorf("group %d is still closed: %w", group, err)
+			}
 			if err != nil {
 				return fmt.Errorf("group %d may still be closed: see that two of its members are up, and try again: %w", group, err)
 			}

@@ -120,6 +120,7 @@ func TestARestoreFromBeforeAReleaseLosesNeitherItNorTheSwitch(t *testing.T) {
 	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.overrideWithoutReopening()
 	c.checkCommandRefused("has no rows of table items@", "reopen")
+	c.checkCommandRefused("is still closed: release", "reopen") // and not for want of members
 	salvage := c.salvageQuarantined(c.Relays["europe"]...)
 	c.awaitTableKnown("items@standby", c.Origins)
 	c.mustCommand("import", salvage)
@@ -130,6 +131,38 @@ func TestARestoreFromBeforeAReleaseLosesNeitherItNorTheSwitch(t *testing.T) {
 	reader := c.reader("europe")
 	c.awaitRanking(2, func() *client.Reader { return reader })
 	c.awaitRanking(3, func() *client.Reader { return reader.InRelease("standby") })
+}
+
+// `freshet reopen` cannot refuse on behalf of a region that is away.
+func TestARegionThatReturnsAfterAReopenServesNoEmptyRelease(t *testing.T) {
+	c := startForRankers(t)
+	relays := c.Relays["europe"]
+	backups := c.backUpOrigin()
+	c.fillRelease("v2", 2)
+	reader := c.switchTo("v2", 2)
+	c.awaitRegionRows(100 + 3)
+
+	c.stopAll(relays...)
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus("has not heard from europe-relay-1, europe-relay-2")
+	c.overrideWithoutReopening()
+	c.mustCommand("reopen")
+	c.startAll(relays...)
+	c.await(func() error {
+		rows, err := reader.Live().Lookup(c.ctx, "items", []uint64{1})
+		if err == nil && !rows.Found[0] {
+			t.Fatalf("release %s is served with no rows", reader.Live().Release())
+		}
+		if !strings.Contains(fmt.Sprint(err), "v2 is still loading") {
+			return fmt.Errorf("a lookup: %v", err)
+		}
+		return nil
+	})
+
+	c.awaitTableKnown("items@v2", c.Origins)
+	c.mustCommand("import", c.checkpointOf(3, 100, 8), "--release", "v2")
+	c.mustCommand("release", "complete", "v2")
+	c.awaitRanking(3, reader.Live)
 }
 
 func TestRelaysOnOldDisksStartNoReaderOnTheOldRelease(t *testing.T) {
@@ -211,6 +244,7 @@ func TestAReaderThatPresumedTheWrongReleaseRefuses(t *testing.T) {
 	c.restartOn(beforeRelease, relays...)
 	c.awaitTableKnown("items", relays)
 	reader := c.reader("europe")
+	kept := reader.Live()
 
 	c.restartOn(originDisks, c.Origins...)
 	c.await(func() error {
@@ -219,5 +253,8 @@ func TestAReaderThatPresumedTheWrongReleaseRefuses(t *testing.T) {
 		}
 		return nil
 	})
+	if _, err := kept.Lookup(c.ctx, "items", []uint64{1}); !strings.Contains(fmt.Sprint(err), "could not tell that v2 is live") {
+		t.Errorf("a lookup in what Live had presumed: %v", err)
+	}
 	c.awaitRanking(2, reader.Live)
 }

@@ -30,6 +30,8 @@ type Poll struct {
 	// MayReshape lets a lost catalog be replaced by one that gives a table another shape. That hides the
 	// regions' rows of the table, so it must wait while they hold rows whose loss nobody has accepted.
 	MayReshape bool
+	// RescueOver says that the origin feeds the regions, so no `freshet reopen` is left to check what a lost catalog brings back.
+	RescueOver bool
 	// RefusingNewRelays says that the origin keeps the catalog from empty relays, since no relay in it has called.
 	RefusingNewRelays bool
 }

@@ -16,7 +16,7 @@ import (
 //	Loading ──► Complete ──► Retiring ──► Retired
 //	   └────────────────────────┘
 //
-// A state never goes back, and a name is never used again. journal/releases.md has the reasons.
+// A state goes back only if a restored origin has lost the release's rows. A name is never used again. journal/releases.md has the reasons.
 
 // BaseRelease is the release of the tables at the top of the configuration. It is Complete from the start.
 const BaseRelease = "base"
@@ -191,13 +191,30 @@ func (c *Catalog) LiveIn(release string) []string {
 	return slices.DeleteFunc(c.Regions(), func(region string) bool { return c.SwitchOf(model, region).Live != release })
 }
 
+// lostRowsOf reports whether a release had rows in every table when an operator completed it, and some table has none now.
+func (c *Catalog) lostRowsOf(release string, held []row.Table) bool {
+	if c.Releases[release].State != Complete || c.IsFirstRelease(release) {
+		return false
+	}
+	for _, table := range c.TablesOf(release) {
+		if !slices.Contains(held, table) {
+			return true
+		}
+	}
+	return false
+}
+
 // absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
-func (c *Catalog) absorbReleases(lost *Catalog) {
+func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 	if !lost.HasReleases() {
 		return
 	}
 	c.Releases, c.Switches = copyOf(c.Releases), copyOf(c.Switches)
 	for name, theirs := range lost.Releases {
+		if poll.RescueOver && lost.lostRowsOf(name, poll.Held) {
+			// As a complete release it would be served, and every lookup would be told that its row does not exist.
+			theirs.State, theirs.Versions = Loading, nil
+		}
 		ours, recorded := c.Releases[name]
 		if !recorded || theirs.Model == ours.Model && theirs.State > ours.State {
 			c.Releases[name] = theirs

@@ -100,6 +100,7 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 		}
 		changes.addTo(ctx, &poll, known)
 		poll.RefusingNewRelays, poll.Evidence.TurnedAway = !o.newcomers.welcome.Load(), o.newcomers.waiting()
+		poll.RescueOver = o.isRescueOver()
 		amended := known.Amend(poll)
 		amending = amended != known
 		switch {

@@ -96,6 +96,13 @@ func (o *origin) Reopen(ctx context.Context, request *freshetv1.ReopenRequest) (
 	return &freshetv1.ReopenResponse{WasClosed: true}, nil
 }
 
+// isRescueOver reports whether group 0, which this node leads, is past all that could end in a call of Reopen.
+// It asks in the order in which a rescue goes, so that one which moves on meanwhile is not missed.
+func (o *origin) isRescueOver() bool {
+	refusals := o.ledgers[0].Refusals()
+	return refusals.Unwitnessed() == nil && len(refusals.Ahead(clock.Now())) == 0 && !o.ledgers[0].Closed()
+}
+
 // checkReleasesHaveRows keeps a backup from before a release from emptying it. The regions hand back the
 // record that it is complete and live, but not its rows, so rankers would be told that none of them exist.
 func (o *origin) checkReleasesHaveRows(ctx context.Context) error {

@@ -106,7 +106,10 @@ class Reader:
 
         It makes no call, shares this reader's connections, and need not be closed.
         """
-        return self._lend(self._routes.releases.live_in_place_of(self._release), is_named=False)
+        releases = self._routes.releases
+        live = self._lend(releases.live_in_place_of(self._release), is_named=False)
+        live._is_presumed = not releases.confirmed
+        return live
 
     def in_model(self, name: str) -> "Reader":
         """Like live, for any model. That of the tables at the top of the configuration is "base"."""

@@ -1,8 +1,11 @@
 """Relays that are cut off, on disks from before the first release, cannot say that it exists."""
 
+import dataclasses
+
 import pytest
 
-from freshet import FreshetError
+from freshet import FreshetError, Reader
+from freshet.discovery import Discovery
 from freshet.releases import BASE, Releases
 from freshet.v1.directory_pb2 import DescribeResponse, Release
 
@@ -20,3 +23,16 @@ def test_a_switch_after_the_confirmation_leaves_the_reader_its_release():
     heard = PRESUMED.updated(DescribeResponse()).updated(SWITCHED)
     heard.check_presumed(BASE)
     assert heard.live == "v2"
+
+
+def test_what_live_has_presumed_is_refused_too(cluster, eventually, monkeypatch):
+    heard, refresh = [PRESUMED], Discovery.refresh
+    monkeypatch.setattr(Discovery, "refresh", lambda *given: dataclasses.replace(refresh(*given), releases=heard[-1]))
+    with Reader(cluster.relay_addresses) as reader:
+        kept = reader.live()
+        kept.table("users")
+        heard.append(PRESUMED.updated(SWITCHED))
+        eventually(lambda: reader.live().release == "v2")
+        for presuming in (reader, kept):
+            with pytest.raises(FreshetError, match="could not tell that v2 is live"):
+                presuming.lookup("users", [1])
