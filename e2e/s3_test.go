@@ -29,8 +29,8 @@ type bucket struct {
 	cluster
 	client   *s3.Client
 	endpoint string
-	// refused ends the names of the files that commands cannot upload. Counting uploads would count their retries too.
-	refused atomic.Pointer[string]
+	// refuses chooses the files that commands cannot upload. Counting uploads would count their retries too.
+	refuses atomic.Pointer[func(path string) bool]
 }
 
 func (c cluster) startBucket() *bucket {
@@ -60,8 +60,8 @@ func (c cluster) startBucket() *bucket {
 	})}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		refused := b.refused.Load()
-		if r.Method == http.MethodPut && refused != nil && strings.HasSuffix(r.URL.Path, *refused) {
+		refuses := b.refuses.Load()
+		if r.Method == http.MethodPut && refuses != nil && (*refuses)(r.URL.Path) {
 			http.Error(w, "interrupted", http.StatusForbidden)
 			return
 		}
@@ -116,10 +116,11 @@ func TestS3TakesAnInterruptedExportAndGivesItBack(t *testing.T) {
 	b.upload("plain")
 	c.mustCommand("import", c.checkpointOf(1, 30000, 4))
 
-	b.refused.Store(new("manifest.json"))
+	isManifest := func(path string) bool { return strings.HasSuffix(path, "/manifest.json") }
+	b.refuses.Store(&isManifest)
 	b.expect(`error: s3://models/monday/manifest.json.*run the command again`, "export", "s3://models/monday/")
 	b.expect(`error.*export with no manifest.json`, "import", "s3://models/monday")
-	b.refused.Store(new(".safetensors")) // they are all there
+	b.refuses.Store(new(func(path string) bool { return !isManifest(path) })) // all others are there
 	b.expect(`items +30000`, "export", "s3://models/monday")
 	b.expect(`error.*already holds a finished snapshot`, "export", "s3://models/monday")
 
