@@ -59,7 +59,7 @@ func (c cluster) checkFolder(node *local.Process, want model) error {
 	c.must(err)
 	cluster, err := config.Load(c.ConfigPath)
 	c.must(err)
-	source, err := salvage.Open(cluster, []disk.FS{folder}, slog.New(slog.DiscardHandler))
+	source, err := salvage.Open(cluster, "", []disk.FS{folder}, slog.New(slog.DiscardHandler))
 	c.must(err)
 	got := c.list(source)
 	c.must(errors.Join(source.Close(), os.RemoveAll(path)))

@@ -55,7 +55,7 @@ func (c cluster) salvageLossHeld(node *local.Process, table string) (rows int) {
 	c.must(err)
 	cluster, err := config.Load(c.ConfigPath)
 	c.must(err)
-	source, err := salvage.Open(cluster, []disk.FS{folder}, slog.New(slog.DiscardHandler))
+	source, err := salvage.Open(cluster, "", []disk.FS{folder}, slog.New(slog.DiscardHandler))
 	c.must(err)
 	defer source.Close()
 	for name := range c.list(source) {

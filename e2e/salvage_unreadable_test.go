@@ -46,7 +46,7 @@ func TestASalvageFailsIfACopyHasLessWhenItIsReadAgain(t *testing.T) {
 	c.must(err)
 	folder, err := disk.OS(relay.Data)
 	c.must(err)
-	folders, err := salvage.Open(settings, []disk.FS{folder}, slog.New(slog.DiscardHandler))
+	folders, err := salvage.Open(settings, "", []disk.FS{folder}, slog.New(slog.DiscardHandler))
 	c.must(err)
 	defer folders.Close()
 	c.must(os.WriteFile(file, older, 0o600))

@@ -210,7 +210,7 @@ func TestEachStoredFolderIsWholeByItself(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			folders, err := salvage.Open(cluster, []disk.FS{folder}, slog.New(slog.NewTextHandler(t.Output(), nil)))
+			folders, err := salvage.Open(cluster, "", []disk.FS{folder}, slog.New(slog.NewTextHandler(t.Output(), nil)))
 			if err == nil {
 				err = errors.Join(stored.checkListed(t.Context(), folders, true), folders.Close())
 			}

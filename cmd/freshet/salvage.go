@@ -43,7 +43,7 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 		}
 		folders = append(folders, folder)
 	}
-	source, err := salvage.OpenModel(cluster, c.Model, folders, slog.Default(), c.Release...)
+	source, err := salvage.Open(cluster, c.Model, folders, slog.Default(), c.Release...)
 	if err != nil {
 		return err
 	}

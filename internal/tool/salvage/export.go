@@ -79,13 +79,7 @@ func mergePiece(into *rowset.Set, id row.Table, piece snapshot.Piece, rows []row
 	into.RaiseCeiling(row.Version(piece.Last))
 	for _, r := range rows {
 		exported[r.Key] = true
-		own, present := ours.Find(r.Key)
-		switch {
-		case present && r.Version > ours.Row(own).Version:
-			ours.Set(own, r.Version, r.Value)
-		case !present && r.Version > max(into.Horizon, ours.Dropped):
-			ours.Set(ours.Insert(r.Key), r.Version, r.Value)
-		case !present:
+		if mergeRow(ours, into.Horizon, r) {
 			outlived = append(outlived, id.ID(r.Key))
 		}
 	}

@@ -28,13 +28,7 @@ func merge(into, from *rowset.Set, id row.Table) (outlived []uint64) {
 	}
 	for slot := range theirs.Scan(row.Range{}.Keys()) {
 		r := from.Read(theirs, slot)
-		own, present := ours.Find(r.Key)
-		switch {
-		case present && r.Version > ours.Row(own).Version:
-			ours.Set(own, r.Version, r.Value)
-		case !present && r.Version > max(into.Horizon, ours.Dropped):
-			ours.Set(ours.Insert(r.Key), r.Version, r.Value)
-		case !present:
+		if mergeRow(ours, into.Horizon, r) {
 			outlived = append(outlived, id.ID(r.Key))
 		}
 	}
@@ -59,4 +53,19 @@ func deletesOf(rows *rowset.Set, id row.Table, outlived []uint64) snapshot.Delet
 		return present
 	})
 	return deletes
+}
+
+// mergeRow takes another copy's row if it is the newer. It reports whether the row is outlived:
+// the table lacks it, and may have dropped the tombstone of a later delete.
+func mergeRow(ours *rowset.Table, horizon row.Version, r row.Row) (outlived bool) {
+	own, present := ours.Find(r.Key)
+	switch {
+	case present && r.Version > ours.Row(own).Version:
+		ours.Set(own, r.Version, r.Value)
+	case !present && r.Version > max(horizon, ours.Dropped):
+		ours.Set(ours.Insert(r.Key), r.Version, r.Value)
+	case !present:
+		return true
+	}
+	return false
 }

@@ -15,14 +15,9 @@ import (
 
 // A salvage is of one model, since it vouches for one frontier in each partition.
 
-// Open is OpenModel for a cluster that has one model.
-func Open(cluster *config.Config, folders []disk.FS, log *slog.Logger, releases ...string) (*Folders, error) {
-	return OpenModel(cluster, "", folders, log, releases...)
-}
-
-// OpenModel locks the folders, and finds a model's copies in them. It fails unless they are of one cluster, and have followed
+// Open locks the folders, and finds a model's copies in them. It fails unless they are of one cluster, and have followed
 // one history. With no name it also fails if there are several models, so that none is left out unawares. releases.go explains the last argument.
-func OpenModel(cluster *config.Config, name string, folders []disk.FS, log *slog.Logger, releases ...string) (*Folders, error) {
+func Open(cluster *config.Config, name string, folders []disk.FS, log *slog.Logger, releases ...string) (*Folders, error) {
 	model, err := partition.ParseModel(cmp.Or(name, partition.BaseModel.String()))
 	if err != nil {
 		return nil, fmt.Errorf("--model: %w", err)
