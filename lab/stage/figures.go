@@ -34,6 +34,7 @@ func (s *stage) report(result *tally.Result) *report.Report {
 	r.reviewRollbacks()
 	r.reviewSecondTraffic()
 	r.reviewSharing()
+	r.reviewRawFeeds()
 	if s.shaped {
 		r.reviewLinks()
 	}

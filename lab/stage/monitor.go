@@ -50,6 +50,7 @@ func (s *stage) monitor(ctx context.Context) {
 			latest.status, _ = s.cluster.Status(ctx) // faults make it fail, and the charts show the gap
 			s.resumeIfAsked(ctx, latest.status)
 			s.watchSends(ctx)
+			s.watchRawFeeds(ctx)
 		}
 		latest.at = s.now()
 		latest.labCPU = process.OwnCPU()
@@ -84,6 +85,9 @@ func (s *stage) progress(latest snapshot, result *tally.Result) string {
 			backlog = max(backlog, region.BacklogRows)
 		}
 		line += fmt.Sprintf("   backlog %d rows", backlog)
+	}
+	if s.rawFeeds.count > 0 {
+		line += fmt.Sprintf("   %d raw feeds", s.rawFeeds.count)
 	}
 	if result.TrainerLag > tally.MostLag {
 		line += fmt.Sprintf("   THE TRAINER FELL %v BEHIND, so this run is void", result.TrainerLag.Round(time.Second))

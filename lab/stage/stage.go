@@ -89,6 +89,7 @@ type stage struct {
 	snapshots     []snapshot                   // written only by monitor, and read once it has returned
 	readings      map[string][][]machine.Usage // of each process on separate machines, by role
 	sends         sends
+	rawFeeds      rawFeeds
 	imports       map[*cluster.Node][]importCount // likewise, by watchImports
 	tombstones    report.Figures
 	rollbacks     rollbacks
