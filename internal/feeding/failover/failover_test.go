@@ -198,6 +198,8 @@ func TestFollow(t *testing.T) {
 		{"only the importer", []Source{{}, importer, {}}, []bool{false, true, false}},
 		{"all, while none imports", []Source{{}, {}}, []bool{true, true}},
 		{"all, until caught up", []Source{{}, {Imports: true, Session: Behind}}, []bool{true, true}},
+		{"only the importer, while gaining on it", []Source{{}, {Imports: true, Session: Behind, Gaining: true}}, []bool{false, true}},
+		{"all, until the importer has accepted", []Source{{}, {Imports: true, Session: NotAccepted, Gaining: true}}, []bool{true, true}},
 		{"all, if the importer is silent", []Source{{Failing: true}, {Imports: true, Session: CaughtUp, Silent: true}}, []bool{true, true}},
 		{"the others too, if the importer is slow", []Source{{}, slow}, []bool{true, true}},
 		{"no more, if all are slow", []Source{{Failing: true}, slow}, []bool{false, true}},

@@ -25,6 +25,8 @@ type hop struct {
 	inFlight []*wire.Message
 	// raw and forwarded count the bytes of blocks that were sent in each way.
 	raw, forwarded int
+	// favoured is for each turn's Pace.
+	favoured bool
 }
 
 // region is an origin's copy, and a relay that imports from it.
@@ -77,7 +79,7 @@ func (r *region) publish() {
 
 // send takes one turn, and answers a ping.
 func (h *hop) send() {
-	pace := Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1)}
+	pace := Pace{Bytes: 6 << 10, BytesPerSecond: math.Inf(1), Favoured: h.favoured}
 	h.inFlight = h.sender.Next(*h.now, pace, new(Scratch), h.inFlight)
 	if h.sender.HasLayer() {
 		h.inFlight = append(h.inFlight, h.sender.NextPiece(*h.now, pace))
@@ -348,9 +350,17 @@ func TestABlockWithARowThatTheRelayIgnoredIsNotForwarded(t *testing.T) {
 	if _, err := r.imported.receiver.Handle(Context{Decoder: new(coding.Decoder)}, late); err != nil {
 		t.Fatal(err)
 	}
-	if host.drain(); host.forwarded > 0 {
-		t.Error("the block was forwarded")
+	host.send()
+	for _, message := range host.inFlight {
+		if sent := blockOf(message).GetBlock(); sent != nil {
+			rows, err := new(coding.Decoder).Decode(sent, deltaTable, &finder{table: host.to.Rows.Table(deltaTable)})
+			if err != nil || len(rows) != 1 || rows[0].Key != fresh.Key {
+				t.Errorf("a block of %d rows was sent, and not the new row alone: %v", len(rows), err)
+			}
+		}
 	}
+	host.deliver()
+	host.expectOnlyForwarded()
 }
 
 func TestRowsAndLayersThatComeInNoBlockArriveToo(t *testing.T) {

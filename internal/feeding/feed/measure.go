@@ -22,6 +22,10 @@ func (o *order) changed(c *change, ticket backlog.Ticket, pending bool) {
 	if o.standby {
 		return
 	}
+	if o.policy == priority.OldestFirst && !o.delta && !c.table.Dense() {
+		o.changedUnmeasured(c, ticket, pending)
+		return
+	}
 	o.inflow.changes++
 	entry := o.backlog.At(ticket)
 	skipped, taken := uint8(0), true
@@ -39,6 +43,18 @@ func (o *order) changed(c *change, ticket backlog.Ticket, pending bool) {
 	}
 	if entry.Floor > c.floor {
 		item.Born = o.born(entry.Floor)
+	}
+	o.schedule(c.Now, ticket, item)
+}
+
+// changedUnmeasured is changed for raw rows in order of age. How far such a row has moved changes neither its place nor its size.
+func (o *order) changedUnmeasured(c *change, ticket backlog.Ticket, pending bool) {
+	if pending && len(c.old.Value) == len(c.new.Value) {
+		return
+	}
+	item := priority.Item{Ref: c.ref, Born: c.Born, Bytes: rawBytes(c.new)}
+	if floor := o.backlog.At(ticket).Floor; floor > c.floor {
+		item.Born = o.born(floor)
 	}
 	o.schedule(c.Now, ticket, item)
 }

@@ -66,6 +66,7 @@ func (s *Sender) becomeComparing() {
 func (s *Sender) becomeStreamingIfCompared() {
 	if s.state == Comparing && s.opening.done() {
 		s.state = Streaming
+		s.retryAt, s.backoff = 0, 0 // blocks may have failed only for bases that were not yet known to be missing
 	}
 }
 

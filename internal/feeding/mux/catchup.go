@@ -1,5 +1,7 @@
 package mux
 
+import "time"
+
 // Inside a site, a session that is behind sends raw rows, and one that has caught up forwards coded blocks,
 // which may be a fifth of the size. So a connection can have room for all of its sessions' blocks and not for
 // their raw rows. If sessions that are behind shared it evenly, none of them would ever catch up.
@@ -11,15 +13,29 @@ package mux
 // the favoured one catches up if the connection has room for a fourteenth of all their raw rows.
 const favouredWait = evenWait / 32
 
+// Each turn waits for its partition's lock, and on a busy machine for a core. In small turns a connection then carries
+// less than its rows change by. So one that has had rows waiting for a second takes turns of about catchUpTurnTime.
+const (
+	catchUpTurnTime      = 20 * time.Millisecond
+	mostCatchUpTurnBytes = 128 << 10
+)
+
+// catchUpTurnBytes returns the size of such a turn, or zero if the connection keeps up.
+func (c *Conn) catchUpTurnBytes(now time.Duration) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int(min(c.meter.Read(now).Sent*catchUpTurnTime.Seconds(), mostCatchUpTurnBytes))
+}
+
 // Standing says how far a session inside a site is from forwarding.
 type Standing uint8
 
 const (
 	// Ordinary: the session has no rows waiting, or has nothing to gain by catching up.
 	Ordinary Standing = iota
-	// Behind: it has raw rows to send, and will forward blocks after the last of them.
+	// Behind: it has raw rows to send, and will send only forwarded blocks after the last of them.
 	Behind
-	// Forwarding: it has caught up.
+	// Forwarding: it has caught up, or nearly.
 	Forwarding
 )
 

@@ -176,7 +176,7 @@ func (c *Conn) Receive(now time.Duration, encoded []byte) error {
 	if c.outboxOverflows() {
 		return errors.New(c.options.Name + " asks faster than it reads the answers")
 	}
-	c.bulk = slices.ContainsFunc(frame.Messages, isBulk)
+	c.bulk = slices.ContainsFunc(frame.Messages, isBulk) && !slices.ContainsFunc(frame.Messages, isForwarded)
 	pingSent := frontier.Never
 	if frame.Echo != 0 {
 		pingSent = c.SentAt(frame.Echo)
@@ -206,8 +206,10 @@ func (c *Conn) receivePing(now time.Duration, frame *wire.Frame, pingSent time.D
 }
 
 // ReceivedBulk reports whether the last frame was part of a comparison or a catch-up. Inside a region such frames
-// come as fast as they are read, whereas forwarded blocks come at the pace of the link. Call it after Receive.
+// come as fast as they are read, whereas forwarded blocks and their bases come at the pace of the link. Call it after Receive.
 func (c *Conn) ReceivedBulk() bool { return c.bulk }
+
+func isForwarded(message *wire.Message) bool { return message.GetForwarded() != nil }
 
 func isBulk(message *wire.Message) bool {
 	switch message.Body.(type) {

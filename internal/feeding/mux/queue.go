@@ -194,6 +194,7 @@ func (c *Conn) dequeue(turn *Turn) *Stream {
 	queue[0] = nil
 	k.queues[turn.Lane] = queue[1:]
 	stream.waiting[turn.Lane] = false
+	turn.Pace.Favoured = c.favoured == stream
 	k.round[turn.Lane] = stream.round[turn.Lane]
 	return stream
 }

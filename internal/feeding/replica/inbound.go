@@ -28,6 +28,8 @@ type Inbound struct {
 	announcedSum history.Sum
 	// hurried is the last awaited time that the sender was told of, and nextHurry the earliest that it may be told of another.
 	hurried, nextHurry time.Duration
+	// began is when the subscription was sent.
+	began time.Duration
 	// heardAt is when the session began, or its last message came; see stall.go.
 	heardAt time.Duration
 }
@@ -78,7 +80,7 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	if peer.Local() && !c.Policy.Restored() && len(c.Inbound) == 0 {
 		c.Partition.AskForFill(request)
 	}
-	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver, heardAt: now}
+	in := &Inbound{Session: c.NewSession(peer), Receiver: receiver, began: now, heardAt: now}
 	if prepare != nil {
 		prepare(in, request)
 	}
@@ -212,7 +214,11 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 		return
 	}
 	marked, changed, frontier := c.Partition.Timeline.Newest(), c.Partition.Changed, c.Partition.Rows.Frontier
+	wasBehind := in.Receiver.State() != feed.CaughtUp
 	err := in.apply(context, incarnation, message)
+	if wasBehind && in.Receiver.State() == feed.CaughtUp {
+		in.Peer.caughtUpAt.Store(int64(context.Now))
+	}
 	if unverified && (c.Partition.Changed != changed || c.Partition.Rows.Frontier != frontier) {
 		c.becomeUnverified()
 	}

@@ -343,7 +343,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		out.countSent(messages[before:])
 	}
 	out.noteLateness(turn.Now)
-	out.stream.SetStanding(out.standing())
+	out.stream.SetStanding(out.standing(turn))
 	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking()
 	out.keepsUp = !more
 	out.requestTurns(more)
@@ -379,8 +379,10 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 	return messages
 }
 
-func (out *Outbound) standing() mux.Standing {
+func (out *Outbound) standing(turn mux.Turn) mux.Standing {
 	switch {
+	case turn.Pace.Favoured && out.Sender.CatchingUp():
+		return mux.Behind
 	case out.Sender.Forwarding():
 		return mux.Forwarding
 	case out.Sender.CatchingUp():

@@ -102,7 +102,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 		out.cursorLock.Lock()
 		each.BacklogRows, each.BacklogBytes = out.Sender.Backlog()
 		out.cursorLock.Unlock()
-		each.Raw = out.Peer.Local() && !out.Sender.Forwarding()
+		each.Raw = out.Peer.Local() && (!out.Sender.Forwarding() || out.Sender.CatchingUp())
 		each.OverdueRows = out.Sender.Feed().BacklogBelow(max(c.Partition.Timeline.VersionAt(now-c.Options.Target), 1))
 		status.Feeds = append(status.Feeds, each)
 	}

@@ -49,7 +49,13 @@ func (in *Inbound) fromUnverified(message *wire.Message) bool {
 }
 
 // askToVerify follows each Progress.
+//
+// Inside a site it lets the session catch up first. Each pending row would spoil the digest
+// of its range, which would be narrowed to a few rows in further round trips, and then listed.
 func (in *Inbound) askToVerify(now time.Duration) {
+	if in.Peer.Local() && in.Receiver.State() != feed.CaughtUp && in.Peer.Gaining(now, in.began) {
+		return
+	}
 	if in.AwaitsVerification() && !in.Receiver.Verifying() && now >= in.verifyAt {
 		in.spoiled = false
 		in.Post(in.Receiver.AskToVerify())

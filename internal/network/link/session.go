@@ -21,6 +21,10 @@ import (
 // batch is about how many bytes one system call moves.
 const batch = 64 << 10
 
+// localTurn is how many bytes a connection inside a site may send each time that it has waited for a core. It waits
+// in line with a connection from each origin node, and must pass on all that those have brought meanwhile.
+const localTurn = 32 * batch
+
 // keptFrame is the largest buffer that a connection keeps between frames.
 const keptFrame = 4 * batch
 
@@ -162,7 +166,8 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		workers.frameRead(arrived, clock.Now())
 		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
 		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.
-		rests = s.socket.permit == nil && s.peer.ReceivedBulk()
+		// Nor does a connection rest that is so busy that it shares out its messages.
+		rests = s.socket.permit == nil && s.peer.ReceivedBulk() && !workers.shared
 		if rests {
 			pacer.Done(began)
 		} else {

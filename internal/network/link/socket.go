@@ -225,7 +225,7 @@ func idle() int { return 0 }
 // awaitTurn waits until the socket may write. Call finishTurn after the writing.
 func (s *socket) awaitTurn(weight func() int) (budget.Turn, error) {
 	if s.permit == nil {
-		return budget.Turn{Bytes: batch, Unit: batch, Rate: math.Inf(1)}, context.Cause(s.ctx)
+		return budget.Turn{Bytes: localTurn, Unit: batch, Rate: math.Inf(1)}, context.Cause(s.ctx)
 	}
 	if err := context.Cause(s.ctx); err != nil {
 		return budget.Turn{}, err

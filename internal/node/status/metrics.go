@@ -26,7 +26,7 @@ var (
 	importedMetric   = metric("imported_partitions", "Partitions that this node brings into its region.")
 	notReadyMetric   = metric("partitions_not_ready", "Partitions that the node cannot vouch for.")
 	auditsMetric     = metric("audits_total", "Audits of this node's copies that have finished.")
-	rawFeedsMetric   = metric("raw_feeds", "Sessions inside the region that send raw rows, and do not yet forward coded blocks.")
+	rawFeedsMetric   = metric("raw_feeds", "Sessions inside the region that are catching up by raw rows, and do not yet send only forwarded blocks.")
 	mendedMetric     = metric("rows_mended_total", "Rows that had silently diverged, and were put right.")
 
 	backlogRowsMetric  = metric("backlog_rows", "Rows that this node has yet to send to a site.", "to")

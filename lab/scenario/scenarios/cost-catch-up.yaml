@@ -12,8 +12,8 @@ judge_one_in: 64
 concerned: europe-host-0-1
 faults:
   - {at: 1s real, do: pause, nodes: europe-host-0-1, for: 10s real}
-  - {at: 25s real, do: pause, nodes: europe-relay-0-2, for: 10s real}
-  - {at: 55s real, do: kill, nodes: europe-relay-0-1, for: 10s real}
+  - {at: 25s real, do: pause, nodes: europe-relay-2, for: 10s real}
+  - {at: 55s real, do: kill, nodes: europe-relay-1, for: 10s real}
 expect:
   - {figure: bystanders_not_ready, at_most: 0}
   - {figure: dropouts, at_most: 1}

@@ -1,0 +1,106 @@
+package feed
+
+import "testing"
+
+// newHostBehind returns the session of a host that has fallen off the log, and lacks every row.
+func (r *region) newHostBehind() *hop {
+	host := r.newHost()
+	for host.sender.Forwarding() {
+		r.publish()
+	}
+	r.now += longestBackoff
+	return host
+}
+
+// newHostWithUnsentBases returns the same, once it has begun to forward again and every row has changed once more.
+func (r *region) newHostWithUnsentBases() *hop {
+	host := r.newHostBehind()
+	host.favoured = true
+	host.turn()
+	r.publish()
+	if pending := host.sender.feed.pendingRows(); pending > 0 || len(host.sender.bases) == 0 {
+		r.Fatalf("%d rows are in the backlog, and %d blocks have bases", pending, len(host.sender.bases))
+	}
+	return host
+}
+
+// Raw rows are about twice the size, so this connection cannot carry them as fast as they change.
+func TestAReceiverCatchesUpWithATenthMoreRoomThanTheBlocksTake(t *testing.T) {
+	r := newRegion(t)
+	host := r.newHostBehind()
+	host.favoured = true
+	host.turn()
+	r.imported.raw = 0
+	for rounds := 0; rounds == 0 || !host.sender.Idle(); rounds++ {
+		if rounds == 40 {
+			t.Fatalf("the host's frontier is at %d of %d", host.to.Rows.Frontier, r.version)
+		}
+		r.publish()
+		for host.raw+host.forwarded < r.imported.raw*11/10 && !host.sender.Idle() {
+			host.turn()
+		}
+	}
+	host.drain()
+	if once := deltaRows * (deltaTable.Width() + keyAndVersionBytes); host.raw > once {
+		t.Errorf("%d bytes went raw, where all rows take %d", host.raw, once)
+	}
+}
+
+func TestUnsentBasesHoldTheFrontierBack(t *testing.T) {
+	host := newRegion(t).newHostWithUnsentBases()
+	if promised, held := host.sender.frontier(), host.to.Rows.Frontier; promised > held {
+		t.Errorf("a host whose rows are at version %d would be promised %d", held, promised)
+	}
+	host.drain()
+}
+
+func TestUnsentBasesGoBackToTheBacklogWithTheirFloors(t *testing.T) {
+	r := newRegion(t)
+	host := r.newHostWithUnsentBases()
+	r.relay.log.blocks[0].rows.Block[100] ^= 1
+	host.turn()
+	if host.sender.Forwarding() || r.relay.log.baseBytes != 0 {
+		t.Fatalf("after a block that failed, %d bytes of bases are kept", r.relay.log.baseBytes)
+	}
+	host.drain() // which checks each frontier that is promised
+}
+
+func TestUnsentBasesAreLimitedAndFreed(t *testing.T) {
+	r := newRegion(t)
+	r.newHostWithUnsentBases().sender.Close()
+	if r.relay.log.baseBytes != 0 {
+		t.Errorf("%d bytes of bases outlive their session", r.relay.log.baseBytes)
+	}
+
+	var stalled []*hop
+	for range 4 {
+		stalled = append(stalled, r.newHostBehind())
+	}
+	for _, host := range stalled {
+		host.favoured = true
+		host.turn()
+	}
+	r.relay.account.memory.Fixed = 5 << 20
+	r.publish()
+	if kept := r.relay.log.baseBytes; kept == 0 || kept > r.relay.quarterOfMemory() {
+		t.Errorf("%d bytes of bases are kept", kept)
+	}
+	for _, host := range stalled {
+		host.drain()
+	}
+}
+
+func TestOldRowsLeaveThoughBlocksAreAlwaysWaiting(t *testing.T) {
+	r := newRegion(t)
+	host := r.newHostBehind()
+	host.favoured = true
+	host.turn()
+	// These are other rows than those that the host lacks.
+	r.train(r.from, deltaRows, r.version+1, 0.1)
+	r.imported.drain()
+	before := host.sender.feed.pendingRows()
+	host.turn()
+	if after := host.sender.feed.pendingRows(); after >= before || !host.sender.hasBlocksToSend() {
+		t.Errorf("the backlog went from %d rows to %d", before, after)
+	}
+}
