@@ -123,6 +123,8 @@ func (c *planCommand) printOrigin(w io.Writer, model plan.Model, machine *plan.M
 	fmt.Fprintf(w, "%-20s %d: cores alone need %d, and memory %d\n", "origin machines", origin.Machines, origin.ForCores, origin.ForMemory)
 	fmt.Fprintf(w, "%-20s holds %s of rows, receives %s/s, and writes %s/s to its disk\n", "each",
 		humanize.Bytes(uint64(origin.Holds)), humanize.Bytes(uint64(origin.Receives)), humanize.Bytes(uint64(origin.Writes)))
+	fmt.Fprintf(w, "%-20s %s, of which %s is for 30 minutes of history\n", "room on each disk",
+		humanize.Bytes(uint64(origin.Disk)), humanize.Bytes(uint64(origin.History)))
 }
 
 func (c *planCommand) rounding(format row.Format) (precision config.Precision, steering plan.Steering, err error) {

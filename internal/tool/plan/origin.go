@@ -15,6 +15,10 @@ const (
 	memoryUse   = 0.95
 	// diskWrites is the bytes that a copy writes for each byte published: its log, checkpoints and history.
 	diskWrites = 2.7
+	// diskRoom is what the log and the checkpoints need, over a node's rows.
+	diskRoom = 6
+	// By default, history keeps a row and historyOverhead bytes for each of the last historyMinutes in which it changed.
+	historyMinutes, historyOverhead = 30, 18
 
 	copies = 3
 )
@@ -29,6 +33,8 @@ type Origin struct {
 	ForCores, ForMemory, Machines int
 	// These are for one machine: the bytes of its rows, and the bytes a second that it receives and that it writes to its disk.
 	Holds, Receives, Writes float64
+	// Disk is the room that one machine needs, and History the part of it that rollbacks need.
+	Disk, History float64
 }
 
 // Origin takes a valid model, whose trainers publish once a second.
@@ -37,8 +43,10 @@ type Origin struct {
 // one is taken to need as much CPU, and a wider one more in proportion.
 func (m Model) Origin(machine Machine, regions int) Origin {
 	var o Origin
+	var rowsPerMinute float64
 	for _, b := range m.bands() {
 		o.RowsPerSecond += m.rows() * b.share * b.publishes()
+		rowsPerMinute += m.rows() * b.share * -math.Expm1(-60*b.rate)
 	}
 	rowSeconds := roundedRowSeconds
 	if m.Grid.Exact() {
@@ -59,5 +67,7 @@ func (m Model) Origin(machine Machine, regions int) Origin {
 	o.Holds = copies * m.Bytes / float64(o.Machines)
 	o.Receives = copies * o.RowsPerSecond * rowBytes / float64(o.Machines)
 	o.Writes = diskWrites * o.Receives
+	o.History = copies * historyMinutes * rowsPerMinute * (rowBytes + historyOverhead) / float64(o.Machines)
+	o.Disk = diskRoom*o.Holds + o.History
 	return o
 }

@@ -16,6 +16,9 @@ func TestTheOriginIsSizedByWhatRunsOutFirst(t *testing.T) {
 	if math.Abs(usual.RowsPerSecond/(7700*3000)-1) > 0.01 {
 		t.Errorf("%.0f rows a second are published", usual.RowsPerSecond)
 	}
+	if want := 30 * 0.06 * (256 + 18) / 256 * usual.Holds; math.Abs(usual.History/want-1) > 0.01 || usual.Disk <= usual.History+usual.Holds {
+		t.Errorf("history takes %.3g bytes of a disk's %.3g, want %.3g", usual.History, usual.Disk, want)
+	}
 	if manyCores := model.Origin(Machine{Cores: 256, Memory: 768e9}, 4); manyCores.Machines != 28 {
 		t.Errorf("20.25 TB of memory take %d machines", manyCores.Machines)
 	}
