@@ -98,6 +98,24 @@ In run 6 the busiest origin machines were short of cores with little stolen.
 Sixteen relays had raw feeds 50 s into run 5. So **neither the 32 turns, the pacing nor the cores were shown to gain anything.** In run 6 the load took three minutes, hosts dropped out during it, and relays were sick in the warm-up.
 In each run one region refused rows, and it was not the one whose relay lost power. That relay was not ready again while the writes lasted in run 4, and in neither of these were all hosts ready at the end.
 
+## The second question
+
+This too was written before any machine was borrowed for it.
+
+A [slow origin machine](a-slow-origin-machine.md) now gives up its groups, and a feed inside a region has been changed to catch up. Both were shown on one machine only, with loops and pauses in place of slow neighbours.
+**Do they hold on unequal machines at 3 million rows a second, so that the step passes? And what does a row then cost, with `auto` and exact?** One machine carries a seventh of that rate.
+
+The first shape left a machine at half speed no room: usual relays were 75% busy in run 4, hosts 70%, and origin nodes 60%. The limits, the model, its speed and the faults stay. The cluster is the smallest in which a usual machine should be under half busy:
+
+| | cores that one should use, with its tunnel | machines |
+|---|---|---|
+| origin, with two groups each | 3.0 | 48 of 8 cores |
+| relays, in 8 shards | 1.9 | 64 of 5 |
+| plain hosts | 1.1 | 32 of 3 |
+| trainers and readers | 3.6 | 16 of 8 |
+
+That is 160 machines and 928 cores. Starting them takes 50 core-hours, and each run 110.
+
 ## What to try next
 
 - Reproduce the raw feeds on one machine: one shard of 24 partitions at 770,000 rows a second, with a relay paused for 10 s. No more machines are needed until that recovers.
