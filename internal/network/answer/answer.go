@@ -149,7 +149,9 @@ func SumRead(request *freshetv1.ReadRequest, answer *freshetv1.ReadResponse) uin
 func Join(request *freshetv1.ReadRequest, whole *freshetv1.ReadResponse, parts []Part) error {
 	whole.Checksum = SumRead(request, whole)
 	for _, part := range parts {
-		asked, got := &freshetv1.ReadRequest{Table: request.Table}, &freshetv1.ReadResponse{Checksum: part.Checksum}
+		count := len(part.Places)
+		asked := &freshetv1.ReadRequest{Table: request.Table, Ids: make([]uint64, 0, count)}
+		got := &freshetv1.ReadResponse{Checksum: part.Checksum, Versions: make([]uint64, 0, count), Values: make([][]byte, 0, count)}
 		for _, at := range part.Places {
 			asked.Ids = append(asked.Ids, request.Ids[at])
 			got.Versions, got.Values = append(got.Versions, whole.Versions[at]), append(got.Values, whole.Values[at])

@@ -69,14 +69,16 @@ func (o *origin) readLocally(ctx context.Context, table row.Table, request *fres
 			return nil, err
 		}
 		var sum answer.Sum
+		summed := make([]int, 0, len(keys[number]))
 		if !view.Read(table, keys[number], func(i int, r row.Row) {
 			at := places[number][i]
 			response.Versions[at], response.Values[at] = uint64(r.Version), slices.Clone(r.Value)
 			sum.Add(table, r)
+			summed = append(summed, at)
 		}) {
 			return nil, group.ErrNotLeader
 		}
-		parts = append(parts, answer.Part{Places: places[number], Checksum: sum.OfRead(request.Table)})
+		parts = append(parts, answer.Part{Places: summed, Checksum: sum.OfRead(request.Table)})
 	}
 	return response, answer.Join(request, response, parts)
 }

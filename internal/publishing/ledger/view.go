@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -19,20 +21,39 @@ func (l *Ledger) View() View {
 	return View{l, l.incarnation}
 }
 
-// Read calls found with the applied state of each key, whose value is good only
+// readTogether is how many rows are read under one hold of a copy's lock. Each hold may first wait for a publish
+// to be applied, or for a block to be coded, which takes far longer than reading all these.
+const readTogether = 512
+
+// Read calls found with the applied state of each key, in no particular order. The value is good only
 // during that call. It reports false if the view has ended, a key is another group's, or rows are damaged.
 func (v View) Read(table row.Table, keys []row.Key, found func(i int, r row.Row)) bool {
 	l := v.ledger
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
-	for n, key := range keys {
+	placesByCopy := make([][]int, len(l.copies))
+	for place, key := range keys {
 		i, ok := l.copyOfRow(table, key)
-		if !ok || v.incarnation != l.incarnation || l.missedEntry.Load() {
+		if !ok || v.incarnation != l.incarnation {
 			return false
 		}
-		l.copies[i].Read(table, key, func(r row.Row) { found(n, r) })
-		if l.copies[i].Damaged() {
-			return false
+		placesByCopy[i] = append(placesByCopy[i], place)
+	}
+	read := func(held *exporter.Copy, places []int) (sound bool) {
+		held.RLock()
+		defer held.RUnlock()
+		rows := held.Partition.Rows
+		stored := rows.Existing(table)
+		for _, place := range places {
+			rows.LendKey(stored, keys[place], func(r row.Row) { found(place, r) })
+		}
+		return !rows.Damaged()
+	}
+	for i, places := range placesByCopy {
+		for some := range slices.Chunk(places, readTogether) {
+			if l.missedEntry.Load() || !read(l.copies[i], some) {
+				return false
+			}
 		}
 	}
 	return true
