@@ -18,6 +18,8 @@ const (
 	// hugeFromStart is the size of chunk above which a slab takes huge pages before they are full. That spares it
 	// 512 page faults and a copy for each, and the unused end of the last is by then under a hundredth on average.
 	hugeFromStart = 128 << 20
+	// hugeAhead is the size from which a slab takes each huge page as it gets to it. The unused end is then 3% on average, and falls from there.
+	hugeAhead = 32 << 20
 	// noRecord ends the list of free records.
 	noRecord = math.MaxUint32
 	// linkBytes is the room that a free record needs to name the next.
@@ -100,8 +102,10 @@ func (s *Slab) gather() {
 	for ; s.gathered+hugePage <= filled; s.gathered += hugePage {
 		makeHuge(mapping[s.gathered:][:hugePage])
 	}
-	// A slab that has outgrown its first block takes each page before it is written, which saves 512 faults and a copy.
-	if s.filling && len(s.mappings) > 1 && s.gathered < filled && s.gathered+hugePage <= len(mapping) {
+	// Taking a page before it is written saves 512 faults and a copy. No record but the new one may reach into it yet.
+	canAfford := s.filling && len(s.mappings) > 1 || s.Bytes() >= hugeAhead
+	justEntered := filled-s.stride <= s.gathered && s.gathered < filled
+	if canAfford && justEntered && s.gathered+hugePage <= len(mapping) {
 		startHuge(mapping[s.gathered:][:hugePage])
 		s.gathered += hugePage
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"testing"
 )
@@ -46,6 +47,33 @@ func TestTruncatedSlabsKeepTheRestAndGrowAgainWithZeros(t *testing.T) {
 					t.Fatalf("width %d: truncating at %d changed record %d", width, end, number)
 				}
 			}
+		}
+	}
+}
+
+// Both reaching that size and a truncation leave a page half full, whose records must be left alone.
+func TestALargeSlabTakesHugePagesAheadOfItsRecords(t *testing.T) {
+	const width = 1000
+	slab, value := NewSlab(width), bytes.Repeat([]byte{1}, width)
+	defer slab.Close()
+	growTo := func(size int64) (wasAhead bool) {
+		for slab.Bytes() < size {
+			copy(slab.At(slab.Allocate()), value)
+			wasAhead = wasAhead || len(slab.mappings) > 0 && slab.gathered > slab.filled()
+		}
+		return wasAhead
+	}
+	if growTo(hugeAhead - width) {
+		t.Error("a small slab took a page that it had not filled")
+	}
+	if !growTo(hugeAhead + 2*hugePage) {
+		t.Error("a large slab took no page ahead")
+	}
+	slab.Truncate(slab.Len() - 1000)
+	growTo(hugeAhead + 4*hugePage)
+	for number := range slab.Len() {
+		if !bytes.Equal(slab.At(number), value) {
+			t.Fatalf("record %d has changed", number)
 		}
 	}
 }
