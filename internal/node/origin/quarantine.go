@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,10 @@ const (
 )
 
 func prefixOf(kind string, group int) string { return fmt.Sprintf("%s%d-", kind, group) }
+
+func isQuarantine(name string) bool {
+	return strings.HasPrefix(name, leftOutPrefix) || strings.HasPrefix(name, outvotedPrefix) || strings.HasPrefix(name, guessedPrefix)
+}
 
 // quarantines is the folders in which a node keeps quarantined rows.
 type quarantines struct {
@@ -54,7 +59,7 @@ func (a *quarantines) remove(name string) error {
 func (a *quarantines) removeUnfinished() error {
 	names, err := a.folder.List()
 	for _, name := range names {
-		if strings.HasSuffix(name, disk.Unfinished) && (strings.HasPrefix(name, leftOutPrefix) || strings.HasPrefix(name, outvotedPrefix) || strings.HasPrefix(name, guessedPrefix)) {
+		if strings.HasSuffix(name, disk.Unfinished) && isQuarantine(name) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(a.path, name)))
 		}
 	}
@@ -105,7 +110,7 @@ func (o *origin) writeQuarantine(now time.Duration, state group.QuarantinedState
 
 // exist reports whether describe has anything to say of any group.
 func (a *quarantines) exist() bool {
-	return len(a.list(leftOutPrefix))+len(a.list(guessedPrefix))+len(a.list(outvotedPrefix)) > 0
+	return slices.ContainsFunc(a.list(""), isQuarantine)
 }
 
 // describe says, for status, where a group's folders are and what to do about each.
