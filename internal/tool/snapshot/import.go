@@ -99,6 +99,8 @@ type importer struct {
 	fileBytes int64
 	// rollback says that the files are a whole export.
 	rollback bool
+	// wasEmpty is from findEmptyTables.
+	wasEmpty map[client.Table]bool
 
 	mu       sync.Mutex
 	outcomes []Outcome
@@ -185,6 +187,9 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		}
 		return m.rescueDeletes(ctx, files)
 	}
+	if err := m.findEmptyTables(ctx, files); err != nil {
+		return err
+	}
 	if err := files.eachChunk(ctx, m.Progress, func(*source) error { return nil }, m.loadChunk); err != nil {
 		return err
 	}
@@ -200,9 +205,7 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	if m.describes(table, rows.layer) {
 		return nil // listLayouts has merged the list, and weights are tagged anew
 	}
-	live, err := callWithTimeout(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
-		return m.Origin.Read(ctx, table.Name, ids)
-	}, rows.IDs)
+	live, err := m.liveRows(ctx, rows)
 	if err != nil {
 		return err
 	}
