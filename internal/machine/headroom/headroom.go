@@ -27,6 +27,11 @@ const (
 // Limit lets up to so many bytes of garbage gather between collections, or a tenth of
 // the live heap if that is more, until ctx ends. An operator who sets GOGC overrides it.
 func Limit(ctx context.Context, bytes uint64) {
+	LimitBy(ctx, func() uint64 { return bytes })
+}
+
+// LimitBy is Limit for a number of bytes that changes.
+func LimitBy(ctx context.Context, bytes func() uint64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -38,7 +43,7 @@ func Limit(ctx context.Context, bytes uint64) {
 		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()
 		// A heap that is growing, as in a load, may grow as much again. Collecting it at every tenth would free little.
 		growth := live - min(liveBefore, live)
-		percent := percentFor(live, allocated-before, max(bytes, growth))
+		percent := percentFor(live, allocated-before, max(bytes(), growth))
 		before, liveBefore = allocated, live
 		// Setting it stops the world, so small changes are not worth making.
 		if 4*percent < 3*current || 3*percent > 4*current {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -47,6 +48,8 @@ type intake struct {
 	stalled, received, opening *semaphore.Weighted
 	held, proposed, forwarded  *semaphore.Weighted
 	read, readForwarded        *semaphore.Weighted
+	// trainers counts the open streams of PublishToNode.
+	trainers atomic.Int64
 }
 
 func newIntake() *intake {

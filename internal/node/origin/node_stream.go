@@ -72,6 +72,8 @@ type nodeRequest struct {
 
 // PublishToNode is part of the PublishService.
 func (o *origin) PublishToNode(stream freshetv1.PublishService_PublishToNodeServer) error {
+	o.intake.trainers.Add(1)
+	defer o.intake.trainers.Add(-1)
 	s := &nodeStream{
 		origin: o, ctx: stream.Context(), room: semaphore.NewWeighted(nodeStreamBytes),
 		hasAnswers: make(chan struct{}, 1), calls: map[uint64]*nodeCall{},

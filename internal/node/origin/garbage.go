@@ -1,0 +1,14 @@
+package origin
+
+// Every collection scans each trainer's goroutines, and its record in each group. So a node with many trainers collects less often.
+const (
+	leastGarbageBytes   = 64 << 20
+	trainerGarbageBytes = 3 << 20
+	mostGarbageBytes    = 256 << 20
+)
+
+// garbageBytes returns how much garbage may gather between collections.
+func (o *origin) garbageBytes() uint64 {
+	wanted := o.intake.trainers.Load() * trainerGarbageBytes
+	return uint64(min(max(wanted, leastGarbageBytes), mostGarbageBytes))
+}
