@@ -91,6 +91,8 @@ type Exchange struct {
 	changed   chan struct{} // remotes has changed
 	probing   atomic.Bool
 	probed    atomic.Pointer[[]string]
+	// nextUnawaitedSave is a time on clock.Now; see sealed.go.
+	nextUnawaitedSave atomic.Int64
 	// atRecordedAddress is replica.Node.AtRecordedAddress.
 	atRecordedAddress func(replica.Identity) bool
 

@@ -19,6 +19,10 @@ const (
 	heldOverhead = 128
 	// heldAfterEnd keeps a disk that hangs from holding on to a broken connection.
 	heldAfterEnd = 200 * time.Millisecond
+	// Every origin node sends a relay the seals of all the groups that it leads, and the relay imports from only a few.
+	// Seals for which no frame waits cause a save only every unawaitedSaveEvery, which still shows whether the disk is fit to import.
+	// The relay's own save of each second takes the rest.
+	unawaitedSaveEvery = time.Second
 )
 
 // sealedPeer is a peer whose frames can bring seals. See [replica.Peer].
@@ -35,10 +39,16 @@ func (x *Exchange) holdForSeals(from peer, remote replica.Identity) func(frame [
 		return nil
 	}
 	var lastSave <-chan struct{}
+	// hasUnsaved says that the connection has brought seals since lastSave was asked for.
+	var hasUnsaved bool
 	return func(frame []byte) <-chan struct{} {
-		kept, mustWait := sealed.KeepSealsAhead(clock.Now(), frame)
-		if kept {
+		now := clock.Now()
+		kept, mustWait := sealed.KeepSealsAhead(now, frame)
+		hasUnsaved = hasUnsaved || kept
+		if hasUnsaved && (mustWait || now >= time.Duration(x.nextUnawaitedSave.Load())) {
+			x.nextUnawaitedSave.Store(int64(now + unawaitedSaveEvery))
 			lastSave = x.SaveSeals()
+			hasUnsaved = false
 		}
 		if !mustWait {
 			return nil
