@@ -20,6 +20,9 @@ const (
 	// So a heap is left alone while under leastGathered of it is live, and a stretch is moved again only after gatherAgainAfter.
 	leastGathered    = 32 << 20
 	gatherAgainAfter = 2 * time.Minute
+	// A move holds up the process's page faults. A few hundred in a row, as after a burst of new
+	// connections, would outlast a Raft leader's timeout. So each is followed by a rest of so many times its length.
+	restPerMove = 3
 )
 
 // Gather moves the full stretches of the heap into huge pages, until ctx ends. Indexes and
@@ -34,7 +37,7 @@ func Gather(ctx context.Context) {
 		metrics.Read(live)
 		if live[0].Value.Uint64() >= leastGathered {
 			first, end := heap()
-			due.gather(now, first, end)
+			due.gather(ctx, now, first, end)
 		}
 	}
 }
@@ -58,15 +61,19 @@ func heap() (first, end uintptr) {
 type gatherTimes map[uintptr]time.Duration
 
 // gather gives up when the kernel has no huge page, since it works hard to find each.
-func (due gatherTimes) gather(now time.Duration, first, end uintptr) {
+func (due gatherTimes) gather(ctx context.Context, now time.Duration, first, end uintptr) {
 	for at := (first + hugePage - 1) &^ (hugePage - 1); at+hugePage <= end; at += hugePage {
 		if now < due[at] || !nearlyFull(at) {
 			continue
 		}
+		began := clock.Now()
 		if _, _, failure := unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE); failure == unix.ENOMEM {
 			return
 		}
 		due[at] = now + gatherAgainAfter
+		if !clock.Sleep(ctx, restPerMove*(clock.Now()-began)) {
+			return
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package headroom
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
@@ -15,8 +16,28 @@ const reservedShare = 0.1
 
 var containerLimit = sync.OnceValues(memlimit.FromCgroup)
 
+// lastReading is shared by the callers of one tick, since a reading takes an idle node as long as the rest of that tick.
+var lastReading struct {
+	sync.Mutex
+	bytes   float64
+	known   bool
+	expires time.Duration
+}
+
+const readingLasts = 100 * time.Millisecond
+
 // SpareBytes returns how much more memory the process can safely take. That is known only on Linux.
 func SpareBytes() (bytes float64, known bool) {
+	lastReading.Lock()
+	defer lastReading.Unlock()
+	if now := clock.Now(); now >= lastReading.expires {
+		lastReading.bytes, lastReading.known = readSpareBytes()
+		lastReading.expires = now + readingLasts
+	}
+	return lastReading.bytes, lastReading.known
+}
+
+func readSpareBytes() (bytes float64, known bool) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, false
