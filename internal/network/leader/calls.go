@@ -70,6 +70,10 @@ func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epo
 	if err != nil {
 		return 0, err
 	}
+	if err := f.awaitLeaders(ctx, groups); err != nil {
+		return 0, err
+	}
+	f.Expect(groups)
 	stamp := batch.NewStamp(writer, epoch)
 	calls, ctx := errgroup.WithContext(ctx)
 	for group := range groups {
@@ -79,6 +83,17 @@ func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epo
 		})
 	}
 	return epoch, calls.Wait()
+}
+
+// awaitLeaders lets a new client send all its openings at once. Each node asks group 0 about
+// an opening, and that group checks the epoch only once for the questions that come together.
+func (f *Finder) awaitLeaders(ctx context.Context, groups int) error {
+	for group := range groups {
+		if err := f.DoPublish(ctx, group, func(context.Context, *grpc.ClientConn) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Read returns rows of the named table from their leaders.

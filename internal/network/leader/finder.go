@@ -326,9 +326,23 @@ func (f *Finder) watch(address string, onAnswer func()) {
 func (f *Finder) record(address string, node *announcement, origins []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	before := f.nodes[address]
 	f.nodes[address] = node
 	f.watchAll(origins)
-	f.reroute()
+	f.reroute(func(group int) bool { return before.about(group) != node.about(group) })
+}
+
+// claim is the part of an announcement that is about one group.
+type claim struct {
+	connection   *grpc.ClientConn
+	led, reached uint64
+}
+
+func (a *announcement) about(group int) claim {
+	if a == nil {
+		return claim{}
+	}
+	return claim{a.connection, a.terms[uint32(group)], a.reached[uint32(group)]}
 }
 
 // reviewDetours lets time pass. It alone can change a route only while some leader is hidden.
@@ -336,12 +350,13 @@ func (f *Finder) reviewDetours() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.hiddenSince) > 0 {
-		f.reroute()
+		f.reroute(func(int) bool { return false })
 	}
 }
 
 // reroute takes the grids from the way to group 0, and ends the calls whose way has changed. The lock is held.
-func (f *Finder) reroute() {
+// Choosing a way looks at every node, so it is done only for the groups of which there is news, and for those whose leader is hidden.
+func (f *Finder) reroute(hasNews func(group int) bool) {
 	toFirstGroup := f.choose(route{group: 0, mayDetour: true})
 	for _, node := range f.nodes {
 		if node == nil || node.connection != toFirstGroup {
@@ -354,7 +369,9 @@ func (f *Finder) reroute() {
 	}
 	refused := status.Code(f.lost) == codes.PermissionDenied // calls that wait for a leader may have to fail now
 	for to, term := range f.terms {
-		if f.choose(to) != term.connection || refused && term.connection == nil {
+		_, isHidden := f.hiddenSince[to.group]
+		hasMoved := (isHidden || hasNews(to.group)) && f.choose(to) != term.connection
+		if hasMoved || refused && term.connection == nil {
 			term.end()
 			delete(f.terms, to)
 		}

@@ -37,7 +37,7 @@ func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream fre
 		case <-stream.Context().Done():
 			return nil
 		case <-changed:
-		case <-time.After(announceEvery):
+		case <-time.After(announceEvery - group.TickEvery + clock.UntilTick(group.TickEvery)): // when the node wakes anyway
 		}
 	}
 }
