@@ -6,9 +6,12 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -80,7 +83,7 @@ func BenchmarkIntakeOpen(b *testing.B) {
 		processes = append(processes, startTrainers(b, job))
 	}
 	time.Sleep(time.Until(job.Start))
-	before := c.usage(c.Origins).cpuSeconds
+	before := c.totals()
 
 	var all trainerOutcome
 	for _, process := range processes {
@@ -92,11 +95,30 @@ func BenchmarkIntakeOpen(b *testing.B) {
 	b.ReportMetric(all.PublishedTime.Seconds(), "published-s")
 	b.ReportMetric(float64(all.Dials)/float64(*trainers), "dials/trainer")
 	b.ReportMetric(all.CPU.Seconds(), "trainers-cpu-s")
-	b.ReportMetric(c.usage(c.Origins).cpuSeconds-before, "origin-cpu-s")
+	spent := c.totals()
+	for unit := range spent {
+		spent[unit] -= before[unit]
+		b.ReportMetric(spent[unit], unit)
+	}
 	if all.Published < *trainers {
+		b.Logf("the trainers took %.0f s of CPU, and the nodes %v", all.CPU.Seconds(), spent) // a failure hides the metrics
 		b.Fatalf("%d trainers opened and %d published, after %d dials. One failed with: %.300s", all.Opened, all.Published, all.Dials, all.Failure)
 	}
 	c.checkFirstBatches()
+}
+
+// totals returns, by unit, what the nodes have spent so far, and how often they have lost their footing.
+func (c *cluster) totals() map[string]float64 {
+	totals := map[string]float64{
+		"origin-cpu-s":  math.Round(c.usage(c.Origins).cpuSeconds),
+		"regions-cpu-s": math.Round(c.usage(slices.Concat(c.allRelays(), c.Hosts)).cpuSeconds),
+	}
+	for _, origin := range c.Origins {
+		log := origin.Log(math.MaxInt32)
+		totals["leaders-lost"] += float64(strings.Count(log, "no longer leading"))
+		totals["links-lost"] += float64(strings.Count(log, "disconnected"))
+	}
+	return totals
 }
 
 func (o *trainerOutcome) add(other trainerOutcome) {
