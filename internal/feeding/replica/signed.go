@@ -68,10 +68,10 @@ func (n *Node) SignAgain() {
 // The driver of a relay or host calls it from time to time.
 func (n *Node) ReplaceVoidSignature() {
 	own := n.catalog.signed.Load()
-	if own == nil {
+	if own == nil || n.catalog.notary == nil {
 		return
 	}
-	if _, err := n.verify(own.message); err == nil {
+	if _, err := n.catalog.notary.Verify(own.message.Catalog, own.message.Signature); err == nil {
 		return
 	}
 	for _, peer := range n.Peers() {

@@ -75,6 +75,9 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 	}
 	for _, region := range c.Regions {
 		membership, _ := recorded.Membership(region.Name)
+		if slices.Equal(region.Relays, membership.Goal()) {
+			continue // the usual case, which needs no words
+		}
 		listed, inLog := names(region.Relays, relayInWords), names(membership.Goal(), relayInWords)
 		if !slices.Equal(listed, inLog) {
 			found = append(found, fmt.Errorf("its file gives %s other relays than the origin recorded, which are in force: make the files alike. It has %v, and the origin %v",

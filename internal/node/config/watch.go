@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
@@ -80,6 +81,7 @@ func (w *Watcher) Run(ctx context.Context, apply func(*Config)) {
 }
 
 func (w *Watcher) follow(ctx context.Context, hangup <-chan os.Signal, apply func(*Config)) {
+	clock.Sleep(ctx, clock.UntilTick(pollEvery)) // so that the polls come when the process wakes anyway
 	poll := time.NewTicker(pollEvery)
 	defer poll.Stop()
 

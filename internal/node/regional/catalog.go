@@ -84,7 +84,7 @@ func (c *catalogCache) forget() {
 // keepSaved saves each change until ctx ends. It keeps trying on a full disk, which the checkpoints report.
 func (c *catalogCache) keepSaved(ctx context.Context) {
 	for running := true; running; {
-		running = clock.Sleep(ctx, saveCatalogEvery)
+		running = clock.Sleep(ctx, clock.UntilTick(saveCatalogEvery))
 		_ = c.save()
 	}
 }

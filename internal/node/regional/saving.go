@@ -50,7 +50,7 @@ func (n *Node) awaitMarks(ctx context.Context) (marks checkpoint.Marks, read boo
 			nextWarning = now + warnOfMarksEvery
 			n.log.Error("refusing until it can read how far it had got", "error", err)
 		}
-		if !clock.Sleep(ctx, pollEvery) {
+		if !clock.Sleep(ctx, clock.UntilTick(pollEvery)) {
 			return marks, false
 		}
 	}
