@@ -26,11 +26,12 @@ const forwardTimeout = 15 * time.Second
 func (o *origin) OpenWriter(ctx context.Context, request *freshetv1.OpenWriterRequest) (*freshetv1.OpenWriterResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
-	epoch, err := o.leaders.OpenWriter(ctx, request.Writer, o.shape.Groups)
+	epoch, err := o.openWriter(ctx, request)
 	if err != nil {
 		return nil, asStatus(err)
 	}
-	return &freshetv1.OpenWriterResponse{Epoch: epoch, Now: readingAt(clock.Now())}, nil
+	_, grids := o.leaders.Reached()
+	return &freshetv1.OpenWriterResponse{Epoch: epoch, Now: readingAt(clock.Now()), Grids: grids}, nil
 }
 
 // Publish is part of the PublishService.

@@ -8,18 +8,29 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class OpenWriterRequest(_message.Message):
-    __slots__ = ("writer",)
+    __slots__ = ("writer", "stamp")
     WRITER_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     writer: str
-    def __init__(self, writer: _Optional[str] = ...) -> None: ...
+    stamp: Stamp
+    def __init__(self, writer: _Optional[str] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ...) -> None: ...
 
 class OpenWriterResponse(_message.Message):
-    __slots__ = ("epoch", "now")
+    __slots__ = ("epoch", "now", "grids")
+    class GridsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: _directory_pb2.Grid
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[_directory_pb2.Grid, _Mapping]] = ...) -> None: ...
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
+    GRIDS_FIELD_NUMBER: _ClassVar[int]
     epoch: int
     now: ClockReading
-    def __init__(self, epoch: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
+    grids: _containers.MessageMap[str, _directory_pb2.Grid]
+    def __init__(self, epoch: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ..., grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ...) -> None: ...
 
 class Stamp(_message.Message):
     __slots__ = ("writer", "epoch", "sequence", "checksum")
