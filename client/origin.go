@@ -51,15 +51,17 @@ func dialOrigin(ctx context.Context, origins []string, options []grpc.DialOption
 	if len(origins) == 0 {
 		return nil, nil, errors.New("origins: give the address of at least one origin node")
 	}
-	o := &Origin{options: options}
-	firstNode, description, err := anyOrigin(ctx, origins, options)
+	var clusterID atomic.Value // firstNode is dialled before it is known, and must stay with the cluster too
+	clusterID.Store("")
+	o := &Origin{options: append(slices.Clip(options), trust.InCluster(func() string { return clusterID.Load().(string) }))}
+	firstNode, description, err := anyOrigin(ctx, origins, o.options)
 	if err != nil {
 		return nil, nil, err
 	}
 	o.keep(description)
 	o.shape = partition.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
 	o.fingerprint, o.clusterID = description.Fingerprint, description.ClusterId
-	o.options = inCluster(options, description.ClusterId)
+	clusterID.Store(description.ClusterId)
 	o.leaders = leader.NewFinder(origins, o.dial)
 	return o, firstNode, nil
 }
