@@ -72,7 +72,7 @@ func (c *rowCheck) compare(now time.Duration) {
 	case r == nil || !r.leased:
 	case m.condition.Digesting:
 		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
-	case now >= r.compareAt && (m.auditWanted || c.anyUncompared(now) || c.unverified() && now >= r.recompareAt):
+	case now >= r.compareAt && (c.auditNeedsRound(now) || c.anyUncompared(now) || c.unverified() && now >= r.recompareAt):
 		round := 1 + m.node.options.Random.Uint64N(1<<52)
 		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
 		if m.auditWanted {
@@ -85,6 +85,12 @@ func (c *rowCheck) compare(now time.Duration) {
 			}
 		})
 	}
+}
+
+// auditNeedsRound gives slow members longer than roundPause to end an audit's round. Only their digests of the latest one count.
+func (c *rowCheck) auditNeedsRound(now time.Duration) bool {
+	r := c.member.leadership
+	return c.member.auditWanted && (r.auditAfter == 0 || now >= r.recompareAt)
 }
 
 // unverified reports whether nothing may be fed or read from the member's rows.

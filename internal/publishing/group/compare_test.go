@@ -111,3 +111,20 @@ func TestAMemberThatCopiedWrongRowsIsNoSecondWitness(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// `freshet verify` waits for this audit. A leader that kept beginning new rounds would never see a slow member's digest of the latest.
+func TestAnAuditEndsThoughTheOtherMembersAreSlow(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		w.run(10 * time.Second)
+		w.await(5*time.Second, w.leads(w.machines[0]))
+		for _, m := range w.machines[1:] {
+			m.process.digestDelay = 6 * time.Second
+		}
+		w.run(10 * time.Second)
+		audits := w.counts["audits"]
+		w.run(30 * time.Second)
+		if w.counts["audits"] == audits {
+			w.violate("no audit has ended")
+		}
+	})
+}

@@ -233,6 +233,14 @@ func (w *watcher) Poll(now time.Duration) group.Condition {
 			condition.Digest = p.sitsOutAfter
 		}
 	}
+	if p := w.process; p.digestDelay > 0 {
+		if condition.Digest != p.newDigest {
+			p.newDigest, p.newDigestAt = condition.Digest, now
+		}
+		if now-p.newDigestAt < p.digestDelay {
+			condition.Digest = p.lastDigest
+		}
+	}
 	w.process.lastDigest = condition.Digest
 	condition.Damaged = condition.Damaged || w.damaged
 	if w.damaged {

@@ -52,6 +52,9 @@ type machine struct {
 
 // process is one run of a node, and its group.World.
 type process struct {
+	// digestDelay is how long its machine goes on giving lastDigest after it has a newer one, as it has since newDigestAt.
+	digestDelay, newDigestAt time.Duration
+	newDigest                group.Digest
 	// firstRoundNeverEnds has its machine say that it is still in firstRound, until a later round has ended.
 	firstRoundNeverEnds bool
 	firstRound          uint64
