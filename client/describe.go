@@ -98,11 +98,15 @@ const (
 	longestHeadStart = time.Second
 )
 
-// anyOrigin is quickestOrigin for trainers, which may start in thousands. As a rule it dials one node, at random.
-func anyOrigin(ctx context.Context, addresses []string, options []grpc.DialOption) (*grpc.ClientConn, *freshetv1.DescribeResponse, error) {
+// describeAnyOrigin is describeOrigin for trainers, which may start in thousands. As a rule it dials one node, at random.
+func describeAnyOrigin(ctx context.Context, addresses []string, options []grpc.DialOption) (*freshetv1.DescribeResponse, error) {
 	shuffled := slices.Clone(addresses)
 	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-	return raceOrigins(ctx, shuffled, nextOriginAfter, options, describeOnceConfirmed)
+	connection, description, err := raceOrigins(ctx, shuffled, nextOriginAfter, options, describeOnceConfirmed)
+	if err == nil {
+		connection.Close()
+	}
+	return description, err
 }
 
 // quickestOrigin is describeOrigin, and leaves the connection to that node open.

@@ -39,31 +39,20 @@ type PublishedRow struct {
 // DialOrigin waits until one of the given origin nodes answers, or ctx ends. The
 // result stays with that cluster: if another is made under its name, calls fail.
 func DialOrigin(ctx context.Context, origins []string, options ...grpc.DialOption) (*Origin, error) {
-	o, firstNode, err := dialOrigin(ctx, origins, options)
-	if err == nil {
-		firstNode.Close()
-	}
-	return o, err
-}
-
-// dialOrigin is DialOrigin, and leaves open the connection to the node that answered.
-func dialOrigin(ctx context.Context, origins []string, options []grpc.DialOption) (*Origin, *grpc.ClientConn, error) {
 	if len(origins) == 0 {
-		return nil, nil, errors.New("origins: give the address of at least one origin node")
+		return nil, errors.New("origins: give the address of at least one origin node")
 	}
-	var clusterID atomic.Value // firstNode is dialled before it is known, and must stay with the cluster too
-	clusterID.Store("")
-	o := &Origin{options: append(slices.Clip(options), trust.InCluster(func() string { return clusterID.Load().(string) }))}
-	firstNode, description, err := anyOrigin(ctx, origins, o.options)
+	o := &Origin{options: options}
+	description, err := describeAnyOrigin(ctx, origins, options)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	o.keep(description)
 	o.shape = partition.Shape{Partitions: int(description.Partitions), Groups: int(description.Groups)}
 	o.fingerprint, o.clusterID = description.Fingerprint, description.ClusterId
-	clusterID.Store(description.ClusterId)
+	o.options = inCluster(options, description.ClusterId)
 	o.leaders = leader.NewFinder(origins, o.dial)
-	return o, firstNode, nil
+	return o, nil
 }
 
 // Close ends all calls and connections.

@@ -5,18 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
-
-// delegateOpeningAfter is how long a new Publisher tries by itself, before it also asks a node to open its writer.
-const delegateOpeningAfter = 500 * time.Millisecond
 
 // ErrFenced says that a newer Publisher has opened the same writer.
 // This one will never publish again.
@@ -96,13 +91,11 @@ type Publisher struct {
 // trainer the name of the one that it replaces, and trainers that work side by
 // side different names. ctx bounds only the opening.
 func NewPublisher(ctx context.Context, origins []string, writer string, options ...grpc.DialOption) (*Publisher, error) {
-	delegateAt := leader.Now() + delegateOpeningAfter
-	origin, firstNode, err := dialOrigin(ctx, origins, options)
+	origin, err := DialOrigin(ctx, origins, options...)
 	if err != nil {
 		return nil, err
 	}
-	defer firstNode.Close()
-	epoch, err := origin.leaders.OpenWriterWhileDialling(ctx, writer, origin.shape.Groups, firstNode, delegateAt)
+	epoch, err := origin.leaders.OpenWriter(ctx, writer, origin.shape.Groups)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open writer %q: %w", writer, publishError(err)), origin.Close())
 	}

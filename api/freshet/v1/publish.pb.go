@@ -24,10 +24,7 @@ const (
 type OpenWriterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A name that a trainer shares with whatever replaces it, of 1 to 128 bytes.
-	Writer string `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
-	// In place of writer, for a client that has taken an epoch from group 0 itself:
-	// the writer and that epoch, with no sequence. Such a call is safe to repeat.
-	Stamp         *Stamp `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Writer        string `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,20 +66,11 @@ func (x *OpenWriterRequest) GetWriter() string {
 	return ""
 }
 
-func (x *OpenWriterRequest) GetStamp() *Stamp {
-	if x != nil {
-		return x.Stamp
-	}
-	return nil
-}
-
 type OpenWriterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The node's clock as it answered, for PublishRequest.expires.
-	Now *ClockReading `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
-	// By table, as the node has them from the leader of group 0.
-	Grids         map[string]*Grid `protobuf:"bytes,3,rep,name=grids,proto3" json:"grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Now           *ClockReading `protobuf:"bytes,2,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,13 +115,6 @@ func (x *OpenWriterResponse) GetEpoch() uint64 {
 func (x *OpenWriterResponse) GetNow() *ClockReading {
 	if x != nil {
 		return x.Now
-	}
-	return nil
-}
-
-func (x *OpenWriterResponse) GetGrids() map[string]*Grid {
-	if x != nil {
-		return x.Grids
 	}
 	return nil
 }
@@ -1263,18 +1244,12 @@ var File_freshet_v1_publish_proto protoreflect.FileDescriptor
 const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\n" +
 	"\x18freshet/v1/publish.proto\x12\n" +
-	"freshet.v1\x1a\x1afreshet/v1/directory.proto\"T\n" +
+	"freshet.v1\x1a\x1afreshet/v1/directory.proto\"+\n" +
 	"\x11OpenWriterRequest\x12\x16\n" +
-	"\x06writer\x18\x01 \x01(\tR\x06writer\x12'\n" +
-	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\"\xe3\x01\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\"V\n" +
 	"\x12OpenWriterResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
-	"\x03now\x18\x02 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\x12?\n" +
-	"\x05grids\x18\x03 \x03(\v2).freshet.v1.OpenWriterResponse.GridsEntryR\x05grids\x1aJ\n" +
-	"\n" +
-	"GridsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.freshet.v1.GridR\x05value:\x028\x01\"m\n" +
+	"\x03now\x18\x02 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"m\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -1392,7 +1367,7 @@ func file_freshet_v1_publish_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_publish_proto_rawDescData
 }
 
-var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_freshet_v1_publish_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_freshet_v1_publish_proto_goTypes = []any{
 	(*OpenWriterRequest)(nil),      // 0: freshet.v1.OpenWriterRequest
 	(*OpenWriterResponse)(nil),     // 1: freshet.v1.OpenWriterResponse
@@ -1411,55 +1386,51 @@ var file_freshet_v1_publish_proto_goTypes = []any{
 	(*WatchLeadersResponse)(nil),   // 14: freshet.v1.WatchLeadersResponse
 	(*ReadRequest)(nil),            // 15: freshet.v1.ReadRequest
 	(*ReadResponse)(nil),           // 16: freshet.v1.ReadResponse
-	nil,                            // 17: freshet.v1.OpenWriterResponse.GridsEntry
-	nil,                            // 18: freshet.v1.WatchLeadersResponse.TermsEntry
-	nil,                            // 19: freshet.v1.WatchLeadersResponse.GridsEntry
-	nil,                            // 20: freshet.v1.WatchLeadersResponse.ReachedEntry
-	nil,                            // 21: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	(*Grid)(nil),                   // 22: freshet.v1.Grid
+	nil,                            // 17: freshet.v1.WatchLeadersResponse.TermsEntry
+	nil,                            // 18: freshet.v1.WatchLeadersResponse.GridsEntry
+	nil,                            // 19: freshet.v1.WatchLeadersResponse.ReachedEntry
+	nil,                            // 20: freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	(*Grid)(nil),                   // 21: freshet.v1.Grid
 }
 var file_freshet_v1_publish_proto_depIdxs = []int32{
-	2,  // 0: freshet.v1.OpenWriterRequest.stamp:type_name -> freshet.v1.Stamp
-	12, // 1: freshet.v1.OpenWriterResponse.now:type_name -> freshet.v1.ClockReading
-	17, // 2: freshet.v1.OpenWriterResponse.grids:type_name -> freshet.v1.OpenWriterResponse.GridsEntry
-	3,  // 3: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
-	2,  // 4: freshet.v1.PublishRequest.stamp:type_name -> freshet.v1.Stamp
-	12, // 5: freshet.v1.PublishRequest.expires:type_name -> freshet.v1.ClockReading
-	12, // 6: freshet.v1.PublishResponse.now:type_name -> freshet.v1.ClockReading
-	3,  // 7: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
-	2,  // 8: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
-	12, // 9: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
-	6,  // 10: freshet.v1.PublishToGroupRequest.more:type_name -> freshet.v1.PublishToGroupRequest
-	8,  // 11: freshet.v1.PublishToNodeResponse.answers:type_name -> freshet.v1.CallAnswer
-	11, // 12: freshet.v1.CallAnswer.published:type_name -> freshet.v1.PublishToGroupResponse
-	9,  // 13: freshet.v1.CallAnswer.refusal:type_name -> freshet.v1.CallRefusal
-	12, // 14: freshet.v1.CallRefusal.now:type_name -> freshet.v1.ClockReading
-	10, // 15: freshet.v1.CallRefusal.violation:type_name -> freshet.v1.GuardViolation
-	12, // 16: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
-	18, // 17: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
-	19, // 18: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
-	20, // 19: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
-	21, // 20: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
-	22, // 21: freshet.v1.OpenWriterResponse.GridsEntry.value:type_name -> freshet.v1.Grid
-	22, // 22: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
-	22, // 23: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
-	0,  // 24: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
-	4,  // 25: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
-	6,  // 26: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
-	6,  // 27: freshet.v1.PublishService.PublishToNode:input_type -> freshet.v1.PublishToGroupRequest
-	13, // 28: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
-	15, // 29: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
-	1,  // 30: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
-	5,  // 31: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
-	11, // 32: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
-	7,  // 33: freshet.v1.PublishService.PublishToNode:output_type -> freshet.v1.PublishToNodeResponse
-	14, // 34: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
-	16, // 35: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
-	30, // [30:36] is the sub-list for method output_type
-	24, // [24:30] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	12, // 0: freshet.v1.OpenWriterResponse.now:type_name -> freshet.v1.ClockReading
+	3,  // 1: freshet.v1.PublishRequest.rows:type_name -> freshet.v1.Rows
+	2,  // 2: freshet.v1.PublishRequest.stamp:type_name -> freshet.v1.Stamp
+	12, // 3: freshet.v1.PublishRequest.expires:type_name -> freshet.v1.ClockReading
+	12, // 4: freshet.v1.PublishResponse.now:type_name -> freshet.v1.ClockReading
+	3,  // 5: freshet.v1.PublishToGroupRequest.rows:type_name -> freshet.v1.Rows
+	2,  // 6: freshet.v1.PublishToGroupRequest.stamp:type_name -> freshet.v1.Stamp
+	12, // 7: freshet.v1.PublishToGroupRequest.expires:type_name -> freshet.v1.ClockReading
+	6,  // 8: freshet.v1.PublishToGroupRequest.more:type_name -> freshet.v1.PublishToGroupRequest
+	8,  // 9: freshet.v1.PublishToNodeResponse.answers:type_name -> freshet.v1.CallAnswer
+	11, // 10: freshet.v1.CallAnswer.published:type_name -> freshet.v1.PublishToGroupResponse
+	9,  // 11: freshet.v1.CallAnswer.refusal:type_name -> freshet.v1.CallRefusal
+	12, // 12: freshet.v1.CallRefusal.now:type_name -> freshet.v1.ClockReading
+	10, // 13: freshet.v1.CallRefusal.violation:type_name -> freshet.v1.GuardViolation
+	12, // 14: freshet.v1.PublishToGroupResponse.now:type_name -> freshet.v1.ClockReading
+	17, // 15: freshet.v1.WatchLeadersResponse.terms:type_name -> freshet.v1.WatchLeadersResponse.TermsEntry
+	18, // 16: freshet.v1.WatchLeadersResponse.grids:type_name -> freshet.v1.WatchLeadersResponse.GridsEntry
+	19, // 17: freshet.v1.WatchLeadersResponse.reached:type_name -> freshet.v1.WatchLeadersResponse.ReachedEntry
+	20, // 18: freshet.v1.WatchLeadersResponse.reached_grids:type_name -> freshet.v1.WatchLeadersResponse.ReachedGridsEntry
+	21, // 19: freshet.v1.WatchLeadersResponse.GridsEntry.value:type_name -> freshet.v1.Grid
+	21, // 20: freshet.v1.WatchLeadersResponse.ReachedGridsEntry.value:type_name -> freshet.v1.Grid
+	0,  // 21: freshet.v1.PublishService.OpenWriter:input_type -> freshet.v1.OpenWriterRequest
+	4,  // 22: freshet.v1.PublishService.Publish:input_type -> freshet.v1.PublishRequest
+	6,  // 23: freshet.v1.PublishService.PublishToGroup:input_type -> freshet.v1.PublishToGroupRequest
+	6,  // 24: freshet.v1.PublishService.PublishToNode:input_type -> freshet.v1.PublishToGroupRequest
+	13, // 25: freshet.v1.PublishService.WatchLeaders:input_type -> freshet.v1.WatchLeadersRequest
+	15, // 26: freshet.v1.PublishService.Read:input_type -> freshet.v1.ReadRequest
+	1,  // 27: freshet.v1.PublishService.OpenWriter:output_type -> freshet.v1.OpenWriterResponse
+	5,  // 28: freshet.v1.PublishService.Publish:output_type -> freshet.v1.PublishResponse
+	11, // 29: freshet.v1.PublishService.PublishToGroup:output_type -> freshet.v1.PublishToGroupResponse
+	7,  // 30: freshet.v1.PublishService.PublishToNode:output_type -> freshet.v1.PublishToNodeResponse
+	14, // 31: freshet.v1.PublishService.WatchLeaders:output_type -> freshet.v1.WatchLeadersResponse
+	16, // 32: freshet.v1.PublishService.Read:output_type -> freshet.v1.ReadResponse
+	27, // [27:33] is the sub-list for method output_type
+	21, // [21:27] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_publish_proto_init() }
@@ -1474,7 +1445,7 @@ func file_freshet_v1_publish_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_publish_proto_rawDesc), len(file_freshet_v1_publish_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

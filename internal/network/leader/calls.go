@@ -57,6 +57,45 @@ func (f *Finder) PublishBefore(ctx context.Context, deadline time.Duration, requ
 	return acknowledgement, err
 }
 
+// NewEpoch returns an epoch above all earlier ones. It is a version of group 0, so no two callers
+// get the same one. Taking it changes nothing, so a first attempt that lands late cannot fence the second.
+func (f *Finder) NewEpoch(ctx context.Context) (uint64, error) {
+	taken, err := f.Publish(ctx, &freshetv1.PublishToGroupRequest{})
+	return taken.GetVersion(), err
+}
+
+// OpenWriter moves a writer to a new epoch in every group.
+func (f *Finder) OpenWriter(ctx context.Context, writer string, groups int) (epoch uint64, err error) {
+	epoch, err = f.NewEpoch(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if err := f.awaitLeaders(ctx, groups); err != nil {
+		return 0, err
+	}
+	f.Expect(groups)
+	stamp := batch.NewStamp(writer, epoch)
+	calls, ctx := errgroup.WithContext(ctx)
+	for group := range groups {
+		calls.Go(func() error {
+			_, err := f.Publish(ctx, &freshetv1.PublishToGroupRequest{Group: uint32(group), Stamp: stamp})
+			return err
+		})
+	}
+	return epoch, calls.Wait()
+}
+
+// awaitLeaders lets a new client send all its openings at once. Each node asks group 0 about
+// an opening, and that group checks the epoch only once for the questions that come together.
+func (f *Finder) awaitLeaders(ctx context.Context, groups int) error {
+	for group := range groups {
+		if err := f.DoPublish(ctx, group, func(context.Context, *grpc.ClientConn) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Read returns rows of the named table from their leaders.
 func (f *Finder) Read(ctx context.Context, shape partition.Shape, name string, table row.Table, ids []uint64) (*freshetv1.ReadResponse, error) {
 	whole := &freshetv1.ReadResponse{Versions: make([]uint64, len(ids)), Values: make([][]byte, len(ids))}

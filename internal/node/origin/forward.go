@@ -26,12 +26,11 @@ const forwardTimeout = 15 * time.Second
 func (o *origin) OpenWriter(ctx context.Context, request *freshetv1.OpenWriterRequest) (*freshetv1.OpenWriterResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
-	epoch, err := o.openWriter(ctx, request)
+	epoch, err := o.leaders.OpenWriter(ctx, request.Writer, o.shape.Groups)
 	if err != nil {
 		return nil, asStatus(err)
 	}
-	_, grids := o.leaders.Reached()
-	return &freshetv1.OpenWriterResponse{Epoch: epoch, Now: readingAt(clock.Now()), Grids: grids}, nil
+	return &freshetv1.OpenWriterResponse{Epoch: epoch, Now: readingAt(clock.Now())}, nil
 }
 
 // Publish is part of the PublishService.

@@ -2,25 +2,8 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"sync"
-
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
-
-// openWriter leaves it to the leaders to check a stamp, as they do one that comes straight from a client.
-func (o *origin) openWriter(ctx context.Context, request *freshetv1.OpenWriterRequest) (epoch uint64, err error) {
-	stamp := request.Stamp
-	switch {
-	case stamp == nil:
-		return o.leaders.OpenWriter(ctx, request.Writer, o.shape.Groups)
-	case request.Writer != "":
-		return 0, invalid(errors.New("writer: stamp takes its place: give only one of them"))
-	case stamp.Epoch == 0:
-		return 0, invalid(errors.New("stamp.epoch: it is zero: give a version that group 0 has returned, or writer in place of stamp"))
-	}
-	return stamp.Epoch, o.leaders.OpenEpoch(ctx, stamp, o.shape.Groups)
-}
 
 // openings lets all the groups that a node leads share one question to group 0 about a writer's epoch.
 //

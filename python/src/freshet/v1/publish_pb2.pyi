@@ -8,29 +8,18 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class OpenWriterRequest(_message.Message):
-    __slots__ = ("writer", "stamp")
+    __slots__ = ("writer",)
     WRITER_FIELD_NUMBER: _ClassVar[int]
-    STAMP_FIELD_NUMBER: _ClassVar[int]
     writer: str
-    stamp: Stamp
-    def __init__(self, writer: _Optional[str] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ...) -> None: ...
+    def __init__(self, writer: _Optional[str] = ...) -> None: ...
 
 class OpenWriterResponse(_message.Message):
-    __slots__ = ("epoch", "now", "grids")
-    class GridsEntry(_message.Message):
-        __slots__ = ("key", "value")
-        KEY_FIELD_NUMBER: _ClassVar[int]
-        VALUE_FIELD_NUMBER: _ClassVar[int]
-        key: str
-        value: _directory_pb2.Grid
-        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[_directory_pb2.Grid, _Mapping]] = ...) -> None: ...
+    __slots__ = ("epoch", "now")
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     NOW_FIELD_NUMBER: _ClassVar[int]
-    GRIDS_FIELD_NUMBER: _ClassVar[int]
     epoch: int
     now: ClockReading
-    grids: _containers.MessageMap[str, _directory_pb2.Grid]
-    def __init__(self, epoch: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ..., grids: _Optional[_Mapping[str, _directory_pb2.Grid]] = ...) -> None: ...
+    def __init__(self, epoch: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class Stamp(_message.Message):
     __slots__ = ("writer", "epoch", "sequence", "checksum")
