@@ -30,3 +30,20 @@ func TestACallThatEndsInMidAttemptSaysWhyItWasRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAnAnnouncementEndsOnlyTheCallsOfTheGroupsThatItMoves(t *testing.T) {
+	f := NewFinder(nil, nil)
+	defer f.Close()
+	first, second := &grpc.ClientConn{}, &grpc.ClientConn{}
+	f.record("first", &announcement{connection: first, terms: map[uint32]uint64{0: 1, 1: 1}}, nil)
+	_, staying := f.Leader(0)
+	_, moving := f.Leader(1)
+	f.record("second", &announcement{connection: second, terms: map[uint32]uint64{1: 2}}, nil)
+	if leader, _ := f.Leader(1); leader != second || moving.Err() == nil || staying.Err() != nil {
+		t.Error("group 1 has not moved, or group 0 has too")
+	}
+	f.record("first", nil, nil)
+	if leader, _ := f.Leader(0); leader != nil || staying.Err() == nil {
+		t.Error("group 0 is still led by a node that is gone")
+	}
+}

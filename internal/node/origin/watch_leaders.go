@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,9 +19,19 @@ import (
 // announceEvery is how often a watcher is told what it knows already, so that it can tell silence from no news.
 const announceEvery = time.Second
 
+// Each election changes which leaders every node reaches. If all nodes told a thousand watchers of each, that work
+// would starve more leaders. Watchers need it only to find a way round a cut, so such news alone
+// waits until the last is reachRestPerWatcher old for each of them, or longestReachRest.
+const (
+	reachRestPerWatcher = 10 * time.Millisecond
+	longestReachRest    = 10 * time.Second
+)
+
 // WatchLeaders is part of the PublishService.
 func (o *origin) WatchLeaders(request *freshetv1.WatchLeadersRequest, stream freshetv1.PublishService_WatchLeadersServer) error {
 	o.checkup.countPublisher(stream.Context(), request.Client)
+	o.announcement.watchers.Add(1)
+	defer o.announcement.watchers.Add(-1)
 	var sent *freshetv1.WatchLeadersResponse
 	for {
 		changed := o.leadershipChanged.next() // before the leadership is read, so that no change is missed
@@ -52,9 +63,12 @@ func (o *origin) announce() *freshetv1.WatchLeadersResponse {
 
 // announcement is the answer that all watchers share, so that a thousand of them do not each work it out.
 type announcement struct {
-	mu     sync.Mutex
-	news   *freshetv1.WatchLeadersResponse
-	madeAt time.Duration
+	watchers atomic.Int64
+
+	mu   sync.Mutex
+	news *freshetv1.WatchLeadersResponse
+	// The answer was last worked out at madeAt, and news last replaced at changedAt.
+	madeAt, changedAt time.Duration
 	// until is the ring of the bell that outdates news.
 	until <-chan struct{}
 }
@@ -66,11 +80,23 @@ func (a *announcement) current(until <-chan struct{}, announce func() *freshetv1
 	if until == a.until && clock.Now()-a.madeAt < group.TickEvery {
 		return a.news
 	}
-	if news := announce(); !proto.Equal(news, a.news) {
-		a.news = news
-	}
+	a.update(clock.Now(), announce())
 	a.madeAt, a.until = clock.Now(), until
 	return a.news
+}
+
+// update replaces the news by the latest, if that differs in anything that should not wait.
+func (a *announcement) update(now time.Duration, latest *freshetv1.WatchLeadersResponse) {
+	reached := latest.Reached
+	rest := min(time.Duration(a.watchers.Load())*reachRestPerWatcher, longestReachRest)
+	if now-a.changedAt < rest {
+		latest.Reached = a.news.GetReached() // only for the comparison
+	}
+	if proto.Equal(latest, a.news) {
+		return
+	}
+	latest.Reached = reached
+	a.news, a.changedAt = latest, now
 }
 
 // leadership returns the terms of the groups that this node leads, and the grids if it leads group 0.
