@@ -95,6 +95,13 @@ func TestMovesAmongFaults(t *testing.T) {
 
 func TestAGroupMovesToThreeOtherNodesAndBackWithoutAPause(t *testing.T) {
 	script(t, 6, 1, func(w *world) {
+		// Founding the group can take over a second, and is no pause.
+		w.await(time.Second, func() string {
+			if w.trainers[0].acknowledgedAt == 0 {
+				return "the new group has acknowledged nothing"
+			}
+			return ""
+		})
 		var watch func()
 		watch = func() {
 			if silence := w.now - w.trainers[0].acknowledgedAt; silence > time.Second && !w.calm {
