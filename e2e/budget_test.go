@@ -129,8 +129,11 @@ func TestAllLinksTogetherKeepTheEgressBudget(t *testing.T) {
 	const egress = 2 * tightBudget
 	c.restartEdited(c.Origins, "\norigin:", fmt.Sprintf("\norigin:\n  egress: %s", egress))
 	c.awaitWhole()
-	c.publishNoise(c.publisher("trainer"))
-	c.checkCarried(egress, func() {}, plan.Regions...)
+	// With no limit at all, the rows cross while they are being published. Only the outer window sees that.
+	c.checkCarried(egress, func() {
+		c.publishNoise(c.publisher("trainer"))
+		c.checkCarried(egress, func() {}, plan.Regions...)
+	}, plan.Regions...)
 }
 
 func TestRelaysLendEachOtherNoMoreThanTheBudget(t *testing.T) {

@@ -200,23 +200,35 @@ func (w *world) repeatReports(relays []*node) {
 }
 
 func TestARemovedRelayTakesNoRowThatFollowsTheNews(t *testing.T) {
-	eachRecorded(t, func(w *world, relays []*node, host *node) {
-		w.isolate(relays[1:], bound)
-		relays[0].paused = true
-		w.listRelays("east", 1, 2)
-		w.awaitStage("east", placement.Leaving, func() { w.repeatReports(relays[1:]) })
-		w.awaitStage("east", placement.Settled)
-		removedAt := w.version
-		w.publish(w.rows)
-		w.run(5 * step)
-		relays[0].paused = false // and finds the news and the rows waiting together
-		w.run(5 * step)
-		for _, h := range w.rows {
-			if held, _ := w.read(relays[0], h); !held.Deleted() && held.Version > removedAt {
-				w.fatalf("it imported version %d of %v, though it was removed at %d", held.Version, h, removedAt)
-			}
-		}
-	})
+	t.Parallel()
+	for name, change := range map[string]func(*world){
+		"replaced": func(w *world) { w.listRelays("east", 1, 2) },
+		// Its name is still an importer's, so its sender goes on. Only the relay itself can stop.
+		"moved": func(w *world) {
+			w.listRelays("east", 0, 1)
+			w.membership.file.Relays["east"][0].Address = "elsewhere:7000"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachRecorded(t, func(w *world, relays []*node, host *node) {
+				w.isolate(relays[1:], bound)
+				relays[0].paused = true
+				change(w)
+				w.awaitStage("east", placement.Leaving, func() { w.repeatReports(relays[1:]) })
+				w.awaitStage("east", placement.Settled)
+				removedAt := w.version
+				w.publish(w.rows)
+				w.run(5 * step)
+				relays[0].paused = false // and finds the news and the rows waiting together
+				w.run(5 * step)
+				for _, h := range w.rows {
+					if held, _ := w.read(relays[0], h); !held.Deleted() && held.Version > removedAt {
+						w.fatalf("it imported version %d of %v, though it was removed at %d", held.Version, h, removedAt)
+					}
+				}
+			})
+		})
+	}
 }
 
 func TestOldRelaysThatMissAChangeCannotRestoreAHost(t *testing.T) {
