@@ -1,6 +1,8 @@
 package main
 
 import (
+	"go/parser"
+	"go/token"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,7 +17,11 @@ func TestEveryMutantAppliesAndNamesATest(t *testing.T) {
 	}
 	againstPromises, inWiring := 0, 0
 	for _, m := range mutants {
-		if _, _, err := m.apply(".."); err != nil {
+		_, mutated, err := m.apply("..")
+		if err == nil {
+			_, err = parser.ParseFile(token.NewFileSet(), m.file, mutated, parser.SkipObjectResolution)
+		}
+		if err != nil {
 			t.Errorf("mutants/bugs/%s.txtar: %v", m.name, err)
 		}
 		if !isInMakeTest(t, m.test) {
@@ -86,6 +92,7 @@ func TestOnlyATestThatFailsForTheBugCatchesIt(t *testing.T) {
 		"is outdated":  {"n + n", "3 * n", "TestProgram", "no longer applies"},
 		"is ambiguous": {"double", "triple", "TestProgram", "no longer applies"},
 		"is not Go":    {"2 * n", "2 * m", "TestProgram", "does not compile"},
+		"only panics":  {"2 * n", "[]int{}[n]", "TestSkipped", "only causes a panic"},
 		"broken test":  {"2 * n", "3 * n", "TestBroken", "fails without the bug"},
 		"skipped test": {"2 * n", "3 * n", "TestSkipped", "is skipped"},
 		"missing test": {"2 * n", "3 * n", "TestMissing", "neither passed nor failed"},
@@ -96,7 +103,6 @@ func TestOnlyATestThatFailsForTheBugCatchesIt(t *testing.T) {
 			write(t, root, "go.mod", "module toy\n")
 			write(t, root, "toy/toy.go", toyCode)
 			write(t, root, "toy/toy_test.go", toyTests)
-			write(t, root, "other/other.go", "package other\n") // go build writes a program out if it is the only package
 			write(t, root, "mutants/bugs/fresh/toy.txtar",
 				"A bug.\n\nfile: toy/toy.go\ntest: ./toy "+c.test+"\n-- old --\n"+c.old+"\n-- new --\n"+c.new+"\n")
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -62,9 +63,15 @@ func (w workspace) plant(m mutant) (remove func() error, err error) {
 	return func() error { return write(sound) }, write(mutated)
 }
 
+// buildFlags go in the environment, so that they also reach the tests that build the command.
+// -trimpath lets the workspaces share one build cache, and -w spares the linker the debugger's tables.
+// Compilers run under nice, since a cluster that they starved would fail for the wrong reason.
+const buildFlags = "-trimpath -ldflags=-w -toolexec=nice"
+
 func (w workspace) command(arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(w.ctx, "go", arguments...)
 	command.Dir = w.root
+	command.Env = append(command.Environ(), "GOFLAGS="+buildFlags+" "+os.Getenv("GOFLAGS"))
 	// go test leaves its tests running if it alone is ended.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
@@ -117,6 +124,9 @@ func (w workspace) checkPasses(t test) error {
 
 var errSurvived = errors.New("it SURVIVED")
 
+// panicked matches any line of a panic's trace, since a test prints only the end of a node's log.
+var panicked = regexp.MustCompile(`\.go:\d+ \+0x`)
+
 // checkCatches returns an error unless a mutant's test fails once it is planted. It also returns what the test printed.
 func (w workspace) checkCatches(m mutant) (output string, err error) {
 	remove, err := w.plant(m)
@@ -125,11 +135,14 @@ func (w workspace) checkCatches(m mutant) (output string, err error) {
 	}
 	defer func() { err = errors.Join(err, remove()) }()
 	// A test that builds the command would fail if that did not compile, which is no catch.
-	if output, err := w.command("build", "./...").CombinedOutput(); err != nil {
+	if output, err := w.command("build", "-o", os.DevNull, "./"+filepath.Dir(m.file)).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("it does not compile: %w\n%s", err, output)
 	}
 	switch result, output := w.run(m.test); result {
 	case failed:
+		if panicked.MatchString(output) {
+			return output, fmt.Errorf("it only causes a panic, which any test would catch: plant it so that the code runs on:\n%s", output)
+		}
 		return output, nil
 	case passed:
 		return output, fmt.Errorf("%w: %s passes", errSurvived, m.test)
