@@ -27,4 +27,12 @@ The report of a missing BBR is tested only on made-up readings, since the benchm
 **Problem.** `feeds.memory` is at least 8 GiB by default, whatever the container allows. A node that was sized for normal running could be killed in a cut.
 
 **Choice.** A limit worked out once from the cgroup's would have to guess what the rows and all else will take. Instead a node reads twice a second what it can still take, and its feeds keep within that.
-Only bases give way, so the entries of the waiting rows must still fit. `TestFeedsThatAreCutOffTakeNoMoreThanTheProcessHasRoomFor` checks the feeds' part. No node has been run through a cut inside a cgroup.
+Only bases give way, so the entries of the waiting rows must still fit. `TestFeedsThatAreCutOffTakeNoMoreThanTheProcessHasRoomFor` checks the feeds' part.
+
+**A run in cgroups.** Each of three origin nodes of a local cluster had a memory cgroup of version 1, and the default `feeds.memory`. They held 1.5 million rows of 128 fp16, which is 384 MB.
+Both relays were stopped with SIGSTOP, every row was published twice more, and the relays were woken. Each limit had one run.
+
+| the cgroup's limit | peak resident memory before the cut | through it | the host equalled the trainer after |
+|---|---|---|---|
+| 4,000 MB | 585 to 597 MB | 1,130 to 1,139 | 12 s |
+| 900 MB | 585 to 590 | 829 to 844 | 12 s |
