@@ -33,3 +33,18 @@ spend more than either budget. A longer term for votes would lengthen every fail
 **Tests.** `TestAVerificationCountsHoweverLongItTook`, `TestARelayThatLosesItsLeaseKeepsItsPartOfAThinWayBack`, and the scenario.
 
 **Cost.** Tombstones stay for as long as a verification takes. A dead or idle relay keeps up to 3 KB a second more of the way back. At 100 kbit/s its sibling then has half of that link, where it had 71%.
+
+## False verdicts
+
+`jumbled-lopsided` 4402006 still hung. A relay whose way back is full reads slowly on purpose, to send fewer acknowledgements. Its senders found it sick for that, or themselves.
+Each move began comparisons, which filled the way back more. With both judges switched off, the seed held.
+
+| excused while the relay says that its frames wait for its budget | that seed, in one run |
+|---|---|
+| nothing | never ready, and 2,644 lookups failed |
+| a shortfall, but no stall or loss | one region of two recovered. The other had four verdicts, two of them for late echoes |
+| **a shortfall or late echoes, and for 10 s more** | all ready after 46 s, with no verdict and no failed lookup |
+
+**Tests.** `TestAFullWayBackExcusesSlowReadingButNoLoss` and `TestRelaysWhoseWayBackIsFullExcuseAShortfallButNoStall`. In `sick` 6601011 both sick nodes were still found.
+
+**Cost.** A relay with a slow card that loses nothing is not found sick for that while its way back is full.

@@ -10,6 +10,8 @@ const quietLimit = time.Second
 type Progress struct {
 	// Peer names the far end. A [Flow] does not know that, and leaves it to its caller.
 	Peer string
+	// RemoteHeld says that the far end has lately waited for its own budget, and so reads slowly; see [Flow.Read]. That too is left to the caller.
+	RemoteHeld bool
 	// Open is the part of the span for which the connection existed.
 	Open time.Duration
 	// Delivered is the payload bytes that the far end acknowledged. It leaves out those sent while nothing came

@@ -74,6 +74,9 @@ const (
 
 // failing reports whether too little gets through a connection between sites.
 func (p *Peer) failing() bool {
+	if p.Reading.slowOnPurpose() {
+		return false
+	}
 	if p.Late {
 		return p.Reading.Share() < failingShareIfLate
 	}
@@ -87,7 +90,7 @@ func starvation(connection *Peer, level float64) float64 {
 		return Unclear
 	}
 	switch reading := connection.Reading; {
-	case reading.Share() < starvedShare || reading.Retransmitted > 2*heavyLoss*reading.Sent:
+	case reading.Share() < starvedShare || reading.Retransmitted > 2*HeavyLoss*reading.Sent:
 		return Present
 	case reading.Confirmed:
 		return -3 * Present

@@ -213,7 +213,7 @@ func (j *Judge) observe(now time.Duration, r *record, connection *Peer) {
 	if connection != nil && connection.Reading.Retransmitted > strayLoss*connection.Reading.Sent {
 		r.lastLoss = now
 	}
-	if connection != nil && connection.Reading.Retransmitted > heavyLoss*connection.Reading.Sent {
+	if connection != nil && connection.Reading.Retransmitted > HeavyLoss*connection.Reading.Sent {
 		r.lastHeavyLoss = now
 	}
 	if connection != nil && connection.Report.Process.Unsteady {

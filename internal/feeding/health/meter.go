@@ -15,8 +15,8 @@ const (
 	waitMemory   = 10 * time.Second
 	shortestWait = 100 * time.Millisecond
 	LongestWait  = 5 * time.Second
-	// heavyLoss is the part of its bytes that a connection must send again for that to count against it by itself.
-	heavyLoss = 0.15
+	// HeavyLoss is the part of its bytes that a connection must send again for that to count against it by itself.
+	HeavyLoss = 0.15
 )
 
 // Meter measures what gets through one connection.
@@ -53,6 +53,8 @@ type Meter struct {
 	// frameWait is the longest that a frame has lately waited for the budget, as of lastSent, when held was heldAtSent.
 	frameWait, lastSent, heldAtSent time.Duration
 	remoteFrameWait                 time.Duration
+	// remoteHeldUntil outlasts the remote's wait, since its other connections may go on filling its budget.
+	remoteHeldUntil time.Duration
 }
 
 // NewMeter returns the meter of a connection that has just opened.
@@ -89,7 +91,12 @@ func (m *Meter) FrameWait(now time.Duration) time.Duration {
 }
 
 // SetRemoteFrameWait takes the remote's FrameWait, which delays its echoes.
-func (m *Meter) SetRemoteFrameWait(wait time.Duration) { m.remoteFrameWait = min(wait, LongestWait) }
+func (m *Meter) SetRemoteFrameWait(wait time.Duration) {
+	m.remoteFrameWait = min(wait, LongestWait)
+	if wait > 0 {
+		m.remoteHeldUntil = m.heard + waitMemory
+	}
+}
 
 // Drained says that no rows are waiting for the connection.
 func (m *Meter) Drained(now time.Duration) {
@@ -130,6 +137,7 @@ func (m *Meter) Read(now time.Duration) Reading {
 		Silent:     now-m.heard > longestDelay+m.remoteFrameWait,
 		Stalled:    now-m.confirmed > longestDelay+budgetDelay,
 		Backlogged: m.ticked-m.waitingSince >= window,
+		RemoteHeld: now < m.remoteHeldUntil,
 	}
 	if reading.Backlogged {
 		reading.Confirmed = m.confirmed >= m.waitingSince+window/2
@@ -159,11 +167,18 @@ type Reading struct {
 	Backlogged bool
 	// Confirmed: some of that backlog is known to have been taken in, and not only to have been sent.
 	Confirmed bool
+	// RemoteHeld: the remote has lately waited for its own budget. It then reads slowly on purpose, to send fewer acknowledgements.
+	RemoteHeld bool
 	// Sent and Allowed are the bytes of about the last second. They are zero unless the
 	// connection is backlogged, and Allowed is zero inside a site.
 	Sent, Allowed float64
 	// Retransmitted is the bytes that were sent again in that time.
 	Retransmitted float64
+}
+
+// slowOnPurpose reports whether a full way back would explain a shortfall. It explains late echoes too, but not lost packets.
+func (r Reading) slowOnPurpose() bool {
+	return r.RemoteHeld && r.Retransmitted <= HeavyLoss*r.Sent
 }
 
 // Share returns how much of what the budget allowed got through. It is 1 if no more was needed,
@@ -174,7 +189,7 @@ func (r Reading) Share() float64 {
 		return 0
 	case r.Allowed == 0:
 		return 1
-	case r.Retransmitted > heavyLoss*r.Sent:
+	case r.Retransmitted > HeavyLoss*r.Sent:
 		return r.Sent / max(r.Allowed, r.Sent+r.Retransmitted)
 	}
 	return r.Sent / r.Allowed

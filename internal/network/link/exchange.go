@@ -52,6 +52,7 @@ type peer interface {
 	RestUntil() time.Duration
 	Weight() int
 	SetHeld(held time.Duration, resentBytes int64)
+	RemoteHeld(now time.Duration) bool
 	Close()
 }
 
@@ -183,11 +184,12 @@ func (x *Exchange) Egress() (bitsPerSecond float64) {
 // since the last call, by the site at its far end.
 func (x *Exchange) TakeProgress() map[string][]budget.Progress {
 	bySite := map[string][]budget.Progress{}
-	x.throttle.with(func(time.Duration, *budget.Limiter) {
+	x.throttle.with(func(now time.Duration, _ *budget.Limiter) {
 		for _, permit := range x.throttle.permits {
 			if site := permit.remote.Site; site != "" {
 				progress := permit.flow.TakeProgress()
 				progress.Peer = permit.remote.Name
+				progress.RemoteHeld = permit.remoteHeld != nil && permit.remoteHeld(now)
 				bySite[site] = append(bySite[site], progress)
 			}
 		}

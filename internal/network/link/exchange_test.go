@@ -82,6 +82,8 @@ func (p *talk) Receive(_ time.Duration, frame []byte) error {
 	return nil
 }
 
+func (p *talk) RemoteHeld(time.Duration) bool { return false }
+
 func (p *talk) RestUntil() time.Duration { return 0 }
 
 func (p *talk) SetHeld(time.Duration, int64) {}

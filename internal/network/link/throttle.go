@@ -32,6 +32,8 @@ type permit struct {
 	remote   replica.Identity       // zero until the hellos are exchanged; guarded by throttle.mu
 	// tell, unless nil, is given budget.Flow.Held at each step. It is guarded by throttle.mu.
 	tell func(held time.Duration, resentBytes int64)
+	// remoteHeld is set with it.
+	remoteHeld func(now time.Duration) bool
 	// resize, unless nil, is given each change in budget.Flow.ReceiveBuffer, which was last buffer. Both are guarded by throttle.mu.
 	resize func(bytes int)
 	buffer int
@@ -192,7 +194,7 @@ func (l *permit) watch(counters func() budget.Counters) {
 func (l *permit) identify(remote replica.Identity, peer peer) {
 	l.throttle.with(func(time.Duration, *budget.Limiter) {
 		l.remote = remote
-		l.tell = peer.SetHeld
+		l.tell, l.remoteHeld = peer.SetHeld, peer.RemoteHeld
 	})
 }
 

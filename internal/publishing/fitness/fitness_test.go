@@ -54,6 +54,8 @@ type node struct {
 	carries func(region string, relay int) float64
 	// losesProbes says that a connection which carries little also loses probes.
 	losesProbes bool
+	// relaysAreHeld says that its relays wait for their own budgets.
+	relaysAreHeld bool
 	// wastesBytes says that what it delivers moves no frontier.
 	wastesBytes bool
 	runs        time.Duration // in each second
@@ -150,7 +152,7 @@ func (s *site) runSecond(n *node, led []int, others map[string]*fitness.Report) 
 }
 
 func (s *site) progress(n *node, share, carries float64) budget.Progress {
-	progress := budget.Progress{Open: time.Second, Segments: 4}
+	progress := budget.Progress{Open: time.Second, Segments: 4, RemoteHeld: n.relaysAreHeld}
 	if share == 0 {
 		if n.probing && n.losesProbes && carries < 0.5 {
 			progress.Resent = 2
@@ -402,4 +404,14 @@ func TestOneRelayCanKeepOnlyOneNodeFromLeading(t *testing.T) {
 	if moves := s.nodes[0].verdicts + s.nodes[1].verdicts + s.nodes[2].verdicts; moves == 0 || moves > 10 {
 		t.Errorf("in two hours it had nodes found sick %d times", moves)
 	}
+}
+
+func TestRelaysWhoseWayBackIsFullExcuseAShortfallButNoStall(t *testing.T) {
+	s := newSite(t)
+	s.nodes[0].carries, s.nodes[0].relaysAreHeld = everywhere(0.2), true
+	s.run(10 * symptomTimeout)
+	s.expectVerdicts(0, 0, 0)
+	s.nodes[0].carries = everywhere(0)
+	s.run(2 * symptomTimeout)
+	s.expectVerdicts(1, 0, 0)
 }

@@ -169,11 +169,15 @@ func measureLink(connections []budget.Progress, egressIsFull bool) (link Link, m
 			waiting = stalled // the rest of the wait was for the node's other links to have their turns
 		}
 		link.Delivered += float64(connection.Delivered) / open
-		link.Backlogged = link.Backlogged || waiting >= backloggedPart
+		resent := min(1, float64(connection.Resent)/float64(max(connection.Segments, 1)))
+		// A relay whose way back is full reads slowly on purpose. A new leader's comparisons would only fill that way more.
+		slowOnPurpose := connection.RemoteHeld && connection.Delivered > 0 && resent <= health.HeavyLoss
+		if waiting >= backloggedPart && !slowOnPurpose {
+			link.Backlogged = true
+		}
 		if waiting > 0.5 {
 			link.Relays++
 		}
-		resent := min(1, float64(connection.Resent)/float64(max(connection.Segments, 1)))
 		quality := (1 - stalled) * (1 - resent)
 		link.Quality = max(link.Quality, quality)
 		if connection.Delivered > busiest {
