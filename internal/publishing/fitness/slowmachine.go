@@ -84,10 +84,10 @@ type slowness struct {
 // examine judges a node that leads.
 func (s *slowness) examine(own Vitals, peers []*Report) finding {
 	usual, known := usualVitals(peers)
-	if !known || own.Pace.Speed == 0 || standsIn(own, peers) {
+	if !known || own.Pace.Speed == 0 || manyAreUnwell(peers) {
 		return absent
 	}
-	// More groups make a machine slower at everything, as they do when it leads those of a dead node.
+	// More groups can make a machine slower at everything, so one that stands in for another must be slower in proportion.
 	extraWork := max(own.Share/usual.Share, 1)
 	isSlow := usual.Pace.Speed >= muchSlower*extraWork*own.Pace.Speed
 	queues := own.Pace.Publish > max(harmlessPublish, queueing*usual.Pace.Publish)
@@ -114,6 +114,17 @@ func (s *slowness) examineAgain(own Vitals, peers []*Report) finding {
 		return absent
 	}
 	return finding{health.Present, s.evidence}
+}
+
+// manyAreUnwell reports whether over a third of the peers have given up their groups. The rest can then spare no more.
+func manyAreUnwell(peers []*Report) bool {
+	unwell := 0
+	for _, peer := range peers {
+		if peer.State != Healthy {
+			unwell++
+		}
+	}
+	return 3*unwell > len(peers)
 }
 
 // usualVitals returns the medians of the healthy nodes that lead under load. It takes two, so that one is never left with all groups.

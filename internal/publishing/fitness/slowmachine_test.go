@@ -225,3 +225,14 @@ func TestSeveralSlowMachinesOfManyAllGiveUpTheirGroups(t *testing.T) {
 	f.expectFullRate()
 	f.expectVerdicts("o1", "o15", "o28")
 }
+
+func TestAMachineThatSlowsDownWhileItStandsInGivesUpItsGroupsToo(t *testing.T) {
+	f := newFleet(t, 32, 0.7)
+	first, heir := f.seats[1][0], f.seats[1][1]
+	f.machines[first].speed = 0.5
+	f.run(time.Minute)
+	f.machines[heir].speed = 0.5
+	f.run(time.Minute)
+	f.expectFullRate()
+	f.expectVerdicts(first, heir)
+}
