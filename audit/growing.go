@@ -12,17 +12,10 @@ import (
 // growing follows docs/growing.md. It loses no disk, since a move may then need an override.
 func growing(r *run) {
 	endServed, endPublished := r.served("P84"), r.published("P84", 10*second)
-	added := []*node{r.add("origin", 0, "origin-4", shard{}), r.add("origin", 0, "origin-5", shard{})}
-	r.configure(r.find(anySite)...)
-	r.start(added...)
+	r.addOrigins("origin-4", "origin-5")
 	r.moveSeats(r.origins(), "rebalance")
 	hold(5*second, endServed, endPublished)
 
-	interruptedMove := func(r *run, random *rand.Rand) {
-		args := pick(random, [][]string{{"rebalance"}, {"drain", pick(random, r.origins()).name}})
-		r.fault(args[0], args[1:])
-		r.command(between(random, 0.5, 12), args...)
-	}
 	r.chaos(length*3/4, 2, []mischief{interruptedMove},
 		[]mischief{isolate("origin"), cutPower("origin"), cutPower("origin"), loseAcknowledgements, breakConnections("origin"), cutPower("relay")})
 
@@ -36,6 +29,23 @@ func growing(r *run) {
 	r.retire(drained...)
 	r.configure(r.find(anySite)...)
 	r.restartSite(r.random, 0, r.powerOff)
+}
+
+// addOrigins lists new origin nodes in every file, and starts them on empty folders.
+func (r *run) addOrigins(names ...string) {
+	var added []*node
+	for _, name := range names {
+		added = append(added, r.add("origin", 0, name, shard{}))
+	}
+	r.configure(r.find(anySite)...)
+	r.start(added...)
+}
+
+// interruptedMove begins a rebalance or a drain, and kills the command unless it ends in a few seconds.
+func interruptedMove(r *run, random *rand.Rand) {
+	args := pick(random, [][]string{{"rebalance"}, {"drain", pick(random, r.origins()).name}})
+	r.fault(args[0], args[1:])
+	r.command(between(random, 0.5, 12), args...)
 }
 
 // moveSeats runs a command until it succeeds. All seats must then be on the holders, within one of each other.

@@ -143,6 +143,28 @@ var plants = []plant{
 		r.Requests = append(r.Requests, Request{Release: "v2", Rows: []Seen{lastFact(t, hotRow(t)).Seen}})
 	}},
 	{"switch", "a live release that nobody promoted", func(r *Record, t *findings) { r.Requests = append(r.Requests, Request{Release: "v2", Live: true}) }},
+	{"past", "a rollback that leaves a row as it was only later", func(r *Record, t *findings) {
+		f := lastFact(t, hotRow(t))
+		r.Pasts = append(r.Pasts, Past{"planted", f.sent - time.Second, []Seen{{Row: f.Row, Hash: f.Hash}}})
+	}},
+	{"past", "a rollback that goes too far back", func(r *Record, t *findings) {
+		facts := t.facts[hotRow(t)]
+		r.Pasts = append(r.Pasts, Past{"planted", r.Settled, []Seen{facts[len(facts)-2].Seen}})
+	}},
+	{"fencing", "writers that go on after a rollback", func(r *Record, t *findings) {
+		r.Rollbacks = append(r.Rollbacks, Rollback{Done: r.Settled / 3, ResumeBegan: r.Settled / 3})
+	}},
+	{"refused", "a row that broke a guard, and is served", func(r *Record, t *findings) {
+		b := r.Batches[slices.IndexFunc(r.Batches, func(b *Batch) bool { return len(b.Versions) > 0 && b.Err == "" })]
+		b.Forbidden = b.Rows[:1]
+	}},
+	{"refused", "a healthy batch that a guard refuses", func(r *Record, t *findings) { r.Batches[0].Err = "over the table's max_norm" }},
+	{"expired", "a row that is gone within its ttl", func(r *Record, t *findings) {
+		s := someRow(r, aHost, func(s Seen) bool { return found(s) && len(t.writes[s.Row]) == 2 && t.writes[s.Row][1].hash != 0 })
+		s.Hash = 0
+		r.Tables[r.Rows[s.Row].Table].TTL = time.Hour
+	}},
+	{"fresh", "a model whose own bound is shorter than its rows are stale", func(r *Record, t *findings) { r.Tables[exactTable].Bound = time.Second }},
 	{"crash", "a node that exited", func(r *Record, t *findings) { r.Crashes = append(r.Crashes, "planted") }},
 	{"not-tested", "a record with no answers", func(r *Record, t *findings) { r.Answers = nil }},
 }

@@ -16,8 +16,10 @@ import (
 // switchingSite is the region that changes releases. The base release stays live in the others, so that its writers may go on.
 const switchingSite = 1
 
-// releases follows docs/releases.md. The usual Readers stay with the base release, and are checked as in any run.
-func releases(r *run) {
+func releases(r *run) { r.switchReleases(r.random, func() { chaos(r) }) }
+
+// switchReleases follows docs/releases.md, beside some other work. The usual Readers stay with the base release, and are checked as in any run.
+func (r *run) switchReleases(random *rand.Rand, meanwhile func()) {
 	ctx, stop := context.WithCancel(r.ctx)
 	var rankers sync.WaitGroup
 	defer rankers.Wait()
@@ -29,7 +31,7 @@ func releases(r *run) {
 			rankers.Go(func() { r.probeReleases(ctx, n) })
 		}
 	}
-	defer r.inBackground(func() { chaos(r) })()
+	defer r.inBackground(meanwhile)()
 
 	command := func(args ...string) bool {
 		r.fault("release-"+args[0], args[1:])
@@ -53,7 +55,7 @@ func releases(r *run) {
 		if !step.do(step.release) {
 			return
 		}
-		time.Sleep(between(r.random, 0, 6))
+		time.Sleep(between(random, 0, 6))
 	}
 	if !command("retire", "v2", "--force") {
 		return

@@ -24,11 +24,16 @@ func isRolledBack(err error) bool { return strings.Contains(err.Error(), "a roll
 func rollbacks(r *run) {
 	unlucky := pick(r.random, r.origins())
 	spoilUnlucky := func(r *run, random *rand.Rand) { r.restartOnBadFolder(unlucky, random) }
-	waitForFaults := r.inBackground(func() {
+	r.rollBackAmong(func() {
 		r.chaos(length, 4,
 			[]mischief{restart("origin"), cutPower("origin"), freeze("origin"), spoilUnlucky, isolate("origin"), loseAcknowledgements, restartOrigin},
 			[]mischief{restart("relay", "host"), badFolder("relay", "host"), cutSiblings, cutLink, restartRegion})
 	})
+}
+
+// rollBackAmong rolls the base release back again and again during some faults, and once more after them.
+func (r *run) rollBackAmong(faults func()) {
+	waitForFaults := r.inBackground(faults)
 	defer waitForFaults()
 	for until := time.Now().Add(length); time.Now().Before(until); {
 		time.Sleep(between(r.random, 5, 15))
@@ -61,7 +66,7 @@ func (r *run) undo(whileStopped func()) (succeeded bool) {
 	r.fault("rollback", "to", seconds(at))
 	b := &Batch{Writer: fmt.Sprint("the rollback at ", seconds(r.now())), Sent: r.now(), Impatient: true}
 	r.interruptRollback(text)
-	if !r.insist("P94", "rollback", "--to", text) {
+	if !r.insist("P94", "rollback", "--release", baseRelease, "--to", text) {
 		return false
 	}
 	r.finish(b, nil, errors.New("a rollback gives no versions"))
@@ -79,14 +84,14 @@ func (r *run) undo(whileStopped func()) (succeeded bool) {
 		record.Pasts = append(record.Pasts, Past{b.Writer, at, restored})
 		record.Rollbacks = append(record.Rollbacks, Rollback{Done: b.Done, ResumeBegan: r.now()})
 	})
-	succeeded = r.insist("P94", "rollback", "--resume-writers")
+	succeeded = r.insist("P94", "rollback", "--release", baseRelease, "--resume-writers")
 	time.Sleep(2 * second) // For the stopped writers to try again.
 	return succeeded
 }
 
 // interruptRollback gives the command and kills it, and half of the time an origin node as well.
 func (r *run) interruptRollback(to string) {
-	r.command(between(r.random, 0.05, 0.8), "rollback", "--to", to)
+	r.command(between(r.random, 0.05, 0.8), "rollback", "--release", baseRelease, "--to", to)
 	n := pick(r.random, r.origins())
 	if r.random.IntN(2) == 0 {
 		using(one(n), func() { r.powerOff(n)() })
@@ -98,7 +103,7 @@ func (r *run) exportAt(at string) []Seen {
 	r.fault("export-at")
 	folder := r.path("past")
 	defer os.RemoveAll(folder)
-	if !r.insist("P95", "export", folder, "--at", at) {
+	if !r.insist("P95", "export", folder, "--release", baseRelease, "--at", at) {
 		return nil
 	}
 	rows := make([]Seen, len(r.model.rows))

@@ -37,6 +37,7 @@ var scenarios = []scenario{
 		r.awaitWarning("P10", time.Minute, "region_silent", false)
 	}},
 	{name: "reshard", about: "a region goes to another number of shards, on a full mesh", layout: with(mesh, roomyBound, small), play: reshard},
+	{name: "together", about: "the origin grows and shrinks, releases are switched and the base is rolled back, all at once and among faults", layout: with(either, small, disks, threeOrigins, sixGroups, spare, shortHistory), play: together},
 	{name: "releases", about: "releases are filled, promoted, taken back and retired in one region, among all kinds of fault", layout: with(either, small, disks, threeOrigins, spare), play: releases},
 	{name: "rollbacks", about: "past moments are exported and rolled back to, beside guards and expiry, among all kinds of fault", layout: with(either, small, disks, threeOrigins, spare, shortHistory, withGuards, withExpiry), play: rollbacks},
 	{name: "expiry", about: "rows expire and guards refuse others, among all kinds of fault", layout: with(either, small, disks, shortBound, withGuards, withExpiry), play: expiry},
@@ -82,6 +83,7 @@ var scenarios = []scenario{
 	{name: "tangle", about: "hosts restart while one relay is behind and the other is away", layout: with(either, disks), play: func(r *run) {
 		r.chaos(length, 4, []mischief{tangle}, []mischief{tangle})
 	}},
+	{name: "falling-behind", about: "on a link with room to spare, relays and hosts fall behind and catch up while their senders change", layout: with(direct, small, disks, threeOrigins, shortBound, wideLinks), play: fallingBehind},
 	{name: "both-relays", about: "a shard loses both relays at once, with their folders", layout: either, play: func(r *run) {
 		r.chaos(length, 10, []mischief{loseBothRelays}, []mischief{badFolder("host"), restart("origin"), cutLink})
 	}},
