@@ -39,6 +39,8 @@ type Pacer struct {
 	mu    sync.Mutex // held through a rest, so that all tasks share it
 	shift shift
 
+	load load
+
 	// cores has an element for each core that is taken; see TakeCore.
 	cores atomic.Pointer[chan struct{}]
 }

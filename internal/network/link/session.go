@@ -163,11 +163,16 @@ func (s *session) receive(pacer *background.Pacer, remote replica.Identity, allo
 		s.prober.notice(frame)
 		err := s.peer.Receive(began, frame)
 		dispatcher.core.Release()
-		workers.frameRead(arrived, clock.Now())
+		ended := clock.Now()
+		workers.frameRead(arrived, ended)
+		worked := ended - began + workers.takeWorked()
 		// What comes over a budgeted link, or is forwarded from one, is paced already. A rest would only
 		// make a region stale, or a host fall so far behind that its relay had to send it raw rows.
-		// Nor does a connection rest that is so busy that it shares out its messages.
-		rests = s.socket.permit == nil && s.peer.ReceivedBulk() && !workers.shared
+		isCatchUp := s.socket.permit == nil && s.peer.ReceivedBulk()
+		if !isCatchUp {
+			pacer.NoteLiveWork(ended, worked)
+		}
+		rests = isCatchUp && !workers.shared && !pacer.Loaded(ended)
 		if rests {
 			pacer.Done(began)
 		} else {

@@ -36,6 +36,8 @@ type workers struct {
 	shared      bool
 	windowBegan time.Duration
 	worked      atomic.Int64 // in this window, by the reader and the workers together
+	// untaken is for takeWorked.
+	untaken atomic.Int64
 }
 
 // worker serves the partitions whose number, modulo the number of workers, is its own.
@@ -80,7 +82,9 @@ func (w *workers) serve(self *worker) {
 	for handle := range self.queue {
 		began := clock.Now()
 		handle(&decoder)
-		w.worked.Add(int64(clock.Now() - began))
+		took := int64(clock.Now() - began)
+		w.worked.Add(took)
+		w.untaken.Add(took)
 		self.pending.Add(-1)
 	}
 }
@@ -94,6 +98,9 @@ func (w *workers) frameRead(began, now time.Duration) {
 		w.worked.Store(0)
 	}
 }
+
+// takeWorked returns for how long the workers have worked since the last call.
+func (w *workers) takeWorked() time.Duration { return time.Duration(w.untaken.Swap(0)) }
 
 // close waits until every message has been handled.
 func (w *workers) close() {
