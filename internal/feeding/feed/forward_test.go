@@ -98,7 +98,7 @@ func (h *hop) deliver() {
 		}
 		h.raw += len(message.GetRows().GetBlock())
 		h.forwarded += len(message.GetForwarded().GetRows().GetBlock())
-		differences, err := h.receiver.Handle(Context{Now: *h.now, Back: h.back, Decoder: new(coding.Decoder)}, message)
+		differences, err := h.receiver.Handle(Context{Now: *h.now, Back: h.back, Decoder: new(coding.Decoder), Local: h.sender.feed.eager}, message)
 		if err != nil {
 			h.Fatal(err)
 		}
@@ -381,5 +381,24 @@ func TestAReceiptForBlocksThatWereNotSentEndsTheSession(t *testing.T) {
 	r.publish()
 	if err := host.sender.HandleReceipt(0, &wire.Receipt{Run: host.sender.cursor.began, Applied: 1}); err == nil {
 		t.Error("it was believed")
+	}
+}
+
+func TestInsideASiteAComparisonReadsEachRowOnce(t *testing.T) {
+	r := newRegion(t)
+	old := r.newHost()
+	r.publish()
+	for !old.sender.Idle() {
+		old.send()
+	}
+	old.deliver() // every row is now above the host's frontier, and so would be listed
+	old.sender.Close()
+	old.sender.feed.Close()
+	r.publish()
+
+	host := r.local(r.relay, old.to)
+	host.drain()
+	if read := host.sender.opening.rowsRead; read > deltaRows {
+		t.Errorf("it read %d rows, and there are %d", read, deltaRows)
 	}
 }

@@ -68,6 +68,7 @@ func (r *Receiver) answerDigests(context Context, digests *wire.Digests) (*wire.
 	if err != nil {
 		return nil, err
 	}
+	context.Local = false // riders are many, so each gets only a short listing
 	for _, rider := range digests.More {
 		rider.Scope = digests.Scope
 		answer, err := r.answerQuestion(context, rider)

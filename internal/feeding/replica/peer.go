@@ -286,7 +286,7 @@ func (p endpoint) ReadFrame(now time.Duration, frame *wire.Frame, pingSent time.
 	for _, message := range frame.Messages {
 		if c := p.node.Copy(message.CopyID()); c != nil {
 			p.dispatch(c.ID, message, func(decoder *coding.Decoder) {
-				c.handle(p.Peer, feed.Context{Now: now, PingSent: pingSent, Decoder: decoder}, frame.Incarnation, message)
+				c.handle(p.Peer, feed.Context{Now: now, PingSent: pingSent, Decoder: decoder, Local: p.Local()}, frame.Incarnation, message)
 			})
 		} else if message.GetSubscribe() != nil {
 			refusal := endMessage()
