@@ -33,7 +33,7 @@
 // messages that the call returned must not be sent, and every session must end.
 //
 // Inside a site, a receiver that has caught up is sent the coded blocks that its sender receives,
-// and its Feed records nothing (forward.go).
+// and its Feed records nothing (forward.go). One that is behind is sent them too, after the bases that it lacks (bases.go).
 //
 // An origin codes a block once for all the regions that have caught up, and their Feeds record nothing either (shared.go).
 //

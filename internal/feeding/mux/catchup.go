@@ -2,12 +2,13 @@ package mux
 
 import "time"
 
-// Inside a site, a session that is behind sends raw rows, and one that has caught up forwards coded blocks,
+// Inside a site, a session that is far behind sends raw rows, and one that has caught up forwards coded blocks,
 // which may be a fifth of the size. So a connection can have room for all of its sessions' blocks and not for
 // their raw rows. If sessions that are behind shared it evenly, none of them would ever catch up.
 //
-// A connection therefore favours one such session until it has caught up, and then the next. Those that
-// are forwarding are favoured too, so that they stay there. The others still have turns, only fewer.
+// A connection therefore favours one such session until it has caught up, and then the next. With so many turns,
+// it can forward blocks beside its backlog (feed/bases.go). The others that are forwarding are favoured too, so that
+// they stay there. The rest still have turns, only fewer.
 
 // favouredWait gives a stream 32 turns for each of another's. With 24 partitions on a connection,
 // the favoured one catches up if the connection has room for a fourteenth of all their raw rows.
