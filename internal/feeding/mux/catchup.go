@@ -56,6 +56,10 @@ func (s *Stream) SetStanding(standing Standing) {
 
 // wait returns how many rounds a stream that joins a queue waits for its turn. It needs the connection's lock.
 func (s *Stream) wait() uint64 {
+	// A new session may be as late as any, as after a cut. As a punctual one it would wait for 64 turns of each that opened just before.
+	if !s.hadTurn {
+		return evenWait >> LateSteps
+	}
 	if s.standing == Forwarding || s.conn.favoured == s {
 		return favouredWait
 	}

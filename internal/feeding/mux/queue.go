@@ -53,6 +53,8 @@ type Stream struct {
 	// queuedAt is about when it joined the queue for rows.
 	queuedAt time.Duration
 	demand   [lanes]priority.Demand
+	// hadTurn says that the session has had a turn, in which it could say how late it is.
+	hadTurn bool
 	// late and onlyWayOut are as SetLateness left them.
 	late       int
 	onlyWayOut bool
@@ -187,7 +189,7 @@ func (c *Conn) dequeue(turn *Turn) *Stream {
 	if turn.Lane == LayerLane {
 		k.moveToFront(LayerLane, k.neediestLayers(turn.Now))
 		k.lastLayers = queue[0]
-	} else if layers > 0 {
+	} else {
 		k.moveToFront(RowLane, k.starvedRows(turn.Now, c.options.Target))
 	}
 	stream := queue[0]
@@ -195,6 +197,7 @@ func (c *Conn) dequeue(turn *Turn) *Stream {
 	k.queues[turn.Lane] = queue[1:]
 	stream.waiting[turn.Lane] = false
 	turn.Pace.Favoured = c.favoured == stream
+	stream.hadTurn = true
 	k.round[turn.Lane] = stream.round[turn.Lane]
 	return stream
 }
@@ -210,8 +213,8 @@ func (k *class) moveToFront(lane Lane, place int) {
 
 // starvedRows returns the place of the stream that has waited longest for a turn for rows, if that is too long, and otherwise zero.
 //
-// Layers that are due may leave rows a turn a second, and late streams take dozens of those for each that another gets.
-// A session that has just opened is not known to be late. Its receiver would give it up before it had sent its Start. The connection's lock is held.
+// A thin link, or layers that are due, may leave rows a turn a second, and late streams take dozens of those for each that another gets.
+// A stream finds that it is late only in its own turn, so it could pass the bound while it waits for that. The connection's lock is held.
 func (k *class) starvedRows(now, target time.Duration) (place int) {
 	earliest := now - target/10
 	for i, stream := range k.queues[RowLane] {
