@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -142,11 +143,14 @@ func (f *Flow) book(sent float64) {
 
 // rank is lowest for the flow that should go first. One that has waited for a round goes before all that have not:
 // a flow that takes in rows is charged for acknowledging them, and would otherwise never be the one that has sent least.
+//
+// A flow with no backlog has only pings and the opening of sessions to send, and ranks as if it had its link's greatest weight.
+// With a weight of 1, its handshake of 4 KB would put it behind 64 KB of each flow that weighs 16, and so would each later exchange.
 func (f *Flow) rank() float64 {
 	if f.isStarved() {
 		return -f.waited().Seconds()
 	}
-	return (f.served.amount + f.committed) / float64(max(f.weight, 1))
+	return (f.served.amount + f.committed) / float64(cmp.Or(f.weight, f.link.greatestWeight, 1))
 }
 
 // rate is the tighter of the flow's accounts.

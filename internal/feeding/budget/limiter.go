@@ -41,6 +41,8 @@ type limit struct {
 	bytes   int64
 	// A link has so many flows, of which the far end has dialled those that were accepted.
 	flows, accepted int
+	// greatestWeight is that of the link's heaviest flow, as of the last Deal.
+	greatestWeight int
 }
 
 // Usage is what a node has sent on one link.
@@ -168,8 +170,12 @@ func (lim *Limiter) Open(site string) (*Flow, error) {
 // and a flow with only a ping to send is next in line.
 func (lim *Limiter) Deal(now time.Duration, give func(*Flow, Turn)) {
 	lim.advance(now)
+	for _, flow := range lim.flows {
+		flow.link.greatestWeight = 0
+	}
 	var waiting []*Flow
 	for _, flow := range lim.flows {
+		flow.link.greatestWeight = max(flow.link.greatestWeight, flow.weight)
 		if flow.waiting && flow.restUntil <= lim.now {
 			flow.served.decay(lim.now)
 			waiting = append(waiting, flow)

@@ -18,7 +18,10 @@ type thinNode struct {
 }
 
 // thinPeer is a connection that always has another frame of some size, and that acknowledges so many segments a second.
+// With a pause, it has its next frame only so long after each turn.
 type thinPeer struct {
+	weight           int
+	pause            time.Duration
 	frame, acks      int
 	flow             *budget.Flow
 	counters         budget.Counters
@@ -45,7 +48,9 @@ func (n *thinNode) run(span time.Duration) {
 				p.counters.Segments++
 			}
 			p.flow.Observe(n.now, p.counters)
-			p.flow.Ask(0)
+			if n.now >= p.lastTurn+p.pause {
+				p.flow.Ask(p.weight)
+			}
 			p.silent = max(p.silent, n.now-p.lastTurn)
 		}
 		n.limiter.Deal(n.now, func(flow *budget.Flow, turn budget.Turn) {
@@ -84,6 +89,20 @@ func TestAConnectionThatAcknowledgesRowsStillGetsTurns(t *testing.T) {
 		&thinPeer{frame: 1400, acks: 25}, &thinPeer{frame: 1400}, &thinPeer{frame: 1400}, &thinPeer{frame: 1400}, &thinPeer{frame: 1400})
 	n.run(time.Minute)
 	n.checkAlive(t)
+}
+
+// After a cut, two connections are sending late rows. A third has yet to open its sessions, which takes several round trips.
+func TestAConnectionWithNoBacklogIsNotHeldUpByHeavyOnes(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	opening := &thinPeer{frame: 1400, pause: roundTrip}
+	n := newThinNode(1, 6*leastBudget, 6*leastBudget, &thinPeer{frame: 1400, weight: 16}, &thinPeer{frame: 1400, weight: 16}, opening)
+	n.limiter.SetShare(0, budget.Share{Senders: 1, Fraction: 1, Until: time.Hour})
+	n.run(time.Minute)
+	opening.silent = 0
+	n.run(10 * time.Second)
+	if opening.silent > 2*roundTrip {
+		t.Errorf("an exchange took %v, over a round trip of %v", opening.silent, roundTrip)
+	}
 }
 
 func TestSmallSegmentsCostTheWayBackLittle(t *testing.T) {
