@@ -30,12 +30,17 @@ import (
 const (
 	// suspendAfter is how long a relay is absent before it is suspended. It only keeps quick restarts out of the log.
 	suspendAfter = 15 * time.Second
+	// redialWithin is how long it must also have been possible to do without that relay. When a cut ends, the relays
+	// behind it dial again one by one. The last would otherwise be suspended as the first two connect, and have to be recalled.
+	redialWithin = 5 * time.Second
 	// recallAfter is how long too few others are connected before a dead relay is recalled. If the rest go
 	// meanwhile, as in a shutdown, none could witness the recall, and it would only make the next cold start wait.
 	recallAfter = 5 * time.Second
 	// askAgainAfter spaces out the questions about a recall's seal, and a return that takes over stuckAfter is reported.
 	askAgainAfter = 2 * time.Second
 	stuckAfter    = 10 * time.Second
+	// askAgainSoon spaces them while a relay that has just connected is waiting. A question can overtake the seal, or be for an earlier recall.
+	askAgainSoon = 400 * time.Millisecond
 )
 
 // RelayState is a relay's place in the register. The numbers are stored.
@@ -87,6 +92,8 @@ func TakesVersion(transitions []Transition) bool {
 type registrar struct {
 	// absentSince and returningSince say when this leader first saw a relay absent, or connected and not fed.
 	absentSince, returningSince map[string]time.Duration
+	// spareSince says since when an absent relay could be spared.
+	spareSince map[string]time.Duration
 	// neededSince says since when a suspended relay could not be spared, with a witness to its recall still in reach.
 	neededSince map[string]time.Duration
 	// due is what the last Advance found that the log should record. It is nil if nothing is.
@@ -135,7 +142,7 @@ func (l *Refusals) keepRegister(now time.Duration, relays Relays) (askSince time
 		r.due = []Transition{}
 	}
 	absentSince, returningSince := map[string]time.Duration{}, map[string]time.Duration{}
-	neededSince := map[string]time.Duration{}
+	spareSince, neededSince := map[string]time.Duration{}, map[string]time.Duration{}
 	since := func(earlier map[string]time.Duration, name string) time.Duration {
 		if at, found := earlier[name]; found {
 			return at
@@ -143,10 +150,13 @@ func (l *Refusals) keepRegister(now time.Duration, relays Relays) (askSince time
 		return now
 	}
 	for _, name := range l.register.namesWith(relays) {
-		entry, longAbsent := l.register[name], false
+		entry, longSpare := l.register[name], false
 		if _, connected := relays.Connected[name]; !connected {
 			absentSince[name] = since(r.absentSince, name)
-			longAbsent = now-absentSince[name] >= suspendAfter
+			if l.canSpare(name, relays) {
+				spareSince[name] = since(r.spareSince, name)
+				longSpare = now-absentSince[name] >= suspendAfter && now-spareSince[name] >= redialWithin
+			}
 		} else if !entry.State.MayBeFed() {
 			returningSince[name] = since(r.returningSince, name)
 		}
@@ -155,18 +165,22 @@ func (l *Refusals) keepRegister(now time.Duration, relays Relays) (askSince time
 			neededSince[name] = since(r.neededSince, name)
 			longNeeded = now-neededSince[name] >= recallAfter
 		}
-		if next := l.nextState(name, longAbsent, longNeeded, relays); next != entry.State {
+		if next := l.nextState(name, longSpare, longNeeded, relays); next != entry.State {
 			r.due = append(r.due, Transition{Relay: name, From: entry, To: next})
 		} else if next == Returning {
-			askSince = max(now-askAgainAfter, 1)
+			pause := askAgainAfter
+			if returned, waits := returningSince[name]; waits && now-returned < stuckAfter {
+				pause = askAgainSoon
+			}
+			askSince = max(askSince, now-pause, 1)
 		}
 	}
 	r.absentSince, r.returningSince = absentSince, returningSince
-	r.neededSince = neededSince
+	r.spareSince, r.neededSince = spareSince, neededSince
 	return askSince
 }
 
-func (l *Refusals) nextState(name string, longAbsent, longNeeded bool, relays Relays) RelayState {
+func (l *Refusals) nextState(name string, longSpare, longNeeded bool, relays Relays) RelayState {
 	entry := l.register[name]
 	_, listed := relays.Regions[name]
 	_, connected := relays.Connected[name]
@@ -186,7 +200,7 @@ func (l *Refusals) nextState(name string, longAbsent, longNeeded bool, relays Re
 			return Unregistered
 		case connected:
 			return Active
-		case longAbsent && l.past.position.Highest != 0 && l.canSpare(name, relays):
+		case longSpare && l.past.position.Highest != 0:
 			return Suspended
 		}
 	}
