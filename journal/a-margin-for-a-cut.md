@@ -55,3 +55,23 @@ and 40,286 lookups were refused. That run was void for lack of cores, but the ca
 | 8% | 0.75 | 7.5 | 17.9 to 19.6, over four builds |
 | 6% | 0.85 | 7.5 | 18.3 to 18.6, and the reference began to give up its margin |
 | **8%** | 0.85 | 3.5 | 17.7 |
+
+## From 8% to 12%
+
+[A trace of `cut8`](bugs/refusals-after-a-cut-of-8-minutes.md) showed that the lab's partitions were giving up their margin before the cut: the worst row waited 322 to 356 s, and not 291.
+At 32 MB, rows get about 0.93 of the link that the trial gives them, and the cost of the margin is steep just there. Each partition also decides alone, and the stalest decides for its shard.
+
+These are trials of 24 partitions of 5,400 rows, served every 5 s, and of `ekko` on eight seeds. Each rise is against no margin.
+
+| affordable loss | worst row in s, median and greatest: at the reference budget | at 0.92 | rise at 0.92: mean; error | rise of `ekko`'s mean |
+|---|---|---|---|---|
+| 8% | 332, 358 | 401, 425 | 3.6%; 12% | 3.3 to 5.6% |
+| **12%** | 311, 333 | 372, 402 | 4.6%; 16% | 4.7 to 9.4% |
+| 14% | | | | 6.1 to 12.7% |
+| 16% | | | | 8.2 to 11.4% |
+
+No mean may rise by over a tenth, so it is 12%. In `BenchmarkMargin` the greatest rises are then 7.1% on `ekko` and 5.2% on `burst`. Against 8%, no mean is over 3.1% higher, and no error over 4.2%.
+A link that could already afford the whole margin is not affected: the reference has the same figures at 8% and at 16%.
+A link at 0.92 still keeps too little for 8 minutes once it has settled, and status says so.
+
+Setting aside a tenth of the bound for the resumption, in place of a twelfth, was tried too. It adds 1.5% to the reference's error, and gains nothing where the margin is short for its cost, so it was not kept.

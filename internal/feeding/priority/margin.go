@@ -19,7 +19,7 @@ type margin struct {
 
 const (
 	// affordableLoss is the most that the margin may cost, over the staleness. See journal/a-margin-for-a-cut.md.
-	affordableLoss = 0.08
+	affordableLoss = 0.12
 	// marginStep is how far the margin moves at each update.
 	marginStep = updateEvery / 4
 	// marginKeep is how much of the sums an update keeps.

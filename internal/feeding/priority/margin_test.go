@@ -34,3 +34,18 @@ func TestTheMarginRaisesNoMeanByOverATenth(t *testing.T) {
 		})
 	}
 }
+
+// On a real link a partition gets its rows in turns, and a little less than the reference's budget.
+func TestASlightlyThinLinkKeepsMostOfItsMargin(t *testing.T) {
+	t.Parallel()
+	w := reference("slightly thin", func(w *workload) { w.cut, w.budget, w.frameSeconds = wantedCut, 0.95, 5 })
+	const partitions = 6
+	var usualWorst float64
+	for seed := range uint64(partitions) {
+		usualWorst += newTrial(w, Priority, smallPartition, seed).steady().worst / partitions
+	}
+	const lastCall = bound * 94 / 100
+	if usualWorst+wantedCut.Seconds() > lastCall.Seconds() {
+		t.Errorf("a partition's worst row waits %.0f s on average, so the cut would take it past the last call", usualWorst)
+	}
+}
