@@ -19,6 +19,8 @@ and it becomes one when there is room. Dense layers never overflow. Queues, hash
 - It has no hash, so a verification sends it whole. That is [an old outage](bugs/verification-starves-hosts.md), and its test failed again: a host refused for 1.1 to 1.5 s.
   Each feed may now have up to 1,024 entries whatever the others hold. **That number was raised from 512 until that test, with its 600 rows a partition, passed.**
   So a large backlog under too small a limit can still starve hosts while both relays are verified. The limit on memory comes first.
+  `TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideOverflowedRows` shows that, and is expected to fail. With raw rows the host refuses for 0.2 s at 12 KiB and 1.1 s at 6 KiB, and not at 18.
+  A hash for each overflowed row would exceed the limit. The other fix needs [a new message](bugs/verification-starves-hosts.md).
 
 ## Two faults that the new paths through the simulation met
 

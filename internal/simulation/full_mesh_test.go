@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Only links count on which the west refuses nothing without the change.
@@ -17,21 +18,37 @@ func TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays(t *testing.T) {
 	for _, rate := range []float64{3000, 2900, 3100, thinnest, 3200, 3400} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			t.Parallel()
-			if refusalInAFullMesh(t, rate, false) > 0 {
+			if refusalInAFullMesh(t, rate, rate, false) > 0 {
 				if rate > thinnest {
 					t.Fatalf("at %v bytes a second, the west refuses with no change, so the test shows nothing", rate)
 				}
 				return
 			}
-			if refused := refusalInAFullMesh(t, rate, true); refused > 0 {
+			if refused := refusalInAFullMesh(t, rate, rate, true); refused > 0 {
 				t.Fatalf("at %v bytes a second, the west refused for %v as the east replaced its relays", rate, refused)
 			}
 		})
 	}
 }
 
+// Here only the link between the regions is full, so the backlog is at the east's importer. Its successor has no bases
+// for those rows, and sends them whole. See journal/bugs/full-mesh-changes-relays.md.
+func TestAFullLinkBetweenRegionsMeetsTheBoundWhileItsSenderIsReplaced(t *testing.T) {
+	if knownbug.StillFails(t, "the west refused for .* as the east replaced its relays") {
+		return
+	}
+	const fromOrigin, betweenRegions = 1e6, 3200
+	if refusalInAFullMesh(t, fromOrigin, betweenRegions, false) > 0 {
+		t.Fatal("the west refuses with no change, so the test shows nothing")
+	}
+	if refused := refusalInAFullMesh(t, fromOrigin, betweenRegions, true); refused > 0 {
+		t.Fatalf("the west refused for %v as the east replaced its relays", refused)
+	}
+}
+
 // refusalInAFullMesh returns for how long a host refuses in the west, which the east feeds one partition. There are no faults.
-func refusalInAFullMesh(t *testing.T, rate float64, change bool) (refused time.Duration) {
+// The rates are each connection's bytes a second.
+func refusalInAFullMesh(t *testing.T, fromOrigin, betweenRegions float64, change bool) (refused time.Duration) {
 	const rowCount, rowsInStep, weights = 200, 4, 256
 	w := twoRegions(t, true)
 	w.options.Policy, w.options.Delta, w.options.FeedMemory = priority.Priority, true, 1<<30
@@ -63,7 +80,7 @@ func refusalInAFullMesh(t *testing.T, rate float64, change bool) (refused time.D
 		w.publish(rows)
 	}
 	w.run(bound, train)
-	w.rate = rate
+	w.rate, w.meshRate = fromOrigin, betweenRegions
 	w.run(bound, train)
 	if change {
 		w.listRelays("east", 2, 3)

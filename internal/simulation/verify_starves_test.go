@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Before relays had to be verified, the host refused for no time at all.
@@ -42,14 +43,22 @@ func TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideManyLayers(t *testing.
 // The sender has no base for these rows. Without a hash in its place, each would be sent whole before the relay was verified.
 func TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideSpilledRows(t *testing.T) {
 	t.Parallel()
-	t.Run("raw", func(t *testing.T) { restartRelaysBesideSpilledRows(t, false) })
-	t.Run("delta", func(t *testing.T) { restartRelaysBesideSpilledRows(t, true) })
+	t.Run("raw", func(t *testing.T) { restartRelaysBesideSpilledRows(t, false, 24<<10) })
+	t.Run("delta", func(t *testing.T) { restartRelaysBesideSpilledRows(t, true, 24<<10) })
 }
 
-func restartRelaysBesideSpilledRows(t *testing.T, delta bool) {
+// With a quarter of that memory most rows have no entry either, and so no hash. See journal/entries-that-give-way.md.
+func TestAHostGoesOnServingWhileItsRelaysAreVerifiedBesideOverflowedRows(t *testing.T) {
+	if knownbug.StillFails(t, "east-host-0 refused for .* after its relays restarted") {
+		return
+	}
+	restartRelaysBesideSpilledRows(t, false, 6<<10)
+}
+
+func restartRelaysBesideSpilledRows(t *testing.T, delta bool, feedMemory int64) {
 	const rowCount, rowsInStep = 1200, 100
 	w, rows, _ := newLayerWorld(t, rowCount, 4)
-	w.options.FeedMemory = 24 << 10
+	w.options.FeedMemory = feedMemory
 	w.options.Delta = delta
 	for _, n := range w.nodes {
 		w.stop(n)
