@@ -12,13 +12,17 @@ import (
 func TestAnImportTellsAnEmptyTableFromOneWithARow(t *testing.T) {
 	c := start(t, smallest())
 	trainer, folder := newTrainer(c.publisher("trainer")), t.TempDir()
-	c.publishPages(trainer)
+	const rows = 8000 // over 1,024 for each partition
+	batch := client.Batch{Table: "items"}
+	for number := range rows {
+		name := rowName{"items", idOf(number)}
+		batch.IDs = append(batch.IDs, name.id)
+		batch.Values = client.Encode(batch.Values, client.FP16, trainer.nudge(name, 128))
+	}
+	c.must(trainer.publish(c.ctx, batch))
 	c.mustCommand("export", folder)
 	wanted := trainer.model()
-	var ids []uint64
-	for name := range wanted {
-		ids = append(ids, name.id)
-	}
+	ids := batch.IDs
 	deleter := c.publisher("deleter")
 	for _, left := range []int{1, 0} {
 		_, err := deleter.Publish(c.ctx, client.Batch{Table: "items", Deletes: ids[left:]})
