@@ -133,6 +133,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One copy for all of a kernel's tables](a-step-of-many-tables.md)
 - [Mirroring tables that are sharded by column](columns-of-one-step.md)
 - [A cheaper Python publisher, mirror and import](a-cheaper-python-publisher.md)
+- [What an import waits for, and what is left of a row's cost](what-an-import-waits-for.md)
 - [Mirroring tables that are keyed by raw id](raw-ids.md)
 - [Rankers that can be saved, compiled and exported](rankers-in-graphs.md)
 - [Finding the rows that a training step moved](mirroring-a-model.md)

@@ -78,6 +78,17 @@ History is one suspect. The machines differ too, and so does the warm-up. No run
 The exact means do not compare: the old product was measured from 7 to 12 model minutes, and the new from 10 to 18 or 12 to 21. At full length [the old one's was 25.6 s](a-faster-lab.md).
 There was no time for a run at full length, for `direct` at a low rate, or for `cost-faults`.
 
+## With and without history
+
+`cost --precision auto --size 666MB --speed 60 --warm-up '32s real' --measure '18s real'` at `c7ff1788`, in turn, at 308,000 rows a second. All six passed.
+
+| | the origin's µs a row | mean, s | cores busy |
+|---|---|---|---|
+| `--history 0` | 15.58, 15.65, 15.58 | 0.35, 0.35, 0.33 | 61, 57, 56% |
+| the default | 17.96, 16.48, 16.36 | 0.38, 0.35, 0.34 | 61, 57, 59% |
+
+History adds 0.9 µs, or 5.8%, by medians, and 15% in the worst pair. That is about half of the rise from 0.33 to 0.37 above. Folders were in memory.
+
 ## A mirrored step
 
 `python/bench/torchrec_step.py --turns 2` of `2a1e822f`, on 24 cores, with each commit's own library and servers.
