@@ -23,8 +23,11 @@ The records of those runs had these, for the slowest node, the next, and a usual
 | **A queue, and a longer time for the same work** | Chosen. The work is applying entries as a follower, by the wall clock. Every node does that whether it leads or not |
 
 The limits are 1.4 times the median for the work, and three times the median and 50 ms for the queue. They were chosen from the table above.
-Two rules keep a verdict from spreading. A node that stands in for a sick one is not judged so. One that leads a dead node's groups must be slower in proportion.
-The groups go to the quicker of the two followers, since a slow one that inherited them could not pass them on.
+Two rules keep a verdict from spreading. A node that leads more groups than the others must be slower in proportion, and none is judged so while over a third of its peers are sick.
+The groups go to the quicker of the two followers.
+
+At first, a node that stood in for a sick one was not judged at all. In run 7 such a node then lost 45% of its time to its host, and held all trainers up for 20 s.
+We next tried the square root of the proportion, since a third group had slowed those machines by under a tenth. In the test's harsher model of five nodes, that let the verdict spread.
 
 ## What it gains
 
@@ -53,5 +56,5 @@ The profiles of runs 3 and 5 show such reads, with under 0.1% of the CPU. They c
 ## Limits
 
 - A machine with fewer cores than the others, but none slower, or with a slow network card, is found only once its publishes wait for a second.
-- A slow machine that has inherited a sick node's group keeps all of its groups.
+- A verdict takes 3 to 20 s, and the trainers wait meanwhile. So it saves their rate, but not the p99 of a minute in which a machine slows down.
 - If the others have no room either, the trainers are still slowed, by whichever node got the groups.

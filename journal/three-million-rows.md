@@ -116,6 +116,12 @@ The first shape left a machine at half speed no room: usual relays were 75% busy
 
 That is 160 machines and 928 cores. Starting them takes 50 core-hours, and each run 110.
 
+### The third question
+
+Run 7 kept the rate and the regions, but its faults came too late to count, and machines with stolen time spoiled its p99.
+**Does the final product hold through the faults, what is its p99 on machines that get their cores, and what do exact rows cost there?**
+The cluster is the same, but 60 origin machines are started, and the 12 that hash least while all machines are busy are given back before the run.
+
 ## What to try next
 
 - Reproduce the raw feeds on one machine: one shard of 24 partitions at 770,000 rows a second, with a relay paused for 10 s. No more machines are needed until that recovers.
