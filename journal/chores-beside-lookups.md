@@ -1,6 +1,6 @@
 # A host rests between its chores
 
-Rows that come over a budgeted link, or are forwarded from one, are [no longer paced](lookups-on-a-relay.md).
+Rows that come over a budgeted link, or are forwarded from one, are [no longer paced](lookups-on-a-relay.md). Nor is [a catch-up on a loaded node](catching-up-under-load.md).
 
 **The problem.** A host's p99 should stay within 1.5 times a quiet host's while it applies rows, catches up or writes a checkpoint.
 A quiet p99 is about half a millisecond. The baseline's was 10 to 27 ms while catching up, and 3 to 41 ms in a checkpoint.

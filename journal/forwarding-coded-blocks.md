@@ -47,6 +47,8 @@ Since a wrong guess is harmless, a session forwards from its first moment, and t
 
 ## Catching up is not automatic
 
+A session has since learned to [forward beside its backlog](catching-up-under-load.md).
+
 A session forwards once its backlog is empty. If the card has room for the coded stream but not the raw one, sessions that share a connection evenly never get there: each sends raw rows
 a little more slowly than they arrive. So a connection gives eight times the turns to one such session until it has caught up, and then to the next.
 Our first test of this passed without the rule. Its model had 600 rows, and so short a backlog emptied by chance. With 4,000 it fails without the rule, and passes with it.
