@@ -1,6 +1,6 @@
 # Opening a thousand trainers
 
-The target is that 1,024 trainers open within 10 s in the full shape. **It is missed.** A storm of handshakes was found and removed, and something else then fails.
+The target is that 1,024 trainers open within 10 s in the full shape. **It is missed: they take 14 to 25 s.** At first none opened. A storm of handshakes was removed, and then storms of syncs and of announcements.
 
 `BenchmarkIntakeOpen` now runs 64 trainers in each of 16 processes, under TLS. Each also publishes a batch, so work that opening only puts off is counted.
 
@@ -41,8 +41,68 @@ A node had a fifth of a core there.
 | `520dbc8b` | none opened. The one error that was kept said that no node led a group | 27, of a least possible 25 |
 | `520dbc8b`, twice more | stopped after 75 s, with no output | |
 
-The cores were about 90% busy over each whole run, its start and stop included. This was not profiled. The guess is that starved nodes lose their groups, that each change of leader is announced to 24,576 watches with all 96 terms, and that this keeps them starved.
-Next, profile that run, find the largest `-trainers` that passes, and try announcing only the terms that changed. Group 0 also takes up to two entries from each node for each opening.
+The cores were about 90% busy over each whole run, its start and stop included.
+
+## What one opening costs
+
+| | for each trainer | for 1,024 |
+|---|---|---|
+| connections, each with a handshake | 25 | 25,600 |
+| requests of its own: an epoch, and an opening for each group | 97 | 99,328 |
+| questions from nodes to group 0 | 24 | 24,576 |
+| checks of the epoch in group 0 | 1 to 25 | up to 25,600 |
+| announcements a second, from then on | 24 | 24,576 |
+
+Each request, question and check is a part of a Raft entry. Those that arrive together already shared an entry and a sync. Entries and syncs were not counted.
+
+A handshake takes 1 ms at each end, and TCP and gRPC about 1 ms more, so the connections alone take 75 core-seconds. The idle shape leaves 20 of 32 cores, which makes a floor of about 4 s.
+The best run used about 250 core-seconds above idling, its first batches included.
+
+## The profiles
+
+`perf record -e cpu-clock -g` around the benchmark's binary sees all the processes at once. These shapes ran on five cores of a busy machine, once each.
+
+| cause | seen | change | gain |
+|---|---|---|---|
+| An opening gives every group a new version. Each leader seals that for every relay, and the relay replaced and synced a file for each frame with a seal, though no row waited. That is up to 48 times a second on each of 192 relays. | 17% of all CPU under one trainer, with 6 origin nodes and 96 relays | A relay saves when a frame waits, and otherwise about once a second. | The first four rows together: 320 trainers on 12 nodes opened in 9.8 s, against 11.5. Not measured alone. |
+| New connections grew the heap, and `headroom.Gather` moved it all into huge pages in one go. | 6.8% of all CPU. That it also stalls heartbeats is a guess. | It rests three times as long as each move took. | under 1.5% in the same shape |
+| A trainer sent each opening as that leader's connection came up. So the nodes' questions came apart, and group 0 checked the epoch for each. | by reading | The Go client waits for all leaders, and sends one message to each node. | not measured alone |
+| At each announcement a client chose the way to every group again. | by reading | Only for the groups of which there is news. | not measured alone |
+| **Each election changes what every node reaches, so every node sent all 96 terms to every trainer.** That starved more leaders. The earlier guess was right. | 21% of all CPU in a collapse, with 640 trainers on 12 nodes and 96 groups | Such news alone rests for 10 ms for each watcher, up to 10 s. A node's own terms and the grids go at once. | From 149 trainers published in 35 s, with 46 leaders lost, to all 640 in 26 s with none lost. |
+
+In the full shape on 32 cores, three runs each, in order:
+
+| code | opened after, s | published after, s | leaders lost | CPU of the origin, s |
+|---|---|---|---|---|
+| all but the last row, cut off at 35 s | only 22 opened; 25.7; 20.9 | only 17; 28.1; 22.1 | 65; 10; 6 | 506; 330; 265 |
+| the same, and opening through one node | only 22; only 1; all, at a time not kept | only 13; only 1; only 981 | 104; 89; 1 | 567; 546; 439 |
+| **all five rows, `6166d96f`** | **25.4; 18.1; 14.2** | 25.9; 18.6; 14.6 | 6; 2; 2 | 293; 198; 160 |
+
+The first two rows alternated on one machine, whose cores waited 17 to 52 s for their host in each run. The last ran on another, which waited 9, 0.4 and 0.3 s.
+So part of its gain is the machine's, and three runs do not show that it can never collapse. Nothing limits how many openings are under way.
+
+### What it costs
+
+- A trainer that is cut off from a new leader finds its way round up to 10 s later, in a cluster of a thousand trainers.
+- A relay that crashes may lack the last second's seals of groups that it does not import. So it cannot testify to versions that it never took in. No row or mark is taken in before its seal is saved, as before.
+
+### Opening through one node, which lost
+
+`192f4a27` kept the connection to the first node. A trainer that had not opened after half a second also had that node take its epoch and open it in every group, by an `OpenWriter` with a stamp. `54f4e057` removes it.
+
+The guess was that openings would then finish ahead of the handshakes. They queued behind them all the same, and the added work came just when there was least room: each request crossed another hop, and each first batch was refused once for want of its leader's clock.
+An earlier form, which waited for a watch, took 14.5 s against 9.8 in the small shape.
+
+It was also wrong. `checkWithinModel` stops at the first message that has a writer, so a certificate for one model could fence another's trainers through the stamp. `TestATrainersCertificateCanBeLimitedToOneModel` caught that.
+
+### What is left
+
+| | why it was not done |
+|---|---|
+| Send small batches through one node too, and dial the others only for large ones | It alone removes the 25,600 connections. It needs `PublishToNode` to pass requests on. |
+| Announce less often than once a second | Clients would notice a cut later. |
+| Remember group 0's newest version for a term, in place of checking each epoch | A leader records an override within its term, so the era can change. |
+| Have the Python client send its openings together | It gains only the changes to the nodes. It was not measured. |
 
 ## Tests that changed
 

@@ -37,8 +37,32 @@ nearly every relay, which then syncs its seals, so about a hundred processes sha
 - Caching whether a relay has been removed gained nothing: that was already one lookup in an empty map.
 - Small shapes on four cores suggested about 12 cores for the whole. On 32 it is 20. Each of 312 processes there runs a scheduler and a collector for 32 cores, which is the likely reason, and was not tested.
 
+## A second look
+
+Three alternating runs on another 32 cores, with `-idle 5s`. The same kind of run gave 20 cores above, so the machine matters more than these changes.
+
+| | c7ff1788 | 6166d96f |
+|---|---|---|
+| ready, s | 19.8; 12.0; 13.0 | 13.5; 11.6; 10.8 |
+| idle cores | 15.1; 12.9; 12.7 | 13.4; 12.4; 12.0 |
+| of those in the last pair: origin, relays, hosts | 5.8, 6.0, 0.9 | 5.5, 5.6, 0.8 |
+| a publish's p50, ms | 248; 202; 180 | 189; 146; 144 |
+| the slowest of about 30, ms | 673; 332; 372 | 305; 248; 302 |
+
+Publishes probably gain from relays that [sync less often](opening-a-thousand-trainers.md#the-profiles). The idle changes were small, and none was timed alone. Their shares are of all CPU, with 6 origin nodes and 96 relays:
+
+| | share before |
+|---|---|
+| A relay decoded its catalog each second to check the signature. | 1.3% |
+| It read `/proc/meminfo` twice in one tick. | 2.2%, now once |
+| It put every relay into words to compare its file with the catalog. | 1.0% |
+| Three loops woke it between its ticks, ten times a second. | not separated |
+
+The rest of that profile is Go's scheduler and monitor thread, 27%; sending and receiving pings, 20%; the replica's tick, 12%; Raft, 7%; and the sockets' counters, 4%.
+A rough fit over three shapes puts half of the cost in the connections, and half in the processes. So even silent connections would only just meet the target.
+
 ## What is left
 
 The profiles are now flat: system calls, waking, and the collector. The cost follows the 4,608 connections between origin nodes and relays, each with two pings a second each way.
 A relay imports over only about 4 of its 24. Slower pings on the others are the next step. But failover, the judging of sick nodes, loans and status all count on a ping within about a second, so each needs a new rule.
-On real machines the present cost is 0.4 of a node's 32 cores.
+On real machines the present cost is 0.2 to 0.4 of a node's 32 cores.

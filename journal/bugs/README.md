@@ -88,6 +88,7 @@ One file each. Those with a number were found by a review of all four promises, 
 - 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
+- [An audit that kept beginning](an-audit-that-kept-beginning.md)
 - [A relay that offered partitions and fed nothing took a linked region past its bound](an-offer-and-no-rows.md)
 - [A node wrote to a folder of another cluster](another-clusters-folder-written.md)
 - [After one lost answer, each request got the next one's version](answers-matched-by-order.md)
