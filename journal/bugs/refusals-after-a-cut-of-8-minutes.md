@@ -1,6 +1,8 @@
 # Hosts refuse just after a cut of 8 minutes
 
-**Fixed,** with [little slack in a lab that runs 15 times too fast](#outcome). `cut8 --size 32MB --speed 15 --regions 1` passed once, at `2a37d744`, and was not run again until the runs below. Each had four cores.
+**Fixed** for one region. With three, at 15 times real speed, the lab [still just misses](#outcome).
+
+`cut8 --size 32MB --speed 15 --regions 1` passed once, at `2a37d744`, and was not run again until the runs below. Each had four cores.
 
 All hosts serve through the cut. About two minutes after the link comes back, half of them refuse, and within three more minutes all are ready. No run served a row past the bound.
 
@@ -69,6 +71,8 @@ All runs shared four cores and a disk with other work.
 | the same, on cores that were 92% busy | 3 | 104 | 98 | 900 | 1,025 |
 | and cause 4 | 1 | 201; 202 | 46; 42 | 881; 855 | 0; 0 |
 | all five | 3 | 204 | 63 | 898 | 111 |
+| all five: `7be8fffd` | 1 | 301; 302; 303 | not traced | not traced; the worst rows served were 824; 817; 832 | **0; 0; 0** |
 
 What is left of the resumption is 3 or 4 real seconds: a new dial, the judging of a relay's claims, its recall, and a comparison over a way back on which the relay has lost its lease.
-The lab multiplies those by its speed, and a real cluster does not. A second fault just before the cut uses up the same margin, as the hung disk did.
+The lab multiplies those by its speed, and a real cluster does not. That it would have about 45 s to spare is worked out: no run was made at a lower speed.
+A second fault just before the cut uses up the same margin, as the hung disk did.
