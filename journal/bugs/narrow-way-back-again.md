@@ -45,6 +45,9 @@ Each move began comparisons, which filled the way back more. With both judges sw
 | a shortfall, but no stall or loss | one region of two recovered. The other had four verdicts, two of them for late echoes |
 | **a shortfall or late echoes, and for 10 s more** | all ready after 46 s, with no verdict and no failed lookup |
 
-**Tests.** `TestAFullWayBackExcusesSlowReadingButNoLoss` and `TestRelaysWhoseWayBackIsFullExcuseAShortfallButNoStall`. In `sick` 6601011 both sick nodes were still found.
+That excused too much. In a region of 24 relays, one that got no large packets was never found sick, and `TestARelayThatHasBeenRepairedGetsItsWorkBack` said so.
+It reported waits for its small share, and losses were counted only beside a backlog. Now nothing is excused once bytes have been sent again since the last echo.
+
+**Tests.** `TestAFullWayBackExcusesNoStallInWhichBytesAreSentAgain`, `TestAFullWayBackExcusesSlowReadingButNoLoss` and `TestRelaysWhoseWayBackIsFullExcuseAShortfallButNoStall`. In `sick` 6601011 both sick nodes were still found.
 
 **Cost.** A relay with a slow card that loses nothing is not found sick for that while its way back is full.

@@ -55,6 +55,8 @@ type Meter struct {
 	remoteFrameWait                 time.Duration
 	// remoteHeldUntil outlasts the remote's wait, since its other connections may go on filling its budget.
 	remoteHeldUntil time.Duration
+	// resentAtEcho is what resent was when confirmed last rose.
+	resentAtEcho int64
 }
 
 // NewMeter returns the meter of a connection that has just opened.
@@ -126,7 +128,11 @@ func (m *Meter) Waited(now time.Duration) {
 func (m *Meter) Heard(now time.Duration) { m.heard = now }
 
 // Echoed says that the remote has echoed a ping that was sent at some time.
-func (m *Meter) Echoed(pingSent time.Duration) { m.confirmed = max(m.confirmed, pingSent) }
+func (m *Meter) Echoed(pingSent time.Duration) {
+	if pingSent > m.confirmed {
+		m.confirmed, m.resentAtEcho = pingSent, m.resent
+	}
+}
 
 // Read returns the connection's state.
 func (m *Meter) Read(now time.Duration) Reading {
@@ -138,6 +144,7 @@ func (m *Meter) Read(now time.Duration) Reading {
 		Stalled:    now-m.confirmed > longestDelay+budgetDelay,
 		Backlogged: m.ticked-m.waitingSince >= window,
 		RemoteHeld: now < m.remoteHeldUntil,
+		Resending:  m.resent > m.resentAtEcho,
 	}
 	if reading.Backlogged {
 		reading.Confirmed = m.confirmed >= m.waitingSince+window/2
@@ -169,6 +176,8 @@ type Reading struct {
 	Confirmed bool
 	// RemoteHeld: the remote has lately waited for its own budget. It then reads slowly on purpose, to send fewer acknowledgements.
 	RemoteHeld bool
+	// Resending: bytes have been sent again since the last echo came back.
+	Resending bool
 	// Sent and Allowed are the bytes of about the last second. They are zero unless the
 	// connection is backlogged, and Allowed is zero inside a site.
 	Sent, Allowed float64
@@ -177,8 +186,9 @@ type Reading struct {
 }
 
 // slowOnPurpose reports whether a full way back would explain a shortfall. It explains late echoes too, but not lost packets.
+// Retransmitted alone would miss a relay that gets no large packets, if its rows fit in the socket and leave no backlog.
 func (r Reading) slowOnPurpose() bool {
-	return r.RemoteHeld && r.Retransmitted <= HeavyLoss*r.Sent
+	return r.RemoteHeld && !r.Resending && r.Retransmitted <= HeavyLoss*r.Sent
 }
 
 // Share returns how much of what the budget allowed got through. It is 1 if no more was needed,
