@@ -122,6 +122,13 @@ Run 7 kept the rate and the regions, but its faults came too late to count, and 
 **Does the final product hold through the faults, what is its p99 on machines that get their cores, and what do exact rows cost there?**
 The cluster is the same, but 60 origin machines are started, and the 12 that hash least while all machines are busy are given back before the run.
 
+### The fourth question
+
+Run 8 passed. **Does an origin of 100 nodes and 200 groups take 10 million rows a second at no more CPU a row, and does a shard keep up with a million,** as one would have to at 3 TB?
+
+Three and a third times run 8's cluster is 3,060 cores, and the pool lends 2,048. So this one has less room: 100 origin machines of 8 cores, 80 relays of 7, 40 plain hosts of 4, and 64 trainers' machines of 5.
+That is 1,840 cores, and about 400 core-hours for one run. None is left out for being slow. We expect it to keep the rate, and to miss the p99.
+
 ## What to try next
 
 - Reproduce the raw feeds on one machine: one shard of 24 partitions at 770,000 rows a second, with a relay paused for 10 s. No more machines are needed until that recovers.

@@ -1,14 +1,14 @@
 # For separate machines: see docs/separate-machines.md. The faults are the operator's to make.
-# This has not been run. An origin node has about the load of three-million.yaml, and a shard half of it.
+# A shard changes as fast as one of 24 does at 3 TB.
 about: 10 million rows a second. Steady state, and then an origin leader and a relay lose power.
 size: 33GB
 speed: 40
 precision: auto
 rtt: 80ms
-origins: 112
-groups: 336
-partitions: 336
-shards: 28
+origins: 100
+groups: 200
+partitions: 200
+shards: 10
 bound: 60s real
 warm_up: 60s real
 measure: 150s real
