@@ -1,5 +1,5 @@
 # For separate machines: see docs/separate-machines.md. The faults are the operator's to make.
-# This has not been run. An origin node has about the load of three-million.yaml, and a shard half of it.
+# This has not been run. An origin node has about the load of ten-million.yaml, and a shard that of three-million.yaml.
 about: 23 million rows a second. Steady state, and then an origin leader and a relay lose power.
 size: 76GB
 speed: 40
