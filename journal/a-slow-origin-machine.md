@@ -46,6 +46,8 @@ Twelve seconds in, one of the three origin nodes was moved to a third core, besi
 **A wrong guess:** that a slow machine stays slow at following. Without groups, its work fitted in a time slice, and looked quick.
 So it now also stays sick while its threads wait for cores more than the others' do. That does not prevent every trial.
 
+On real machines, [runs 7 to 9](three-million-rows.md#runs-7-to-10) kept 3.08 million rows a second with one to five of 48 nodes found slow. Run 10 had too little room, and got 86% with nine of 100 out.
+
 ## A slow follower
 
 Raft commits without it, which a simulation now checks. But it could still hold up its leader. A node's 96 MiB of cached entries were divided by all groups of the cluster, and not by its own nine.

@@ -1,7 +1,7 @@
 # Three million rows a second
 
-**The step has not passed.** The origin took 3.08 million rows a second in one run, and held them through the loss of a leader. In every run that went to its end with faults, hosts dropped out.
-No run showed a wrong answer or a lost row.
+**The step passed in the eighth run,** after two fixes to the product and on a cluster of 1.4 times the cores. Ten million failed, at 8.7, and 23 million was not tried.
+No run showed a wrong answer or a lost row. The first six runs come first, and [the last four](#runs-7-to-10) after them.
 
 ## The question
 
@@ -67,7 +67,7 @@ Its decision waits for a barrier in group 0, and gave that up after one period o
 One origin machine lost up to a quarter of its time to its host, and took 4.9 cores where the others took 2.7. The lab kept 128 publishes open, of which the client sends 32.
 The others waited, timed out after 10 s, and were sent again: 33,873 of them. The lab now keeps 32, and no publish has failed since. Late in the run the cluster recovered, at up to 4.4 million for 5 s.
 
-The node was never found sick. Its publishes waited 0.75 s against 0.02, and under 1 s counts as harmless. With 32 batches on their way and 40 a second, they hardly can wait longer. That is not mended.
+The node was never found sick. Its publishes waited 0.75 s against 0.02, and under 1 s counts as harmless. With 32 batches on their way and 40 a second, they hardly can wait longer. That was [mended later](a-slow-origin-machine.md).
 We were looking into it when the faults were due, and missed them.
 
 ### 4. The origin held, and regions did not
@@ -129,16 +129,79 @@ Run 8 passed. **Does an origin of 100 nodes and 200 groups take 10 million rows 
 Three and a third times run 8's cluster is 3,060 cores, and the pool lends 2,048. So this one has less room: 100 origin machines of 8 cores, 80 relays of 7, 40 plain hosts of 4, and 64 trainers' machines of 5.
 That is 1,840 cores, and about 400 core-hours for one run. None is left out for being slow. We expect it to keep the rate, and to miss the p99.
 
+## Runs 7 to 10
+
+They took 178, 187, 110 and 404 core-hours. Runs 8 and 9 had the same machines. The figures are as in the first table.
+
+| run | product | outcome | million rows a second | p99, ms | mean, real s | origin, µs a row | others that dropped out | rows failed |
+|---|---|---|---|---|---|---|---|---|
+| 7 | `aa8e2b3d` | failed; faults too late | 3.08 | 485 | 0.046 | 33.9 | 0 | 0 |
+| 8 | `40f96cd5` | **passed** | 3.08 | 168 | 0.036 | 31.0 | 0 | 0 |
+| 9, exact | `40f96cd5` | void; started late | 3.08 | 208 | 0.85 | 39.8 | 0 | 0 |
+| 10, ten million | `0a896ec2` | failed | 8.73 | 1,583 | 1.1 | 26.6 | 11 | 0 |
+
+The [feeds](catching-up-under-load.md) and the size of a shard changed together, so **these runs do not show what each gained.** Run 10 suggests that the smaller shards were needed.
+
+### 7. The regions held, and a slow heir did not
+
+The mean fell from 3.4 s to 0.046. One origin machine lost half of its time to its host. It gave up its groups 6 s into the run, and did no more harm.
+Four others were found slow in the first 13 s, and were back within a minute. But a node that had taken a third group lost up to 35% for some seconds, which spoiled the p99.
+Later it lost 45%, and held the trainers to as little as 1.9 million. A node that stood in [was not judged](a-slow-origin-machine.md) then.
+
+A script of ours waited for its own sampler of metrics, so the faults came after the writes had ended. We had added the sampler and not rehearsed it.
+
+### 8. A pass
+
+The screening showed less than we had hoped: 602 to 811 hashes, and almost no stolen time. These may simply have been quieter hosts. The worst origin machine lost 13% in the run, against 57% in run 7.
+One was still found slow in the measured minute, at 2.1 times, and the p99 held through its handover. Over the whole run, faults included, the p99 was 339 ms.
+
+The loss of a leader stalled publishes for 1.7 s, and the node led again 7 s after its start. The relay loaded its disk for 5 s, and was ready after 35. 99.7% of the rows went in shared blocks.
+
+| at the peak | cores for the process | busiest machine | its Gbit/s in; out | mean disk writes, MB a second |
+|---|---|---|---|---|
+| an origin node | 2.0 | 60% | 0.43; 0.50 | 125 |
+| a relay | 1.3 | 70% | 0.15; 0.16 | 68 |
+| a plain host | 0.8 | 60% | 0.15; 0.01 | 0 |
+
+We had suspected the origin's disks after run 4. Its records show a steady 80 MB a second, and a checkpoint of some seconds twice a minute, on a disk that was half idle. They were left alone.
+
+**More origin nodes make a row dearer.** A node took 2.5 cores for 96,000 rows a second in run 4, and 2.0 for 64,000 here. If that is a line, a node costs 1 core and a row 16 µs.
+Every node gets a message for every batch of every trainer, whatever its share. So large machines should do better than `freshet plan` says. The two runs differ in code and machines, and the plan does not count on it.
+
+### 9. Exact rows
+
+It met every expectation, but the lab counts it as void. We allowed 25 s for the start to reach the machines, and that took 28, much as in run 4. So the first 4 s of the warm-up were late, and their bytes were not counted.
+It was not run again, since that would have shown nothing new.
+
+### 10. Ten million
+
+We had expected it to keep the rate, and were wrong. It reached 10 million for 5 to 15 s at a time. The CPU for a row did not grow with the cluster.
+
+In the measured minute, 8 to 10 nodes led nothing. Over the run there were 36 verdicts and forced resignations, on 22 nodes. It was no collapse, as run 2 was, but some node always had a queue.
+That was one with a third group, which is half as much again, or a slow one that had just been given its groups back. At this bound, a back-off begins at 30 s.
+
+Twenty-one of the 80 relays had raw feeds at some time. In one shard that we traced, a relay took 3.5 cores where its sibling took 2.2, and the two fell 107 s behind each other at worst.
+A slow origin node also still finds relays sick for what it could not send them, in ones and twos. The relay that lost power was ready only when the writes had ended.
+
+### What 23 million would take
+
+| | origin | relays and hosts | trainers | cores | core-hours for one run |
+|---|---|---|---|---|---|
+| with the room of run 8 | 2,880 | 3,120 | 960 | 6,960 | about 2,500 |
+| with that of run 10, which was too little | 1,820 | 1,640 | 730 | 4,190 | about 1,200 |
+
+The pool lends 2,048 cores. In run 10 the busiest machine used 37% of its memory, and sent 1.1 Gbit/s.
+
 ## What to try next
 
-- Reproduce the raw feeds on one machine: one shard of 24 partitions at 770,000 rows a second, with a relay paused for 10 s. No more machines are needed until that recovers.
-- Raw rows go in turns of 16 KB, from one goroutine, under the partition's exclusive lock. Try larger turns, and several senders. Or fill a partition from a frozen point and keep its blocks meanwhile, so that nothing is recorded.
-- Find out why a handover ends forwarding at all. One old row in a block ends it for every receiver.
-- Judge a slow origin node by its trainers' full windows.
+- Give each origin node six groups or more, or pass on one group at a time until the queues are even.
+- Have a slow node's trial carry all of its groups. One group of two proves little.
+- Find what holds a relay back at 870,000 rows a second while a quarter of its machine is idle.
+- Run the first step on ten machines of 32 cores, to see whether a row then costs under 23 µs.
 
 ## The lab's own cost
 
-The target is 3 µs a row, and it is **missed**: the slices took 10.4 to 12.0, with Freshet's clients in them. In their profile no part is large. Training is an eighth, and the rest is mostly the clients, TLS and waking threads.
+The target is 3 µs a row, and it is **missed**: the slices took 9.7 to 15.3, with Freshet's clients in them. In their profile no part is large. Training is an eighth, and the rest is mostly the clients, TLS and waking threads.
 
 On one machine the lab's readers had never used direct connections, because its dialer switched them off. `client.Dialer` keeps them.
 These are single runs of `cost --size 128MB --speed 50 --regions 1 --copies 2 --precision auto`, measured for 15 s on four cores of a busy machine. At 49,000 rows a second, lookups are most of the cost.
