@@ -177,10 +177,10 @@ It was not run again, since that would have shown nothing new.
 
 We had expected it to keep the rate, and were wrong. It reached 10 million for 5 to 15 s at a time. The CPU for a row did not grow with the cluster.
 
-In the measured minute, 8 to 10 nodes led nothing. Over the run there were 36 verdicts and forced resignations, on 22 nodes. It was no collapse, as run 2 was, but some node always had a queue.
+In the measured minute, 8 to 10 nodes led nothing. Over the run there were 36 verdicts, on 22 nodes. It was no collapse, as run 2 was, but some node always had a queue.
 That was one with a third group, which is half as much again, or a slow one that had just been given its groups back. At this bound, a back-off begins at 30 s.
 
-Twenty-one of the 80 relays had raw feeds at some time. In one shard that we traced, a relay took 3.5 cores where its sibling took 2.2, and the two fell 107 s behind each other at worst.
+Twenty-one of the 80 relays had raw feeds at some time. In one shard that we traced, a relay took 3.5 cores where its sibling took 2.2, and that sibling fell up to 107 s behind.
 A slow origin node also still finds relays sick for what it could not send them, in ones and twos. The relay that lost power was ready only when the writes had ended.
 
 ### What 23 million would take

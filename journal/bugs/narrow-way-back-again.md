@@ -48,6 +48,8 @@ Each move began comparisons, which filled the way back more. With both judges sw
 That excused too much. In a region of 24 relays, one that got no large packets was never found sick, and `TestARelayThatHasBeenRepairedGetsItsWorkBack` said so.
 It reported waits for its small share, and losses were counted only beside a backlog. Now nothing is excused once bytes have been sent again since the last echo.
 
+**The bug is narrowed, and not closed.** `lopsided` 6602045 hung at `0a896ec2`, after ten verdicts on relays for what they took in. That seed held in one run of `c7ff1788`.
+
 **Tests.** `TestAFullWayBackExcusesNoStallInWhichBytesAreSentAgain`, `TestAFullWayBackExcusesSlowReadingButNoLoss` and `TestRelaysWhoseWayBackIsFullExcuseAShortfallButNoStall`. In `sick` 6601011 both sick nodes were still found.
 
 **Cost.** A relay with a slow card that loses nothing is not found sick for that while its way back is full.
