@@ -80,4 +80,4 @@ A row's 264 bytes are encrypted or decrypted five times, and written to three lo
 | `forgeInMemory` | It seals its row with the store's own checksum |
 | the mutant `origin-vouches-alone` | It plants the same bug in the confirmation that a poll now carries |
 
-`TestAGroupMovesToThreeOtherNodesAndBackWithoutAPause` fails on 3 of the 50 seeds from 41000, and on 4 at e5b38e38. All fail within 1.4 s, since it counts the founding as a pause. It was left as it is.
+`TestAGroupMovesToThreeOtherNodesAndBackWithoutAPause` fails on 3 of the 50 seeds from 41000, and on 4 at e5b38e38. All fail within 1.4 s, since it counts the founding as a pause. It was fixed later: see [planted-bugs.md](planted-bugs.md).

@@ -33,3 +33,45 @@ so a mutant "survived" that had never been planted. Each job now has a copy of t
 
 **Not planted.** An origin node that witnesses loans without leading group 0 does harm only when two relays are also cut from each other, which no test of real processes can do without root.
 There are no mutants in the Python client. A few mutants are caught only when a test gives up waiting, which takes four minutes each.
+
+## The whole set, after the hot path was rebuilt
+
+**The problem.** `make test` checks only that each mutant's old text is still in the source. Mutants were ported one by one through the rebuild, and never run whole.
+All 213 ran at c7ff1788. **209 were caught, 3 survived and 1 did not compile.** No test failed without its bug, and the run found no bug in the product.
+We then read the first lines of every failure. **9 of the 209 had been caught for a wrong reason.** 75461777 mends all 13.
+
+| mutant | what happened | now |
+|---|---|---|
+| `removed-relay-imports-until-its-tick` | It survived. Since 7ddef509 the sender ends a leaving relay's session, so the test no longer reached the relay's own guard. But the sender goes by name. | The test also moves a relay to another address, where only the relay can stop. |
+| `link-answers-unmetered` | It survived. The test began to count bytes after its publish had returned. With no limit at all, on busy cores, the 13 MB had crossed by then. | A second window begins before the publish. It encloses the first, and so costs no time. |
+| `clock-runs-slow` | It survived twice. Probably a wall clock that gains on the node's now counts as age; we did not trace it. | It names the test that compares the clock with the boot clock. |
+| `unwitnessed-group-feeds` | The line had grown at its end, so the old text still matched, and left a syntax error. | Planted again. `make test` now parses each mutated file. |
+| `host-answers-while-restoring`, `client-acknowledges-refusal`, `origin-forwards-and-forgets`, `receiver-plants-tables`, `member-acknowledges-before-sync` | Each only caused a panic. The first three hid an error, and the new code then used a result that was nil. | Planted so that the code runs on. The runner counts no failure with a stack trace as a catch. |
+| `host-gives-missing-row-no-version`, `host-ignores-refused-scan`, `host-scans-deleted-rows`, `origin-drops-stamp` | A checksum, or a check of the message's form, refused it before the test could judge its content. | Each makes a well-formed, wrong message. |
+
+Every test then failed on its own check, so the wrong catches had hidden no hole.
+
+| commit | which mutants | caught |
+|---|---|---|
+| c7ff1788 | all | 209 of 213 |
+| c20aa853 | those whose own file, source file or test's file had changed since | 59 of 59 |
+| 0a896ec2, the final product | all that name a unit test or a simulation | 127 of 127 |
+| 0a896ec2 | those of `e2e` with such a change since c7ff1788 | 29 of 29 |
+
+The other 57, all of `e2e`, were last caught at c7ff1788. So no single run of `make mutants` has passed whole.
+
+**Wrong guesses.** `receiver-plants-tables` showed a nil `Sender` in `Copy.Status`, which looked like a race in the product. By reading, the mutant panicked inside `Feed.Open`,
+the deferred unlock let the status in, and that second panic was printed first. Planted properly, it shows none.
+We expected `member-acknowledges-before-sync` to keep its test under `strace`. Planted without the panic, it had not ended that test after 170 s. A member that acknowledges early
+is soon told that the entry is committed, does not find it, and gives up its seat as a disk that went back. So it names a simulation, which sees the entry applied while it is on one disk.
+
+**The runner's cost** (c20aa853). On five cores the old runner ended 10 mutants in 3 minutes, from a half-cold cache. It built every package for each mutant, only to see that the mutant compiles.
+It now builds the mutated package, links without the debugger's tables, and passes `-trimpath`, so that the workspaces share a cache. The other 203 took 37 minutes, beside some 35 repeats.
+The changes were not timed apart, and the first 10 already had `-trimpath`. Compilers run under `nice`: with 13 jobs on five cores that were never idle, no test failed without its bug.
+20 mutants are caught only when their test gives up, after four minutes. A shorter wait would let a starved test pass for a catch, so it stays.
+
+**A test that failed on new seeds.** `TestAGroupMovesToThreeOtherNodesAndBackWithoutAPause` failed 3 of the 50 seeds from 41000. The test was wrong. It measured the silence from time zero,
+and on those seeds the founding and the first acknowledgement took 1.24 to 1.39 s, before any move. Since bb839e3f it waits at most a second for that acknowledgement, and then watches with the same limit of a second.
+The 400 seeds from 41000 pass.
+
+**Tests changed.** That one was replaced. `TestARemovedRelayTakesNoRowThatFollowsTheNews` and `TestAllLinksTogetherKeepTheEgressBudget` keep their old case, and gain one each. None was deleted.

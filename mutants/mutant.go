@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -12,10 +11,6 @@ import (
 
 	"github.com/rogpeppe/go-internal/txtar"
 )
-
-// promises are the folders of bugs/ that hold bugs against the four promises, in their order.
-// The one other folder, accidents, undoes the fixes that keep one node or client from harming the rest.
-var promises = []string{"published", "forward", "budget", "fresh"}
 
 // core is the code that simulations run as it is. All else is wiring, and so is the real disk.
 var core = []string{"internal/model/", "internal/storage/", "internal/feeding/", "internal/publishing/"}
@@ -35,8 +30,6 @@ type mutant struct {
 type test struct{ pkg, name string }
 
 func (t test) String() string { return t.pkg + " " + t.name }
-
-func (m mutant) againstAPromise() bool { return slices.Contains(promises, path.Dir(m.name)) }
 
 func (m mutant) inWiring() bool {
 	return m.file == realDisk || !slices.ContainsFunc(core, func(folder string) bool { return strings.HasPrefix(m.file, folder) })

@@ -4,10 +4,18 @@ import (
 	"go/parser"
 	"go/token"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
+
+// promises are the folders of bugs/ that hold bugs against the four promises, in their order.
+// The one other folder, accidents, undoes the fixes that keep one node or client from harming the rest.
+var promises = []string{"published", "forward", "budget", "fresh"}
+
+func (m mutant) againstAPromise() bool { return slices.Contains(promises, path.Dir(m.name)) }
 
 // This is the part of `make mutants` that is cheap enough for every run.
 func TestEveryMutantAppliesAndNamesATest(t *testing.T) {
