@@ -71,6 +71,43 @@ That is weak evidence of a gain, and perhaps of a loss while catching up. So we 
 
 A relay at a full link had 1.35 times the p99 of a plain host that took the same rows, and 1.19 times with its sibling down. That is 4.0 and 3.3 times a quiet host's.
 
+## Measured again
+
+Three runs of `0a896ec2`, which also has [faster catch-ups](catching-up-under-load.md). The parts ran one after another on half of a machine of 32 cores, while an old lab ran on the other half.
+In the first run the cores waited 150 s for the hypervisor, so it is void. In the others they waited 2 and 3 s. No answer was wrong.
+
+Each cell has the median and p99 in ms of Freshet; of Freshet with `Recycle` or `asyncio`; and the better of the two peers' figures.
+
+| | void | second | third |
+|---|---|---|---|
+| Go, 1 × 10 | 0.40, 4.2; 0.36, 4.0; 0.065, 0.78 | 0.33, 1.4; 0.34, 1.3; 0.069, 0.72 | 0.31, 1.2; 0.31, 1.4; 0.062, 0.58 |
+| on one shard | 0.11, 0.81; 0.10, 0.85; 0.062, 0.64 | 0.11, 0.76; 0.11, 0.90; 0.059, 0.61 | 0.11, 0.88; 0.11, 0.83; 0.058, 0.59 |
+| Python, 1 × 10 | 0.54, 1.8; 0.77, 2.6; 0.28, 1.1 | 0.52, 1.4; 0.80, 1.6; 0.27, 0.96 | 0.49, 1.5; 0.67, 1.6; 0.26, 0.91 |
+| on one shard | 0.36, 1.7; 0.41, 1.1; 0.25, 0.91 | 0.36, 3.5; 0.40, 1.9; 0.24, 0.86 | 0.36, 1.4; 0.42, 1.3; 0.27, 0.95 |
+| Go, 26 × 512 | 6.1, 19; 6.6, 20; 16.0, 26 | 6.0, 25; 5.7, 17; 13.7, 21 | 5.6, 17; 5.4, 17; 13.1, 20 |
+| on one shard | 12.9, 20; 13.0, 19; 14.0, 23 | 10.5, 16; 10.9, 16; 12.4, 17 | 13.2, 26; 13.0, 20; 15.5, 20 |
+| Python, 26 × 512 | 9.2, 33; 9.9, 13; 27.7, 37 | 8.8, 21; 9.6, 14; 24.7, 32 | 8.6, 22; 9.3, 12; 23.5, 33 |
+| on one shard | 12.0, 30; 12.2, 18; 21.1, 30 | 11.9, 32; 11.1, 15; 21.3, 28 | 13.1, 33; 13.0, 17; 23.8, 32 |
+| Go, 100 × 1,000 | 50, 83; 44, 157; 126, 233 | 36, 49; 35, 136; 95, 134 | 36, 67; 34, 147; 85, 116 |
+| on one shard | 75, 106; 59, 86; 103, 115 | 75, 91; 65, 89; 106, 110 | 74, 116; 65, 89; 103, 107 |
+| Python, 100 × 1,000 | 62, 238; 66, 96; 217, 262 | 53, 99; 56, 66; 174, 190 | 54, 107; 53, 67; 165, 197 |
+| on one shard | 123, 253; 120, 145; 222, 243 | 106, 253; 100, 112; 169, 189 | 132, 230; 114, 124; 192, 213 |
+
+`serve --size 128MB --length 2s` had three rounds beside Redis, and two of `cost` alone beside Valkey.
+
+| | void | second | third |
+|---|---|---|---|
+| p99 in ms of each round; of all: quiet | 3.93, 0.72, 1.66; 2.55 | 0.89, 1.53, 2.98; 1.21 | 1.75, 0.73, 0.88; 0.98 |
+| applying | 3.20, 1.74, 2.18; 2.37 | 2.65, 2.12, 1.89; 2.24 | 2.49, 2.35, 1.77; 2.15 |
+| catching up | 1.37, 2.16, 2.60; 1.91 | 4.70, 4.93, 5.02; 4.84 | 2.94, 2.97, 1.88; 2.52 |
+| rows for each CPU second over Redis's: batches of 100 | 0.69, 0.68, 0.70 | 0.71, 0.71, 0.72 | 0.73, 0.72, 0.72 |
+| of 5,000 | 1.19, 1.22, 1.25 | 1.12, 1.11, 1.10 | 1.23, 1.08, 1.22 |
+| over Valkey's: batches of 100 | 0.90, 0.87 | 1.02, 0.92 | 0.86, 0.90 |
+| of 5,000 | 1.75, 1.51 | 1.60, 1.79 | 1.64, 1.77 |
+
+The ratios of the medians are near those of the single run above. The p99 while catching up is not back at the 0.9 to 2.3 ms that it once was.
+In batches of 5,000, `8be687e0` had 1.6 to 1.9 times Redis's rows and 2.5 to 3.0 times Valkey's, on another, shared machine. **That may be a loss:** the two have not been run in turn.
+
 ## Wrong guesses
 
 - We blamed the client's goroutines for most of a small lookup. They were a quarter, and the runtime's monitor thread as much again.

@@ -89,6 +89,46 @@ There was no time for a run at full length, for `direct` at a low rate, or for `
 
 History adds 0.9 µs, or 5.8%, by medians, and 15% in the worst pair. That is about half of the rise from 0.33 to 0.37 above. Folders were in memory.
 
+## `auto` at full length, with history on
+
+`cost --precision auto`. A side's speed was to fall after a run that did not pass, and to rise if the cores were under 73% busy. Neither happened.
+The product of `0a896ec2` differs from that of `40f96cd5` by one fix, to when a relay is found sick.
+
+| commit | speed | outcome | rows a second | µs a row: origin | relay | host | lab | publish p99, ms | mean, s | worst row | error ×1e-6 | shared | an origin node's memory | cores busy | cores waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `62fd7946` | 14 | passed | 216,789 | 48.32 | 4.98 | 3.63 | 13.0 | 529 | 0.304 | 20.6 | 5.7 | | 1.25 | 82% | 25 |
+| `40f96cd5` | 28 | passed | 427,489 | 17.53 | 3.27 | 2.26 | 6.6 | 446 | 0.822 | 69.3 | 6.7 | 97.1% | 1.41 | 80% | 3 |
+| `62fd7946` | 14 | passed | 215,434 | 47.21 | 4.93 | 3.54 | 12.8 | 110 | 0.085 | 4.3 | 4.0 | | 1.24 | 79% | 34 |
+| `40f96cd5` | 28 | passed | 429,894 | 16.62 | 3.23 | 2.22 | 6.5 | 355 | 0.419 | 56.2 | 5.7 | 98.4% | 1.38 | 77% | 2 |
+| `62fd7946` | 14 | passed | 215,435 | 45.66 | 4.73 | 3.39 | 12.1 | 73 | 0.067 | 2.4 | 3.6 | | 1.24 | 77% | 5 |
+| `40f96cd5` | 28 | passed | 426,991 | 17.34 | 3.38 | 2.39 | 6.9 | 475 | 0.725 | 67.5 | 7.2 | 97.4% | 1.40 | 81% | 9 |
+
+The rate and the cost of the shortened runs hold. **But those runs hid a stale spell.** In all three new runs, the mean rises from 0.15 s at about the 37th model minute,
+peaks in the 39th at 5.3, 2.9 and 4.2 s, and is under 0.4 again by the 43rd. The shortened runs ended in the 17th. The spell may also explain the higher p99 and memory.
+Something on a schedule is the likely cause, such as checkpoints, the periodic audit, or the first dropping of history. It was not profiled.
+The old product's runs end after 28 model minutes, so they do not show whether it has such a spell too.
+
+## `direct` beside the baseline
+
+`direct --size 128MB --speed 20 --seed N`, which is 19,700 rows a second, on 16 cores. `71ad8a8` ran under its own lab, with `--coding raw --no-bound`. Its error leaves out the format's rounding.
+Exact rows and `auto` ran at once, on the machine's two halves. In the baseline's turns the other half ran [the benchmarks of lookups](a-lookup-costs-what-it-wakes.md#measured-again), which are a lighter load.
+
+| commit | seed | outcome | mean, s | p99 | worst | error ×1e-6 | link used | fullest window | µs a row: origin | relay | host | cores busy | cores waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `71ad8a8` | 4601 | passed | 365.3 | 856 | 924 | 817 | 99.3% | 0.993 | 68.3 | | | | 150 |
+| `0a896ec2`, exact | 4601 | passed | 26.53 | 240 | 310 | 89.8 | 99.3% | 0.993 | 54.8 | 10.5 | 4.8 | 49% | 53 |
+| `0a896ec2`, auto | 4601 | passed | 0.086 | 0.86 | 6.5 | 3.7 | 96.5% | 0.987 | 49.3 | 12.1 | 5.6 | 53% | |
+| `71ad8a8` | 4602 | passed | 366.9 | 856 | 923 | 861 | 99.2% | 0.993 | 65.4 | | | | 2 |
+| `0a896ec2`, exact | 4602 | passed | 26.30 | 237 | 307 | 88.7 | 99.3% | 0.993 | 53.9 | 10.4 | 4.8 | 47% | 30 |
+| `0a896ec2`, auto | 4602 | passed | 0.105 | 1.22 | 7.6 | 3.5 | 97.6% | 0.987 | 49.8 | 12.2 | 5.6 | 51% | |
+| `71ad8a8` | 4603 | passed | 366.5 | 856 | 933 | 880 | 99.3% | 0.993 | 64.3 | | | | 3 |
+| `0a896ec2`, exact | 4603 | passed | 26.65 | 240 | 315 | 90.2 | 99.3% | 0.993 | 49.7 | 9.9 | 4.5 | 47% | 38 |
+| `0a896ec2`, auto | 4603 | passed | 0.073 | 0.75 | 4.0 | 4.4 | 93.8% | 0.951 | 46.1 | 11.7 | 5.3 | 52% | |
+
+On another machine, three runs of the same command at `8be687e0` gave a mean of 25.4 to 25.6 s and 76 to 79 µs a row. With `auto` they gave 0.17 to 0.27 s, and an error of 4.6 to 4.9.
+So exact rows are about 4% staler now. The margin for a cut is the likely cause, since it has also halved the worst row. No run here had it switched off.
+At this rate `auto` saves the origin under a tenth, though 99.9% of its rows are in shared blocks.
+
 ## A mirrored step
 
 `python/bench/torchrec_step.py --turns 2` of `2a1e822f`, on 24 cores, with each commit's own library and servers.
