@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -200,7 +201,23 @@ func wanderingSeats(r *run) {
 			}
 			end()
 		})
+		// It is the successor that must have joined before another disk is lost. The replaced node has no seat, and is ready at once.
+		r.await("every group has three voters", "P32", 90*second, r.groupLackingVoters)
 	}
 	r.chaos(length*3/2, 2, []mischief{move, move, move, badFolder("origin")},
 		[]mischief{isolate("origin"), cutPower("origin"), cutPower("origin"), loseAcknowledgements, breakConnections("origin"), restartOrigin})
+}
+
+// groupLackingVoters names a group in which fewer than three members are up and count in a quorum.
+func (r *run) groupLackingVoters() string {
+	groups := r.status().GetGroups()
+	if len(groups) == 0 {
+		return "no status"
+	}
+	for _, g := range groups {
+		if len(g.Members) < 3 {
+			return fmt.Sprintf("group %d has only %v", g.Group, g.Members)
+		}
+	}
+	return ""
 }
