@@ -3,6 +3,84 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## The whole audit at 0a896ec2
+
+Each of the 106 scenarios was played once, on a new seed, with 3,476 faults and flipped bits. 33.8 million rows were acknowledged, and 1.27 billion checked. The tester wrote none of the product.
+**103 held, and three failed, one of them by the audit's own fault. None showed lost data, a wrong answer or a broken budget,** and the fullest window was 99.1%.
+
+Up to 11 clusters shared 18 cores for 35 minutes, and those were 92% busy. A run took 158 s and 1.6 cores on average.
+For the first six minutes `make mutants` took several of those cores, though it ran at idle priority. With `sched_autogroup`, that yields only within a session.
+The 15 runs that began then had a lighter load than was meant, and some filled their links less. Among them were `sublease`, `together` and `clocks`.
+
+| commit | held, with the seed |
+|---|---|
+| 0a896ec2 | `thin` 6602001, `reshard` 6602002, `together` 6602003, `releases` 6602004, `rollbacks` 6602005, `expiry` 6602006, `two-models` 6602007, `growing` 6602008, `rolling` 6602009, `sick` 6602010, `change-relays` 6602011, `change-in-chaos` 6602012, `replace-all` 6602013, `replace-ahead` 6602014, `call-off` 6602015, `storm` 6602016, `first-link` 6602017, `restore` 6602018, `override` 6602019, `override-stuck` 6602020, `override-early` 6602021, `two-disks` 6602022, `replace` 6602023, `one-down` 6602024, `bad-path` 6602025, `siblings-cut` 6602026, `halves` 6602027, `slow-link` 6602028, `round-slow-link` 6602029, `chaos-direct` 6602031, `chaos-mesh` 6602032, `power` 6602033, `reused-logs` 6602034, `tangle` 6602035, `falling-behind` 6602036, `both-relays` 6602037, `origin-chaos` 6602038, `sublease` 6602039, `take-back` 6602040, `resets` 6602041, `islands` 6602042, `tombstones` 6602043, `crash-loops` 6602044, `cold-starts` 6602046, `restore-hidden` 6602047, `restore-and-wipe` 6602048, `restore-unseen` 6602049, `restore-host` 6602050, `restore-relays` 6602051, `tables` 6602052, `budgets` 6602053, `restore-salvage` 6602054, `restore-import` 6602055, `restore-aside` 6602056, `restore-interrupted` 6602057, `restore-catalog` 6602058, `begin-again` 6602059, `newer-folders` 6602060, `lost-history` 6602061, `override-cut` 6602062, `override-loading` 6602063, `override-intact` 6602064, `override-merge` 6602065, `override-ahead` 6602066, `override-relays` 6602067, `bulk-delete` 6602068, `bulk-delete-chaos` 6602069, `snapshots` 6602070, `late-answers` 6602071, `python` 6602072, `python-rolling` 6602073, `clocks` 6602074, `full-disks` 6602075, `idle` 6602076, `elections` 6602077, `standstill` 6602078, `names-return` 6602079, `region-returns` 6602080, `upgrade` 6602081, `upgrade-in-chaos` 6602082, `audits` 6602084, `plain-feeds` 6602085, `flips` 6602086, `flipped-versions` 6602087, `failing-disks` 6602088, `jumbled-links` 6602089, `jumbled-lopsided` 6602090, `four-regions` 6602091, `new-tables` 6602092, `no-bound` 6602093, `dead-hosts` 6602094, `odd-weights` 6602095, `late-resends` 6602096, `mixed-folders` 6602097, `no-descriptors` 6602098, `forbidden-files` 6602099, `unlisted-hosts` 6602100, `moving-relays` 6602101, `reshard-in-chaos` 6602102, `lower-bound` 6602103, `odd-shapes` 6602104, `unstamped` 6602105, `planted` 6602106 |
+
+Two old seeds were played too, in those first minutes. `jumbled-lopsided` 4402006 held, with every node ready after 84 s. `large-layers` 77101 failed. The upgrades began from 09d9d624.
+
+### What did not hold
+
+**`lopsided` 6602045 broke `hang` (P44), and that is [an open bug](bugs/narrow-way-back-again.md).** 70 s after the last fault, one region had just got back within the bound.
+Then ten verdicts found each of its three healthy relays sick, for taking in too little. The region fell behind again, and refused until the writes had stopped. The run had 1.8 cores.
+The seed held in one run at c7ff1788, with every node ready after 26 s. One run each does not show that the failure is new.
+
+**`large-layers` 6602030 and 77101 broke `hang` (P44), and that is open.** All three regions of a mesh refused until the writes had stopped, with the origin's links about half full.
+No node was found sick after the faults. Partitions kept changing their routes, 19 and 28 times in those two minutes, which is [a cause that was seen before](bugs/83-large-layers.md). No run has confirmed it here.
+Both runs were short of cores. These had more, and are not counted:
+
+| program | seconds until every node was ready, of 120, on 6602030 | on 77101 |
+|---|---|---|
+| c7ff1788 | 30 | 94 |
+| 0a896ec2 | 86 | |
+| that without 24c9545e, a new stream's first turn | 73, and 31 | |
+| that without 85e9729e, the rank of a connection with no backlog | 38, and 119 | |
+
+We first took it for a regression, and then suspected 85e9729e. The second run of each variant, by another tester, turned the order round. Two more of that tester's runs were stopped at once.
+So recovery takes about as long as the scenario allows, and a lack of cores probably tipped it. Minutes of refusal on links with room are the product's fault either way.
+
+**`wandering-seats` 6602083 broke `hang` and `converge`, and the scenario was wrong.** A `replace` that it had killed left group 0 with two voters and an empty learner. It then put an old folder on one of the voters.
+That is two disks at once, so the group stopped and asked for an override, as documented. The scenario had waited only for the replaced node, and for status to have no `member_waiting`.
+**Status had none just then,** while the learner's node was cut off, so that warning's absence does not show that a group is whole.
+The scenario now also waits until every group has three voters, and fails if one never does. Someone else has checked that change. The seed then held, in one run that is not counted.
+
+### Before that commit
+
+15 runs played 11 scenarios, each on two cores that builds shared at times. 13 held. `jumbled-lopsided` 4402006 broke `hang` at c7ff1788, and again with a first fix that never landed.
+
+| commit | held, with the seed |
+|---|---|
+| c7ff1788 | `origin-chaos` 3801203, `lopsided` 3419021, `tombstones` 8806103, `together` 6601001, `falling-behind` 6601002, `planted` 6601003 |
+| aa8e2b3d, with 0679b617 | `jumbled-lopsided` 4402006, `sick` 6601011 |
+| 6166d96f | `falling-behind` 6601010, `tombstones` 6601012, `elections` 6601013, `tangle` 6601014 |
+| e730c532 | `cold-starts` 6601015 |
+
+Two more runs traced that failure. Its MTU stays at 576 after the faults, so the first guess was that the links could not carry the load at all.
+
+| run on 4402006's layout | outcome |
+|---|---|
+| That MTU, and no other fault | The regions kept to the target, so the guess was wrong. But the way back was 83% full, and four fifths of that was packets' headers. |
+| Every fault, and no verdicts for a shortfall | Every node was ready after 62 s, and no lookup failed. With [the verdicts](bugs/narrow-way-back-again.md#false-verdicts), 2,644 had. |
+
+### What reading found
+
+- **A way for `freshet verify` never to return.** A leader began a new round every 2 s, and only digests of the latest counted. f78d8d11 fixes that. That it caused the hang of `origin-chaos` 3801203 is not shown: the seed held without the fix.
+- **A certificate for one model could fence another model's trainer,** by opening a writer through one node (192f4a27). The check looked at the request's empty `writer`, and not at its stamp. That design was removed in 54f4e057.
+- No way to a wrong answer or a broken budget was found in the new catch-up (781b72bc, 84c52682, beebcdf6), the saving of seals (89d6d9d6), the order of turns (24c9545e, 85e9729e), the register (ce7eaaa8), or the reads of imports (8f26491c, d6abd811).
+- `TestABlockWithARowThatTheRelayIgnoredIsNotForwarded` is as strict as before, and now decodes what was sent. `TestAGroupMovesToThreeOtherNodesAndBackWithoutAPause` keeps its limit, and counts from the first acknowledgement.
+
+### What is new in the audit
+
+- `together` has the origin grow and shrink, a region switch releases, and the base release roll back, at once and among faults.
+- `falling-behind` has four times the usual load on a link with room, so that blocks can be forwarded while relays and hosts fall behind. Whether they were is not recorded.
+- `past`, `refused` and `expired` had no false entry in a real record, nor had a rollback's fence or a model's own bound. `planted` now has 47, and caught all in both runs. `TestEveryCheckerHasAPlant` fails for a checker with none.
+- P106 to P110.
+
+### What was not covered
+
+- High rates and many trainers. The busiest writers published about 10,000 rows a second, so the new catch-up was checked for its answers, and not for its speed.
+- An upgrade from c7ff1788. Separate machines, large models, and anything longer than minutes.
+- The promises that [the list](../audit/promises.md#how-each-is-checked) marks "no". One run that holds does not rule out a rare failure.
+
 ## The run from 85434fae to 287b2460
 
 These runs followed rollback, guards, expiry, several models, the rebuilt publish path and the new Python publisher. The tester wrote none of that.

@@ -1,6 +1,6 @@
 # With large dense layers, a region refuses though its link has room
 
-**Fixed,** in two rounds. It cost availability, and no right answer.
+**Fixed in part,** in two rounds. It cost availability, and no right answer.
 
 ## How it showed
 
@@ -66,3 +66,5 @@ sessions that had no turn in 20 s, and partitions that moved every 10 to 60 s wh
 
 **Limits.** That seed's layers do not always fit its links: one of 3 MB needs 27 s for two hops with both links to itself. After the first of those two runs had passed its check, new layers made two regions refuse for 25 and 29 s.
 Two leaders that both have late layers send them side by side. A layer that is published again starts from its beginning in a new session, and so does one whose import moves to the sibling.
+
+**Later.** That seed and another [failed again](../runs-of-the-audit.md#the-whole-audit-at-0a896ec2) on busy cores. With more cores, recovery took from 30 to 119 s of the 120 allowed.
