@@ -108,6 +108,21 @@ peaks in the 39th at 5.3, 2.9 and 4.2 s, and is under 0.4 again by the 43rd. The
 Something on a schedule is the likely cause, such as checkpoints, the periodic audit, or the first dropping of history. It was not profiled.
 The old product's runs end after 28 model minutes, so they do not show whether it has such a spell too.
 
+## Exact, at full length
+
+`cost`. There was time for five runs. A side's speed rose by 2 after a run with the cores under 72% busy, so neither side's highest was found.
+
+| commit | speed | outcome | rows a second | µs a row: origin | relay | host | lab | publish p99, ms | mean, s | worst row | error ×1e-6 | an origin node's memory | cores busy | cores waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `0a896ec2` | 24 | passed | 369,631 | 29.89 | 2.48 | 1.48 | 7.1 | 211 | 28.2 | 469 | 85.8 | 1.63 | 79% | 15 |
+| `62fd7946` | 16 | passed | 246,243 | 35.00 | 3.24 | 2.03 | 11.5 | 66 | 25.6 | 477 | 79.4 | 1.57 | 64% | 32 |
+| `0a896ec2` | 24 | passed | 368,737 | 31.29 | 2.46 | 1.50 | 7.4 | 305 | 28.1 | 471 | 85.6 | 1.63 | 73% | 14 |
+| `62fd7946` | 18 | passed | 277,080 | 33.52 | 2.84 | 1.84 | 10.0 | 53 | 26.0 | 561 | 80.8 | 1.58 | 65% | 2 |
+| `0a896ec2` | 24 | passed | 369,232 | 28.16 | 2.20 | 1.33 | 6.5 | 108 | 27.4 | 470 | 83.9 | 1.63 | 66% | 4 |
+
+**The gain is smaller than the shortened runs said:** an exact row costs the origin 0.87 of what it did, not 0.79, and the rate is 1.3 times as high, not 1.5.
+Model minutes 25 to 32 are in every run. Their mean is about 27 s for the old product, and 27 to 28 for the new.
+
 ## `direct` beside the baseline
 
 `direct --size 128MB --speed 20 --seed N`, which is 19,700 rows a second, on 16 cores. `71ad8a8` ran under its own lab, with `--coding raw --no-bound`. Its error leaves out the format's rounding.
@@ -126,7 +141,7 @@ Exact rows and `auto` ran at once, on the machine's two halves. In the baseline'
 | `0a896ec2`, auto | 4603 | passed | 0.073 | 0.75 | 4.0 | 4.4 | 93.8% | 0.951 | 46.1 | 11.7 | 5.3 | 52% | |
 
 On another machine, three runs of the same command at `8be687e0` gave a mean of 25.4 to 25.6 s and 76 to 79 µs a row. With `auto` they gave 0.17 to 0.27 s, and an error of 4.6 to 4.9.
-So exact rows are about 4% staler now. The margin for a cut is the likely cause, since it has also halved the worst row. No run here had it switched off.
+So exact rows are about 4% staler now. The margin for a cut is the likely cause. No run here had it switched off.
 At this rate `auto` saves the origin under a tenth, though 99.9% of its rows are in shared blocks.
 
 ## A mirrored step
