@@ -16,6 +16,12 @@ func (o *Origin) CreateRelease(ctx context.Context, request *freshetv1.CreateRel
 	return callReleases(ctx, o, freshetv1.ReleaseServiceClient.CreateRelease, request)
 }
 
+// RecordLoad says that an import begins, or has finished. In between, its releases are neither completed nor promoted.
+func (o *Origin) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) error {
+	_, err := callReleases(ctx, o, freshetv1.ReleaseServiceClient.RecordLoad, request)
+	return err
+}
+
 // CompleteRelease says that all of a release's rows have been published.
 func (o *Origin) CompleteRelease(ctx context.Context, request *freshetv1.CompleteReleaseRequest) error {
 	_, err := callReleases(ctx, o, freshetv1.ReleaseServiceClient.CompleteRelease, request)

@@ -583,6 +583,10 @@ type Release struct {
 	State ReleaseState           `protobuf:"varint,2,opt,name=state,proto3,enum=freshet.v1.ReleaseState" json:"state,omitempty"`
 	// The regions that serve it.
 	LiveIn []string `protobuf:"bytes,3,rep,name=live_in,json=liveIn,proto3" json:"live_in,omitempty"`
+	// Each group's version when it became complete. Empty unless it is, and for a model's first release, which is so from the start.
+	Versions []uint64 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// The imports into it that are running or were interrupted.
+	UnfinishedLoads []string `protobuf:"bytes,5,rep,name=unfinished_loads,json=unfinishedLoads,proto3" json:"unfinished_loads,omitempty"`
 	// Empty for the base model. Any other model's first release has that model's name.
 	Model         string `protobuf:"bytes,120,opt,name=model,proto3" json:"model,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -636,6 +640,20 @@ func (x *Release) GetState() ReleaseState {
 func (x *Release) GetLiveIn() []string {
 	if x != nil {
 		return x.LiveIn
+	}
+	return nil
+}
+
+func (x *Release) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Release) GetUnfinishedLoads() []string {
+	if x != nil {
+		return x.UnfinishedLoads
 	}
 	return nil
 }
@@ -1086,11 +1104,13 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x05sites\x18L \x03(\v2\x10.freshet.v1.SiteR\x05sites\x12/\n" +
 	"\breleases\x18P \x03(\v2\x13.freshet.v1.ReleaseR\breleases\x12+\n" +
 	"\x11releases_revision\x18Q \x01(\x04R\x10releasesRevision\x121\n" +
-	"\x14releases_unconfirmed\x18R \x01(\bR\x13releasesUnconfirmed\"|\n" +
+	"\x14releases_unconfirmed\x18R \x01(\bR\x13releasesUnconfirmed\"\xc3\x01\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.freshet.v1.ReleaseStateR\x05state\x12\x17\n" +
-	"\alive_in\x18\x03 \x03(\tR\x06liveIn\x12\x14\n" +
+	"\alive_in\x18\x03 \x03(\tR\x06liveIn\x12\x1a\n" +
+	"\bversions\x18\x04 \x03(\x04R\bversions\x12)\n" +
+	"\x10unfinished_loads\x18\x05 \x03(\tR\x0funfinishedLoads\x12\x14\n" +
 	"\x05model\x18x \x01(\tR\x05model\"P\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +

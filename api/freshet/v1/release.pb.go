@@ -182,10 +182,109 @@ func (x *CreateReleaseResponse) GetTightestSite() string {
 	return ""
 }
 
+type RecordLoadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same in every run of one import, such as the path of its files.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The full names of the tables that it writes.
+	Tables []string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	// All its rows have been acknowledged.
+	Finished      bool `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordLoadRequest) Reset() {
+	*x = RecordLoadRequest{}
+	mi := &file_freshet_v1_release_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordLoadRequest) ProtoMessage() {}
+
+func (x *RecordLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordLoadRequest.ProtoReflect.Descriptor instead.
+func (*RecordLoadRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecordLoadRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecordLoadRequest) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *RecordLoadRequest) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+type RecordLoadResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordLoadResponse) Reset() {
+	*x = RecordLoadResponse{}
+	mi := &file_freshet_v1_release_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordLoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordLoadResponse) ProtoMessage() {}
+
+func (x *RecordLoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordLoadResponse.ProtoReflect.Descriptor instead.
+func (*RecordLoadResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{3}
+}
+
 type CompleteReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Even if one of its tables has no rows.
+	// Even if one of its tables has no rows, or an import has not finished.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -193,7 +292,7 @@ type CompleteReleaseRequest struct {
 
 func (x *CompleteReleaseRequest) Reset() {
 	*x = CompleteReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[2]
+	mi := &file_freshet_v1_release_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +304,7 @@ func (x *CompleteReleaseRequest) String() string {
 func (*CompleteReleaseRequest) ProtoMessage() {}
 
 func (x *CompleteReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[2]
+	mi := &file_freshet_v1_release_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +317,7 @@ func (x *CompleteReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReleaseRequest.ProtoReflect.Descriptor instead.
 func (*CompleteReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompleteReleaseRequest) GetName() string {
@@ -243,7 +342,7 @@ type CompleteReleaseResponse struct {
 
 func (x *CompleteReleaseResponse) Reset() {
 	*x = CompleteReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[3]
+	mi := &file_freshet_v1_release_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +354,7 @@ func (x *CompleteReleaseResponse) String() string {
 func (*CompleteReleaseResponse) ProtoMessage() {}
 
 func (x *CompleteReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[3]
+	mi := &file_freshet_v1_release_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +367,7 @@ func (x *CompleteReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReleaseResponse.ProtoReflect.Descriptor instead.
 func (*CompleteReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{5}
 }
 
 type PromoteReleaseRequest struct {
@@ -277,14 +376,16 @@ type PromoteReleaseRequest struct {
 	// Empty for all.
 	Regions []string `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	// A region that is not ready switches by itself once it is. Without this, it fails the whole call.
-	WhenReady     bool `protobuf:"varint,3,opt,name=when_ready,json=whenReady,proto3" json:"when_ready,omitempty"`
+	WhenReady bool `protobuf:"varint,3,opt,name=when_ready,json=whenReady,proto3" json:"when_ready,omitempty"`
+	// Even if a region has readers that name no release, whose lookups then fail.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PromoteReleaseRequest) Reset() {
 	*x = PromoteReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[4]
+	mi := &file_freshet_v1_release_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +397,7 @@ func (x *PromoteReleaseRequest) String() string {
 func (*PromoteReleaseRequest) ProtoMessage() {}
 
 func (x *PromoteReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[4]
+	mi := &file_freshet_v1_release_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +410,7 @@ func (x *PromoteReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteReleaseRequest.ProtoReflect.Descriptor instead.
 func (*PromoteReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PromoteReleaseRequest) GetName() string {
@@ -333,6 +434,13 @@ func (x *PromoteReleaseRequest) GetWhenReady() bool {
 	return false
 }
 
+func (x *PromoteReleaseRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type PromoteReleaseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The regions in which the release is live now, and those that will switch when they are ready.
@@ -344,7 +452,7 @@ type PromoteReleaseResponse struct {
 
 func (x *PromoteReleaseResponse) Reset() {
 	*x = PromoteReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	mi := &file_freshet_v1_release_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +464,7 @@ func (x *PromoteReleaseResponse) String() string {
 func (*PromoteReleaseResponse) ProtoMessage() {}
 
 func (x *PromoteReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	mi := &file_freshet_v1_release_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +477,7 @@ func (x *PromoteReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteReleaseResponse.ProtoReflect.Descriptor instead.
 func (*PromoteReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PromoteReleaseResponse) GetLiveIn() []string {
@@ -401,7 +509,7 @@ type RetireReleaseRequest struct {
 
 func (x *RetireReleaseRequest) Reset() {
 	*x = RetireReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	mi := &file_freshet_v1_release_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +521,7 @@ func (x *RetireReleaseRequest) String() string {
 func (*RetireReleaseRequest) ProtoMessage() {}
 
 func (x *RetireReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	mi := &file_freshet_v1_release_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +534,7 @@ func (x *RetireReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReleaseRequest.ProtoReflect.Descriptor instead.
 func (*RetireReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetireReleaseRequest) GetName() string {
@@ -467,7 +575,7 @@ type RetireReleaseResponse struct {
 
 func (x *RetireReleaseResponse) Reset() {
 	*x = RetireReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[7]
+	mi := &file_freshet_v1_release_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +587,7 @@ func (x *RetireReleaseResponse) String() string {
 func (*RetireReleaseResponse) ProtoMessage() {}
 
 func (x *RetireReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[7]
+	mi := &file_freshet_v1_release_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +600,7 @@ func (x *RetireReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReleaseResponse.ProtoReflect.Descriptor instead.
 func (*RetireReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetireReleaseResponse) GetTables() []string {
@@ -515,7 +623,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	mi := &file_freshet_v1_release_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +635,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	mi := &file_freshet_v1_release_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +648,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReleaseStatus) GetName() string {
@@ -590,7 +698,7 @@ type RegionRelease struct {
 
 func (x *RegionRelease) Reset() {
 	*x = RegionRelease{}
-	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	mi := &file_freshet_v1_release_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +710,7 @@ func (x *RegionRelease) String() string {
 func (*RegionRelease) ProtoMessage() {}
 
 func (x *RegionRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	mi := &file_freshet_v1_release_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +723,7 @@ func (x *RegionRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRelease.ProtoReflect.Descriptor instead.
 func (*RegionRelease) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionRelease) GetRegion() string {
@@ -679,16 +787,22 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\x03 \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +
 	"\rtightest_site\x18\x04 \x01(\tR\ftightestSiteB\r\n" +
-	"\v_room_bytes\"B\n" +
+	"\v_room_bytes\"[\n" +
+	"\x11RecordLoadRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x1a\n" +
+	"\bfinished\x18\x03 \x01(\bR\bfinished\"\x14\n" +
+	"\x12RecordLoadResponse\"B\n" +
 	"\x16CompleteReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x19\n" +
-	"\x17CompleteReleaseResponse\"d\n" +
+	"\x17CompleteReleaseResponse\"z\n" +
 	"\x15PromoteReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aregions\x18\x02 \x03(\tR\aregions\x12\x1d\n" +
 	"\n" +
-	"when_ready\x18\x03 \x01(\bR\twhenReady\"K\n" +
+	"when_ready\x18\x03 \x01(\bR\twhenReady\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"K\n" +
 	"\x16PromoteReleaseResponse\x12\x17\n" +
 	"\alive_in\x18\x01 \x03(\tR\x06liveIn\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\tR\awaiting\"\x82\x01\n" +
@@ -710,9 +824,11 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\bR\x04next\x12\x14\n" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x12\n" +
 	"\x04read\x18\x05 \x01(\bR\x04read\x12\x16\n" +
-	"\x06silent\x18\x06 \x01(\bR\x06silent2\xf1\x02\n" +
+	"\x06silent\x18\x06 \x01(\bR\x06silent2\xbe\x03\n" +
 	"\x0eReleaseService\x12T\n" +
-	"\rCreateRelease\x12 .freshet.v1.CreateReleaseRequest\x1a!.freshet.v1.CreateReleaseResponse\x12Z\n" +
+	"\rCreateRelease\x12 .freshet.v1.CreateReleaseRequest\x1a!.freshet.v1.CreateReleaseResponse\x12K\n" +
+	"\n" +
+	"RecordLoad\x12\x1d.freshet.v1.RecordLoadRequest\x1a\x1e.freshet.v1.RecordLoadResponse\x12Z\n" +
 	"\x0fCompleteRelease\x12\".freshet.v1.CompleteReleaseRequest\x1a#.freshet.v1.CompleteReleaseResponse\x12W\n" +
 	"\x0ePromoteRelease\x12!.freshet.v1.PromoteReleaseRequest\x1a\".freshet.v1.PromoteReleaseResponse\x12T\n" +
 	"\rRetireRelease\x12 .freshet.v1.RetireReleaseRequest\x1a!.freshet.v1.RetireReleaseResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
@@ -729,35 +845,39 @@ func file_freshet_v1_release_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_release_proto_rawDescData
 }
 
-var file_freshet_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_freshet_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_freshet_v1_release_proto_goTypes = []any{
 	(*CreateReleaseRequest)(nil),    // 0: freshet.v1.CreateReleaseRequest
 	(*CreateReleaseResponse)(nil),   // 1: freshet.v1.CreateReleaseResponse
-	(*CompleteReleaseRequest)(nil),  // 2: freshet.v1.CompleteReleaseRequest
-	(*CompleteReleaseResponse)(nil), // 3: freshet.v1.CompleteReleaseResponse
-	(*PromoteReleaseRequest)(nil),   // 4: freshet.v1.PromoteReleaseRequest
-	(*PromoteReleaseResponse)(nil),  // 5: freshet.v1.PromoteReleaseResponse
-	(*RetireReleaseRequest)(nil),    // 6: freshet.v1.RetireReleaseRequest
-	(*RetireReleaseResponse)(nil),   // 7: freshet.v1.RetireReleaseResponse
-	(*ReleaseStatus)(nil),           // 8: freshet.v1.ReleaseStatus
-	(*RegionRelease)(nil),           // 9: freshet.v1.RegionRelease
-	(*Table)(nil),                   // 10: freshet.v1.Table
-	(ReleaseState)(0),               // 11: freshet.v1.ReleaseState
+	(*RecordLoadRequest)(nil),       // 2: freshet.v1.RecordLoadRequest
+	(*RecordLoadResponse)(nil),      // 3: freshet.v1.RecordLoadResponse
+	(*CompleteReleaseRequest)(nil),  // 4: freshet.v1.CompleteReleaseRequest
+	(*CompleteReleaseResponse)(nil), // 5: freshet.v1.CompleteReleaseResponse
+	(*PromoteReleaseRequest)(nil),   // 6: freshet.v1.PromoteReleaseRequest
+	(*PromoteReleaseResponse)(nil),  // 7: freshet.v1.PromoteReleaseResponse
+	(*RetireReleaseRequest)(nil),    // 8: freshet.v1.RetireReleaseRequest
+	(*RetireReleaseResponse)(nil),   // 9: freshet.v1.RetireReleaseResponse
+	(*ReleaseStatus)(nil),           // 10: freshet.v1.ReleaseStatus
+	(*RegionRelease)(nil),           // 11: freshet.v1.RegionRelease
+	(*Table)(nil),                   // 12: freshet.v1.Table
+	(ReleaseState)(0),               // 13: freshet.v1.ReleaseState
 }
 var file_freshet_v1_release_proto_depIdxs = []int32{
-	10, // 0: freshet.v1.CreateReleaseRequest.tables:type_name -> freshet.v1.Table
-	11, // 1: freshet.v1.ReleaseStatus.state:type_name -> freshet.v1.ReleaseState
-	9,  // 2: freshet.v1.ReleaseStatus.regions:type_name -> freshet.v1.RegionRelease
+	12, // 0: freshet.v1.CreateReleaseRequest.tables:type_name -> freshet.v1.Table
+	13, // 1: freshet.v1.ReleaseStatus.state:type_name -> freshet.v1.ReleaseState
+	11, // 2: freshet.v1.ReleaseStatus.regions:type_name -> freshet.v1.RegionRelease
 	0,  // 3: freshet.v1.ReleaseService.CreateRelease:input_type -> freshet.v1.CreateReleaseRequest
-	2,  // 4: freshet.v1.ReleaseService.CompleteRelease:input_type -> freshet.v1.CompleteReleaseRequest
-	4,  // 5: freshet.v1.ReleaseService.PromoteRelease:input_type -> freshet.v1.PromoteReleaseRequest
-	6,  // 6: freshet.v1.ReleaseService.RetireRelease:input_type -> freshet.v1.RetireReleaseRequest
-	1,  // 7: freshet.v1.ReleaseService.CreateRelease:output_type -> freshet.v1.CreateReleaseResponse
-	3,  // 8: freshet.v1.ReleaseService.CompleteRelease:output_type -> freshet.v1.CompleteReleaseResponse
-	5,  // 9: freshet.v1.ReleaseService.PromoteRelease:output_type -> freshet.v1.PromoteReleaseResponse
-	7,  // 10: freshet.v1.ReleaseService.RetireRelease:output_type -> freshet.v1.RetireReleaseResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
+	2,  // 4: freshet.v1.ReleaseService.RecordLoad:input_type -> freshet.v1.RecordLoadRequest
+	4,  // 5: freshet.v1.ReleaseService.CompleteRelease:input_type -> freshet.v1.CompleteReleaseRequest
+	6,  // 6: freshet.v1.ReleaseService.PromoteRelease:input_type -> freshet.v1.PromoteReleaseRequest
+	8,  // 7: freshet.v1.ReleaseService.RetireRelease:input_type -> freshet.v1.RetireReleaseRequest
+	1,  // 8: freshet.v1.ReleaseService.CreateRelease:output_type -> freshet.v1.CreateReleaseResponse
+	3,  // 9: freshet.v1.ReleaseService.RecordLoad:output_type -> freshet.v1.RecordLoadResponse
+	5,  // 10: freshet.v1.ReleaseService.CompleteRelease:output_type -> freshet.v1.CompleteReleaseResponse
+	7,  // 11: freshet.v1.ReleaseService.PromoteRelease:output_type -> freshet.v1.PromoteReleaseResponse
+	9,  // 12: freshet.v1.ReleaseService.RetireRelease:output_type -> freshet.v1.RetireReleaseResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -776,7 +896,7 @@ func file_freshet_v1_release_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_release_proto_rawDesc), len(file_freshet_v1_release_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

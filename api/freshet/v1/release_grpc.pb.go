@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ReleaseService_CreateRelease_FullMethodName   = "/freshet.v1.ReleaseService/CreateRelease"
+	ReleaseService_RecordLoad_FullMethodName      = "/freshet.v1.ReleaseService/RecordLoad"
 	ReleaseService_CompleteRelease_FullMethodName = "/freshet.v1.ReleaseService/CompleteRelease"
 	ReleaseService_PromoteRelease_FullMethodName  = "/freshet.v1.ReleaseService/PromoteRelease"
 	ReleaseService_RetireRelease_FullMethodName   = "/freshet.v1.ReleaseService/RetireRelease"
@@ -35,6 +36,8 @@ const (
 type ReleaseServiceClient interface {
 	// CreateRelease adds a release with empty tables, named like "items@v2".
 	CreateRelease(ctx context.Context, in *CreateReleaseRequest, opts ...grpc.CallOption) (*CreateReleaseResponse, error)
+	// RecordLoad says that an import begins, or has finished. In between, its releases are neither completed nor promoted.
+	RecordLoad(ctx context.Context, in *RecordLoadRequest, opts ...grpc.CallOption) (*RecordLoadResponse, error)
 	// CompleteRelease says that all of a release's rows have been published. Training may go on.
 	CompleteRelease(ctx context.Context, in *CompleteReleaseRequest, opts ...grpc.CallOption) (*CompleteReleaseResponse, error)
 	// PromoteRelease makes a release live.
@@ -55,6 +58,16 @@ func (c *releaseServiceClient) CreateRelease(ctx context.Context, in *CreateRele
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateReleaseResponse)
 	err := c.cc.Invoke(ctx, ReleaseService_CreateRelease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *releaseServiceClient) RecordLoad(ctx context.Context, in *RecordLoadRequest, opts ...grpc.CallOption) (*RecordLoadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordLoadResponse)
+	err := c.cc.Invoke(ctx, ReleaseService_RecordLoad_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +114,8 @@ func (c *releaseServiceClient) RetireRelease(ctx context.Context, in *RetireRele
 type ReleaseServiceServer interface {
 	// CreateRelease adds a release with empty tables, named like "items@v2".
 	CreateRelease(context.Context, *CreateReleaseRequest) (*CreateReleaseResponse, error)
+	// RecordLoad says that an import begins, or has finished. In between, its releases are neither completed nor promoted.
+	RecordLoad(context.Context, *RecordLoadRequest) (*RecordLoadResponse, error)
 	// CompleteRelease says that all of a release's rows have been published. Training may go on.
 	CompleteRelease(context.Context, *CompleteReleaseRequest) (*CompleteReleaseResponse, error)
 	// PromoteRelease makes a release live.
@@ -119,6 +134,9 @@ type UnimplementedReleaseServiceServer struct{}
 
 func (UnimplementedReleaseServiceServer) CreateRelease(context.Context, *CreateReleaseRequest) (*CreateReleaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateRelease not implemented")
+}
+func (UnimplementedReleaseServiceServer) RecordLoad(context.Context, *RecordLoadRequest) (*RecordLoadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordLoad not implemented")
 }
 func (UnimplementedReleaseServiceServer) CompleteRelease(context.Context, *CompleteReleaseRequest) (*CompleteReleaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompleteRelease not implemented")
@@ -164,6 +182,24 @@ func _ReleaseService_CreateRelease_Handler(srv interface{}, ctx context.Context,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReleaseServiceServer).CreateRelease(ctx, req.(*CreateReleaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ReleaseService_RecordLoad_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordLoadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReleaseServiceServer).RecordLoad(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReleaseService_RecordLoad_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReleaseServiceServer).RecordLoad(ctx, req.(*RecordLoadRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -232,6 +268,10 @@ var ReleaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateRelease",
 			Handler:    _ReleaseService_CreateRelease_Handler,
+		},
+		{
+			MethodName: "RecordLoad",
+			Handler:    _ReleaseService_RecordLoad_Handler,
 		},
 		{
 			MethodName: "CompleteRelease",

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -121,14 +122,49 @@ func tablesIn(release string, shapes map[string]Shape) (map[string]row.Table, er
 }
 
 // Complete records that the origin has all of a release. Each group's version must have been taken since.
+// Hosts go on answering from a release that was complete already.
 func (e Edit) Complete(name string, versions []row.Version) error {
 	release, err := e.inUse(name)
-	if err == nil && release.State == Loading {
-		release.State = Complete
-		release.Versions = versions
+	if err = cmp.Or(err, release.checkLoaded(name)); err != nil {
+		return err
+	}
+	switch {
+	case release.State == Loading:
+		release.State, release.Versions, release.Latest = Complete, versions, nil
+	case !slices.Equal(versions, release.Versions):
+		release.Latest = versions
+	}
+	e.update(name, release)
+	return nil
+}
+
+// Void takes back that a release is complete, once an override may have lost some of its rows.
+// No host answers from it, and no region switches to it, until it is completed and promoted again.
+func (e Edit) Void(name string) error {
+	release, err := e.inUse(name)
+	if err != nil {
+		return err
+	}
+	release.State, release.Versions, release.Latest = Loading, nil, nil
+	e.update(name, release)
+	e.callOffSwitchesTo(name)
+	return nil
+}
+
+// update stores a release, and dates the change if it is one.
+func (e Edit) update(name string, release Release) {
+	if !reflect.DeepEqual(release, e.draft.Releases[name]) {
+		release.Changed = e.revision
 		e.draft.Releases[name] = release
 	}
-	return err
+}
+
+func (e Edit) callOffSwitchesTo(name string) {
+	for key, present := range e.draft.Switches {
+		if present.Next == name {
+			e.draft.Switches[key] = Switch{Live: present.Live, Revision: e.revision}
+		}
+	}
 }
 
 // Promote makes a release live in a region. ready says whether the region's hosts have all of it.
@@ -144,10 +180,12 @@ func (e Edit) Promote(name, region string, ready, orLater bool) error {
 	switch {
 	case !isRegion || strings.Contains(region, releaseSeparator):
 		return fmt.Errorf("there is no region %q: use one of %s", region, strings.Join(e.draft.Regions(), ", "))
-	case present.Live == name, ready && release.State == Complete:
+	case present.Live == name, ready && release.State == Complete && len(release.Loads) == 0:
 		wanted.Live, wanted.Next = name, ""
 	case orLater:
 		wanted.Next = name
+	case len(release.Loads) > 0:
+		return release.checkLoaded(name)
 	case release.State == Loading:
 		return fmt.Errorf("release %s is still loading: once all its rows are published, run `freshet release complete %[1]s`", name)
 	default:
@@ -170,11 +208,7 @@ func (e Edit) Retire(name string) error {
 		return fmt.Errorf("release %s is live in %s: promote another one there first", name, strings.Join(regions, ", "))
 	}
 	e.draft.Releases[name] = Release{State: Retiring, Model: release.Model, Created: release.Created}
-	for key, present := range e.draft.Switches {
-		if present.Next == name {
-			e.draft.Switches[key] = Switch{Live: present.Live, Revision: e.revision}
-		}
-	}
+	e.callOffSwitchesTo(name)
 	return nil
 }
 

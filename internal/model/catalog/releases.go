@@ -52,11 +52,22 @@ type Release struct {
 	Share float64 `json:",omitzero"`
 	// Versions has, while it is Complete, each group's version at the time when it became so.
 	Versions []row.Version `json:",omitempty"`
+	// Latest has the same for the last time that it was completed again. A region is ready for a switch only with those rows too.
+	Latest []row.Version `json:",omitempty"`
+	// Loads has the imports that have begun and not finished, by name, each with the short names of its tables. See loads.go.
+	Loads map[string][]string `json:",omitempty"`
+	// Changed is the revision that last changed Versions, Latest or Loads. What a node said of the release before it knew that one is void.
+	Changed uint64 `json:",omitzero"`
 }
 
 // HeldAt reports whether a copy of some group's rows has all of the release, going by its frontier.
 func (r Release) HeldAt(group int, frontier row.Version) bool {
 	return r.State == Complete && (group >= len(r.Versions) || frontier >= r.Versions[group])
+}
+
+// ReadyAt is HeldAt for a switch, which also waits for the rows that later completions cover.
+func (r Release) ReadyAt(group int, frontier row.Version) bool {
+	return r.HeldAt(group, frontier) && (group >= len(r.Latest) || frontier >= r.Latest[group])
 }
 
 // Switch says which release a region serves.
@@ -189,43 +200,4 @@ func (c *Catalog) IsLive(release string) bool {
 func (c *Catalog) LiveIn(release string) []string {
 	model := c.ModelOfRelease(release)
 	return slices.DeleteFunc(c.Regions(), func(region string) bool { return c.SwitchOf(model, region).Live != release })
-}
-
-// lostRowsOf reports whether a release had rows in every table when an operator completed it, and some table has none now.
-func (c *Catalog) lostRowsOf(release string, held []row.Table) bool {
-	if c.Releases[release].State != Complete || c.IsFirstRelease(release) {
-		return false
-	}
-	for _, table := range c.TablesOf(release) {
-		if !slices.Contains(held, table) {
-			return true
-		}
-	}
-	return false
-}
-
-// absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
-func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
-	if !lost.HasReleases() {
-		return
-	}
-	c.Releases, c.Switches = copyOf(c.Releases), copyOf(c.Switches)
-	for name, theirs := range lost.Releases {
-		if poll.RescueOver && lost.lostRowsOf(name, poll.Held) {
-			// As a complete release it would be served, and every lookup would be told that its row does not exist.
-			theirs.State, theirs.Versions = Loading, nil
-		}
-		ours, recorded := c.Releases[name]
-		if !recorded || theirs.Model == ours.Model && theirs.State > ours.State {
-			c.Releases[name] = theirs
-		}
-	}
-	ended := func(s Switch) bool { return c.Releases[s.Live].State.Ended() }
-	for region, theirs := range lost.Switches {
-		ours, recorded := c.Switches[region]
-		theirsIsBetter := theirs.Revision > ours.Revision && !ended(theirs)
-		if !recorded || ended(ours) || theirsIsBetter {
-			c.Switches[region] = theirs
-		}
-	}
 }

@@ -49,10 +49,15 @@ func overlayReleases(description *freshetv1.DescribeResponse, recorded *catalog.
 	}
 	description.ReleasesRevision = recorded.Revision
 	for _, name := range recorded.ReleaseNames() {
-		state := freshetv1.ReleaseState(recorded.Releases[name].State)
-		description.Releases = append(description.Releases, &freshetv1.Release{
-			Name: name, Model: string(recorded.ModelOfRelease(name)), State: state, LiveIn: recorded.LiveIn(name),
-		})
+		release := recorded.Releases[name]
+		described := &freshetv1.Release{
+			Name: name, Model: string(release.Model), State: freshetv1.ReleaseState(release.State),
+			LiveIn: recorded.LiveIn(name), UnfinishedLoads: release.UnfinishedLoads(),
+		}
+		for _, version := range release.Versions {
+			described.Versions = append(described.Versions, uint64(version))
+		}
+		description.Releases = append(description.Releases, described)
 	}
 	for _, table := range description.Tables {
 		table.Retired = table.Retired || recorded.StateOfTable(table.Name).Ended()

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -66,6 +67,11 @@ func checkWithinModel(known *catalog.Catalog, model string, request any) (refusa
 			return nil
 		}
 		return checkTableOfModel(known, model, part.Table)
+	case *freshetv1.RecordLoadRequest:
+		for _, table := range part.Tables {
+			refusal = cmp.Or(refusal, checkTableOfModel(known, model, table))
+		}
+		return refusal
 	case interface{ GetWriter() string }:
 		return checkWriterOfModel(model, part.GetWriter())
 	}

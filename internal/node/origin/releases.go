@@ -123,6 +123,24 @@ func (s *releaseService) expectedBytes(model partition.Model, shapes map[string]
 	return uint64(bytes * s.origin.shape.Partitions / max(partitions, 1))
 }
 
+// RecordLoad is part of the ReleaseService.
+func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) (_ *freshetv1.RecordLoadResponse, err error) {
+	var versions []row.Version
+	if request.Finished {
+		if versions, err = s.takeVersions(ctx); err != nil {
+			return nil, asStatus(err)
+		}
+	}
+	_, err = s.record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
+		if !request.Finished {
+			return edit.BeginLoad(request.Name, request.Tables)
+		}
+		edit.FinishLoad(request.Name, request.Tables, versions)
+		return nil
+	})
+	return &freshetv1.RecordLoadResponse{}, err
+}
+
 // CompleteRelease is part of the ReleaseService.
 func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1.CompleteReleaseRequest) (*freshetv1.CompleteReleaseResponse, error) {
 	versions, err := s.takeVersions(ctx)

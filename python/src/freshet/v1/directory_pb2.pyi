@@ -122,16 +122,20 @@ class DescribeResponse(_message.Message):
     def __init__(self, node: _Optional[str] = ..., role: _Optional[_Union[Role, str]] = ..., site: _Optional[str] = ..., cluster: _Optional[str] = ..., fingerprint: _Optional[str] = ..., cluster_id: _Optional[str] = ..., cluster_id_doubt: _Optional[str] = ..., partitions: _Optional[int] = ..., groups: _Optional[int] = ..., target: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., bound: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., tables: _Optional[_Iterable[_Union[Table, _Mapping]]] = ..., origins: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., relays: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., hosts: _Optional[_Iterable[_Union[Host, _Mapping]]] = ..., sites: _Optional[_Iterable[_Union[Site, _Mapping]]] = ..., releases: _Optional[_Iterable[_Union[Release, _Mapping]]] = ..., releases_revision: _Optional[int] = ..., releases_unconfirmed: bool = ...) -> None: ...
 
 class Release(_message.Message):
-    __slots__ = ("name", "state", "live_in", "model")
+    __slots__ = ("name", "state", "live_in", "versions", "unfinished_loads", "model")
     NAME_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     LIVE_IN_FIELD_NUMBER: _ClassVar[int]
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    UNFINISHED_LOADS_FIELD_NUMBER: _ClassVar[int]
     MODEL_FIELD_NUMBER: _ClassVar[int]
     name: str
     state: ReleaseState
     live_in: _containers.RepeatedScalarFieldContainer[str]
+    versions: _containers.RepeatedScalarFieldContainer[int]
+    unfinished_loads: _containers.RepeatedScalarFieldContainer[str]
     model: str
-    def __init__(self, name: _Optional[str] = ..., state: _Optional[_Union[ReleaseState, str]] = ..., live_in: _Optional[_Iterable[str]] = ..., model: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., state: _Optional[_Union[ReleaseState, str]] = ..., live_in: _Optional[_Iterable[str]] = ..., versions: _Optional[_Iterable[int]] = ..., unfinished_loads: _Optional[_Iterable[str]] = ..., model: _Optional[str] = ...) -> None: ...
 
 class Site(_message.Message):
     __slots__ = ("name", "networks", "subnets")

@@ -1,0 +1,100 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Rows cannot show that an import has ended, so each is recorded before its first row and struck out after its last.
+// A release with one on record is neither completed nor promoted.
+
+// maxLoadBytes bounds the names in all records of unfinished imports, since a catalog must fit in a frame.
+const maxLoadBytes = 256 << 10
+
+// UnfinishedLoads names the imports that are running or were interrupted, in order.
+func (r Release) UnfinishedLoads() []string { return slices.Sorted(maps.Keys(r.Loads)) }
+
+func (r Release) checkLoaded(name string) error {
+	if len(r.Loads) == 0 {
+		return nil
+	}
+	return fmt.Errorf("release %s may lack rows, since the import of %q has not finished: wait for it or run it again, "+
+		"or run `freshet release complete %[1]s --force` if its rows are not needed", name, r.UnfinishedLoads()[0])
+}
+
+// BeginLoad records that an import is about to write some tables, given by their full names.
+// Nothing is recorded of a complete release that every region serves, since no switch is left to hold back.
+func (e Edit) BeginLoad(load string, tables []string) error {
+	for name, shortNames := range byRelease(tables) {
+		release, err := e.inUse(name)
+		if err != nil {
+			return err
+		}
+		if release.State == Complete && len(e.draft.LiveIn(name)) == len(e.draft.Regions()) {
+			continue
+		}
+		unfinished := slices.Concat(release.Loads[load], shortNames)
+		slices.Sort(unfinished)
+		release.Loads = copyOf(release.Loads)
+		release.Loads[load] = slices.Compact(unfinished)
+		e.update(name, release)
+	}
+	if e.draft.loadBytes() > maxLoadBytes {
+		return fmt.Errorf("the unfinished imports and their tables have over %d bytes of names: finish some, or import fewer tables at a time", maxLoadBytes)
+	}
+	return nil
+}
+
+// FinishLoad records that an import has published all its rows of some tables. Each group's version must have been
+// taken since: a release that was complete before is ready for a switch only with these rows too.
+func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
+	for name, shortNames := range byRelease(tables) {
+		release := e.draft.Releases[name]
+		if release.Loads[load] == nil {
+			continue
+		}
+		release.Loads = copyOf(release.Loads)
+		release.Loads[load] = slices.DeleteFunc(slices.Clone(release.Loads[load]), func(table string) bool { return slices.Contains(shortNames, table) })
+		if len(release.Loads[load]) == 0 {
+			delete(release.Loads, load)
+		}
+		if release.State == Complete {
+			release.Latest = versions
+		}
+		e.update(name, release)
+	}
+}
+
+// ForgetLoads takes an operator's word that a release needs no more rows of its unfinished imports.
+func (e Edit) ForgetLoads(name string) {
+	if release := e.draft.Releases[name]; len(release.Loads) > 0 {
+		release.Loads = nil
+		e.update(name, release)
+	}
+}
+
+// byRelease returns the short names of some tables.
+func byRelease(tables []string) map[string][]string {
+	shortNames := map[string][]string{}
+	for _, name := range tables {
+		short, release := SplitName(name)
+		shortNames[release] = append(shortNames[release], short)
+	}
+	return shortNames
+}
+
+func (c *Catalog) loadBytes() (bytes int) {
+	const punctuation = len(`"":[],`)
+	for _, release := range c.Releases {
+		for load, tables := range release.Loads {
+			bytes += len(load) + punctuation
+			for _, table := range tables {
+				bytes += len(table) + punctuation
+			}
+		}
+	}
+	return bytes
+}
