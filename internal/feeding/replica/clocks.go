@@ -26,8 +26,9 @@ type peerClocks struct {
 	remote   atomic.Pointer[wire.Clocks]
 	// receiver follows the remote's wall clock, for the marks that it is sent.
 	receiver freeze.Clock
-	// metAfter is the time.Duration that freeze.Detector.ObserveSender last returned.
-	metAfter atomic.Int64
+	// metAfter is what freeze.Detector.ObserveSender last returned. It is nil before the first reading:
+	// zero is a time like any other, that of the machine's boot.
+	metAfter atomic.Pointer[time.Duration]
 	// metAt is from freeze.Detector.MetAt. It is nil before the first reading.
 	metAt atomic.Pointer[time.Duration]
 }
@@ -75,7 +76,11 @@ func (p *Peer) noteMark(asOf time.Duration, progress *wire.Progress, pingSent ti
 	if progress.ClockCheckedAgeMs != 0 {
 		checkedAt = frontier.Anchor(progress.ClockCheckedAgeMs, pingSent)
 	}
-	p.node.freezes.Marked(asOf, checkedAt, time.Duration(p.clocks.metAfter.Load()))
+	metAfter := frontier.Never
+	if observed := p.clocks.metAfter.Load(); observed != nil {
+		metAfter = *observed
+	}
+	p.node.freezes.Marked(asOf, checkedAt, metAfter)
 }
 
 func (p *Peer) tier() freeze.Tier {
@@ -118,7 +123,7 @@ func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Du
 			Boot: freeze.Micros(opened.BootUs) + since, Wall: freeze.Micros(opened.WallUs) + since,
 			After: pingSent, Before: now,
 		})
-		p.clocks.metAfter.Store(int64(metAfter))
+		p.clocks.metAfter.Store(&metAfter)
 		if p.clocks.metAt.Load() == nil {
 			p.clocks.metAt.Store(new(p.node.freezes.MetAt(p.Remote.Name, now)))
 		}
