@@ -30,6 +30,12 @@ type importCommand struct {
 	Int8Layout snapshot.Int8Layout `name:"int8-layout" enum:",fbgemm,torchrec" default:"" placeholder:"LAYOUT" help:"Whose int8 rows the U8 tensors have: fbgemm or torchrec."`
 	Layout     map[string]string   `placeholder:"TABLE=FILE" help:"For a dense table's weights that have no layout: a safetensors file of the same model, or none."`
 	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
+	// IgnoreTimes lets in a copy whose files were written in another order than a save's. It is off by default because those times are the
+	// only sign of a save that stopped halfway. Turn it on for a copy of a finished save. See journal/bugs/211-import-mixes-two-saves.md.
+	IgnoreTimes bool `help:"Take the files for one save, though their times suggest two, as a copy's may."`
+	// NewLayout lets a tower change its shape in place. It is off by default because running rankers cannot load the new one. Turn it
+	// on when they are about to be rebuilt. See journal/bugs/218-import-replaces-the-tower.md.
+	NewLayout bool `help:"Replace a module by one with another number of weights, which rankers that have the old one cannot load."`
 	doubtfulFlag
 	Writer string `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
 	// Rate leaves more of the links to live rows than the cluster's pacing does, so they stay fresher. There is no limit by default,
@@ -77,7 +83,8 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		Origin: origin, Release: c.Release, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
 		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), Progress: progress,
 		Open: c.openWriter, DryRun: c.DryRun, Name: c.Writer, Unpaced: c.Unpaced,
-		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout,
+		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout, IgnoreTimes: c.IgnoreTimes, NewLayout: c.NewLayout,
+		Note: func(text string) { fmt.Fprintln(os.Stderr, "freshet: note:", text) },
 	}
 	for _, path := range c.Paths {
 		job.Paths = append(job.Paths, string(path))

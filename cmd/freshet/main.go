@@ -16,6 +16,7 @@ import (
 	_ "golang.org/x/crypto/x509roots/fallback" // the container image has no authorities of its own, and S3 needs them
 
 	"github.com/larkfeed/freshet/internal/node/config"
+	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
 type commandLine struct {
@@ -62,6 +63,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // so that a second signal ends the process at once
+	context.AfterFunc(ctx, paths.Interrupt)
 
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")

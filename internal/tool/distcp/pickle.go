@@ -1,8 +1,8 @@
 package distcp
 
 import (
+	"bytes"
 	"fmt"
-	"io"
 
 	"github.com/nlpodyssey/gopickle/pickle"
 	"github.com/nlpodyssey/gopickle/types"
@@ -23,13 +23,16 @@ func (o *object) PyNew(arguments ...any) (any, error) { return o.Call(arguments.
 func (o *object) PySetState(state any) error          { o.state = state; return nil }
 
 // unpickle gives a pickle's value to a function that asserts its types. A value of another form is an error.
-func unpickle(r io.Reader, use func(value any) error) (err error) {
+func unpickle(pickled []byte, use func(value any) error) (err error) {
 	defer func() {
 		if failure := recover(); failure != nil {
 			err = fmt.Errorf("it is not as PyTorch writes it (%v)", failure)
 		}
 	}()
-	unpickler := pickle.NewUnpickler(r)
+	if err := checkLengths(pickled); err != nil {
+		return err
+	}
+	unpickler := pickle.NewUnpickler(bytes.NewReader(pickled))
 	unpickler.FindClass = func(_, name string) (any, error) { return &object{name: name}, nil }
 	unpickler.PersistentLoad = func(id any) (any, error) { return id, nil }
 	value, err := unpickler.Load()

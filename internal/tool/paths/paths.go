@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -34,7 +35,8 @@ func Dir(name string) string { return Join(name, "..") }
 // File is one that is open for reading.
 type File struct {
 	reader
-	Size int64
+	Size     int64
+	Modified time.Time
 
 	info os.FileInfo // of a local file
 	eTag string      // of an object
@@ -50,7 +52,7 @@ func (f *File) SameAs(earlier *File) bool {
 	if f.info == nil {
 		return f.Size == earlier.Size && f.eTag == earlier.eTag
 	}
-	return f.Size == earlier.Size && os.SameFile(f.info, earlier.info) && f.info.ModTime().Equal(earlier.info.ModTime())
+	return f.Size == earlier.Size && os.SameFile(f.info, earlier.info) && f.Modified.Equal(earlier.Modified)
 }
 
 // Open returns an error that is fs.ErrNotExist if there is no such file.
@@ -60,7 +62,7 @@ func Open(name string) (*File, error) {
 		if err != nil {
 			return nil, err
 		}
-		return &File{reader: object, Size: object.size, eTag: object.eTag}, nil
+		return &File{reader: object, Size: object.size, Modified: object.modified, eTag: object.eTag}, nil
 	}
 	file, err := os.Open(name)
 	if err != nil {
@@ -70,7 +72,7 @@ func Open(name string) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &File{reader: file, Size: info.Size(), info: info}, nil
+	return &File{reader: file, Size: info.Size(), Modified: info.ModTime(), info: info}, nil
 }
 
 // ReadFile returns all of a file.
@@ -81,6 +83,15 @@ func ReadFile(name string) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(io.NewSectionReader(file, 0, file.Size))
+}
+
+// Modified returns when a file was last written.
+func Modified(name string) (time.Time, error) {
+	file, err := Open(name)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return file.Modified, file.Close()
 }
 
 // IsFolder returns an error if the path is neither a file nor a folder.

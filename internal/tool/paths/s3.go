@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -20,6 +21,8 @@ import (
 
 const (
 	requestTimeout = 10 * time.Minute
+	// The library repeats a request until its headers have come. A range whose body then breaks is fetched so many times.
+	fetchAttempts = 5
 	// An object that is read in order is fetched in ranges that double from leastRange to mostRange.
 	leastRange, mostRange = 64 << 10, 16 << 20
 )
@@ -36,6 +39,15 @@ var s3Client = sync.OnceValues(func() (*s3.Client, error) {
 	}), nil
 })
 
+// requests is the context of every request. Neither a disk.FS nor an io.ReaderAt could pass one on.
+var requests, endRequests = context.WithCancel(context.Background())
+
+// Interrupt makes every request to a store fail, now and later. It is for a process that has been told to stop.
+func Interrupt() { endRequests() }
+
+// otherRegions has an *s3.Client for each bucket that has turned out to be in another region than the configured one.
+var otherRegions sync.Map
+
 // location is an object, or a prefix that stands for a folder.
 type location struct{ bucket, key string }
 
@@ -45,12 +57,9 @@ func locate(name string) location {
 }
 
 func (l location) call(request func(context.Context, *s3.Client) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, cancel := context.WithTimeout(requests, requestTimeout)
 	defer cancel()
-	client, err := s3Client()
-	if err == nil {
-		err = request(ctx, client)
-	}
+	err := l.callInRegion(ctx, request)
 	if _, missing := errors.AsType[*types.NotFound](err); missing {
 		return fmt.Errorf("s3://%s/%s: %w", l.bucket, l.key, fs.ErrNotExist)
 	}
@@ -58,6 +67,29 @@ func (l location) call(request func(context.Context, *s3.Client) error) error {
 		return fmt.Errorf("s3://%s/%s: %w: check the address, the credentials, AWS_REGION and AWS_ENDPOINT_URL, and run the command again", l.bucket, l.key, err)
 	}
 	return nil
+}
+
+// callInRegion follows a refusal that names the bucket's region, as the AWS command line does.
+func (l location) callInRegion(ctx context.Context, request func(context.Context, *s3.Client) error) error {
+	if client, found := otherRegions.Load(l.bucket); found {
+		return request(ctx, client.(*s3.Client))
+	}
+	client, err := s3Client()
+	if err != nil {
+		return err
+	}
+	err = request(ctx, client)
+	refusal, refused := errors.AsType[*awshttp.ResponseError](err)
+	if !refused || refusal.Response == nil {
+		return err
+	}
+	region := refusal.Response.Header.Get("X-Amz-Bucket-Region")
+	if region == "" || region == client.Options().Region {
+		return err
+	}
+	client = s3.New(client.Options(), func(options *s3.Options) { options.Region = region })
+	otherRegions.Store(l.bucket, client)
+	return request(ctx, client)
 }
 
 func (l location) list() (names []string, _ error) {
@@ -92,7 +124,7 @@ func (l location) open() (opened *object, _ error) {
 	err := l.call(func(ctx context.Context, client *s3.Client) error {
 		head, err := client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &l.bucket, Key: &l.key})
 		if err == nil {
-			opened = &object{location: l, size: aws.ToInt64(head.ContentLength), eTag: aws.ToString(head.ETag)}
+			opened = &object{location: l, size: aws.ToInt64(head.ContentLength), eTag: aws.ToString(head.ETag), modified: aws.ToTime(head.LastModified)}
 		}
 		return err
 	})
@@ -102,8 +134,9 @@ func (l location) open() (opened *object, _ error) {
 // object is one version of an object: a read fails once it has been replaced.
 type object struct {
 	location
-	size int64
-	eTag string
+	size     int64
+	eTag     string
+	modified time.Time
 
 	mu sync.Mutex
 	// fetched is the last range, which begins at start.
@@ -133,18 +166,28 @@ func (o *object) ReadAt(into []byte, offset int64) (int, error) {
 func (o *object) fetch(start, end int64) error {
 	return o.call(func(ctx context.Context, client *s3.Client) error {
 		span := fmt.Sprintf("bytes=%d-%d", start, end-1)
-		response, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: &o.bucket, Key: &o.key, Range: &span, IfMatch: &o.eTag})
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
 		fetched := make([]byte, end-start)
-		if _, err := io.ReadFull(response.Body, fetched); err != nil {
-			return err
+		var broken error
+		for range fetchAttempts {
+			response, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: &o.bucket, Key: &o.key, Range: &span, IfMatch: &o.eTag})
+			if err != nil {
+				return err
+			}
+			_, broken = io.ReadFull(response.Body, fetched)
+			_ = response.Body.Close() // all that is needed has been read, or is fetched again
+			if broken == nil {
+				o.start, o.fetched = start, fetched
+				return nil
+			}
 		}
-		o.start, o.fetched = start, fetched
-		return nil
+		return fmt.Errorf("its download broke %d times: %v", fetchAttempts, broken)
 	})
 }
 
-func (*object) Close() error { return nil }
+// Close frees the last range, since a File is kept to compare later openings with.
+func (o *object) Close() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.fetched = nil
+	return nil
+}

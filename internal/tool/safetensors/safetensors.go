@@ -60,6 +60,9 @@ type entry struct {
 func Read(file io.ReaderAt, size int64) (Header, error) {
 	var prefix [8]byte
 	_, err := file.ReadAt(prefix[:], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return Header{}, err
+	}
 	length := binary.LittleEndian.Uint64(prefix[:])
 	if err != nil || length > maxHeaderBytes || 8+int64(length) > size {
 		return Header{}, errors.New("it does not begin with a safetensors header")

@@ -32,6 +32,7 @@ func (m Import) findBlocks(sources []*source, tables map[string]client.Table) ([
 	if err := m.checkNames(tensors); err != nil {
 		return nil, err
 	}
+	given := m.Renames
 	m.Renames, err = m.nestedRenames(tensors, tables)
 	if err != nil {
 		return nil, err
@@ -42,9 +43,10 @@ func (m Import) findBlocks(sources []*source, tables map[string]client.Table) ([
 			a.add(t, m.nameOf(t), tables, m.chooses)
 		}
 	}
-	if err := cmp.Or(m.checkTies(a.blocks), a.pairIDs(), a.resolveSlots(), a.checkCompanions(), m.checkForeign(a.foreign, tables)); err != nil {
+	if err := cmp.Or(m.checkTies(a.blocks, given), a.pairIDs(), a.resolveSlots(), a.checkCompanions(), m.checkForeign(a.foreign, tables)); err != nil {
 		return nil, err
 	}
+	m.noteForeign(a.foreign)
 	for _, b := range a.blocks {
 		if err := b.fit(m.Int8Layout); err != nil {
 			return nil, err
@@ -100,11 +102,12 @@ func (a *assignment) addBlock(b *block) {
 
 // checkTies refuses a table that the files have only under another tensor's name, unless the operator has named it.
 // safetensors notes a slice of a tensor just as it notes a tied one, and a slice would be given the whole tensor's rows.
-func (m Import) checkTies(blocks []*block) error {
+func (m Import) checkTies(blocks []*block, given map[string]string) error {
 	for _, b := range blocks {
-		if b.weights.tiedTo != nil && m.Renames[b.weights.Name] == "" {
+		if b.weights.tiedTo != nil && given[b.weights.Name] == "" {
 			return b.errorf("shares the memory of %s, and the file does not say whether it is all of that or a slice: "+
-				"if the two are tied, add --rename %s=%[2]s, and otherwise save a clone of it", b.weights.tiedTo.Name, b.weights.Name)
+				"if the two are tied, add --rename %s=%s, and otherwise save a clone of it",
+				b.weights.tiedTo.Name, b.weights.Name, cmp.Or(m.Renames[b.weights.Name], b.weights.Name))
 		}
 	}
 	return nil

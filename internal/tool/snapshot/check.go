@@ -54,6 +54,11 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	if err := cmp.Or(checkNoAdapter(sources), checkRanks(sources, m.Ranks), m.checkSnapshotReleases(manifest, cluster)); err != nil {
 		return nil, err
 	}
+	if !m.IgnoreTimes {
+		if err := files.checkTimes(); err != nil {
+			return nil, err
+		}
+	}
 	c, byName, found := &contents{sources: sources}, map[string]client.Table{}, map[string]bool{}
 	if manifest != nil {
 		c.whole, c.salvage = manifest.Salvage == nil, manifest.Salvage
@@ -88,6 +93,10 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	}
 	if len(c.tables) == 0 {
 		return nil, errors.New("there are no rows to import: name safetensors files, or a folder of them")
+	}
+	if manifest == nil {
+		m.note("passed over as no part of the checkpoint", files.passedOver())
+		m.noteUntouched(c.tables, chosen)
 	}
 	return c, nil
 }

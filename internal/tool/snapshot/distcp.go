@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"github.com/larkfeed/freshet/internal/tool/distcp"
@@ -12,8 +14,10 @@ import (
 func (f *fileSet) addDistcp(folder string) error {
 	path := paths.Join(folder, distcp.MetadataName)
 	pickled, err := paths.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("%w: the save did not finish, or a copy left this hidden file out", err)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: the save did not finish or had use_collectives=False, or a copy left this hidden file out", err)
+	} else if err != nil {
+		return err
 	}
 	chunks, err := distcp.ReadMetadata(pickled)
 	if err != nil {
@@ -25,6 +29,7 @@ func (f *fileSet) addDistcp(folder string) error {
 		if s == nil {
 			s = newSource(paths.Join(folder, chunk.File))
 			byFile[chunk.File], f.sources = s, append(f.sources, s)
+			f.lists[path] = append(f.lists[path], s)
 		}
 		s.chunks = append(s.chunks, chunk)
 	}

@@ -63,6 +63,8 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	defer lock.Close()
 	if file, err := e.Folder.Open(manifestName); err == nil {
 		return nil, errors.Join(fmt.Errorf("%s already holds a finished snapshot: export to a new folder", e.Folder), file.Close())
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	if e.Salvage != nil {
 		if err := e.checkEmpty(); err != nil {

@@ -88,3 +88,32 @@ func (f unsynced) Create(name string) (disk.File, error) {
 	file, err := f.FS.Create(name)
 	return unsyncedFile{file}, err
 }
+
+// failingOnce is a store that cannot say, the first time, whether it has the manifest.
+type failingOnce struct {
+	disk.FS
+	failed *bool
+}
+
+func (f failingOnce) Open(name string) (disk.File, error) {
+	if name == manifestName && !*f.failed {
+		*f.failed = true
+		return nil, os.ErrDeadlineExceeded
+	}
+	return f.FS.Open(name)
+}
+
+func TestAnErrorDoesNotPassAnOldExportOffAsNew(t *testing.T) {
+	folder, err := disk.OS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	export := Export{Origin: threeRows{}, Folder: folder, Progress: &Progress{}}
+	if _, err := export.Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	export.Folder = failingOnce{folder, new(false)}
+	if _, err := export.Run(t.Context()); err == nil {
+		t.Error("a second export into the folder succeeded")
+	}
+}

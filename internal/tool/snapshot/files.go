@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/larkfeed/freshet/internal/tool/distcp"
 	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
@@ -22,11 +23,16 @@ type fileSet struct {
 	// manifest is nil unless the files are one folder that an export made.
 	manifest *Manifest
 	indexes  []*index
+	// lists has the files that each index or .metadata names, by its path.
+	lists map[string][]*source
+	// folders has all the names in each folder that holds some of the files, and whole those folders that were themselves given.
+	folders map[string][]string
+	whole   []string
 }
 
 // findFiles lists the files, and reads their headers. Of an export it lists only those of some tables, unless tables is empty.
 func findFiles(given, tables []string) (*fileSet, error) {
-	files := &fileSet{}
+	files := &fileSet{lists: map[string][]*source{}, folders: map[string][]string{}}
 	var named []*source
 	for _, path := range given {
 		isFolder, err := paths.IsFolder(path)
@@ -37,6 +43,8 @@ func findFiles(given, tables []string) (*fileSet, error) {
 			err = files.addFolder(path, tables)
 		case filepath.Base(path) == manifestName:
 			err = fmt.Errorf("%s is no safetensors file: give the folder that it is in", path)
+		case filepath.Base(path) == distcp.MetadataName:
+			err = files.addDistcp(paths.Dir(path))
 		case filepath.Ext(path) == ".json":
 			err = files.addIndex(path)
 		default:
@@ -49,10 +57,38 @@ func findFiles(given, tables []string) (*fileSet, error) {
 			return nil, fmt.Errorf("%s is a whole snapshot: import it by itself", path)
 		}
 	}
-	if err := files.addNamed(named); err != nil {
-		return nil, err
+	files.sources = append(files.sources, named...)
+	if files.manifest == nil { // an export's files have checksums
+		if err := cmp.Or(files.listAround(), files.bindToIndexes(named), files.checkFinished()); err != nil {
+			return nil, err
+		}
 	}
 	return files, files.readHeaders()
+}
+
+// read has the paths of the files that the import reads.
+func (f *fileSet) read() map[string]bool {
+	read := map[string]bool{}
+	for _, s := range f.sources {
+		read[s.path] = true
+	}
+	for list := range f.lists {
+		read[list] = true
+	}
+	return read
+}
+
+// passedOver lists all else in the folders that were given.
+func (f *fileSet) passedOver() (others []string) {
+	read := f.read()
+	for _, folder := range f.whole {
+		for _, name := range visible(f.folders[folder]) {
+			if path := paths.Join(folder, name); !read[path] {
+				others = append(others, path)
+			}
+		}
+	}
+	return others
 }
 
 func (f *fileSet) readHeaders() error {
@@ -78,11 +114,16 @@ func (f *fileSet) addFolder(folder string, tables []string) error {
 		f.addExport(folder, manifest, tables)
 		return nil
 	}
-	names, err := listFolder(folder)
+	names, err := f.list(folder)
 	if err != nil {
 		return err
 	}
-	if len(matching(names, distcpName)) > 0 && len(matching(names, safetensorsName)) == 0 {
+	f.whole = append(f.whole, paths.Clean(folder))
+	if len(matching(names, distcpName)) > 0 {
+		if others := matching(names, safetensorsName); len(others) > 0 {
+			return fmt.Errorf("%s holds both a distributed checkpoint and %s, so one of them may be left from an earlier save: "+
+				"give %s, or that file, or both, in place of the folder", folder, others[0], paths.Join(folder, distcp.MetadataName))
+		}
 		return f.addDistcp(folder)
 	}
 	if err := checkFolder(folder, names); err != nil {
@@ -93,7 +134,10 @@ func (f *fileSet) addFolder(folder string, tables []string) error {
 	}
 	for _, name := range matching(names, safetensorsName) {
 		s := newSource(paths.Join(folder, name))
-		if s.readHeader() == nil && s.isExported() {
+		if err := s.readHeader(); err != nil {
+			return fmt.Errorf("%s: %w", s.path, explainMissing(s.path, err))
+		}
+		if s.isExported() {
 			return fmt.Errorf("%s is an export with no %s: run the export again to finish it, or name the files to import", folder, manifestName)
 		}
 		f.sources = append(f.sources, s)
@@ -135,11 +179,9 @@ func (f *fileSet) addIndexedFolder(folder string, indexes, names []string) error
 var (
 	safetensorsName = regexp.MustCompile(`(?i)\.safetensors$`)
 	// indexName matches model.safetensors.index.json, and a variant's model.safetensors.index.fp16.json.
-	indexName = regexp.MustCompile(`\.safetensors\.index(\.[^.]+)?\.json$`)
-	// partialName matches what download tools call a file until they have all of it.
-	partialName = regexp.MustCompile(`\.safetensors[._]+(part|partial|incomplete|crdownload|download|aria2|gstmp|tmp)$`)
-	distcpName  = regexp.MustCompile(`\.distcp$`)
-	pickleName  = regexp.MustCompile(`\.(pt|pth|bin|ckpt)$`)
+	indexName  = regexp.MustCompile(`\.safetensors\.index(\.[^.]+)?\.json$`)
+	distcpName = regexp.MustCompile(`\.distcp$`)
+	pickleName = regexp.MustCompile(`\.(pt|pth|bin|ckpt)$`)
 )
 
 const pickleRemedy = "load it in Python, and write its state dict with safetensors.torch.save_file"
@@ -147,7 +189,7 @@ const pickleRemedy = "load it in Python, and write its state dict with safetenso
 // checkFolder refuses a folder that is still being copied, or whose model is in another format.
 func checkFolder(folder string, names []string) error {
 	if partial := matching(names, partialName); len(partial) > 0 {
-		return fmt.Errorf("%s is from a copy that has not finished: finish it, or remove that file. If `freshet export` left it, run the export again", paths.Join(folder, partial[0]))
+		return unfinishedError(paths.Join(folder, partial[0]))
 	}
 	if len(matching(names, safetensorsName)) > 0 {
 		return nil
@@ -161,10 +203,36 @@ func checkFolder(folder string, names []string) error {
 	return nil
 }
 
-// listFolder leaves out hidden files, such as the ._model.safetensors that macOS adds to a copy.
-func listFolder(folder string) ([]string, error) {
-	names, err := paths.List(folder)
-	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, ".") }), err
+// list returns the visible names in a folder, and records them all.
+func (f *fileSet) list(folder string) ([]string, error) {
+	folder = paths.Clean(folder)
+	if _, listed := f.folders[folder]; !listed {
+		names, err := paths.List(folder)
+		if err != nil {
+			return nil, err
+		}
+		f.folders[folder] = names
+	}
+	return visible(f.folders[folder]), nil
+}
+
+// listAround records the folders of all the files so far. One may be allowed to read a file, and not to list its folder.
+func (f *fileSet) listAround() error {
+	folders := map[string]bool{}
+	for _, s := range f.sources {
+		folders[paths.Dir(s.path)] = true
+	}
+	for folder := range folders {
+		if _, err := f.list(folder); err != nil && !os.IsPermission(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// visible leaves out hidden files, such as the ._model.safetensors that macOS adds to a copy.
+func visible(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return strings.HasPrefix(name, ".") })
 }
 
 func matching(names []string, pattern *regexp.Regexp) []string {

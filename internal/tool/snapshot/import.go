@@ -43,6 +43,12 @@ type Import struct {
 	Renames map[string]string
 	// Ignore has the names of tensors to leave out, in which * stands for any part.
 	Ignore []string
+	// IgnoreTimes takes the files for one save, whenever they were written.
+	IgnoreTimes bool
+	// NewLayout lets a module replace one of another layout.
+	NewLayout bool
+	// Note, if set, is told of what the import leaves out.
+	Note func(string)
 	// Ranks is how many ranks wrote the files of a distributed checkpoint that has no index.
 	Ranks int
 	// Int8Layout is that of U8 tensors. If it is empty they are taken for FBGEMM's, unless they may have another.

@@ -41,11 +41,15 @@ func unmarshalText(text []byte, value any) error {
 }
 
 func readIndex(path string) (*index, error) {
-	x := &index{path: path}
 	text, err := paths.ReadFile(path)
 	if err != nil {
 		return nil, explainMissing(path, err)
 	}
+	return parseIndex(path, text)
+}
+
+func parseIndex(path string, text []byte) (*index, error) {
+	x := &index{path: path}
 	if err := unmarshalText(text, x); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -96,8 +100,13 @@ func (f *fileSet) addListed(x *index) error {
 		x.add(newSource(path))
 	}
 	f.sources = append(f.sources, x.sources...)
-	f.indexes = append(f.indexes, x)
+	f.keepIndex(x)
 	return nil
+}
+
+func (f *fileSet) keepIndex(x *index) {
+	f.indexes = append(f.indexes, x)
+	f.lists[paths.Clean(x.path)] = x.sources
 }
 
 func (x *index) add(s *source) {
@@ -105,15 +114,18 @@ func (x *index) add(s *source) {
 	x.sources = append(x.sources, s)
 }
 
-// addNamed adds files that were named one by one, as by the shell's *.safetensors. An index beside them that lists one binds them all the same.
-func (f *fileSet) addNamed(named []*source) error {
+// bindToIndexes is for files that were named one by one, as by the shell's *.safetensors. An index beside them that lists one binds them all the same.
+func (f *fileSet) bindToIndexes(named []*source) error {
 	byPath, folders := map[string]*source{}, map[string]bool{}
 	for _, s := range named {
 		byPath[s.path], folders[paths.Dir(s.path)] = s, true
 	}
-	f.sources = append(f.sources, named...)
 	for folder := range folders {
-		for _, x := range readableIndexes(folder) {
+		indexes, err := f.soundIndexes(folder)
+		if err != nil {
+			return err
+		}
+		for _, x := range indexes {
 			if !slices.ContainsFunc(x.files, func(path string) bool { return byPath[path] != nil }) {
 				continue
 			}
@@ -123,21 +135,25 @@ func (f *fileSet) addNamed(named []*source) error {
 				}
 				x.add(byPath[path])
 			}
-			f.indexes = append(f.indexes, x)
+			f.keepIndex(x)
 		}
 	}
 	return nil
 }
 
-// readableIndexes passes over what it cannot read, since naming the files is how one imports without a damaged index.
-func readableIndexes(folder string) (indexes []*index) {
-	names, _ := listFolder(folder)
-	for _, name := range matching(names, indexName) {
-		if x, err := readIndex(paths.Join(folder, name)); err == nil {
+// soundIndexes passes over those that are damaged, since naming the files is how one imports without them.
+func (f *fileSet) soundIndexes(folder string) (indexes []*index, _ error) {
+	for _, name := range matching(visible(f.folders[folder]), indexName) {
+		path := paths.Join(folder, name)
+		text, err := paths.ReadFile(path)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+		if x, err := parseIndex(path, text); err == nil {
 			indexes = append(indexes, x)
 		}
 	}
-	return indexes
+	return indexes, nil
 }
 
 // check fails unless the files hold just what the index says.

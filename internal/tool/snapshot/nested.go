@@ -14,8 +14,11 @@ import (
 // A table that no tensor names outright takes the module of its name, if the files have just one.
 
 // optimizerState matches what an optimizer's state dict has for each parameter, such as optimizer.state.tower.0.bias.exp_avg.
-// Trainers also call it optim, opt, dense_opt or opt_dense.
-var optimizerState = regexp.MustCompile(`(^|\.)(\w*optim\w*|(\w+_)?opt(_\w+)?)\.(state|param_groups)\.`)
+// Trainers also call it optim, opt, dense_opt or opt_dense, and may keep several in a list or a dict.
+var optimizerState = regexp.MustCompile(`(^|\.)(\w*optim\w*|(\w+_)?opts?(_\w+|\d+)?)\.([^.]+\.)*(state|param_groups)\.`)
+
+// averageWord matches what trainers call a moving average of the model.
+var averageWord = wordPattern("ema|swa|avg|averaged?|shadow")
 
 // nestedRenames returns m.Renames, and the renames that an operator would add for such modules.
 func (m Import) nestedRenames(tensors []*tensor, tables map[string]client.Table) (map[string]string, error) {
@@ -44,9 +47,7 @@ func (m Import) nestedRenames(tensors []*tensor, tables map[string]client.Table)
 			return nil, severalModulesError(table, byPrefix)
 		}
 		for prefix, module := range byPrefix {
-			// A tied table needs the operator's word. See checkTies.
-			isTied := table.Dimension > 0 && slices.ContainsFunc(module, func(t *tensor) bool { return t.tiedTo != nil })
-			if named[table] || len(byPrefix) > 1 || isTied {
+			if named[table] || len(byPrefix) > 1 {
 				continue
 			}
 			for _, t := range module {
@@ -61,12 +62,16 @@ func (m Import) nestedRenames(tensors []*tensor, tables map[string]client.Table)
 func severalModulesError(table client.Table, byPrefix map[string][]*tensor) error {
 	prefixes := slices.Sorted(maps.Keys(byPrefix))
 	var examples []string
+	unwanted := "PREFIX."
 	for _, prefix := range prefixes {
+		if averageWord.MatchString(prefix) {
+			unwanted = prefix
+		}
 		examples = append(examples, byPrefix[prefix][0].Name)
 	}
 	return fmt.Errorf("the files have %d modules for table %s, with %s: "+
 		"leave out those that you do not want, as with --ignore '%s*', or give them other tables with --rename",
-		len(prefixes), table.Name, strings.Join(examples, " and "), prefixes[0])
+		len(prefixes), table.Name, strings.Join(examples, " and "), unwanted)
 }
 
 // nestedTable finds the outermost module around a tensor that has a table's name.

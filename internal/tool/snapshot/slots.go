@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -65,7 +66,12 @@ func (b *block) keyByRawID(parts []*tensor) error {
 		}
 		numbers = append(numbers, widen(t.Type, packed))
 	}
-	slots, ids, err := usedSlots(b.weights.Shape[0], numbers[0], numbers[1], numbers[2])
+	bounds, found := rankBounds(parts[0], numbers[0], numbers[2])
+	if !found {
+		return b.errorf("has a row for each slot, and %s is of another number of ranks than %s, as after a resume on fewer: "+
+			"save the sharded model with torch.distributed.checkpoint, in its own format", parts[2].Name, parts[0].Name)
+	}
+	slots, ids, err := usedSlots(b.weights.Shape[0], numbers[0], numbers[1], bounds)
 	if err != nil {
 		return b.errorf("has a row for each slot, and %s %w: save the model again", parts[0].Name, err)
 	}
@@ -75,6 +81,36 @@ func (b *block) keyByRawID(parts []*tensor) error {
 		return binary.Append(nil, binary.LittleEndian, ids[first:first+count])
 	}
 	return nil
+}
+
+// rankBounds returns the slots at which the ranks end. After a resume on fewer ranks TorchRec goes on recording the earlier
+// run's, so the shards of the ids come first. Either counts only if each rank's ids ascend to a free slot.
+func rankBounds(sorted *tensor, rawIDs, recorded []uint64) (ends []uint64, found bool) {
+	fit := func(ends []uint64) bool {
+		start := uint64(0)
+		for _, end := range ends {
+			if end <= start || end > uint64(len(rawIDs)) || rawIDs[end-1] != freeSlot ||
+				!slices.IsSortedFunc(rawIDs[start:end], func(a, b uint64) int { return cmp.Compare(int64(a), int64(b)) }) {
+				return false
+			}
+			start = end
+		}
+		return true
+	}
+	for _, part := range sorted.shards {
+		ends = append(ends, uint64(part.corner[0]+part.Shape[0]))
+	}
+	ends = slices.Compact(slices.Sorted(slices.Values(ends)))
+	// The first bound is 0, and the list is padded with -1.
+	recorded = slices.DeleteFunc(recorded, func(bound uint64) bool { return int64(bound) <= 0 })
+	switch {
+	case !fit(ends): // the ranks' parts were gathered
+		return recorded, fit(recorded)
+	case sorted.source().isDistributed(), slices.Equal(ends, recorded):
+		return ends, true
+	default:
+		return ends, !fit(recorded)
+	}
 }
 
 // usedSlots returns the slots that are published, in ascending order, and the id of each.

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,7 +30,7 @@ func (m Import) checkTowers(ctx context.Context, files *contents) error {
 		}
 		var err error
 		if b.module != nil {
-			err = m.checkRounding(ctx, b)
+			err = cmp.Or(m.checkRounding(ctx, b), m.checkSameLayout(ctx, b))
 		} else {
 			err = m.checkTaggable(ctx, files, b)
 		}
@@ -38,6 +39,26 @@ func (m Import) checkTowers(ctx context.Context, files *contents) error {
 		}
 	}
 	return nil
+}
+
+// checkSameLayout keeps a module from replacing one with another number of weights, which rankers could not load in its place.
+// The files may have it otherwise than rankers do: untied, masked or parametrized. addLayouts refuses another layout of as many.
+func (m Import) checkSameLayout(ctx context.Context, b *block) error {
+	if m.NewLayout {
+		return nil
+	}
+	list, err := readLayouts(ctx, m.Origin, b.table)
+	if err != nil {
+		return err
+	}
+	value, err := readLayer(ctx, m.Origin, b.table, 0)
+	live, ours := weight.Count(row.Format(b.table.Format), len(value)), int(b.weights.Bytes/4)
+	if err != nil || live == ours || indexOfSize(list.all(), uint64(live)) < 0 {
+		return err
+	}
+	return b.errorf("has %d weights, and the module in that table has %d, so rankers that load the one could not load the other. "+
+		"If it is the same module, save it with safetensors.torch.save_model, which notes tied weights, and with any mask or parametrization merged. "+
+		"If it has changed, import it into a new release, or add --new-layout", ours, live)
 }
 
 // checkTaggable passes weights that have a layout, those whose tag the origin still has, and those of a table that has held no module.
