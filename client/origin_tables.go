@@ -32,6 +32,15 @@ func (o *Origin) ConfirmedTables(ctx context.Context) ([]Table, error) {
 	return tablesOf(&freshetv1.DescribeResponse{Tables: listed.Tables}), nil
 }
 
+// Completions says of each release whether the origin has all its rows. Like Read, it waits through a change of leader.
+func (o *Origin) Completions(ctx context.Context) ([]*freshetv1.Completion, error) {
+	listed, err := leader.Ask(ctx, o.leaders, 0, freshetv1.TableServiceClient.ListTables, &freshetv1.ListTablesRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("list the releases: %w", err)
+	}
+	return listed.Completions, nil
+}
+
 // List returns a page of a partition's rows. Like Read, it waits through a change of leader.
 func (o *Origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	group := partition.ID(request.Partition).Group(o.shape.Groups)

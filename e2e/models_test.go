@@ -195,7 +195,8 @@ func TestARestoreFromBeforeAModelLosesNoneOfItsRows(t *testing.T) {
 	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.overrideWithoutReopening()
 	salvage, folders := t.TempDir(), c.quarantineFolders(c.Relays["europe"]...)
-	if output, _ := c.salvageLossCommand(salvage, folders, "--partial").CombinedOutput(); !strings.Contains(string(output), "has the models [base ads]") {
+	ofAll := t.TempDir()
+	if output, err := c.salvageLossCommand(ofAll, folders, "--partial").CombinedOutput(); err != nil || c.salvageLossRows(ofAll, "items@ads") != 100 {
 		t.Fatalf("a salvage that names no model: %s", output)
 	}
 	if output, err := c.salvageLossCommand(salvage, folders, "--partial", "--model", "ads").CombinedOutput(); err != nil {

@@ -72,7 +72,7 @@ func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
 func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type ListTablesRequest struct {
@@ -112,8 +112,10 @@ func (*ListTablesRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListTablesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// One for each release of those tables.
+	Completions   []*Completion `protobuf:"bytes,2,rep,name=completions,proto3" json:"completions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,92 @@ func (x *ListTablesResponse) GetTables() []*Table {
 	return nil
 }
 
+func (x *ListTablesResponse) GetCompletions() []*Completion {
+	if x != nil {
+		return x.Completions
+	}
+	return nil
+}
+
+// Completion says whether the origin has all of a release's rows, and since when.
+type Completion struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Release  string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	Model    string                 `protobuf:"bytes,2,opt,name=model,proto3" json:"model,omitempty"`
+	Complete bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	// Each group's version when the release was completed. A model's first release has none.
+	Versions []uint64 `protobuf:"fixed64,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// A rescue is under way, so the origin may lack rows of a release that is complete.
+	Unproved      bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Completion) Reset() {
+	*x = Completion{}
+	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Completion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Completion) ProtoMessage() {}
+
+func (x *Completion) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Completion.ProtoReflect.Descriptor instead.
+func (*Completion) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Completion) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Completion) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *Completion) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *Completion) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Completion) GetUnproved() bool {
+	if x != nil {
+		return x.Unproved
+	}
+	return false
+}
+
 type ListRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -171,7 +259,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	mi := &file_freshet_v1_table_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +271,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	mi := &file_freshet_v1_table_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +284,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListRequest) GetTable() string {
@@ -254,7 +342,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[3]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +354,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[3]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +367,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListResponse) GetIds() []uint64 {
@@ -341,7 +429,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +441,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +454,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -392,7 +480,7 @@ type DropResponse struct {
 
 func (x *DropResponse) Reset() {
 	*x = DropResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +492,7 @@ func (x *DropResponse) String() string {
 func (*DropResponse) ProtoMessage() {}
 
 func (x *DropResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +505,7 @@ func (x *DropResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropResponse.ProtoReflect.Descriptor instead.
 func (*DropResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DropResponse) GetVersion() uint64 {
@@ -439,7 +527,7 @@ type ExpireRequest struct {
 
 func (x *ExpireRequest) Reset() {
 	*x = ExpireRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +539,7 @@ func (x *ExpireRequest) String() string {
 func (*ExpireRequest) ProtoMessage() {}
 
 func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +552,7 @@ func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExpireRequest) GetTable() string {
@@ -498,7 +586,7 @@ type ExpireResponse struct {
 
 func (x *ExpireResponse) Reset() {
 	*x = ExpireResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +598,7 @@ func (x *ExpireResponse) String() string {
 func (*ExpireResponse) ProtoMessage() {}
 
 func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +611,7 @@ func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireResponse.ProtoReflect.Descriptor instead.
 func (*ExpireResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpireResponse) GetRows() uint64 {
@@ -569,7 +657,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +669,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +682,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -726,7 +814,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +826,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +839,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -821,7 +909,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +921,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +934,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReopenRequest) GetGroup() uint32 {
@@ -872,7 +960,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +972,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +985,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReopenResponse) GetWasClosed() bool {
@@ -917,7 +1005,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1017,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1030,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -971,7 +1059,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1071,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1084,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -1033,7 +1121,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1133,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1146,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holding) GetNode() string {
@@ -1102,7 +1190,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1202,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1215,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -1184,7 +1272,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1284,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1297,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -1232,9 +1320,17 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"\x16freshet/v1/table.proto\x12\n" +
 	"freshet.v1\x1a\x1afreshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n" +
-	"\x11ListTablesRequest\"?\n" +
+	"\x11ListTablesRequest\"y\n" +
 	"\x12ListTablesResponse\x12)\n" +
-	"\x06tables\x18\x01 \x03(\v2\x11.freshet.v1.TableR\x06tables\"\x9b\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x11.freshet.v1.TableR\x06tables\x128\n" +
+	"\vcompletions\x18\x02 \x03(\v2\x16.freshet.v1.CompletionR\vcompletions\"\x90\x01\n" +
+	"\n" +
+	"Completion\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
+	"\x05model\x18\x02 \x01(\tR\x05model\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
+	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x1a\n" +
+	"\bunproved\x18\x05 \x01(\bR\bunproved\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -1344,57 +1440,59 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_freshet_v1_table_proto_goTypes = []any{
 	(RescueRequest_Doubtful)(0), // 0: freshet.v1.RescueRequest.Doubtful
 	(*ListTablesRequest)(nil),   // 1: freshet.v1.ListTablesRequest
 	(*ListTablesResponse)(nil),  // 2: freshet.v1.ListTablesResponse
-	(*ListRequest)(nil),         // 3: freshet.v1.ListRequest
-	(*ListResponse)(nil),        // 4: freshet.v1.ListResponse
-	(*DropRequest)(nil),         // 5: freshet.v1.DropRequest
-	(*DropResponse)(nil),        // 6: freshet.v1.DropResponse
-	(*ExpireRequest)(nil),       // 7: freshet.v1.ExpireRequest
-	(*ExpireResponse)(nil),      // 8: freshet.v1.ExpireResponse
-	(*RescueRequest)(nil),       // 9: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),      // 10: freshet.v1.RescueResponse
-	(*ReopenRequest)(nil),       // 11: freshet.v1.ReopenRequest
-	(*ReopenResponse)(nil),      // 12: freshet.v1.ReopenResponse
-	(*ExplainRequest)(nil),      // 13: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 14: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 15: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 16: freshet.v1.RegionHolding
-	(*RescueRequest_Term)(nil),  // 17: freshet.v1.RescueRequest.Term
-	(*Table)(nil),               // 18: freshet.v1.Table
-	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
+	(*Completion)(nil),          // 3: freshet.v1.Completion
+	(*ListRequest)(nil),         // 4: freshet.v1.ListRequest
+	(*ListResponse)(nil),        // 5: freshet.v1.ListResponse
+	(*DropRequest)(nil),         // 6: freshet.v1.DropRequest
+	(*DropResponse)(nil),        // 7: freshet.v1.DropResponse
+	(*ExpireRequest)(nil),       // 8: freshet.v1.ExpireRequest
+	(*ExpireResponse)(nil),      // 9: freshet.v1.ExpireResponse
+	(*RescueRequest)(nil),       // 10: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),      // 11: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),       // 12: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),      // 13: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),      // 14: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),     // 15: freshet.v1.ExplainResponse
+	(*Holding)(nil),             // 16: freshet.v1.Holding
+	(*RegionHolding)(nil),       // 17: freshet.v1.RegionHolding
+	(*RescueRequest_Term)(nil),  // 18: freshet.v1.RescueRequest.Term
+	(*Table)(nil),               // 19: freshet.v1.Table
+	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	18, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
-	17, // 1: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	17, // 2: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	0,  // 3: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	15, // 4: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	16, // 5: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	15, // 6: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	19, // 7: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	1,  // 8: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	3,  // 9: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	5,  // 10: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	7,  // 11: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
-	9,  // 12: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	11, // 13: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	13, // 14: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 15: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	4,  // 16: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	6,  // 17: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	8,  // 18: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
-	10, // 19: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	12, // 20: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	14, // 21: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	19, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	3,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
+	18, // 2: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	18, // 3: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	0,  // 4: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
+	16, // 5: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	17, // 6: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	16, // 7: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	20, // 8: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	1,  // 9: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	4,  // 10: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	6,  // 11: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	8,  // 12: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	10, // 13: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	12, // 14: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	14, // 15: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 16: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	5,  // 17: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	7,  // 18: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	9,  // 19: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	11, // 20: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	13, // 21: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	15, // 22: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }
@@ -1409,7 +1507,7 @@ func file_freshet_v1_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -113,7 +113,7 @@ func (o *origin) checkReleasesHaveRows(ctx context.Context) error {
 	for _, recorded := range append(poll.Lost, known) {
 		for _, release := range recorded.ReleaseNames() {
 			ours, _ := known.Release(release)
-			if release == catalog.BaseRelease || recorded.Releases[release].State != catalog.Complete || ours.State.Ended() {
+			if recorded.IsFirstRelease(release) || recorded.Releases[release].State != catalog.Complete || ours.State.Ended() {
 				continue
 			}
 			for _, name := range fullNames(recorded, release) {

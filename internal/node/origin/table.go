@@ -35,7 +35,24 @@ func (o *origin) ListTables(ctx context.Context, _ *freshetv1.ListTablesRequest)
 	tables := slices.DeleteFunc(description.GetTables(), func(table *freshetv1.Table) bool {
 		return table.Retired && !o.replica.Catalog().IsFirstRelease(catalog.ReleaseOf(table.Name))
 	})
-	return &freshetv1.ListTablesResponse{Tables: tables}, err
+	return &freshetv1.ListTablesResponse{Tables: tables, Completions: o.completions()}, err
+}
+
+func (o *origin) completions() (all []*freshetv1.Completion) {
+	known := o.replica.Catalog()
+	names := known.ReleaseNames()
+	if names == nil {
+		names = []string{catalog.BaseRelease}
+	}
+	for _, name := range names {
+		release, _ := known.Release(name)
+		completion := &freshetv1.Completion{Release: name, Model: release.Model.String(), Complete: release.State == catalog.Complete, Unproved: !o.isRescueOver()}
+		for _, version := range release.Versions {
+			completion.Versions = append(completion.Versions, uint64(version))
+		}
+		all = append(all, completion)
+	}
+	return all
 }
 
 // List is part of the TableService.

@@ -22,7 +22,17 @@ func (f *Folders) checkExport() error {
 	if err := f.export.CheckCluster(f); err != nil {
 		return err
 	}
-	for p, copies := range f.copies {
+	for _, model := range f.models() {
+		if err := f.checkExportOf(model); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Folders) checkExportOf(model partition.Model) error {
+	for p := range f.cluster.Partitions {
+		copies := f.copies[model.Copy(partition.ID(p))]
 		var furthest history.Position
 		for _, c := range copies {
 			if c.position.Highest > furthest.Highest {
@@ -131,4 +141,4 @@ func (f *Folders) exportedUpTo(at listing) uint64 {
 }
 
 // holds reports whether anything was given of a partition.
-func (f *Folders) holds(p partition.ID) bool { return len(f.copies[p]) > 0 || f.export != nil }
+func (f *Folders) holds(p partition.CopyID) bool { return len(f.copies[p]) > 0 || f.export != nil }

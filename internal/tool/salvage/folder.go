@@ -25,9 +25,8 @@ func (f *Folders) newNode() *exporter.Node {
 
 // load returns a node that holds a folder's copy of one partition. The caller closes it.
 // The error is fs.ErrNotExist if the folder has no such copy.
-func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
+func (f *Folders) load(folder disk.FS, copyID partition.CopyID) (*exporter.Node, error) {
 	node := f.newNode()
-	copyID := f.model.Copy(p)
 	held := node.Hold(0, copyID)
 	if err := checkpoint.ReadPartition(folder, f.owner(), f.id, copyID, func(r io.Reader) error { return held.Load(0, r) }); err != nil {
 		node.Close()
@@ -45,15 +44,15 @@ func (f *Folders) load(folder disk.FS, p partition.ID) (*exporter.Node, error) {
 }
 
 // reload is load for a copy that has been described. The snapshot vouches for that description, so the copy may have no less now.
-func (f *Folders) reload(described held, p partition.ID) (*exporter.Node, error) {
+func (f *Folders) reload(described held, p partition.CopyID) (*exporter.Node, error) {
 	node, err := f.load(described.folder, p)
 	if err != nil {
 		return nil, err
 	}
-	rows := node.Copy(f.model.Copy(p)).Partition.Rows
+	rows := node.Copy(p).Partition.Rows
 	if rows.Frontier < described.frontier || rows.Ceiling() < described.position.Highest {
 		node.Close()
-		return nil, fmt.Errorf("partition %d of %s has fewer changes than when it was first read: copy the folder to a sound disk, and salvage the copy", p, described.folder)
+		return nil, fmt.Errorf("partition %v of %s has fewer changes than when it was first read: copy the folder to a sound disk, and salvage the copy", p, described.folder)
 	}
 	return node, nil
 }

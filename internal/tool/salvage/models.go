@@ -1,7 +1,9 @@
 package salvage
 
+// A salvage describes every model's copies, also if it is asked for the tables of only one. So all that
+// are read from the same folders are one salvage to the origin, and none puts another's rows in doubt.
+
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,46 +11,45 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/config"
-	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
-// A salvage is of one model, since it vouches for one frontier in each partition.
-
-// Open locks the folders, and finds a model's copies in them. It fails unless they are of one cluster, and have followed
-// one history. With no name it also fails if there are several models, so that none is left out unawares. releases.go explains the last argument.
+// Open locks the folders, and finds the copies in them. It fails unless they are of one cluster, and have followed one history.
+// It lists the tables of all models, unless one is named. releases.go explains the last argument.
 func Open(cluster *config.Config, name string, folders []disk.FS, log *slog.Logger, releases ...string) (*Folders, error) {
-	model, err := partition.ParseModel(cmp.Or(name, partition.BaseModel.String()))
-	if err != nil {
-		return nil, fmt.Errorf("--model: %w", err)
-	}
-	f, err := open(cluster, model, folders, log, releases)
+	f, err := open(cluster, folders, log, releases)
 	if err != nil {
 		return nil, err
 	}
-	for _, listed := range cluster.AllModels() {
-		f.models = append(f.models, listed.Name)
+	f.chosen = slices.DeleteFunc(f.models(), func(model partition.Model) bool { return name != "" && model.String() != name })
+	if len(f.chosen) == 0 {
+		return nil, errors.Join(fmt.Errorf("--model: there is no model %q: use one of %v", name, f.models()), f.Close())
 	}
-	models := slices.Compact(slices.Sorted(slices.Values(f.models)))
-	switch {
-	case name == "" && len(models) > 1:
-		err = fmt.Errorf("the cluster has the models %v: salvage each into a folder of its own, with --model", models)
-	case !slices.Contains(models, model):
-		err = fmt.Errorf("--model: there is no model %q: use one of %v", name, models)
-	default:
-		return f, nil
-	}
-	return nil, errors.Join(err, f.Close())
+	return f, nil
 }
 
-func (f *Folders) noteModels(folder disk.FS) {
-	copies, _ := checkpoint.CopiesIn(folder) // it has been listed once already
-	for _, id := range copies {
-		f.models = append(f.models, id.Model)
+// models lists those that the configuration has, or of which some folder has a copy.
+func (f *Folders) models() []partition.Model {
+	models := []partition.Model{partition.BaseModel}
+	for _, table := range f.cluster.Tables {
+		models = append(models, table.Model)
 	}
+	for id := range f.copies {
+		models = append(models, id.Model)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(models)))
 }
 
-// covers reports whether a table belongs in the salvage. Rows that were guessed from a log with no catalog lie in the base model's copies, whatever their table.
-func (f *Folders) covers(table config.Table) bool {
-	return table.Model == f.model || f.withRows[table.ID()]
+// modelOf returns the model in whose copies a table lies. Rows that were guessed
+// from a log with no catalog lie in the base model's, whatever their table.
+func (f *Folders) modelOf(table config.Table) partition.Model {
+	if model, found := f.foundIn[table.ID()]; found {
+		return model
+	}
+	return table.Model
+}
+
+// LeftOut lists the models that were not chosen.
+func (f *Folders) LeftOut() []partition.Model {
+	return slices.DeleteFunc(f.models(), func(model partition.Model) bool { return slices.Contains(f.chosen, model) })
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -82,8 +83,12 @@ func (f *Folders) addGroup(number int, members []*group.Stopped) error {
 			f.log.Warn("passing over a damaged member", "folder", best.Folder, "group", number, "error", err)
 			continue
 		}
-		for p := partition.ID(number); err == nil && int(p) < f.cluster.Partitions; p += partition.ID(f.cluster.Groups) {
-			err = f.consider(folder, p)
+		var copies []partition.CopyID
+		if err == nil {
+			copies, err = checkpoint.CopiesIn(folder)
+		}
+		for i := 0; err == nil && i < len(copies); i++ {
+			err = f.consider(folder, copies[i])
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", best.Folder, err)
@@ -118,6 +123,5 @@ func (f *Folders) unpack(number int, member *group.Stopped) (_ disk.FS, err erro
 	if err != nil {
 		return nil, fmt.Errorf("%w: salvaging origin nodes takes room for one more copy of their rows: set TMPDIR to a folder that has it", err)
 	}
-	f.noteModels(folder)
 	return unpacked{folder, member.Folder.String()}, nil
 }

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
@@ -37,9 +39,10 @@ func (f *Folders) noteCatalog(known *catalog.Catalog) {
 		if catalog.ReleaseOf(name) != catalog.BaseRelease && !slices.Contains(f.releaseTables, name) {
 			f.releaseTables = append(f.releaseTables, name)
 		}
-		if known.ModelOfTable(name) != f.model {
-			f.foreignTables = append(f.foreignTables, name)
+		if !known.IsFirstRelease(catalog.ReleaseOf(name)) {
+			f.recorded[name] = known.Tables[name]
 		}
+		f.releaseModels[catalog.ReleaseOf(name)] = known.ModelOfTable(name)
 		if known.StateOfTable(name).Ended() {
 			f.retired[catalog.ReleaseOf(name)] = true
 		}
@@ -49,12 +52,15 @@ func (f *Folders) noteCatalog(known *catalog.Catalog) {
 // addExportedTables adds to the configuration those of which only the export has rows.
 func (f *Folders) addExportedTables() error {
 	for _, name := range f.export.TablesWithRows() {
-		if _, err := f.cluster.Table(name); err == nil || slices.Contains(f.foreignTables, name) {
+		if _, err := f.cluster.Table(name); err == nil {
 			continue
 		}
 		if f.retired[catalog.ReleaseOf(name)] {
 			f.log.Warn("leaving out a table of the export, since its release has been retired", "table", name)
 			continue
+		}
+		if err := f.learnModelOf(name); err != nil {
+			return err
 		}
 		id, err := f.export.TableID(name)
 		if err != nil {
@@ -65,9 +71,26 @@ func (f *Folders) addExportedTables() error {
 	return nil
 }
 
+// learnModelOf never guesses: beside another model's copies, which lack them, the table's rows would pass for deleted.
+func (f *Folders) learnModelOf(name string) error {
+	release := catalog.ReleaseOf(name)
+	if _, known := f.releaseModels[release]; known {
+		return nil
+	}
+	model, known := f.export.ModelOf(name)
+	if !known && len(f.models()) > 1 {
+		return fmt.Errorf("nothing says which model its table %s belongs to: copy the file %q from a relay's data folder into one of the other folders", name, checkpoint.CatalogFile)
+	}
+	f.releaseModels[release] = model
+	return nil
+}
+
 func (f *Folders) addTable(name string, id row.Table) {
+	if _, err := f.cluster.Table(name); err == nil {
+		return
+	}
 	extended := *f.cluster
-	extended.Tables = append(slices.Clip(extended.Tables), f.cluster.ReleaseTable(f.model, name, id))
+	extended.Tables = append(slices.Clip(extended.Tables), f.cluster.ReleaseTable(f.releaseModels[catalog.ReleaseOf(name)], name, id))
 	f.cluster = &extended
 }
 
@@ -86,18 +109,38 @@ func releaseTableNames(cluster *config.Config, releases []string) (names []strin
 	return names
 }
 
-// addReleaseTables adds to the configuration those of which a copy has rows or tombstones.
-func (f *Folders) addReleaseTables(rows *rowset.Set) {
+// addTablesOf adds to the configuration those that one of a model's copies has had. One that has been emptied
+// counts too, since only the salvage can show that its rows were deleted.
+func (f *Folders) addTablesOf(model partition.Model, rows *rowset.Set) error {
 	for _, table := range rows.Tables() {
 		if table.Len() > 0 {
-			f.withRows[table.ID()] = true
+			if other, found := f.foundIn[table.ID()]; found && other != model {
+				return fmt.Errorf("it has table %s in model %s, and an earlier folder in %s: salvage the two into different folders, and import both", table.ID(), model, other)
+			}
+			f.foundIn[table.ID()] = model
 		}
 		i := slices.IndexFunc(f.releaseTables, table.ID().Named)
-		if i < 0 || table.Len() == 0 {
+		if i < 0 {
 			continue
 		}
-		if _, err := f.cluster.Table(f.releaseTables[i]); err != nil {
-			f.addTable(f.releaseTables[i], table.ID())
+		name := f.releaseTables[i]
+		if _, known := f.releaseModels[catalog.ReleaseOf(name)]; !known {
+			f.releaseModels[catalog.ReleaseOf(name)] = model
+		}
+		if table.Len() > 0 {
+			f.addTable(name, table.ID())
+		} else {
+			f.recorded[name] = table.ID()
+		}
+	}
+	return nil
+}
+
+// addRecordedTables adds those that are left, which have no rows. `freshet reopen` drops those of releases that have ended.
+func (f *Folders) addRecordedTables() {
+	for _, name := range slices.Sorted(maps.Keys(f.recorded)) {
+		if !f.retired[catalog.ReleaseOf(name)] {
+			f.addTable(name, f.recorded[name])
 		}
 	}
 }

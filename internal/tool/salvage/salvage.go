@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
@@ -37,26 +38,26 @@ var errDamaged = errors.New("a row was damaged in this machine's memory: salvage
 // list its own. It is a snapshot.Source, and is safe for concurrent use.
 type Folders struct {
 	cluster *config.Config
-	model   partition.Model
-	// models has all of which some folder has a copy.
-	models []partition.Model
-	// withRows has the tables of which some copy has rows or tombstones.
-	withRows map[row.Table]bool
-	id       clusterid.ID
-	log      *slog.Logger
-	locks    []io.Closer
+	// chosen has the models whose tables are listed.
+	chosen []partition.Model
+	// foundIn has the tables of which some copy has rows or tombstones, and that copy's model.
+	foundIn map[row.Table]partition.Model
+	id      clusterid.ID
+	log     *slog.Logger
+	locks   []io.Closer
 	// releaseTables has the names that tables outside the configuration may have.
 	releaseTables []string
-	// foreignTables has those that some catalog gives to another model.
-	foreignTables []string
+	// recorded has the tables of created releases in the folders' catalogs, and releaseModels each release's model, as far as that is known.
+	recorded      map[string]row.Table
+	releaseModels map[string]partition.Model
 	// retired has the releases that some folder knows to have ended.
 	retired map[string]bool
 	// export is nil unless one of the folders is one; see export.go.
 	export *snapshot.Exported
 	// scratch is a temporary folder, once one has been needed; see origin.go.
 	scratch string
-	// copies has, for each partition, the folders that hold it.
-	copies [][]held
+	// copies has, for each partition of each model, the folders that hold it.
+	copies map[partition.CopyID][]held
 
 	mu sync.Mutex
 	// open holds a partition in memory while one of its tables is being listed.
@@ -108,13 +109,13 @@ type listing struct {
 
 func (l listing) copyID() partition.CopyID { return l.model.Copy(l.partition) }
 
-// open locks the folders, and reads them through to find a model's copies of each partition.
-func open(cluster *config.Config, model partition.Model, folders []disk.FS, log *slog.Logger, releases []string) (*Folders, error) {
-	f := &Folders{cluster: cluster, log: log, copies: make([][]held, cluster.Partitions), open: map[listing]*mergedPartition{}}
-	f.deletes = map[listing]snapshot.Deletes{}
-	f.releaseTables = releaseTableNames(cluster, releases)
-	f.model, f.withRows = model, map[row.Table]bool{}
-	f.retired = map[string]bool{}
+// open locks the folders, and reads them through to find the copies in them.
+func open(cluster *config.Config, folders []disk.FS, log *slog.Logger, releases []string) (*Folders, error) {
+	f := &Folders{
+		cluster: cluster, log: log, releaseTables: releaseTableNames(cluster, releases),
+		foundIn: map[row.Table]partition.Model{}, recorded: map[string]row.Table{}, releaseModels: map[string]partition.Model{}, retired: map[string]bool{},
+		copies: map[partition.CopyID][]held{}, open: map[listing]*mergedPartition{}, deletes: map[listing]snapshot.Deletes{},
+	}
 	var origins []disk.FS
 	for _, folder := range folders {
 		if export, err := snapshot.OpenExported(folder.String()); err != nil || export != nil {
@@ -142,6 +143,7 @@ func open(cluster *config.Config, model partition.Model, folders []disk.FS, log 
 	if err := f.addOrigins(origins); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
+	f.addRecordedTables()
 	if f.export != nil {
 		err := f.checkExport()
 		if err == nil {
@@ -156,8 +158,11 @@ func open(cluster *config.Config, model partition.Model, folders []disk.FS, log 
 
 // Missing lists the partitions of which no folder has a whole copy. They have only the rows of first loads, if any.
 func (f *Folders) Missing() (missing []int) {
-	for p, salvaged := range f.Salvage().Partitions {
-		if salvaged.Frontier() == 0 {
+	for p := range f.cluster.Partitions {
+		isMissing := func(table config.Table) bool {
+			return f.covers(table) && f.describePartition(f.modelOf(table).Copy(partition.ID(p))).Frontier() == 0
+		}
+		if slices.ContainsFunc(f.cluster.Tables, isMissing) {
 			missing = append(missing, p)
 		}
 	}
@@ -190,9 +195,15 @@ func (f *Folders) admit(folder disk.FS) error {
 
 func (f *Folders) add(folder disk.FS) error {
 	f.readCatalog(folder)
-	f.noteModels(folder)
-	for _, p := range partition.All(f.cluster.Partitions) {
-		switch err := f.consider(folder, p); {
+	copies, err := checkpoint.CopiesIn(folder)
+	if err != nil {
+		return err
+	}
+	for _, id := range copies {
+		if int(id.Partition) >= f.cluster.Partitions {
+			continue // the folder's other files fail their labels
+		}
+		switch err := f.consider(folder, id); {
 		case errors.Is(err, disk.ErrDamaged):
 			f.log.Warn("passing over a file that is damaged, or was written under another configuration", "folder", folder, "error", err)
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
@@ -202,13 +213,15 @@ func (f *Folders) add(folder disk.FS) error {
 	return nil
 }
 
-func (f *Folders) consider(folder disk.FS, p partition.ID) error {
+func (f *Folders) consider(folder disk.FS, p partition.CopyID) error {
 	node, err := f.load(folder, p)
 	if err != nil {
 		return err
 	}
 	defer node.Close()
-	f.addReleaseTables(node.Copy(f.model.Copy(p)).Partition.Rows)
+	if err := f.addTablesOf(p.Model, node.Copy(p).Partition.Rows); err != nil {
+		return err
+	}
 	tables, _ := node.TablesHeld()
 	for _, table := range tables {
 		if !slices.ContainsFunc(f.cluster.Tables, func(listed config.Table) bool { return listed.ID() == table }) {
@@ -216,7 +229,7 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 				"and if the folder has no catalog, --release for each of its releases", table)
 		}
 	}
-	found := describe(folder, node.Copy(f.model.Copy(p)).Partition.Rows)
+	found := describe(folder, node.Copy(p).Partition.Rows)
 	if found.from, err = ledger.ReadProvenance(folder); err != nil {
 		return err
 	}
@@ -225,7 +238,7 @@ func (f *Folders) consider(folder disk.FS, p partition.ID) error {
 	}
 	for _, earlier := range f.copies[p] {
 		if !found.comparable(earlier) {
-			return fmt.Errorf("its partition %d may have publishes of another history than that of %s, so their versions cannot be compared: "+
+			return fmt.Errorf("its partition %v may have publishes of another history than that of %s, so their versions cannot be compared: "+
 				"salvage the two into different folders, and import both", p, earlier.folder)
 		}
 	}
@@ -246,22 +259,38 @@ func (f *Folders) Close() (err error) {
 
 // Salvage says where each partition's rows are from.
 func (f *Folders) Salvage() *snapshot.Salvage {
-	salvage := &snapshot.Salvage{ClusterID: f.id, Partitions: make([]snapshot.SalvagedPartition, len(f.copies))}
-	salvage.HasDeletes, salvage.HasExport, salvage.TakeDeletes = true, f.export != nil, f.takeDeletes
-	for p, copies := range f.copies {
-		salvaged := &salvage.Partitions[p]
-		for _, c := range copies {
-			salvaged.Guessed = c.from.Guessed()
-			if c.position.Highest > salvaged.Position.Highest {
-				salvaged.Position = c.position
-			}
-			salvaged.Copies = append(salvaged.Copies, snapshot.SalvagedCopy{Folder: c.folder.String(), Frontier: c.frontier})
+	salvage := &snapshot.Salvage{ClusterID: f.id, HasDeletes: true, HasExport: f.export != nil, TakeDeletes: f.takeDeletes}
+	for _, model := range f.models() {
+		salvaged := snapshot.SalvagedModel{Name: model.String()}
+		for _, p := range partition.All(f.cluster.Partitions) {
+			salvaged.Partitions = append(salvaged.Partitions, f.describePartition(model.Copy(p)))
 		}
-		if exported, _ := f.exportedPosition(p, salvaged.Position); exported.Highest > salvaged.Position.Highest {
-			salvaged.Position = exported
+		for _, table := range f.cluster.Tables {
+			if f.modelOf(table) == model {
+				salvaged.Tables = append(salvaged.Tables, table.Name)
+			}
+		}
+		if model == partition.BaseModel {
+			salvage.Partitions = salvaged.Partitions
+		} else {
+			salvage.Models = append(salvage.Models, salvaged)
 		}
 	}
 	return salvage
+}
+
+func (f *Folders) describePartition(id partition.CopyID) (salvaged snapshot.SalvagedPartition) {
+	for _, c := range f.copies[id] {
+		salvaged.Guessed = c.from.Guessed()
+		if c.position.Highest > salvaged.Position.Highest {
+			salvaged.Position = c.position
+		}
+		salvaged.Copies = append(salvaged.Copies, snapshot.SalvagedCopy{Folder: c.folder.String(), Frontier: c.frontier})
+	}
+	if exported, _ := f.exportedPosition(int(id.Partition), salvaged.Position); exported.Highest > salvaged.Position.Highest {
+		salvaged.Position = exported
+	}
+	return salvaged
 }
 
 // Partitions is part of snapshot.Source.
@@ -276,7 +305,11 @@ func (f *Folders) ClusterID() string { return string(f.id) }
 // ConfirmedTables is part of snapshot.Source. Open has checked that no folder has rows of any other.
 func (f *Folders) ConfirmedTables(context.Context) ([]client.Table, error) { return f.Tables(), nil }
 
-// Tables returns the model's.
+func (f *Folders) covers(table config.Table) bool {
+	return slices.Contains(f.chosen, table.Model) || slices.Contains(f.chosen, f.modelOf(table))
+}
+
+// Tables returns those of the chosen models.
 func (f *Folders) Tables() (tables []client.Table) {
 	for _, table := range f.cluster.Tables {
 		if !f.covers(table) {
@@ -298,8 +331,8 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	if err != nil {
 		return nil, err
 	}
-	id, at := table.ID(), listing{request.Table, partition.ID(request.Partition), f.model}
-	if !f.holds(at.partition) {
+	id, at := table.ID(), listing{request.Table, partition.ID(request.Partition), f.modelOf(table)}
+	if !f.holds(at.copyID()) {
 		empty := &freshetv1.ListResponse{}
 		empty.Checksum = new(answer.Sum).OfList(request, empty)
 		return empty, nil
@@ -343,10 +376,11 @@ func (f *Folders) List(ctx context.Context, request *freshetv1.ListRequest) (*fr
 	return page, nil
 }
 
-func (f *Folders) takeDeletes(table string, p int) snapshot.Deletes {
+func (f *Folders) takeDeletes(name string, p int) snapshot.Deletes {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	at := listing{table, partition.ID(p), f.model}
+	table, _ := f.cluster.Table(name) // it has been listed
+	at := listing{name, partition.ID(p), f.modelOf(table)}
 	defer delete(f.deletes, at)
 	return f.deletes[at]
 }
@@ -360,7 +394,7 @@ func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
 	if node != nil {
 		return node, nil
 	}
-	node, err := f.loadMerged(at.partition, table)
+	node, err := f.loadMerged(at.copyID(), table)
 	if err == nil && f.export != nil {
 		if err = f.mergeExport(node, at, table); err != nil {
 			node.Close()
@@ -370,20 +404,19 @@ func (f *Folders) take(at listing, table row.Table) (*mergedPartition, error) {
 }
 
 // loadMerged returns a node that holds a partition, with the newest state that any folder has of each row of one table.
-func (f *Folders) loadMerged(p partition.ID, table row.Table) (*mergedPartition, error) {
-	copyID := f.model.Copy(p)
-	if len(f.copies[p]) == 0 {
+func (f *Folders) loadMerged(copyID partition.CopyID, table row.Table) (*mergedPartition, error) {
+	if len(f.copies[copyID]) == 0 {
 		empty := f.newNode()
 		empty.Hold(0, copyID)
 		return &mergedPartition{Node: empty}, nil
 	}
-	first, err := f.reload(f.copies[p][0], p)
+	first, err := f.reload(f.copies[copyID][0], copyID)
 	if err != nil {
 		return nil, err
 	}
 	merged := &mergedPartition{Node: first}
-	for _, other := range f.copies[p][1:] {
-		node, err := f.reload(other, p)
+	for _, other := range f.copies[copyID][1:] {
+		node, err := f.reload(other, copyID)
 		if err == nil {
 			merged.outlived = append(merged.outlived, merge(merged.Copy(copyID).Partition.Rows, node.Copy(copyID).Partition.Rows, table)...)
 			if node.Copy(copyID).Damaged() {

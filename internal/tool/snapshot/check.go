@@ -51,8 +51,11 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 		return nil, err
 	}
 	sources, manifest := files.sources, files.manifest
-	if err := cmp.Or(checkNoAdapter(sources), checkRanks(sources, m.Ranks), m.checkSnapshotReleases(manifest, cluster)); err != nil {
+	if err := cmp.Or(checkNoAdapter(sources), checkRanks(sources, m.Ranks), m.matchReleases(manifest, cluster)); err != nil {
 		return nil, err
+	}
+	if manifest != nil && len(m.Renames) == 0 {
+		sources = slices.DeleteFunc(slices.Clone(sources), m.isSpare(manifest, cluster))
 	}
 	if !m.IgnoreTimes {
 		if err := files.checkTimes(); err != nil {

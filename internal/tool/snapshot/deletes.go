@@ -92,7 +92,7 @@ type Tombstone struct{ ID, Version uint64 }
 // deletesFile returns the name of a slice's file, and a label that no file of another table or salvage has.
 func (s *Salvage) deletesFile(table client.Table, partition int) (name, label string) {
 	name = fmt.Sprintf("%s-%04d.deletes", table.Name, partition)
-	return name, fmt.Sprintf("%s of %s at %d", name, s.ClusterID, s.Partitions[partition].Position.Highest)
+	return name, fmt.Sprintf("%s of %s at %d", name, s.ClusterID, s.partitionOf(slice{table, partition}).Position.Highest)
 }
 
 // writeDeletes follows the listing of a slice.
@@ -219,7 +219,7 @@ func (r redeleter) run(ctx context.Context) error {
 		})
 	}
 	// Even a copy that has dropped no tombstone has none for a delete that its history only imported.
-	whole := r.salvage.Partitions[r.slice.partition].Frontier() != 0
+	whole := r.salvage.partitionOf(r.slice).Frontier() != 0
 	if r.deletes.lastAbsent() == 0 && !(r.Redelete && whole) {
 		return nil
 	}

@@ -46,12 +46,17 @@ type Export struct {
 	Salvage *Salvage
 	// At is set if Origin is a Past, and is its time.
 	At time.Time
+
+	completions []*freshetv1.Completion
 }
 
 // Run writes the files that the folder lacks, and then the manifest.
 func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	tables, err := e.chooseTables(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := e.readCompletions(ctx); err != nil {
 		return nil, err
 	}
 	lock, err := e.Folder.Lock()
@@ -90,9 +95,9 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	}); err != nil {
 		return nil, err
 	}
-	manifest := &Manifest{Layout: layout, Cluster: e.cluster(), Partitions: partitions, Salvage: e.Salvage}
+	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, Salvage: e.Salvage}
 	if e.Salvage != nil {
-		manifest.Layout, manifest.Salvage.HasOutlived = salvageLayout, e.Salvage.HasDeletes
+		manifest.Salvage.HasOutlived = e.Salvage.HasDeletes
 	}
 	for _, table := range tables {
 		manifest.Tables = append(manifest.Tables, table.Name)
@@ -233,6 +238,7 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 		piece.Rows, piece.Bytes = piece.Rows+len(page.Ids), piece.Bytes+int64(bytes)
 	}
 	piece.First, piece.Terms = pages[0].AsOf, formatTerms(termsOf(pages))
+	piece.Model, piece.Release = e.releaseOf(s, piece.First)
 	var err error
 	if piece.taggedLayout, err = e.taggedLayout(ctx, s.table, pages); err != nil {
 		return piece, err

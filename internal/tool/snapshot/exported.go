@@ -10,6 +10,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
 	"github.com/larkfeed/freshet/internal/tool/paths"
@@ -56,6 +57,13 @@ func (e *Exported) Pieces(partition int) (pieces []Piece) {
 // TablesWithRows lists the tables that are not empty.
 func (e *Exported) TablesWithRows() []string {
 	return slices.DeleteFunc(slices.Clone(e.manifest.Tables), e.manifest.listsAsEmpty)
+}
+
+// ModelOf returns a table's model. Earlier versions of Freshet did not record it.
+func (e *Exported) ModelOf(name string) (_ partition.Model, known bool) {
+	i := slices.IndexFunc(e.manifest.Pieces, func(piece Piece) bool { return piece.Table == name })
+	model, err := partition.ParseModel(e.manifest.Pieces[i].Model)
+	return model, err == nil && e.manifest.Pieces[i].Model != ""
 }
 
 // TableID returns the identity of one of those, going by the weights or the dense layers in its first file that has any.

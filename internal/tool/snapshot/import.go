@@ -72,6 +72,8 @@ type Import struct {
 
 	// shortNames has those of the tables of Release.
 	shortNames []string
+	// keepsFullNames says that the files' own names never stand for those; see matchReleases.
+	keepsFullNames bool
 }
 
 // Outcome counts one table's rows by what became of them.
@@ -137,6 +139,9 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	}
 	if err == nil {
 		err = m.checkTowers(ctx, files)
+	}
+	if err == nil {
+		err = m.checkReleasesStayWhole(ctx, files, ids)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)

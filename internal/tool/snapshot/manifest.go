@@ -17,7 +17,8 @@ const (
 	manifestName = "manifest.json"
 	suffix       = ".safetensors"
 	// A salvage has a layout of its own, so that no earlier version of Freshet imports it as the whole model.
-	layout, salvageLayout = 1, 2
+	// One of several models has a third, so that none judges a model's rows by another's copies.
+	layout, salvageLayout, modelsLayout = 1, 2, 3
 
 	// The keys of an exported file's metadata.
 	pieceKey    = "freshet.piece"
@@ -53,6 +54,9 @@ type Piece struct {
 	Table   string `json:"table"`
 	Rows    int    `json:"rows"`
 	Bytes   int64  `json:"bytes"`
+	// Model is the table's, and Release the state of the table's release when the rows were read. Salvages, and earlier versions of Freshet, record neither.
+	Model   string       `json:"model,omitempty"`
+	Release releaseState `json:"release,omitempty"`
 	// Each row is in the state that it had at some version from First to Last.
 	First uint64 `json:"first_version,string"`
 	Last  uint64 `json:"last_version,string"`
@@ -108,10 +112,10 @@ func parseManifest(text []byte) (*Manifest, error) {
 	if m.Layout == 0 {
 		return nil, errors.New("it is not the manifest of an export: if another program wrote it, name the safetensors files or their index")
 	}
-	if m.Layout != layout && m.Layout != salvageLayout {
-		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d and %d: use the version of Freshet that wrote it", m.Layout, layout, salvageLayout)
+	if m.Layout > modelsLayout {
+		return nil, fmt.Errorf("its layout is %d, and this freshet reads %d to %d: use the version of Freshet that wrote it", m.Layout, layout, modelsLayout)
 	}
-	if (m.Layout == salvageLayout) != (m.Salvage != nil) || m.Salvage != nil && len(m.Salvage.Partitions) != max(m.Partitions, 1) {
+	if m.Layout != m.Salvage.layout() || m.Salvage != nil && !m.Salvage.hasPartitions(max(m.Partitions, 1)) {
 		return nil, fmt.Errorf("its layout is %d, which does not fit what it says of a salvage: copy the file again", m.Layout)
 	}
 	rest := m.Pieces

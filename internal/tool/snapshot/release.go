@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // intoRelease returns the tables that an import may write. For an import into a release,
@@ -71,23 +72,51 @@ func (m Import) checkReleaseNamed(files *contents) error {
 	return nil
 }
 
-// checkSnapshotReleases refuses a snapshot that has rows of a release which the cluster lacks, or whose releases --release would mix.
-func (m Import) checkSnapshotReleases(manifest *Manifest, cluster []client.Table) error {
-	if manifest == nil || len(m.Renames) > 0 || len(m.Ignore) > 0 {
+// matchReleases decides which of a snapshot's tables stand for those of --release, and refuses one that has rows of a release which the cluster lacks.
+//
+// A snapshot's "items" is the base release's table. It stands for another release's only if the snapshot has nothing else that could be meant.
+func (m *Import) matchReleases(manifest *Manifest, cluster []client.Table) error {
+	if manifest == nil {
 		return nil
 	}
+	of := func(release string) func(string) bool {
+		return func(name string) bool { return catalog.ReleaseOf(name) == release }
+	}
 	held := slices.DeleteFunc(slices.Clone(manifest.Tables), manifest.listsAsEmpty)
-	hasBase := slices.ContainsFunc(held, func(name string) bool { return catalog.ReleaseOf(name) == catalog.BaseRelease })
-	for _, name := range held {
+	others := slices.DeleteFunc(slices.Clone(held), of(catalog.BaseRelease))
+	hasBase := len(others) < len(held)
+	if m.Release != "" && m.Release != catalog.BaseRelease {
+		m.keepsFullNames = !hasBase || len(others) > 0 || manifest.Salvage != nil || m.Origin.ModelOf(m.Release) != partition.BaseModel.String()
+	}
+	if len(m.Renames) > 0 {
+		return nil
+	}
+	for _, name := range others {
 		release := catalog.ReleaseOf(name)
 		exists := slices.ContainsFunc(cluster, func(table client.Table) bool { return table.Release() == release })
 		switch {
-		case release == catalog.BaseRelease:
 		case release == m.Release && hasBase:
 			return fmt.Errorf("--release would mix the snapshot's rows of base with those of %s: leave it out, and choose tables with --table, as in --table %s", release, name)
 		case !exists && m.Release == "" && len(m.Tables) == 0:
 			return fmt.Errorf("the snapshot has rows of release %s, which the cluster lacks: run `freshet release create %[1]s` with the same tables, or choose others with --table", release)
 		}
 	}
+	if m.keepsFullNames && !slices.ContainsFunc(held, of(m.Release)) {
+		return fmt.Errorf("--release: the snapshot has no rows of release %s, but only of %q. To take one of those for a table of that release, "+
+			"add --table TABLE --rename FROM.weight=TABLE.weight --rename FROM.ids=TABLE.ids, or for a module --rename FROM.0=TABLE.0", m.Release, held)
+	}
 	return nil
+}
+
+// isSpare reports whether a snapshot's file is of an empty table that the import has no table for.
+func (m Import) isSpare(manifest *Manifest, cluster []client.Table) func(*source) bool {
+	spare := map[string]bool{}
+	for _, name := range manifest.Tables {
+		into := name
+		if !m.keepsFullNames {
+			into = m.inRelease(name)
+		}
+		spare[name] = manifest.listsAsEmpty(name) && !slices.ContainsFunc(cluster, func(table client.Table) bool { return table.Name == into })
+	}
+	return func(s *source) bool { return spare[s.listed.Table] }
 }

@@ -10,7 +10,12 @@ import (
 	"github.com/larkfeed/freshet/client"
 )
 
-func (m Import) nameOf(t *tensor) string { return m.inRelease(cmp.Or(m.Renames[t.Name], t.Name)) }
+func (m Import) nameOf(t *tensor) string {
+	if m.keepsFullNames && m.Renames[t.Name] == "" {
+		return t.Name
+	}
+	return m.inRelease(cmp.Or(m.Renames[t.Name], t.Name))
+}
 
 func (m Import) chooses(table client.Table) bool {
 	return len(m.Tables) == 0 || slices.Contains(m.Tables, table.Name)

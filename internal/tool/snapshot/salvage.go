@@ -25,8 +25,11 @@ import (
 // Salvage marks a snapshot that was read from data folders. Unlike an export it is not the
 // whole model at any time, so importing it deletes no row that it lacks, and one that it has may be old.
 type Salvage struct {
-	ClusterID  clusterid.ID        `json:"cluster_id"`
+	ClusterID clusterid.ID `json:"cluster_id"`
+	// Partitions is for every table that none of Models lists.
 	Partitions []SalvagedPartition `json:"partitions"`
+	// Models has all but the base model. An earlier version of Freshet salvaged one model at a time, and wrote none.
+	Models []SalvagedModel `json:"models,omitempty"`
 	// HasDeletes says that each table has a file of Deletes for each partition. An earlier version of Freshet wrote none.
 	HasDeletes bool `json:"has_deletes,omitempty"`
 	// HasExport says that an export was among the copies, and that each of those files has another beside it for Deletes.Exported.
@@ -35,6 +38,38 @@ type Salvage struct {
 	HasOutlived bool `json:"has_outlived,omitempty"`
 	// TakeDeletes is for Export, which calls it once it has listed those rows.
 	TakeDeletes func(table string, partition int) Deletes `json:"-"`
+}
+
+// SalvagedModel says where one model's rows came from. Each has copies, and so frontiers, of its own.
+type SalvagedModel struct {
+	Name       string              `json:"name"`
+	Tables     []string            `json:"tables"`
+	Partitions []SalvagedPartition `json:"partitions"`
+}
+
+func (s *Salvage) partitionOf(of slice) SalvagedPartition {
+	for _, model := range s.Models {
+		if slices.Contains(model.Tables, of.table.Name) {
+			return model.Partitions[of.partition]
+		}
+	}
+	return s.Partitions[of.partition]
+}
+
+// layout returns that of a manifest with this salvage, or with none.
+func (s *Salvage) layout() int {
+	switch {
+	case s == nil:
+		return layout
+	case len(s.Models) == 0:
+		return salvageLayout
+	}
+	return modelsLayout
+}
+
+// hasPartitions reports whether every model has so many.
+func (s *Salvage) hasPartitions(count int) bool {
+	return len(s.Partitions) == count && !slices.ContainsFunc(s.Models, func(model SalvagedModel) bool { return len(model.Partitions) != count })
 }
 
 // SalvagedPartition says where one partition's rows came from.
@@ -132,11 +167,11 @@ func (m *importer) publishAsSalvaged(ctx context.Context, batches []client.Batch
 // newRescue returns a request for one of a salvage's slices, with no rows yet.
 func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest {
 	request := &freshetv1.RescueRequest{
-		Table: s.table.Name, SalvageId: m.salvageID, Guessed: salvage.Partitions[s.partition].Guessed,
+		Table: s.table.Name, SalvageId: m.salvageID, Guessed: salvage.partitionOf(s).Guessed,
 		Doubtful: m.Doubtful, DryRun: m.DryRun || s.table.Retired,
 	}
 	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
-		position := salvage.Partitions[s.partition].Position
+		position := salvage.partitionOf(s).Position
 		request.Highest, request.Restamped = uint64(position.Highest), uint64(position.Restamped)
 		for _, term := range position.Terms {
 			request.Terms = append(request.Terms, &freshetv1.RescueRequest_Term{Id: term.ID, After: uint64(term.After)})

@@ -16,10 +16,26 @@ class ListTablesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ListTablesResponse(_message.Message):
-    __slots__ = ("tables",)
+    __slots__ = ("tables", "completions")
     TABLES_FIELD_NUMBER: _ClassVar[int]
+    COMPLETIONS_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedCompositeFieldContainer[_directory_pb2.Table]
-    def __init__(self, tables: _Optional[_Iterable[_Union[_directory_pb2.Table, _Mapping]]] = ...) -> None: ...
+    completions: _containers.RepeatedCompositeFieldContainer[Completion]
+    def __init__(self, tables: _Optional[_Iterable[_Union[_directory_pb2.Table, _Mapping]]] = ..., completions: _Optional[_Iterable[_Union[Completion, _Mapping]]] = ...) -> None: ...
+
+class Completion(_message.Message):
+    __slots__ = ("release", "model", "complete", "versions", "unproved")
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
+    MODEL_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_FIELD_NUMBER: _ClassVar[int]
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    UNPROVED_FIELD_NUMBER: _ClassVar[int]
+    release: str
+    model: str
+    complete: bool
+    versions: _containers.RepeatedScalarFieldContainer[int]
+    unproved: bool
+    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("table", "partition", "without_values", "for_rescue")

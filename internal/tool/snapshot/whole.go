@@ -1,0 +1,145 @@
+package snapshot
+
+// An export that ran while a release was loading has only a part of it. Going back to that export would delete the rest, though
+// the release may be live by then. So each file records the state of its release, and an import holds it against the present one.
+//
+// Invariant: unless the operator says so, an import deletes from a complete release only by files that have all of it.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// releaseState is empty if it is not known.
+type releaseState string
+
+const (
+	wasLoading  releaseState = "loading"
+	wasComplete releaseState = "complete"
+)
+
+// liveSource is a Source that has a running origin behind it.
+type liveSource interface {
+	Completions(context.Context) ([]*freshetv1.Completion, error)
+}
+
+// readCompletions comes before any row is read, so a release that is completed meanwhile counts as loading.
+func (e *Export) readCompletions(ctx context.Context) (err error) {
+	if origin, isLive := e.Origin.(liveSource); isLive {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		e.completions, err = origin.Completions(ctx)
+	}
+	return err
+}
+
+// releaseOf returns what a piece records, if its rows are as of some version or later.
+func (e Export) releaseOf(s slice, asOf uint64) (model string, _ releaseState) {
+	at := slices.IndexFunc(e.completions, func(c *freshetv1.Completion) bool { return c.Release == s.table.Release() })
+	if at < 0 {
+		return "", ""
+	}
+	switch c := e.completions[at]; {
+	case !c.Complete, len(c.Versions) > 0 && asOf < c.Versions[partition.ID(s.partition).Group(len(c.Versions))]:
+		return c.Model, wasLoading
+	case c.Unproved:
+		return c.Model, ""
+	default:
+		return c.Model, wasComplete
+	}
+}
+
+// checkReleasesStayWhole keeps the invariant, and refuses an export's table that is another model's here.
+func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids *census) error {
+	if !files.whole {
+		return nil
+	}
+	present := Export{Origin: m.Origin}
+	if err := present.readCompletions(ctx); err != nil {
+		return err
+	}
+	for _, c := range present.completions {
+		loading, unproved, err := files.partsOf(c)
+		switch {
+		case err != nil:
+			return err
+		case !c.Complete || c.Release == c.Model || m.Others == Keep: // a model's first release is never loading
+		case loading:
+			return fmt.Errorf("the export was made while release %s was loading, so it has only a part of it, and that release is complete now: "+
+				"go back to a later export%s", c.Release, files.remedyWithout(c.Release))
+		case m.Others == Auto:
+			if err := m.checkNothingToDelete(ctx, unproved, ids); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// partsOf reports whether any file for a release was read during a load, and lists the tables whose files do not show that they have all of it.
+func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unproved []client.Table, _ error) {
+	for _, s := range c.sources {
+		for _, table := range c.tablesFilledBy(s) {
+			if table.Release() != release.Release {
+				continue
+			}
+			isOwn := s.listed.Table == table.Name
+			if isOwn && s.listed.Model != "" && s.listed.Model != release.Model {
+				return false, nil, fmt.Errorf("the export's release %s is of model %s, and the cluster's of model %s: choose other tables with --table, "+
+					"or give its tensors other names with --rename", release.Release, s.listed.Model, release.Model)
+			}
+			loading = loading || s.listed.Release == wasLoading
+			if (!isOwn || s.listed.Release != wasComplete) && !slices.Contains(unproved, table) {
+				unproved = append(unproved, table)
+			}
+		}
+	}
+	return loading, unproved, nil
+}
+
+// tablesFilledBy returns those that an exported file goes to. One with no layers has no block, and empties its own table.
+func (c *contents) tablesFilledBy(s *source) []client.Table {
+	return slices.DeleteFunc(slices.Clone(c.tables), func(table client.Table) bool {
+		if len(s.blocks) == 0 {
+			return table.Name != s.listed.Table
+		}
+		return !slices.ContainsFunc(s.blocks, func(b *block) bool { return b.table == table })
+	})
+}
+
+func (c *contents) remedyWithout(release string) string {
+	var others []string
+	for _, table := range c.tables {
+		if table.Release() != release {
+			others = append(others, table.Name)
+		}
+	}
+	if len(others) == 0 {
+		return ""
+	}
+	return ", or leave the release out, with --table " + strings.Join(others, ",")
+}
+
+// checkNothingToDelete fails if the origin has rows of some tables that the files lack.
+func (m Import) checkNothingToDelete(ctx context.Context, tables []client.Table, ids *census) error {
+	counting := &importer{Import: m, ids: ids}
+	for _, table := range tables {
+		counting.outcomes = append(counting.outcomes, Outcome{Table: table.Name})
+	}
+	if err := eachSlice(ctx, tables, ids.partitions, func(ctx context.Context, s slice) error { return counting.sweep(ctx, s, false, 0) }); err != nil {
+		return err
+	}
+	for _, o := range counting.outcomes {
+		if o.Kept > 0 {
+			return fmt.Errorf("the export lacks %d rows of %s, and does not show that it has all of that release: "+
+				"add --others delete if it does, or --others keep to leave those rows", o.Kept, o.Table)
+		}
+	}
+	return nil
+}
