@@ -46,7 +46,8 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 	}
 	for _, name := range names {
 		release, _ := known.Release(name)
-		completion := &freshetv1.Completion{Release: name, Model: release.Model.String(), Complete: release.State == catalog.Complete, Unproved: !o.isRescueOver()}
+		completion := &freshetv1.Completion{Release: name, Model: release.Model.String(), Complete: release.State == catalog.Complete}
+		completion.Unproved = !o.isRescueOver() || len(release.Loads) > 0
 		for _, version := range release.Versions {
 			completion.Versions = append(completion.Versions, uint64(version))
 		}

@@ -82,7 +82,7 @@ def write(way, cluster, publisher, tmp_path):
             freshet.torch.attach(publisher, [], {table: module}).close()
         else:
             save_model(nn.ModuleDict({table: module}), tmp_path / "model.safetensors")
-            run(cluster, "import", tmp_path / "model.safetensors")
+            run(cluster, "import", tmp_path / "model.safetensors", "--new-layout")
 
     return write
 
