@@ -97,7 +97,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.ReleaseService/RetireRelease", "operator"},
 			{origin, "v1.RollbackService/PlanRollback", "trainer operator"},
 			{origin, "v1.RollbackService/BeginRollback", "operator"},
-			{origin, "v1.RollbackService/GetRollback", "monitor operator"},
+			{origin, "v1.RollbackService/GetRollback", "monitor operator origin"},
 			{origin, "v1.RollbackService/ResumeWriters", "operator"},
 			{origin, "v1.RollbackService/ReadHistory", "trainer operator origin"},
 			{origin, "v1.RollbackService/RollBackGroup", "origin"},

@@ -842,8 +842,11 @@ type ReadHistoryRequest struct {
 	// Tables by their ids. With none, the answer says only how far the history reaches.
 	Tables []uint64 `protobuf:"fixed64,5,rep,packed,name=tables,proto3" json:"tables,omitempty"`
 	// Asks any origin node for its own records, of the log that has these terms.
-	LocalOnly     bool                  `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
-	Terms         []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
+	LocalOnly bool                  `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	Terms     []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
+	// With `local_only`: the rollback that reads, if any. The node keeps its records from `to` on until that has ended.
+	Release       string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
+	RollbackId    uint64 `protobuf:"fixed64,9,opt,name=rollback_id,json=rollbackId,proto3" json:"rollback_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +928,20 @@ func (x *ReadHistoryRequest) GetTerms() []*RescueRequest_Term {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *ReadHistoryRequest) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *ReadHistoryRequest) GetRollbackId() uint64 {
+	if x != nil {
+		return x.RollbackId
+	}
+	return 0
 }
 
 type ReadHistoryResponse struct {
@@ -1206,7 +1223,7 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"T\n" +
 	"\x15ResumeWritersResponse\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12!\n" +
-	"\fwere_stopped\x18\x02 \x01(\bR\vwereStopped\"\xf3\x01\n" +
+	"\fwere_stopped\x18\x02 \x01(\bR\vwereStopped\"\xae\x02\n" +
 	"\x12ReadHistoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x14\n" +
@@ -1215,7 +1232,10 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x06tables\x18\x05 \x03(\x06R\x06tables\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x124\n" +
-	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\"C\n" +
+	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
+	"\arelease\x18\b \x01(\tR\arelease\x12\x1f\n" +
+	"\vrollback_id\x18\t \x01(\x06R\n" +
+	"rollbackId\"C\n" +
 	"\x13ReadHistoryResponse\x12\x12\n" +
 	"\x04runs\x18\x01 \x01(\fR\x04runs\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x06R\athrough\"\xca\x02\n" +

@@ -57,7 +57,7 @@ var access = map[string]roles{
 
 	"/freshet.v1.RollbackService/PlanRollback":  publishers,
 	"/freshet.v1.RollbackService/BeginRollback": operators,
-	"/freshet.v1.RollbackService/GetRollback":   watchers,
+	"/freshet.v1.RollbackService/GetRollback":   slices.Concat(watchers, origins),
 	"/freshet.v1.RollbackService/ResumeWriters": operators,
 	"/freshet.v1.RollbackService/ReadHistory":   forwarders,
 	"/freshet.v1.RollbackService/RollBackGroup": origins,

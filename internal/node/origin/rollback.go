@@ -28,6 +28,7 @@ type rollbackService struct {
 	freshetv1.UnimplementedRollbackServiceServer
 	origin *origin
 	others *siblings
+	pages  openPages
 
 	mu sync.Mutex
 	// runs has the rollbacks that this node is carrying out, by release.

@@ -64,7 +64,7 @@ func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, 
 	if request.Step == freshetv1.RollBackGroupRequest_STEP_CHECK {
 		query.Tables = nil
 	}
-	counts, err := view.Count(s.source(ctx, number), query)
+	counts, err := view.Count(s.source(ctx, number, pinOf(request)), query)
 	response.Tables = map[uint64]*freshetv1.RollbackCounts{}
 	for table, counted := range counts {
 		response.Tables[uint64(table)] = describeCounts(*counted)
@@ -93,12 +93,19 @@ func (s *rollbackService) restoreSome(ctx context.Context, view ledger.View, req
 	case stop.Finished():
 		return nil, nil
 	}
-	entry, counts, err := view.RestoreEntry(time.Now(), stop, s.source(ctx, number), int(min(request.MaxBytes, restoreStepBytes)))
+	reader := s.pages.resume(number, pinOf(request), stop)
+	entry, counts, err := view.RestoreEntry(time.Now(), stop, reader.inPieces(s.source(ctx, number, pinOf(request))), int(min(request.MaxBytes, restoreStepBytes)))
 	if err != nil {
 		return nil, err
 	}
+	s.pages.keep(reader, counts == ledger.Counts{})
 	_, err = o.proposeAndWait(ctx, number, entry)
 	return describeCounts(counts), err
+}
+
+// pinOf has no ID for a rollback that has not begun.
+func pinOf(request *freshetv1.RollBackGroupRequest) undo.Pin {
+	return undo.Pin{To: request.To.GetSeconds(), ID: request.Id, Release: request.Release}
 }
 
 func describeCounts(c ledger.Counts) *freshetv1.RollbackCounts {

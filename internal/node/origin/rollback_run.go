@@ -53,6 +53,7 @@ type rollbackRun struct {
 func (s *rollbackService) run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { s.releasePins(ctx) })
 	for range clock.Ticks(ctx, followRollbacksEvery) {
 		records := s.origin.ledgers[0].Rollbacks()
 		if _, leads := (*s.origin.terms.Load())[0]; !leads {

@@ -53,7 +53,7 @@ type location struct {
 
 // append writes a block. After a failure the next goes to a new segment, since a reader stops at a torn one.
 func (f *files) append(b block) error {
-	end := pointBefore(b.through, b.period).Time().Add(b.period)
+	end := b.end()
 	if f.writing == nil || !f.writing.end.Equal(end) {
 		if err := f.beginSegment(end); err != nil {
 			return err

@@ -19,6 +19,8 @@ const (
 	blockHeadBytes = 6 * 8
 	runHeadBytes   = 3*8 + 4
 	rowHeadBytes   = 2 * 8
+	// A run ends once it has longRunBytes, so that its length fits however much one version has replaced.
+	longRunBytes = 1 << 20
 )
 
 // Record is a row as it was just before a change.
@@ -64,7 +66,7 @@ type runWriter struct {
 }
 
 func (w *runWriter) add(r Record) {
-	if !w.inRun || r.Table != w.table || r.Changed != w.changed {
+	if !w.inRun || r.Table != w.table || r.Changed != w.changed || len(w.data)-w.start >= longRunBytes {
 		w.beginRun(r.Table, r.Changed)
 	}
 	w.data = binary.LittleEndian.AppendUint64(w.data, uint64(r.Key))
@@ -92,6 +94,9 @@ func (w *runWriter) endRun() {
 	w.inRun = false
 }
 
+// runBytes returns the size of the run whose head begins some data.
+func runBytes(data []byte) int { return runHeadBytes + int(binary.LittleEndian.Uint32(data[24:])) }
+
 // Decode calls found for each record of some runs, in order. The values share the memory of runs.
 // A run is checked after its records have been seen, so after an error none of them may be used.
 func Decode(runs []byte, found func(Record)) error {
@@ -99,7 +104,7 @@ func Decode(runs []byte, found func(Record)) error {
 		if len(runs) < runHeadBytes {
 			return disk.ErrDamaged
 		}
-		end := runHeadBytes + int(binary.LittleEndian.Uint32(runs[24:]))
+		end := runBytes(runs)
 		if end > len(runs) {
 			return disk.ErrDamaged
 		}

@@ -11,7 +11,7 @@ import (
 const (
 	// blockBytes is about how much is written at a time.
 	blockBytes = 128 << 10
-	// mostQueuedBytes is what all of a node's logs together may hold in memory, if the disk falls behind. Any more leaves a gap.
+	// mostQueuedBytes is what all of a node's logs together may hold in memory before their ledgers wait for the disk.
 	mostQueuedBytes = 256 << 20
 	// mostSpareBuffers is how many buffers a log keeps for its next blocks.
 	mostSpareBuffers = 4
@@ -20,7 +20,7 @@ const (
 // never is above every version.
 const never = row.Version(math.MaxUint64)
 
-// Log is one node's undo log of one group. The group's ledger records in it, in memory, and never waits for the disk.
+// Log is one node's undo log of one group. The group's ledger records in it, in memory, and waits for the disk only in AwaitDisk.
 // A nil Log records nothing.
 type Log struct {
 	store *Store
@@ -47,6 +47,9 @@ type block struct {
 	blockHead
 	data []byte
 }
+
+// end is later than the time of every version in the block.
+func (b block) end() time.Time { return pointBefore(b.through, b.period).Time().Add(b.period) }
 
 // need is how far back a rollback may still read.
 type need struct {
@@ -124,10 +127,6 @@ func (l *Log) Wants(version row.Version) bool { return l != nil && version < l.p
 // Record takes a copy of a row that the log Wants.
 func (l *Log) Record(table row.Table, replaced row.Row) {
 	l.runs.add(Record{Table: table, Changed: l.version, Row: replaced})
-	if len(l.runs.data) > mostQueuedBytes { // as when one request deletes many dense layers
-		l.runs = runWriter{}
-		l.point = 0
-	}
 }
 
 // Discard says, between Begin and End, that a row which was recorded may be damaged. The log records no more until Resume.
@@ -153,6 +152,18 @@ func (l *Log) End() {
 	}
 }
 
+// AwaitDisk writes what the log has queued, if the node's logs hold too much. Call it between entries.
+// A delete takes 8 bytes of an entry and a whole row here, so no limit on entries keeps the queue short.
+func (l *Log) AwaitDisk() {
+	if l == nil || l.store.queuedBytes.Load() <= mostQueuedBytes {
+		return
+	}
+	l.store.makeRoom()
+	l.files.mu.Lock()
+	defer l.files.mu.Unlock()
+	l.flush(false)
+}
+
 // newBuffer returns room for a block's head.
 func (l *Log) newBuffer() []byte {
 	last := len(l.spare) - 1
@@ -168,7 +179,7 @@ func (l *Log) newBuffer() []byte {
 func (l *Log) seal() {
 	data := l.runs.data
 	l.runs = runWriter{}
-	if data == nil || l.store.queuedBytes.Load() > mostQueuedBytes {
+	if data == nil {
 		return
 	}
 	l.head.length = int64(len(data) - blockHeadBytes)
@@ -188,8 +199,12 @@ func (l *Log) flush(whole bool) {
 	l.mu.Unlock()
 
 	for _, b := range blocks {
+		err := errNoRoom
 		if !l.store.noRoom.Load() {
-			l.store.noteFailure(l.files.append(b))
+			err = l.files.append(b)
+		}
+		if err != nil {
+			l.store.noteLoss(err, b.end())
 		}
 		l.store.queuedBytes.Add(-int64(len(b.data)))
 	}
@@ -215,7 +230,7 @@ func (l *Log) Sync() {
 	l.store.noteFailure(l.files.sync())
 }
 
-// keptFrom returns the time before which records may be deleted.
+// keptFrom returns the time before which records are too old to keep.
 func (l *Log) keptFrom(wall time.Time, length time.Duration) time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -224,11 +239,26 @@ func (l *Log) keptFrom(wall time.Time, length time.Duration) time.Time {
 	}
 	// The oldest time that may be asked for is rounded down by up to a period, and its rollback gets another in which to begin.
 	oldest := wall.Add(-length - 2*Period(length))
-	switch {
-	case !l.need.known && l.need.unknownSince.After(oldest):
+	if !l.need.known && l.need.unknownSince.After(oldest) {
 		return time.Time{}
-	case l.need.from != 0 && l.need.from.Time().Before(oldest):
-		return l.need.from.Time()
 	}
 	return oldest
 }
+
+// spared returns a time, or the restore point of a rollback that needs records from before it.
+func (l *Log) spared(end time.Time) time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.need.from != 0 && l.need.from.Time().Before(end) {
+		end = l.need.from.Time()
+	}
+	for _, pin := range l.store.Pins() {
+		if to := time.Unix(pin.To, 0); to.Before(end) {
+			end = to
+		}
+	}
+	return end
+}
+
+// removeUpTo deletes the records before some time, but for those that a rollback needs. Nothing else deletes any. The caller holds files.mu.
+func (l *Log) removeUpTo(end time.Time) { l.store.noteFailure(l.files.removeUpTo(l.spared(end))) }

@@ -33,6 +33,17 @@ type Page struct {
 	Through row.Version
 }
 
+// Split cuts a page that begins after some version into pieces of about so many bytes. Only the last claims to complete any version.
+func (p Page) Split(after row.Version, bytes int) (pieces []Page) {
+	for end := 0; end+runHeadBytes <= len(p.Runs); end += runBytes(p.Runs[end:]) {
+		if end >= bytes {
+			pieces = append(pieces, Page{Runs: p.Runs[:end], Through: after})
+			p.Runs, end = p.Runs[end:], 0
+		}
+	}
+	return append(pieces, p)
+}
+
 // A Source answers queries about one group, from one node's log or from several.
 type Source func(Query) (Page, error)
 

@@ -3,6 +3,7 @@ package undo
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +24,14 @@ type Store struct {
 	// length and period are durations, and are zero while history is off.
 	length, period atomic.Int64
 	queuedBytes    atomic.Int64
-	// noRoom says that the disk lacks its reserve even with no history, so that blocks are dropped.
+	// reserve is from Maintain.
+	reserve atomic.Int64
+	// noRoom says that the disk lacks its reserve even with no history but what rollbacks need, so that blocks are dropped.
 	noRoom atomic.Bool
+	pins   pins
+	// lost is the newest gap that the node has had to leave. Its time is where the gap ends.
+	lostMu sync.Mutex
+	lost   trouble
 	// failed is the latest failure since Maintain last ran, and trouble the latest that it has seen.
 	failed  atomic.Pointer[error]
 	trouble atomic.Pointer[trouble]
@@ -46,6 +53,9 @@ func Open(folder disk.FS, groups int) (*Store, error) {
 		return nil, err
 	}
 	for _, name := range names {
+		if pin, isPin := parsePin(name); isPin {
+			s.addPin(pin)
+		}
 		var group, serial int
 		var end int64
 		_, err := fmt.Sscanf(name, segmentName, &group, &end, &serial)
@@ -80,16 +90,17 @@ func (s *Store) SetLength(length time.Duration) {
 // Period returns the time between restore points, or zero if history is off.
 func (s *Store) Period() time.Duration { return time.Duration(s.period.Load()) }
 
-// Maintain writes what has been recorded, and deletes what is too old. It also deletes the oldest
-// records for as long as the disk has less than reserve bytes free. Call it many times a second, from one goroutine.
+// Maintain writes what has been recorded, and deletes what is too old. It also deletes the oldest records that no
+// rollback needs, for as long as the disk has less than reserve bytes free. Call it many times a second, from one goroutine.
 func (s *Store) Maintain(wall time.Time, reserve int64) {
-	s.makeRoom(reserve + s.queuedBytes.Load())
+	s.reserve.Store(reserve)
+	s.makeRoom()
 	for _, l := range s.logs {
 		if !l.files.mu.TryLock() {
 			continue // a sync may take long, and the other logs must not wait for it
 		}
 		l.flush(false)
-		s.noteFailure(l.files.removeUpTo(l.keptFrom(wall, time.Duration(s.length.Load()))))
+		l.removeUpTo(l.keptFrom(wall, time.Duration(s.length.Load())))
 		l.files.measure()
 		l.files.mu.Unlock()
 	}
@@ -98,9 +109,11 @@ func (s *Store) Maintain(wall time.Time, reserve int64) {
 	}
 }
 
-func (s *Store) makeRoom(wanted int64) {
+// makeRoom finds out whether the queued blocks fit above the reserve, and deletes records until they do.
+func (s *Store) makeRoom() {
 	for {
 		free, err := s.folder.Free()
+		wanted := s.reserve.Load() + s.queuedBytes.Load()
 		if err == nil && free >= wanted {
 			s.noRoom.Store(false)
 			return
@@ -111,9 +124,10 @@ func (s *Store) makeRoom(wanted int64) {
 			s.noRoom.Store(true)
 			return
 		}
+		s.noteLoss(errNoRoom, oldestEnd)
 		for _, l := range s.logs {
 			l.files.mu.Lock()
-			s.noteFailure(l.files.removeUpTo(oldestEnd))
+			l.removeUpTo(oldestEnd)
 			l.files.mu.Unlock()
 		}
 	}
@@ -127,12 +141,13 @@ func (s *Store) Bytes() (bytes int64) {
 	return bytes
 }
 
-// oldestEnd returns the end of the oldest segment, or zero if there is none.
+// oldestEnd returns the end of the oldest segment that no rollback needs, or zero if there is none.
 func (s *Store) oldestEnd() (oldest time.Time) {
 	for _, l := range s.logs {
 		l.files.mu.Lock()
 		for _, found := range l.files.segments {
-			if oldest.IsZero() || found.end.Before(oldest) {
+			isNeeded := l.spared(found.end).Before(found.end)
+			if !isNeeded && (oldest.IsZero() || found.end.Before(oldest)) {
 				oldest = found.end
 			}
 		}
@@ -147,8 +162,24 @@ func (s *Store) noteFailure(err error) {
 	}
 }
 
-// Trouble returns why the node has lately lost history that it should have kept, or nil.
+// noteLoss says that records from before some time are gone for good.
+func (s *Store) noteLoss(cause error, end time.Time) {
+	s.lostMu.Lock()
+	defer s.lostMu.Unlock()
+	if end.After(s.lost.at) {
+		s.lost = trouble{cause, end}
+	}
+}
+
+// Trouble returns why the node's history is shorter than it should be, or has lately been at risk, or nil.
 func (s *Store) Trouble(wall time.Time) error {
+	s.lostMu.Lock()
+	lost := s.lost
+	s.lostMu.Unlock()
+	if s.Period() != 0 && wall.Sub(lost.at) < time.Duration(s.length.Load()) {
+		return fmt.Errorf("it cannot keep all of origin.history, so a rollback may be refused: %w: the oldest time that this node can restore is %s",
+			lost.err, lost.at.UTC().Format(time.RFC3339))
+	}
 	latest := s.trouble.Load()
 	if latest == nil || s.Period() == 0 || wall.Sub(latest.at) > troubleLasts {
 		return nil
