@@ -8,8 +8,9 @@ from freshet.batch import Batch
 from freshet.errors import FencedError, FreshetError, GuardError, NotReadyError, RolledBackError
 from freshet.formats import Format, decode, encode
 from freshet.grid import Grid
-from freshet.publisher import Publisher, Receipt
+from freshet.publisher import Publisher
 from freshet.reader import Reader
+from freshet.receipt import Receipt
 from freshet.rows import Rows, UnansweredError
 from freshet.table import Precision, Table
 

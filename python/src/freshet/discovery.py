@@ -104,8 +104,6 @@ class Discovery:
 
     def __init__(self, relays: list[str], credentials: Credentials) -> None:
         self._credentials, self._current = credentials, credentials.current()
-        #: Any thread may set it, to say that a call was interrupted. Its connection may never answer again.
-        self.interrupted = False
         self._refreshed = self._resumed = time.monotonic()  # when relays last answered, and first did after a gap
         self._pin = ClusterPin()
         self._relays = {address: Node(address, "relay", self._current, self._pin) for address in relays}
@@ -291,8 +289,8 @@ class Discovery:
     def _renew(self) -> None:
         """A connection is remade with the certificate that it began with, so new files need new connections."""
         credentials = self._credentials.current()
-        if credentials is not self._current or self.interrupted:
-            self._current, self.interrupted = credentials, False
+        if credentials is not self._current:
+            self._current = credentials
             self._redial()
 
     def _redial(self) -> None:

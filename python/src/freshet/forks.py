@@ -83,7 +83,8 @@ class _Forks:
         self.open, self._held, self._hung_up = weakref.WeakSet(), None, []
         self.closing = {}
         self.fork_lock = self.fork_lock and threading.RLock()
-        if self._grpc_was_running and not (_THREADS.exists() and len(os.listdir(_THREADS)) > 1):
+        # Other libraries' hooks may have started threads of Python's, which say nothing of gRPC.
+        if self._grpc_was_running and not (_THREADS.exists() and len(os.listdir(_THREADS)) > threading.active_count()):
             self.grpc_is_dead = True
             self._no_fork_support[0] = _THREADS.exists()
 

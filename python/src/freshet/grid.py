@@ -101,12 +101,15 @@ def _half_rms(rows: NDArray[np.float32]) -> NDArray[np.float64]:
 
 def _round_to_multiples(rows: NDArray[np.float32], steps: NDArray[np.float64]) -> NDArray[np.float32]:
     """Ties go to the even multiple. Dividing and multiplying by a power of two lose nothing that matters."""
-    column = steps.astype(np.float32)[:, np.newaxis]
+    # A process may flush subnormals to zero, and a step of zero would give NaN.
+    is_normal = steps.min(initial=1) >= np.finfo(np.float32).smallest_normal
+    column = (steps.astype(np.float32) if is_normal else steps)[:, np.newaxis]
     rounded = rows / column
     np.rint(rounded, out=rounded)
     rounded *= column
-    rounded += np.float32(0)  # turns negative zero into zero
-    return rounded
+    narrow: NDArray[np.float32] = rounded.astype(np.float32, copy=False)
+    narrow += np.float32(0)  # turns negative zero into zero
+    return narrow
 
 
 def _overflow_limits(

@@ -15,6 +15,7 @@ from typing import Any, TypeAlias, TypeVar, cast
 import grpc
 
 from freshet.direct import DirectCall, advance_any
+from freshet.shelter import sheltered
 from freshet.v1.lookup_pb2 import LookupManyResponse
 
 GrpcCall: TypeAlias = "grpc.Future[LookupManyResponse]"
@@ -35,7 +36,7 @@ class ThreadInbox:
     def watch(self, call: Call) -> None:
         if not isinstance(call, DirectCall):
             self._uses_grpc = True
-            call.add_done_callback(self._items.put)
+            sheltered(lambda: call.add_done_callback(self._items.put))
         elif call.advance():
             self._items.put(call)
         else:
@@ -76,7 +77,7 @@ class LoopInbox:
         if isinstance(call, DirectCall):
             self._advance(call)
         else:
-            call.add_done_callback(self._put_from_thread)
+            sheltered(lambda: call.add_done_callback(self._put_from_thread))
 
     def put(self, call: Call) -> None:
         self._items.put(call)

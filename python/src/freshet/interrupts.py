@@ -25,6 +25,14 @@ class Condition(threading.Condition):
     __exit__ = property(lambda self: self._lock.__exit__)
 
 
+class Event(threading.Event):
+    """One that an interrupted call never leaves locked."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._cond = Condition()
+
+
 def close_or_abandon(close: Callable[[], None]) -> None:
     """Calls close, but does not wait for it without end."""
     thread = threading.Thread(target=close, name="freshet-closing", daemon=True)
@@ -46,9 +54,13 @@ def came_from_a_signal(failure: BaseException | None) -> bool:
     """Whether it was raised by Ctrl-C or a signal's handler, or in handling one that was."""
     return failure is not None and (
         isinstance(failure, KeyboardInterrupt)
-        or _has_a_handler(frame for frame, _ in traceback.walk_tb(failure.__traceback__))
+        or raised_by_a_handler(failure)
         or came_from_a_signal(failure.__context__)
     )
+
+
+def raised_by_a_handler(failure: BaseException) -> bool:
+    return _has_a_handler(frame for frame, _ in traceback.walk_tb(failure.__traceback__))
 
 
 def _has_a_handler(frames: Iterable[FrameType]) -> bool:

@@ -1,6 +1,5 @@
 """Splits one lookup over a region's hosts, and moves to another copy when one is down, slow or not ready."""
 
-import contextlib
 import math
 import random
 import time
@@ -15,8 +14,10 @@ from freshet.arrays import Positions, split
 from freshet.direct import DirectCall
 from freshet.discovery import Host, Refusal, Routes
 from freshet.errors import FreshetError, NotReadyError, explain
-from freshet.inbox import Call, Inbox, ThreadInbox, run_blocking
+from freshet.inbox import Call, GrpcCall, Inbox, ThreadInbox, run_blocking
+from freshet.node import Node
 from freshet.results import DamagedAnswerError, Results
+from freshet.shelter import sheltered
 from freshet.small_lookup import SmallLookup
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse, NotReady
 
@@ -42,8 +43,10 @@ class HedgeDelay:
     least: float
     usual: float = 0
 
-    def wait(self, heft: int) -> float:
-        return heft * max(self.least, 4 * self.usual)
+    def wait(self, heft: int, left: float = math.inf) -> float:
+        """A heavy call gets longer, but not so much of the seconds left that no other copy could answer."""
+        light = max(self.least, 4 * self.usual)
+        return max(light, min(heft * light, left / 3))
 
     def learn(self, took: float, heft: int) -> None:
         """May lose an update to another thread, which an average can afford."""
@@ -76,7 +79,7 @@ class _Request:
 
 
 class Lookup:
-    """Only the calling thread touches it."""
+    """One thread touches it at a time. All that it asks of gRPC is sheltered from signals."""
 
     def __init__(self, rows: Results, routes: Routes, hedge_delay: HedgeDelay, inbox: Inbox | None = None) -> None:
         self.failures: list[Exception] = []
@@ -91,7 +94,7 @@ class Lookup:
         self._finished = inbox or ThreadInbox()
         self._unreachable: set[Host] = set()
         self._found_dead: set[Host] = set()  # those that were out of reach, and not silent when they were asked
-        self._redialled = contextlib.ExitStack()
+        self._redialled: list[Node] = []
         self._taken: list[tuple[_Request, str]] = []  # each with the name of the host that answered
         self._sources = np.full(len(rows.ids), -1)  # for each row that is answered, its place in _taken
         self._wanted = np.ones(len(rows.ids), np.bool_)  # the rows that are unanswered, or being renewed
@@ -181,15 +184,20 @@ class Lookup:
 
     def _end(self) -> None:
         self._finished.forget_calls()
-        while self._waiting:
-            self._waiting.popitem()[0].cancel()
+        if self._waiting or self._redialled:
+            sheltered(self._hang_up)
         self._unreachable.clear()
-        self._redialled.close()
         for request, _ in self._taken:
             request.renewed = False  # if it is still needed, its renewal has just been cancelled
 
+    def _hang_up(self) -> None:
+        while self._waiting:
+            self._waiting.popitem()[0].cancel()
+        while self._redialled:
+            self._redialled.pop().close()
+
     async def _wait(self, deadline: float) -> None:
-        hedge_delay = self._hedge_delay.wait(self._heft)
+        hedge_delay = self._hedge_delay.wait(self._heft, deadline - time.monotonic())
         slow = max((request.sent for request in self._waiting.values()), default=0) + hedge_delay
         # No lookup waits only to renew a row.
         while not all(self._rows.answered[request.positions].all() for request in self._waiting.values()):
@@ -235,13 +243,16 @@ class Lookup:
         request.was_silent = host.is_silent()
         if host.avoid_until:
             host.avoid_until = time.monotonic() + _AVOID_FOR
-        node = self._redialled.enter_context(contextlib.closing(host.node.redial())) if host in before else host.node
+        node = host.node
+        if host in before:
+            node = sheltered(node.redial)
+            self._redialled.append(node)
         request.question = self._rows.question(request.positions)
         request.question.caller_time_us = time.time_ns() // 1000
         pool = host.direct if not by_grpc and host not in before else None
         direct = pool.start(request.question) if pool else None
         try:
-            call = direct or node.lookup(request.question)
+            call = direct or sheltered(lambda: node.lookup(request.question))
         except ValueError:
             self.failures.append(FreshetError(f"the connection to host {host.node.address} was closed"))
             self._unreachable.add(host)
@@ -377,6 +388,10 @@ def _outcome(call: Call) -> tuple[LookupManyResponse, bytes | memoryview]:
         status = call.refusal or Status()
         code = next((code for code in grpc.StatusCode if code.value[0] == status.code), grpc.StatusCode.UNKNOWN)
         raise _CallError(code, f"{status.message} ({code.name})", status)
+    return sheltered(lambda: _grpc_outcome(call))
+
+
+def _grpc_outcome(call: GrpcCall) -> tuple[LookupManyResponse, bytes]:
     try:
         answer = call.result()
     except grpc.RpcError as failure:

@@ -5,13 +5,12 @@ import math
 import threading
 import time
 from collections.abc import Callable, Sequence
-from typing import Self
+from typing import Self, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
-from freshet.answers import acknowledgement_intact
-from freshet.arrays import Array, Positions
+from freshet.arrays import Array
 from freshet.backoff import Backoff
 from freshet.batch import Batch, new_stamp
 from freshet.credentials import Credentials, Folder
@@ -26,8 +25,10 @@ from freshet.node import ClusterPin, Node, SilentError, describe, list_addresses
 from freshet.origin import OriginReader
 from freshet.owner import Owner
 from freshet.packed_rows import PackedRows
+from freshet.receipt import Receipt
 from freshet.releases import BASE, name_in
 from freshet.router import Router
+from freshet.shelter import sheltered
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupResponse, Stamp
@@ -37,41 +38,7 @@ _OTHER_NODES_TIMEOUT = 5.0
 #: How long a new publisher waits for one origin node before it asks another too. Trainers may start in thousands.
 _NEXT_NODE_AFTER = 0.25
 
-
-class Receipt:
-    """Stands for a submitted batch."""
-
-    def __init__(self, batch: Batch, parts: list[tuple[Answer, Positions]], deadline: float) -> None:
-        #: The bytes that are being published, after rounding: a row for each id. None for deletes.
-        self.values = batch.values
-        #: What they were rounded to.
-        self.grid = batch.grid
-        self._rows = len(batch.ids)
-        self._parts = parts
-        self._deadline = deadline
-        self._owner = Owner()
-
-    def wait(self) -> NDArray[np.uint64]:
-        """Returns each row's version, once all are on the disks of two origin nodes.
-
-        In a table whose precision is not exact, a row that already had the bytes sent keeps its older version,
-        and that is the one returned. After an error any of the rows may or may not be published, but never over a
-        publish that begins after the error was raised.
-        """
-        self._owner.check("Receipt")
-        # If one part has failed, the others may still be on their way. As a rule only the last needs waiting for.
-        for pending, _ in reversed(self._parts):
-            with contextlib.suppress(FreshetError, TimeoutError):
-                _wait(pending, self._deadline)
-        versions = np.zeros(self._rows, np.uint64)
-        for pending, rows in self._parts:
-            answer = _wait(pending, self._deadline)
-            versions[rows] = answer.version
-            if answer.unchanged:
-                versions[rows[list(answer.unchanged)]] = np.array(answer.unchanged_versions, np.uint64)
-            if not acknowledgement_intact(answer):  # It passed as it arrived, but may have waited long since.
-                raise FreshetError("the versions of published rows were damaged in memory: publish them again")
-        return versions
+_T = TypeVar("_T")
 
 
 class Publisher:
@@ -162,7 +129,7 @@ class Publisher:
         self, table: str, ids: Array, weights: Array, *, importance: Array | None = None, bulk: bool = False
     ) -> NDArray[np.uint64]:
         """Submits rows, waits for them, and returns their versions."""
-        return self.submit(table, ids, weights, importance=importance, bulk=bulk).wait()
+        return self._submit(self.round(table, ids, weights, importance=importance, bulk=bulk), Receipt.wait)
 
     # bulk keeps a load from coarsening the grid of `precision: auto`; that gain was not measured. It is off by
     # default because auto must count ordinary training. Turn it on for any other load. See
@@ -179,8 +146,8 @@ class Publisher:
         shape. importance has, for each id, a hint from 0 (none) upward of how much the change matters.
         bulk marks an import or a first load, so that `precision: auto` does not take it for the pace of training.
 
-        After an error nothing is sent. It blocks while the queue is full, which is how an overloaded origin
-        slows a trainer.
+        If the rows fail a check, nothing is sent. It blocks while the queue is full, which is how an overloaded origin
+        slows a trainer. An interrupt gives up the batch, as in Receipt.wait.
         """
         return self.submit_batch(self.round(table, ids, weights, importance=importance, bulk=bulk))
 
@@ -203,17 +170,28 @@ class Publisher:
 
     def delete(self, table: str, ids: Array) -> NDArray[np.uint64]:
         """Deletes rows, and returns the versions from which they do not exist."""
-        return self.submit_batch(Batch.deleting(self.table(table), ids)).wait()
+        return self._submit(Batch.deleting(self.table(table), ids), Receipt.wait)
 
     def submit_batch(self, batch: Batch) -> Receipt:
         """Queues rows that are already checked and rounded. A retry sends the same bytes, even on a new grid."""
+        return self._submit(batch, lambda receipt: receipt)
+
+    def _submit(self, batch: Batch, finish: Callable[[Receipt], _T]) -> _T:
+        """Queues a batch, and calls finish. An exception at any line of either comes only once nothing can land."""
         self._owner.check("Publisher")
-        deadline, parts = self._deadline(), []
-        for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
-            part = Part(self._stamp, packed, deadline, batch.withdrawn)
-            self._lanes[group].push(part)
-            parts.append((part.answer, rows))
-        return Receipt(batch, parts, deadline)
+        deadline = self._deadline()
+        receipt = Receipt(batch, deadline)
+
+        def push_parts() -> None:
+            for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
+                receipt._push(self._lanes[group], Part(self._stamp, packed, deadline, batch.withdrawn), rows)
+
+        try:
+            sheltered(push_parts)
+            return finish(receipt)
+        except BaseException:
+            receipt._give_up()
+            raise
 
     def _read(self, table: Table, id: int, wanted: Callable[[], bool]) -> NDArray[np.float32] | None:
         """Returns a row as the origin has it, or None if it has none. It retries for as long as the row is wanted."""
@@ -293,11 +271,13 @@ class Publisher:
             nodes = [Node(address, "origin", self._credentials.current(), self._pin) for address in addresses]
             for node in nodes:
                 stack.callback(node.close)
+            timeout = min(self.timeout or math.inf, 20)
             while True:
                 try:
-                    timeout = min(self.timeout or math.inf, 20)
-                    answers = describe(
-                        nodes, timeout, linger=_OTHER_NODES_TIMEOUT, suffices=suffices, head_start=head_start
+                    answers = sheltered(
+                        lambda: describe(
+                            nodes, timeout, linger=_OTHER_NODES_TIMEOUT, suffices=suffices, head_start=head_start
+                        )
                     )
                 except SilentError as error:
                     if time.monotonic() > deadline:

@@ -12,7 +12,7 @@ from freshet.credentials import Credentials, Folder
 from freshet.discovery import Discovery
 from freshet.errors import FreshetError
 from freshet.inbox import Inbox, LoopInbox, ThreadInbox, run_blocking
-from freshet.interrupts import close_or_abandon
+from freshet.interrupts import Event, close_or_abandon
 from freshet.lookup import HedgeDelay, Lookup
 from freshet.node import list_addresses
 from freshet.owner import Owner
@@ -69,7 +69,7 @@ class Reader:
         #: Whether the caller has named the release. If not, a Ranker moves on to whichever is live.
         self._is_named = False
         self._is_presumed = not self._routes.releases.confirmed
-        self._doubt = threading.Event()  # asks for an early refresh
+        self._doubt = Event()  # asks for an early refresh
         self._closed = threading.Event()
         self._follower = threading.Thread(target=self._follow, name="freshet-discovery", daemon=True)
         self._follower.start()
@@ -176,11 +176,8 @@ class Reader:
             lookup = Lookup(results, routes, self._hedge_delay, inbox)
             lookup.take_over(small)
             await lookup.run_async(small.sent + self.timeout, lambda: self._routes)
-        except BaseException as error:
+        except BaseException:
             small.cancel()
-            if isinstance(error, KeyboardInterrupt | SystemExit):
-                self._discovery.interrupted = True
-                self._doubt.set()
             raise
         if len(lookup.failures) > lookup.overloads:
             self._doubt.set()

@@ -9,7 +9,6 @@ import pytest
 
 import freshet.interrupts
 from freshet import forks
-from freshet.inbox import ThreadInbox
 from freshet.lane import Part
 from freshet.node import Node
 from freshet.publisher import _wait
@@ -39,20 +38,6 @@ def test_close_returns_though_a_connection_is_stuck(request, monkeypatch, caplog
     client.close()
     unstuck.set()
     assert "left open" in caplog.text
-
-
-def test_a_reader_makes_new_connections_after_an_interrupted_lookup(reader, monkeypatch, eventually):
-    def interrupt(*_):
-        raise KeyboardInterrupt
-
-    eventually(lambda: reader.lookup("users", [1]).answered.all())
-    host = reader._routes.holders[0][0]
-    node = host.node
-    with monkeypatch.context() as patch:
-        patch.setattr(ThreadInbox, "get", interrupt)
-        with pytest.raises(KeyboardInterrupt):
-            reader.lookup("users", [1])
-    eventually(lambda: host.node is not node and reader.lookup("users", [1]).answered.all())
 
 
 def ends(work):

@@ -23,4 +23,4 @@ def test_each_request_names_the_one_before_it_on_the_stream():
 def test_the_origin_says_which_request_it_answers(cluster, publisher):
     receipt = publisher.submit("users", [1], [[0.0] * 8])
     receipt.wait()
-    assert [answer.result().sequence for answer, _ in receipt._parts] == [1]
+    assert [part.answer.result().sequence for _, part, _ in receipt._parts] == [1]

@@ -1,0 +1,93 @@
+"""The parts of one batch, from its submission until none of them can land any more."""
+
+import time
+
+import numpy as np
+from numpy.typing import NDArray
+
+from freshet.answers import acknowledgement_intact
+from freshet.arrays import Positions
+from freshet.batch import Batch
+from freshet.errors import FreshetError
+from freshet.interrupts import raised_by_a_handler
+from freshet.lane import Lane, Part, seconds_until
+from freshet.owner import Owner
+from freshet.shelter import sheltered
+
+
+class Receipt:
+    """Stands for a submitted batch."""
+
+    def __init__(self, batch: Batch, deadline: float) -> None:
+        #: The bytes that are being published, after rounding: a row for each id. None for deletes.
+        self.values = batch.values
+        #: What they were rounded to.
+        self.grid = batch.grid
+        self._rows = len(batch.ids)
+        self._parts: list[tuple[Lane, Part, Positions]] = []
+        self._deadline = deadline
+        self._is_given_up = False
+        self._owner = Owner()
+
+    def wait(self) -> NDArray[np.uint64]:
+        """Returns each row's version, once all are on the disks of two origin nodes.
+
+        In a table whose precision is not exact, a row that already had the bytes sent keeps its older version,
+        and that is the one returned. After an error any of the rows may or may not be published, but never over a
+        publish that begins after the error was raised. That includes Ctrl-C, and whatever else a signal's handler
+        raises: it gives up the batch, and is held back until what was sent has been answered or has expired.
+        """
+        self._owner.check("Receipt")
+        try:
+            # If one part has failed, the others may still be on their way. As a rule only the last needs waiting for.
+            for _, part, _ in reversed(self._parts):
+                _await_outcome(part, self._deadline)
+        except BaseException:
+            self._give_up()
+            raise
+        return self._versions()
+
+    def _versions(self) -> NDArray[np.uint64]:
+        versions = np.zeros(self._rows, np.uint64)
+        for _, part, rows in self._parts:
+            answer = part.answer.result(0)
+            versions[rows] = answer.version
+            if answer.unchanged:
+                versions[rows[list(answer.unchanged)]] = np.array(answer.unchanged_versions, np.uint64)
+            if not acknowledgement_intact(answer):  # It passed as it arrived, but may have waited long since.
+                raise FreshetError("the versions of published rows were damaged in memory: publish them again")
+        return versions
+
+    def _push(self, lane: Lane, part: Part, rows: Positions) -> None:
+        self._parts.append((lane, part, rows))
+        if self._is_given_up:  # Read after the part is listed, so either this or _expire ends it.
+            part.deadline = time.monotonic()
+        lane.push(part)
+
+    def _give_up(self) -> None:
+        """Returns once no part can land any more. Further interrupts do not shorten that wait, which is bounded."""
+        self._is_given_up = True
+        while True:
+            try:
+                return sheltered(self._expire)
+            except BaseException:  # _expire raises nothing itself.
+                continue
+
+    def _expire(self) -> None:
+        """Brings the deadline forward to now, and waits until each copy that was sent is answered or has expired."""
+        self._deadline = min(self._deadline, time.monotonic())
+        parts = list(self._parts)
+        for lane, part, _ in parts:
+            part.deadline = self._deadline
+            lane.drop_withdrawn()  # It takes the lane's lock, so expired_at is final afterwards.
+        for _, part, _ in parts:
+            _await_outcome(part, part.expired_at)
+
+
+def _await_outcome(part: Part, deadline: float) -> None:
+    """Raises none of the part's own errors, but does raise a signal handler's, even if that is a TimeoutError."""
+    try:
+        part.answer.result(seconds_until(deadline))
+    except (FreshetError, TimeoutError) as error:
+        if raised_by_a_handler(error):
+            raise
