@@ -31,8 +31,15 @@ func (all results) heft() time.Duration {
 	return heft
 }
 
-func (p *hedgeDelay) wait(heft time.Duration) time.Duration {
-	return heft * time.Duration(max(p.least.Load(), slowAfter*p.usual.Load()))
+// wait is for a small lookup.
+func (p *hedgeDelay) wait() time.Duration {
+	return time.Duration(max(p.least.Load(), slowAfter*p.usual.Load()))
+}
+
+// waitWithin gives a heavy lookup longer, but not so much of the time left that no other copy could answer.
+func (p *hedgeDelay) waitWithin(heft, left time.Duration) time.Duration {
+	light := p.wait()
+	return max(light, heft*min(light, left/3/heft))
 }
 
 // learn may lose an update to another goroutine, which an average can afford.

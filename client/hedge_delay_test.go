@@ -12,7 +12,7 @@ func TestTheHedgeDelayFollowsOverloadAndRecovers(t *testing.T) {
 		for range count {
 			p.learn(took, 1)
 		}
-		return p.wait(1)
+		return p.wait()
 	}
 	if wait := answers(200, time.Millisecond); wait != DefaultHedge {
 		t.Errorf("with quick hosts it waits %v", wait)

@@ -32,7 +32,7 @@ func (all results) isSmall() bool {
 // awaitInline takes the inline calls' answers, and gives goroutines to those that are late.
 // It stops well before the hedge delay, or one stalled host would make those after it seem slow too.
 func (l *lookup) awaitInline(ctx context.Context) {
-	patience := min(l.hedgeDelay.wait(1)/4, maxInlineWait)
+	patience := min(l.hedgeDelay.wait()/4, maxInlineWait)
 	for _, r := range l.inline {
 		if !r.call.Await(r.sent.Add(patience/2), r.sent.Add(patience)) {
 			l.inBackground(ctx, r, r.call.finish)

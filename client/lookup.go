@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -96,7 +97,11 @@ func (l *lookup) run(ctx context.Context) error {
 			l.endBackground()
 		}
 	}()
-	l.slowAfter = l.hedgeDelay.wait(l.rows.heft())
+	left := time.Duration(math.MaxInt64)
+	if deadline, limited := ctx.Deadline(); limited {
+		left = time.Until(deadline)
+	}
+	l.slowAfter = l.hedgeDelay.waitWithin(l.rows.heft(), left)
 	l.slowAt = time.Now().Add(l.slowAfter)
 	l.sendsInline = l.rows.isSmall()
 	l.ask(ctx, l.rows.positions(), &request{})

@@ -149,7 +149,7 @@ func (r *Reader) Lookup(ctx context.Context, table string, ids []uint64) (*Rows,
 // LookupMany is Lookup for several tables. It returns rows for each query, in the same order.
 //
 // It makes one call to each host concerned, or more if that host's share is
-// over 65,536 rows or 64 MiB. The dense layers that one host holds must fit in one call.
+// over 65,536 rows or 64 MiB. Each dense table has a call of its own, and the layers that one host holds of it must fit in that.
 func (r *Reader) LookupMany(ctx context.Context, queries []Query) ([]*Rows, error) {
 	view := r.routes.Load()
 	all, err := newResults(queries, func(name string) (Table, error) { return r.findTable(view, name) })

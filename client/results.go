@@ -102,10 +102,14 @@ func (all results) byQuery(positions []int) iter.Seq[queryPart] {
 }
 
 // fitInOneCall returns how many of the first positions are within a call's limits.
+// Only the host knows the size of a dense layer, and one may fill an answer. So a dense table has a call of its own.
 func (all results) fitInOneCall(positions []int) (count int) {
 	tables, bytesLeft := 0, freshetv1.MaxLookupBytes
 	for part := range all.byQuery(positions) {
 		width := part.rows.Table.Width()
+		if isDense := part.rows.Table.Dimension == 0; isDense {
+			return cmp.Or(count, min(len(part.positions), freshetv1.MaxLookupRows))
+		}
 		fit := min(len(part.positions), freshetv1.MaxLookupRows-count, bytesLeft/max(width, 1))
 		count += fit
 		bytesLeft -= fit * width
