@@ -81,6 +81,34 @@ func (r *Reader) LookupMany(now func() time.Duration, model partition.Model, tab
 	return nil
 }
 
+// LayerBytes adds up the present sizes of the dense layers among some keys. It reads no value, and proves nothing:
+// the layers may have been replaced by the time that they are looked up.
+func (r *Reader) LayerBytes(model partition.Model, tableOf []row.Table, keys []row.Key) (bytes int) {
+	for i, key := range keys {
+		if !tableOf[i].Dense() {
+			continue
+		}
+		if c := r.node.Copy(model.Copy(partition.Of(key, len(r.views)))); c != nil {
+			bytes += c.valueBytes(tableOf[i], key)
+		}
+	}
+	return bytes
+}
+
+func (c *Copy) valueBytes(id row.Table, key row.Key) int {
+	c.RLock()
+	defer c.RUnlock()
+	table := c.Partition.Rows.Existing(id)
+	if table == nil {
+		return 0
+	}
+	slot, present := table.Find(key)
+	if !present {
+		return 0
+	}
+	return len(table.Row(slot).Value)
+}
+
 // Expiry returns when the rows of the last successful Lookup may pass the bound, or NoExpiry.
 func (r *Reader) Expiry() time.Duration { return r.expiry }
 

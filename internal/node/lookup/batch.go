@@ -3,6 +3,8 @@ package lookup
 import (
 	"bytes"
 	"context"
+	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/tally"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/admission"
 	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
@@ -27,9 +30,11 @@ type batch struct {
 	// keys and tableOf have an entry for each id.
 	keys    []row.Key
 	tableOf []row.Table
-	// rowBytes is the size of the values, without dense layers, whose sizes are known only once they have been read.
+	// rowBytes is the size of the values, without dense layers, whose sizes only the store knows.
 	rowBytes  int
 	hasLayers bool
+	// expiry is when the rows that were read may pass the bound.
+	expiry time.Duration
 	// counter is told of tables and totals, which have an entry for each table that has ids.
 	counter *tally.Totals
 	tables  []row.Table
@@ -58,69 +63,95 @@ func (b *batch) count(counts []uint32, found []byte) {
 	b.counter.AddAll(b.tables, b.totals)
 }
 
-// read fills in an answer's columns.
-func (b *batch) read(ctx context.Context, sum *answer.Sum, response *freshetv1.LookupManyResponse) (err error) {
-	if b.hasLayers {
-		return b.readWithLayers(ctx, sum, response)
+// errLayerGrew says that a layer was replaced by a larger one after the answer had been sized.
+var errLayerGrew = errors.New("a dense layer keeps changing its size")
+
+// read fills in an answer's columns. Nothing is read or hashed before the answer has been sized and admitted.
+func (b *batch) read(ctx context.Context, sum *answer.Sum, response *freshetv1.LookupManyResponse) error {
+	for {
+		size := b.rowBytes
+		if b.hasLayers {
+			size += b.reader.LayerBytes(b.model, b.tableOf, b.keys)
+		}
+		if size > freshetv1.MaxLookupBytes {
+			return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
+				size, freshetv1.MaxLookupBytes)
+		}
+		values, columns, err := answerBufferWithScratch(ctx, len(b.keys), size, len(b.keys)*columnBytes)
+		if err != nil {
+			return err
+		}
+		err = b.readInto(values, columns, sum, response)
+		if !errors.Is(err, errLayerGrew) || ctx.Err() != nil {
+			return err
+		}
+		call := admission.From(ctx)
+		call.Buffer.Put(nil)
+		call.Buffer = nil
+		sum.Reset()
 	}
-	var columns []byte
-	response.Values, columns, err = answerBufferWithScratch(ctx, len(b.keys), b.rowBytes, len(b.keys)*columnBytes)
-	if err != nil {
-		return err
-	}
-	_, err = b.readInto(response.Values, columns, sum, response)
-	return err
 }
 
-// readInto copies the rows into values, and the answer's versions and found into columns. It returns the dense
-// layers without copying them. That can wait until the locks are gone, since a layer is replaced and never written to.
-func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *freshetv1.LookupManyResponse) (layers [][]byte, err error) {
+// readInto copies the rows into values, and the answer's versions and found into columns.
+// A dense layer is copied once the locks are gone, since it is replaced and never written to.
+func (b *batch) readInto(values, columns []byte, sum *answer.Sum, response *freshetv1.LookupManyResponse) error {
 	response.Found = columns[:len(b.keys)]
 	clear(response.Found) // an earlier answer was here
 	response.Versions = columns[len(b.keys):]
-	err = b.reader.LookupMany(b.clock.now, b.model, b.tableOf, b.keys, func(i int, r row.Row) {
-		table := b.tableOf[i]
-		answer.SetWord(response.Versions, i, uint64(r.Version))
-		if !r.Deleted() {
-			response.Found[i] = 1
+	response.Lengths = nil
+	b.expiry = serving.NoExpiry
+	free := values
+	for first := 0; first < len(b.keys); {
+		end, rowBytes := b.stretchFrom(first)
+		if rowBytes > len(free) {
+			return errLayerGrew
 		}
-		sum.Add(table, r)
-		if table.Dense() {
-			layers = append(layers, r.Value)
-			return
+		var layer []byte
+		err := b.reader.LookupMany(b.clock.now, b.model, b.tableOf[first:end], b.keys[first:end], func(i int, r row.Row) {
+			i += first
+			table := b.tableOf[i]
+			answer.SetWord(response.Versions, i, uint64(r.Version))
+			if !r.Deleted() {
+				response.Found[i] = 1
+			}
+			sum.Add(table, r)
+			if table.Dense() {
+				layer = r.Value
+				response.Lengths = append(response.Lengths, uint32(len(layer)))
+				return
+			}
+			into := free[:table.Width()]
+			clear(into[copy(into, r.Value):])
+			sum.Pad(len(into) - len(r.Value))
+			free = free[len(into):]
+		})
+		if err != nil {
+			return err
 		}
-		into := values[:table.Width()]
-		clear(into[copy(into, r.Value):])
-		sum.Pad(len(into) - len(r.Value))
-		values = values[len(into):]
-	})
-	return layers, err
+		if len(layer) > len(free) {
+			return errLayerGrew
+		}
+		free = free[copy(free, layer):]
+		b.expiry = min(b.expiry, b.reader.Expiry())
+		first = end
+	}
+	response.Values = values[:len(values)-len(free)]
+	return nil
 }
 
-// readWithLayers takes the answer's buffer only after reading, when its size is known.
-func (b *batch) readWithLayers(ctx context.Context, sum *answer.Sum, response *freshetv1.LookupManyResponse) error {
-	rows := make([]byte, b.rowBytes)
-	layers, err := b.readInto(rows, make([]byte, len(b.keys)*columnBytes), sum, response)
-	if err != nil {
-		return err
+// stretchFrom returns where the keys that are read together end, and the size of their values without a layer's.
+// A layer ends its stretch, so at most one is hashed that the answer has no room for.
+func (b *batch) stretchFrom(first int) (end, rowBytes int) {
+	if !b.hasLayers {
+		return len(b.keys), b.rowBytes
 	}
-	values := make([][]byte, len(b.keys))
-	size := 0
-	for i, table := range b.tableOf {
+	for i, table := range b.tableOf[first:] {
 		if table.Dense() {
-			values[i], layers = layers[0], layers[1:]
-			response.Lengths = append(response.Lengths, uint32(len(values[i])))
-		} else {
-			values[i], rows = rows[:table.Width()], rows[table.Width():]
+			return first + i + 1, rowBytes
 		}
-		size += len(values[i])
+		rowBytes += table.Width()
 	}
-	if size > freshetv1.MaxLookupBytes {
-		return status.Errorf(codes.InvalidArgument, "ids: these layers come to %d bytes, and an answer holds %d: ask for fewer at a time",
-			size, freshetv1.MaxLookupBytes)
-	}
-	response.Values, err = joinLayers(ctx, values)
-	return err
+	return len(b.keys), rowBytes
 }
 
 // joinLayers copies layers into an answer's buffer.

@@ -21,6 +21,9 @@ const (
 	answerOverhead = 512
 )
 
+// leastCapacity is that of the smallest slice that gRPC puts back once it has been sent.
+const leastCapacity = 1<<10 + 1
+
 // answerBuffer returns room for an answer's values, with capacity for its other fields.
 // It leaves room before them for the header of a direct answer.
 func answerBuffer(ctx context.Context, rows, valueBytes int) ([]byte, error) {
@@ -30,7 +33,7 @@ func answerBuffer(ctx context.Context, rows, valueBytes int) ([]byte, error) {
 
 // answerBufferWithScratch also returns room beyond that capacity, where other fields can wait until they are marshalled.
 func answerBufferWithScratch(ctx context.Context, rows, valueBytes, scratchBytes int) (values, scratch []byte, err error) {
-	end := direct.HeaderBytes + valueBytes + rows*rowOverhead + answerOverhead
+	end := direct.HeaderBytes + max(valueBytes+rows*rowOverhead+answerOverhead, leastCapacity)
 	// A wide row or a layer is as much work as a row for each kilobyte.
 	buffer, err := admission.From(ctx).Begin(max(rows, valueBytes>>10), end+scratchBytes)
 	if err != nil {

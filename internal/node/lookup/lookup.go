@@ -82,7 +82,7 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 	if err != nil {
 		return nil, s.Refuse(err)
 	}
-	response.GoodFor = callClock.goodFor(b.reader.Expiry())
+	response.GoodFor = callClock.goodFor(b.expiry)
 	if err := held.checkNotRetired(request.Tables...); err != nil {
 		return nil, err
 	}
