@@ -28,15 +28,10 @@ type goTests struct {
 }
 
 func (g goTests) jobs(folder string) ([]*job, error) {
-	packages, err := g.list(g.packages)
+	packages, err := g.chosenPackages()
 	if err != nil {
 		return nil, err
 	}
-	excepted, err := g.list(g.except)
-	if err != nil {
-		return nil, err
-	}
-	packages = slices.DeleteFunc(packages, func(pkg string) bool { return slices.Contains(excepted, pkg) })
 
 	// This compiles everything once. Without it, the builds below would each compile what they have in common.
 	if _, err := g.build("list", append([]string{"-export", "-test", "-deps"}, packages...)...); err != nil {
@@ -63,6 +58,18 @@ func (g goTests) jobs(folder string) ([]*job, error) {
 	}
 	err = builds.Wait()
 	return slices.Concat(jobs...), err
+}
+
+func (g goTests) chosenPackages() ([]string, error) {
+	packages, err := g.list(g.packages)
+	if err != nil {
+		return nil, err
+	}
+	excepted, err := g.list(g.except)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(packages, func(pkg string) bool { return slices.Contains(excepted, pkg) }), nil
 }
 
 // list returns the packages that match some patterns and have tests, each as in "./lab/stage".
