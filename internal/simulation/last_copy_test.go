@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/storage/disk"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The relays are kept from the origin, so that they stay unverified and have no marks, as for minutes at full size.
@@ -52,19 +53,27 @@ func TestAHostSavesItsRowsBeforeARelayThatIsBehindCanProveALoss(t *testing.T) {
 
 // The origin is restored and both relays are emptied, so only hosts have the last publishes. The origin feeds nobody, so no mark can tell them that.
 func TestAHostSavesTheLastCopyWhileTheOriginWaitsForAWitness(t *testing.T) {
-	crashAHostThatHasTheLastCopy(t, newWorldWithRestores(t, oneRegionSeed(t)).withSeals())
+	crashAHostThatHasTheLastCopy(t, newWorldWithRestores(t, oneRegionSeed(t)).withSeals(), 8*time.Second)
 }
 
 func TestAHostSavesTheLastCopyOnceItsRelaysAreFedABackup(t *testing.T) {
-	crashAHostThatHasTheLastCopy(t, newWorldWithRestores(t, oneRegionSeed(t)))
+	crashAHostThatHasTheLastCopy(t, newWorldWithRestores(t, oneRegionSeed(t)), 8*time.Second)
 }
 
-func crashAHostThatHasTheLastCopy(t *testing.T, w *world) {
+// A plain host has its rows only in memory until it has had a sign of the loss.
+func TestAHostKeepsTheLastCopyThroughACrashBeforeItsSave(t *testing.T) {
+	if knownbug.StillFails(t, "the host has lost the last copy") {
+		return
+	}
+	crashAHostThatHasTheLastCopy(t, newWorldWithRestores(t, oneRegionSeed(t)), 0)
+}
+
+func crashAHostThatHasTheLastCopy(t *testing.T, w *world, after time.Duration) {
 	w.restore(w.loseSomePublishes())
 	w.wipe("east-relay-0")
 	w.wipe("east-relay-1")
 	w.offRecord = w.withRole(replica.Relay)
-	w.run(8 * time.Second)
+	w.run(after)
 	host := w.named("east-host-0")
 	w.stop(host)
 	w.start(host)

@@ -5,9 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 )
 
 // heldStream runs readHeldFrames. A frame's first byte names it, and it waits if holds has a channel under that name.
@@ -99,4 +103,51 @@ func TestABrokenConnectionEndsThoughItsFramesWaitForADiskThatHangs(t *testing.T)
 			t.Errorf("it ended with %v, and delivered %q", err, s.delivered)
 		}
 	})
+}
+
+// sealingPeer takes a frame with an S to have seals, and one with an R to have rows.
+type sealingPeer struct{ peer }
+
+func (sealingPeer) KeepSealsAhead(_ time.Duration, frame []byte) (kept, mustWait bool) {
+	return slices.Contains(frame, 'S'), slices.Contains(frame, 'R')
+}
+
+func TestSealsAreSavedWhenRowsWaitForThemAndSeldomOtherwise(t *testing.T) {
+	var saves []<-chan struct{}
+	x := &Exchange{SaveSeals: func() <-chan struct{} {
+		saves = append(saves, make(chan struct{}))
+		return saves[len(saves)-1]
+	}}
+	hold := x.holdForSeals(sealingPeer{}, replica.Identity{Role: replica.Origin})
+	for i, step := range []struct {
+		frame       string
+		afterAPause bool
+		saves       int
+	}{
+		{"S", true, 1},
+		{"S", false, 1},
+		{"S", false, 1},
+		{"R", false, 2}, // its seal may have come in an earlier frame
+		{"R", false, 2},
+		{"SR", false, 3},
+		{"S", false, 3},
+		{"ping", true, 4},
+		{"ping", true, 4},
+	} {
+		x.nextUnawaitedSave.Store(math.MaxInt64)
+		if step.afterAPause {
+			x.nextUnawaitedSave.Store(0)
+		}
+		awaited := hold([]byte(step.frame))
+		if len(saves) != step.saves {
+			t.Fatalf("after frame %d there were %d saves, want %d", i, len(saves), step.saves)
+		}
+		var want <-chan struct{}
+		if slices.Contains([]byte(step.frame), 'R') {
+			want = saves[len(saves)-1]
+		}
+		if awaited != want {
+			t.Errorf("frame %d waits for %v, want %v", i, awaited, want)
+		}
+	}
 }

@@ -11,16 +11,37 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The origin's running machines are rolled back while the region is away, so no term begins. Their clocks are right, so the log has a gap.
 func TestALossIsSeenThoughRolledBackMachinesBeginNoTerm(t *testing.T) {
+	rollBackWhileTheRegionIsAway(t, clocksAreSetRight)
+}
+
+// Another publish gets the very version of the relay's last mark.
+func TestALossIsSeenThoughRolledBackMachinesIssueItsVersionAgain(t *testing.T) {
+	if knownbug.StillFails(t, "the relay is fed, and serves a row that the origin has lost") {
+		return
+	}
+	rollBackWhileTheRegionIsAway(t, clocksStayBack)
+}
+
+// rolledBackClocks is what becomes of the wall clocks of machines that are rolled back.
+type rolledBackClocks int
+
+const (
+	clocksAreSetRight rolledBackClocks = iota
+	clocksStayBack
+)
+
+func rollBackWhileTheRegionIsAway(t *testing.T, clocks rolledBackClocks) {
 	s := newLeaderAndRelay(t)
 	s.connect()
 	s.elect()
 	s.publish(1, 1)
 	s.run(5 * time.Second)
-	snapshot := slices.Clone(s.log)
+	snapshot, wall := slices.Clone(s.log), noon.Add(s.now)
 	lost := row.Version(s.publish(1, 2))
 	s.run(5 * time.Second)
 	if got, answered := s.lookUp(1); !answered || got.Version != lost {
@@ -28,7 +49,10 @@ func TestALossIsSeenThoughRolledBackMachinesBeginNoTerm(t *testing.T) {
 	}
 
 	s.startOn(snapshot)
-	entry, err := PublishEntry(noon.Add(s.now), Stamp{}, batch.Batch{Table: table, IDs: []uint64{2}, Values: []byte{3, 0, 0, 0}}, siteShape, 0)
+	if clocks == clocksAreSetRight {
+		wall = noon.Add(s.now)
+	}
+	entry, err := PublishEntry(wall, Stamp{}, batch.Batch{Table: table, IDs: []uint64{2}, Values: []byte{3, 0, 0, 0}}, siteShape, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -67,6 +91,18 @@ func (s *leaderAndRelay) runWithHost(host *serving.Node, length time.Duration) {
 // The origin's running machines are rolled back, and the relay loses its folder, so only a host has the lost row.
 // The leader has seen its clock jump, and named its term anew.
 func TestALossIsSeenThoughOnlyAHostIsAheadOfRolledBackMachines(t *testing.T) {
+	rollBackWhileOnlyAHostIsAhead(t, clocksAreSetRight)
+}
+
+// The group never issues the lost version again, but the relay cannot know.
+func TestALossIsSeenThoughOnlyAHostIsAheadOfClocksThatStayBack(t *testing.T) {
+	if knownbug.StillFails(t, "the host serves a row that the origin has lost") {
+		return
+	}
+	rollBackWhileOnlyAHostIsAhead(t, clocksStayBack)
+}
+
+func rollBackWhileOnlyAHostIsAhead(t *testing.T, clocks rolledBackClocks) {
 	s := newLeaderAndRelay(t)
 	host := serving.NewHost(serving.HostOptions{
 		Options: siteOptions("host", "east", replica.Host, 1), Relays: func(partition.ID) []string { return []string{"relay"} },
@@ -89,7 +125,9 @@ func TestALossIsSeenThoughOnlyAHostIsAheadOfRolledBackMachines(t *testing.T) {
 
 	s.startOn(snapshot)
 	s.relay = newLeaderAndRelay(t).relay
-	s.elect()
+	if clocks == clocksAreSetRight {
+		s.elect()
+	}
 	s.publish(2, 3)
 	s.connect()
 	if s.runWithHost(host, 4*siteBound); serves(lost) {
