@@ -32,7 +32,7 @@ type Report struct {
 	// Violations describes the first breaches. The figure of that name counts all.
 	Violations       []Violation      `json:"first_violations"`
 	ViolationsByKind map[string]int64 `json:"violations_by_kind"`
-	// VoidReasons is empty unless the run lacked cores. Its figures then mean nothing, but its violations stand.
+	// VoidReasons is empty unless the run lacked cores. It then cannot pass, but its violations and missed expectations stand.
 	VoidReasons []string `json:"void_reasons,omitempty"`
 	Charts      []Chart  `json:"-"`
 	// LastLine names the figures that the table's last line repeats.
@@ -88,9 +88,12 @@ func (r *Report) Judge(expectations []scenario.Expectation) []Result {
 func (r *Report) Void() bool { return len(r.VoidReasons) > 0 }
 
 // Passed reports whether the run counts, and every promise was kept and every expectation met.
-func (r *Report) Passed() bool {
+func (r *Report) Passed() bool { return !r.failed() && !r.Void() }
+
+// failed reports whether a promise was broken or an expectation missed. Lack of cores excuses neither.
+func (r *Report) failed() bool {
 	missed := slices.ContainsFunc(r.Expectations, func(v Result) bool { return !v.Met })
-	return r.Figures["violations"] == 0 && !missed && !r.Void()
+	return r.Figures["violations"] != 0 || missed
 }
 
 // WriteJSON writes one object, with the figures at its top level.
@@ -152,13 +155,13 @@ func (r *Report) Summary() string {
 
 // Outcome returns the result in a few words.
 func (r *Report) Outcome() string {
-	if r.Passed() {
-		return "passed"
+	if r.failed() {
+		return "FAILED"
 	}
-	if r.Void() && r.Figures["violations"] == 0 {
+	if r.Void() {
 		return "void"
 	}
-	return "FAILED"
+	return "passed"
 }
 
 // Clock writes seconds of model time as minutes and seconds.

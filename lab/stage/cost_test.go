@@ -59,17 +59,20 @@ func TestARunThatLackedCoresIsVoidAndKeepsItsViolations(t *testing.T) {
 		result     tally.Result
 		busy       float64
 		violations float64
+		missed     bool
 		void       bool
 		outcome    string
 	}{
-		"calm":               {busy: 0.5, outcome: "passed"},
-		"crowded, and sound": {busy: 0.9, outcome: "passed"},
-		"calm, and broken":   {busy: 0.5, violations: 1, outcome: "FAILED"},
-		"crowded and broken": {busy: 0.9, violations: 1, void: true, outcome: "FAILED"},
-		"slow readers":       {result: tally.Result{ReaderLag: 3 * time.Second}, void: true, outcome: "void"},
-		"a slow trainer":     {result: tally.Result{TrainerLag: 3 * time.Second}, void: true, outcome: "void"},
+		"calm":                {busy: 0.5, outcome: "passed"},
+		"crowded, and sound":  {busy: 0.9, outcome: "passed"},
+		"calm, and broken":    {busy: 0.5, violations: 1, outcome: "FAILED"},
+		"crowded and broken":  {busy: 0.9, violations: 1, void: true, outcome: "FAILED"},
+		"crowded, and a miss": {busy: 0.9, missed: true, void: true, outcome: "FAILED"},
+		"late, and a miss":    {result: tally.Result{TrainerLag: 3 * time.Second}, missed: true, void: true, outcome: "FAILED"},
+		"slow readers":        {result: tally.Result{ReaderLag: 3 * time.Second}, void: true, outcome: "void"},
+		"a slow trainer":      {result: tally.Result{TrainerLag: 3 * time.Second}, void: true, outcome: "void"},
 	} {
-		r := &report.Report{Figures: report.Figures{"violations": test.violations}}
+		r := &report.Report{Figures: report.Figures{"violations": test.violations}, Expectations: []report.Result{{Met: !test.missed}}}
 		r.VoidReasons = voidReasons(&test.result, test.busy, r.Passed())
 		var text bytes.Buffer
 		var got struct {

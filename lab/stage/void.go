@@ -24,7 +24,7 @@ func (s *stage) noteCrowding(idleBefore time.Duration) {
 }
 
 // voidReasons says in what ways a run lacked cores. A run that passed on crowded cores had
-// enough of them. One that did not pass might have, on a larger machine.
+// enough of them. One that did not pass has failed all the same, and the reason only says what to try next.
 func voidReasons(result *tally.Result, coresBusy float64, passed bool) (reasons []string) {
 	if err := result.CheckSchedule(); err != nil {
 		reasons = append(reasons, err.Error())
