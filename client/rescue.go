@@ -43,6 +43,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
 			Terms: request.Terms, Highest: request.Highest, Doubtful: request.Doubtful, DryRun: request.DryRun,
 			SalvageId: request.SalvageId, Guessed: request.Guessed, Restamped: request.Restamped, DeleteUnknown: request.DeleteUnknown,
+			Frontiers: request.Frontiers,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])
@@ -72,13 +73,14 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 
 // Reopen ends a rescue: the groups that an override has closed open writers and feed the regions again.
 // It returns those groups, even with an error. Each group needs a leader and a second member. It is safe to repeat.
-// Unless forced, it refuses while a complete release has a table with no rows.
+// A complete release of which the origin may lack rows goes back to loading. Unless forced, Reopen refuses instead
+// if that release is live, or if no salvage of it has been imported.
 func (o *Origin) Reopen(ctx context.Context, force bool) (reopened []int, _ error) {
 	answers := make([]*freshetv1.ReopenResponse, o.shape.Groups)
 	var calls errgroup.Group
 	for group := range answers {
 		calls.Go(func() (err error) {
-			answers[group], err = leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group), Force: force})
+			answers[group], err = o.reopenGroup(ctx, group, force)
 			if status.Code(err) == codes.FailedPrecondition {
 				return fmt.Errorf("group %d is still closed: %w", group, err)
 			}
@@ -95,4 +97,16 @@ func (o *Origin) Reopen(ctx context.Context, force bool) (reopened []int, _ erro
 		}
 	}
 	return reopened, err
+}
+
+func (o *Origin) reopenGroup(ctx context.Context, group int, force bool) (*freshetv1.ReopenResponse, error) {
+	for {
+		answer, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group), Force: force})
+		if len(answer.GetUnproved()) == 0 {
+			return answer, err
+		}
+		if _, err := leader.Ask(ctx, o.leaders, 0, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{VoidReleases: answer.Unproved}); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -9,7 +9,7 @@ import (
 type reopenCommand struct {
 	originFlags
 	Timeout time.Duration `default:"30s" help:"How long to wait for each group to have a leader and a second member."`
-	Force   bool          `help:"Reopen even if a complete release has a table with no rows."`
+	Force   bool          `help:"Take any release of which the origin may lack rows back to loading, even a live one."`
 }
 
 func (*reopenCommand) Help() string {
@@ -29,8 +29,15 @@ func (c *reopenCommand) Run(ctx context.Context) error {
 	for _, group := range reopened {
 		fmt.Printf("group %d: reopened\n", group)
 	}
-	if err == nil {
-		fmt.Println("No group is closed. Restart any trainer that ran before the override.")
+	if err != nil {
+		return err
 	}
-	return err
+	completions, _ := origin.Completions(ctx) // only for a reminder, which status repeats
+	for _, release := range completions {
+		if !release.Complete {
+			fmt.Printf("Release %s is loading, and the origin may have lost some of its rows: import it again, and then complete and promote it.\n", release.Release)
+		}
+	}
+	fmt.Println("No group is closed. Restart any trainer that ran before the override.")
+	return nil
 }

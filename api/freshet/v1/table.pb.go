@@ -114,7 +114,7 @@ func (*ListTablesRequest) Descriptor() ([]byte, []int) {
 type ListTablesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tables []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
-	// One for each release of those tables.
+	// One for each release that has not been retired.
 	Completions   []*Completion `protobuf:"bytes,2,rep,name=completions,proto3" json:"completions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -647,8 +647,10 @@ type RescueRequest struct {
 	DeleteUnknown bool `protobuf:"varint,21,opt,name=delete_unknown,json=deleteUnknown,proto3" json:"delete_unknown,omitempty"`
 	// Only count.
 	DryRun bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Set in a request that follows all of the table's rows: for each group, the version up to which the salvage had every change.
+	Frontiers []uint64 `protobuf:"fixed64,22,rep,packed,name=frontiers,proto3" json:"frontiers,omitempty"`
 	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
-	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown.
+	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown, and then frontiers.
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
 	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -783,6 +785,13 @@ func (x *RescueRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *RescueRequest) GetFrontiers() []uint64 {
+	if x != nil {
+		return x.Frontiers
+	}
+	return nil
+}
+
 func (x *RescueRequest) GetChecksum() uint64 {
 	if x != nil {
 		return x.Checksum
@@ -901,8 +910,10 @@ func (x *RescueResponse) GetUnknown() uint64 {
 type ReopenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// Reopen even if a complete release would be left with a table that has no rows.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// List a release in ReopenResponse.unproved even if it is live, or if no salvage of it has been imported.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Only for group 0: take these releases back to loading, and reopen nothing.
+	VoidReleases  []string `protobuf:"bytes,3,rep,name=void_releases,json=voidReleases,proto3" json:"void_releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,9 +962,18 @@ func (x *ReopenRequest) GetForce() bool {
 	return false
 }
 
+func (x *ReopenRequest) GetVoidReleases() []string {
+	if x != nil {
+		return x.VoidReleases
+	}
+	return nil
+}
+
 type ReopenResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WasClosed     bool                   `protobuf:"varint,1,opt,name=was_closed,json=wasClosed,proto3" json:"was_closed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	WasClosed bool                   `protobuf:"varint,1,opt,name=was_closed,json=wasClosed,proto3" json:"was_closed,omitempty"`
+	// The complete releases of which the group may lack rows. It stays closed until they have been made void.
+	Unproved      []string `protobuf:"bytes,2,rep,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1013,13 @@ func (x *ReopenResponse) GetWasClosed() bool {
 		return x.WasClosed
 	}
 	return false
+}
+
+func (x *ReopenResponse) GetUnproved() []string {
+	if x != nil {
+		return x.Unproved
+	}
+	return nil
 }
 
 type ExplainRequest struct {
@@ -1356,7 +1383,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"$\n" +
 	"\x0eExpireResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xfd\x04\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\x9b\x05\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1373,7 +1400,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\trestamped\x18\x11 \x01(\x06R\trestamped\x12>\n" +
 	"\bdoubtful\x18\x14 \x01(\x0e2\".freshet.v1.RescueRequest.DoubtfulR\bdoubtful\x12%\n" +
 	"\x0edelete_unknown\x18\x15 \x01(\bR\rdeleteUnknown\x12\x17\n" +
-	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1a\n" +
+	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1c\n" +
+	"\tfrontiers\x18\x16 \x03(\x06R\tfrontiers\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x1a,\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1392,13 +1420,15 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"superseded\x12\x1a\n" +
 	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\x12 \n" +
 	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x18\n" +
-	"\aunknown\x18\t \x01(\x04R\aunknownJ\x04\b\a\x10\b\";\n" +
+	"\aunknown\x18\t \x01(\x04R\aunknownJ\x04\b\a\x10\b\"`\n" +
 	"\rReopenRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"/\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12#\n" +
+	"\rvoid_releases\x18\x03 \x03(\tR\fvoidReleases\"K\n" +
 	"\x0eReopenResponse\x12\x1d\n" +
 	"\n" +
-	"was_closed\x18\x01 \x01(\bR\twasClosed\"6\n" +
+	"was_closed\x18\x01 \x01(\bR\twasClosed\x12\x1a\n" +
+	"\bunproved\x18\x02 \x03(\tR\bunproved\"6\n" +
 	"\x0eExplainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\x91\x01\n" +

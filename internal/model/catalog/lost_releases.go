@@ -1,22 +1,17 @@
 package catalog
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/larkfeed/freshet/internal/model/row"
-)
+// HasCompletionsBeyond reports whether some release was completed after an earlier catalog.
+func (c *Catalog) HasCompletionsBeyond(earlier *Catalog) bool {
+	return slices.ContainsFunc(c.ReleaseNames(), func(name string) bool {
+		before, _ := earlier.Release(name)
+		return c.Releases[name].completedSince(before)
+	})
+}
 
-// lostRowsOf reports whether a release had rows in every table when an operator completed it, and some table has none now.
-func (c *Catalog) lostRowsOf(release string, held []row.Table) bool {
-	if c.Releases[release].State != Complete || c.IsFirstRelease(release) {
-		return false
-	}
-	for _, table := range c.TablesOf(release) {
-		if !slices.Contains(held, table) {
-			return true
-		}
-	}
-	return false
+func (r Release) completedSince(before Release) bool {
+	return r.State == Complete && len(r.Versions) > 0 && !slices.Equal(r.Versions, before.Versions)
 }
 
 // absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
@@ -26,11 +21,17 @@ func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 	}
 	c.Releases, c.Switches = copyOf(c.Releases), copyOf(c.Switches)
 	for name, theirs := range lost.Releases {
-		if poll.RescueOver && lost.lostRowsOf(name, poll.Held) {
-			// As a complete release it would be served, and every lookup would be told that its row does not exist.
-			theirs.State, theirs.Versions = Loading, nil
-		}
 		ours, recorded := c.Releases[name]
+		switch {
+		case !poll.RescueOver: // `freshet reopen` will hold the record against the rows
+		case theirs.completedSince(ours) && ours.State == Complete:
+			continue
+		case theirs.completedSince(ours):
+			// The origin has lost the completion, and so may have lost any of the rows.
+			theirs.State, theirs.Versions, theirs.Latest = Loading, nil, nil
+		case theirs.State == Retired && recorded && !ours.State.Ended():
+			theirs.State = Retiring // the origin has its rows again
+		}
 		if !recorded || theirs.Model == ours.Model && theirs.supersedes(ours) {
 			c.Releases[name] = theirs
 		}

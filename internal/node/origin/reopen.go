@@ -2,16 +2,12 @@ package origin
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
 // claimsTimeout is how long an override waits for the relays' answers. If one is missing then, the override closes its groups.
@@ -42,6 +38,9 @@ func (o *origin) refreshClaims(ctx context.Context) {
 func (o *origin) regionsMayBeAhead(number int) bool {
 	if len(o.awaitedRelays(number)) > 0 {
 		return true // one that is emptied claims nothing, whatever it has passed on to its hosts
+	}
+	if o.replica.Catalog().HasCompletionsBeyond(o.ledgers[number].Catalog()) {
+		return true // the regions would take what is left of such a release for all of it
 	}
 	heard := o.replica.Testifiers(number)
 	askedAt := time.Duration(o.claimsAskedAt.Load())
@@ -80,14 +79,23 @@ func (o *origin) Reopen(ctx context.Context, request *freshetv1.ReopenRequest) (
 	if err := o.groups.barrier(ctx, number); err != nil {
 		return nil, asStatus(err)
 	}
+	others := &siblings{dial: o.dial, connections: map[string]*grpc.ClientConn{}}
+	defer others.close()
+	if len(request.VoidReleases) > 0 {
+		return &freshetv1.ReopenResponse{}, o.voidReleases(ctx, others, request.VoidReleases)
+	}
 	entry := o.ledgers[number].ReopenEntry()
 	if entry == nil {
 		return &freshetv1.ReopenResponse{}, nil
 	}
-	if !request.Force {
-		if err := o.checkReleasesHaveRows(ctx); err != nil {
-			return nil, err
-		}
+	if err := o.checkCatalogWhole(ctx, others); err != nil {
+		return nil, err
+	}
+	if unproved, err := o.releasesToVoid(number, request.Force); err != nil || len(unproved) > 0 {
+		return &freshetv1.ReopenResponse{Unproved: unproved}, err
+	}
+	if err := o.dropEndedReleases(ctx, number); err != nil {
+		return nil, err
 	}
 	if _, err := o.proposeAndWait(ctx, number, entry); err != nil {
 		return nil, asStatus(err)
@@ -101,28 +109,4 @@ func (o *origin) Reopen(ctx context.Context, request *freshetv1.ReopenRequest) (
 func (o *origin) isRescueOver() bool {
 	refusals := o.ledgers[0].Refusals()
 	return refusals.Unwitnessed() == nil && len(refusals.Ahead(clock.Now())) == 0 && !o.ledgers[0].Closed()
-}
-
-// checkReleasesHaveRows keeps a backup from before a release from emptying it. The regions hand back the
-// record that it is complete and live, but not its rows, so rankers would be told that none of them exist.
-func (o *origin) checkReleasesHaveRows(ctx context.Context) error {
-	others := &siblings{dial: o.dial, connections: map[string]*grpc.ClientConn{}}
-	defer others.close()
-	poll, _ := o.poll(ctx, others, true)
-	known := o.replica.Catalog()
-	for _, recorded := range append(poll.Lost, known) {
-		for _, release := range recorded.ReleaseNames() {
-			ours, _ := known.Release(release)
-			if recorded.IsFirstRelease(release) || recorded.Releases[release].State != catalog.Complete || ours.State.Ended() {
-				continue
-			}
-			for _, name := range fullNames(recorded, release) {
-				if !slices.Contains(poll.Held, recorded.Tables[name]) {
-					return grpcstatus.Errorf(codes.FailedPrecondition, "release %s is complete, but the origin has no rows of table %s: import a salvage that has them, "+
-						"or add --force to have rankers told that they do not exist", release, name)
-				}
-			}
-		}
-	}
-	return nil
 }

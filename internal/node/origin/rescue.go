@@ -80,7 +80,11 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	defer o.rescuing[number].Unlock()
 	// Once this entry has been applied, so have all the publishes that were proposed before the lock.
 	view := o.ledgers[number].View()
-	judgedAt, err := o.proposeAndWait(ctx, number, ledger.SalvageEntry(time.Now(), request.SalvageId))
+	announcement := ledger.SalvageEntry(time.Now(), request.SalvageId)
+	if number < len(request.Frontiers) {
+		announcement = ledger.SalvagedEntry(time.Now(), request.SalvageId, salvaged.Table, row.Version(request.Frontiers[number]))
+	}
+	judgedAt, err := o.proposeAndWait(ctx, number, announcement)
 	if err != nil {
 		return nil, err
 	}

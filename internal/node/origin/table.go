@@ -46,6 +46,9 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 	}
 	for _, name := range names {
 		release, _ := known.Release(name)
+		if release.State.Ended() {
+			continue
+		}
 		completion := &freshetv1.Completion{Release: name, Model: release.Model.String(), Complete: release.State == catalog.Complete}
 		completion.Unproved = !o.isRescueOver() || len(release.Loads) > 0
 		for _, version := range release.Versions {

@@ -52,7 +52,7 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 			words[7+i] = 1
 		}
 	}
-	return hashWords(words)
+	return hashWords(append(words, r.Frontiers...))
 }
 
 // RescueIntact reports whether a rescue passes its checksum, or has none.

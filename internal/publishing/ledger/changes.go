@@ -12,7 +12,10 @@ type changes struct {
 	Rewritten row.Version `json:",omitempty"`
 	// ClosedAt is the last override, if the group has yet to be reopened; see closed.go. Otherwise it is zero.
 	ClosedAt row.Version `json:",omitempty"`
-	Use      use         `json:",omitzero"`
+	// ReopenedAt is the last version that the group issued while it was closed.
+	ReopenedAt row.Version `json:",omitempty"`
+	Use        use         `json:",omitzero"`
+	Survived   survived    `json:",omitzero"`
 }
 
 // use says when the group was last used: when a writer was opened or published, a table was dropped, or a salvage was loaded.
@@ -84,7 +87,8 @@ func (c changes) afterSalvage(version row.Version, id uint64) changes {
 	return c
 }
 
-func (c changes) afterOverride(version row.Version, flags uint64) changes {
+func (c changes) afterOverride(last, version row.Version, flags uint64) changes {
+	c.Survived.Logged = c.loggedUpTo(last)
 	if flags&rewritesRows != 0 {
 		c.Rewritten = version
 	}

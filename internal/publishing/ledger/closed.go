@@ -8,6 +8,7 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -38,8 +39,21 @@ func (l *Ledger) reopen(body []byte) error {
 	if c.ClosedAt > row.Version(binary.LittleEndian.Uint64(body)) {
 		return errors.New("another override has closed the group meanwhile: see `freshet status`")
 	}
-	c.ClosedAt = 0
+	if c.ClosedAt != 0 {
+		c.ClosedAt, c.ReopenedAt = 0, l.version
+	}
 	l.setChanges(c)
+	return nil
+}
+
+// checkOpenAt refuses a restore point at which the group had the rows of a backup, or half a salvage. No host ever served those.
+func (c changes) checkOpenAt(point row.Version) error {
+	switch {
+	case c.ClosedAt != 0:
+		return fmt.Errorf("the origin is closed for a rescue: run `freshet reopen`, and then %w", ErrNotUndoable)
+	case point <= c.ReopenedAt:
+		return fmt.Errorf("the history does not reach back into the rescue that ended at %s: %w", c.ReopenedAt.Time().Format("15:04:05 UTC"), ErrNotUndoable)
+	}
 	return nil
 }
 

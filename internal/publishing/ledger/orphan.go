@@ -5,10 +5,17 @@ package ledger
 // may have given it, under a version that is only a time. A rescue leaves them all to the operator.
 
 import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -41,47 +48,119 @@ func (g guessedWriters) admits(p publish) bool {
 	return true
 }
 
+// guesser reads one orphan into a ledger.
+type guesser struct {
+	*Ledger
+	now time.Duration
+	// whole is group.Orphan.Whole. Otherwise an open or a Stop may be one that a lost frame replaced.
+	whole   bool
+	writers guessedWriters
+	// known names the tables' releases, and stops has each release's last Stop, of which only ID, Resumed and Steps count.
+	known *catalog.Catalog
+	stops map[string]Stop
+}
+
 // guess replaces the ledger's rows by those of an orphan.
 func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, error) {
 	l.Reset(now)
 	l.followModels(now, l.node.Catalog())
 	from := Provenance{Orphan: orphan.Terms}
 	writers := guessedWriters{map[string]uint64{}, map[guessedEpoch]uint64{}, map[guessedPublish]bool{}}
+	g := &guesser{l, now, orphan.Whole, writers, l.node.Catalog(), map[string]Stop{}}
 	for entry, err := range unmerged(orphan.Entries) {
+		if err == nil {
+			err = g.take(entry)
+		}
 		if err != nil {
 			return from, err
 		}
-		kind, p := entry[0], publish{}
-		switch kind {
-		case kindPublish, kindOpen, kindDrop:
-			p, err = parsePublish(entry[1:])
-		case kindFlaggedPublish:
-			p, err = parseFlaggedPublish(entry[1:])
-		default:
-			l.followUncommitted(now, entry)
-			continue
-		}
-		// Rounded up, so that the group's row supersedes a guess only if it is later for sure.
-		version, stamped := l.version.Next(time.Unix(p.Second+1, 0)), len(p.writer) > 0
-		switch {
-		case err != nil:
-			continue
-		case kind == kindOpen:
-			if orphan.Whole { // or else the open may be one that a lost frame replaced
-				writers.opened[string(p.writer)] = max(writers.opened[string(p.writer)], p.Epoch)
-			}
-			continue
-		case kind == kindDrop && p.Table.Valid():
-			for _, held := range l.copies {
-				held.CommitDrop(now, version, p.Table)
-			}
-		case kind != kindDrop && xxh3.Hash(p.rows) == p.Fingerprint && (!stamped || writers.admits(p)) && l.sortWrites(p) == nil:
-			for i, held := range l.copies {
-				held.Commit(now, version, l.writes[i])
-			}
-		}
-		l.clearWrites()
-		l.setVersion(version)
 	}
 	return from, nil
+}
+
+// take lists every kind that Apply does, and fails for any other, which might change rows. A malformed entry changed none.
+func (g *guesser) take(entry []byte) error {
+	switch kind, body := entry[0], entry[1:]; kind {
+	case kindPublish, kindOpen, kindDrop, kindExpire:
+		if p, err := parsePublish(body); err == nil {
+			g.takeRows(kind, p)
+		}
+	case kindFlaggedPublish:
+		if p, err := parseFlaggedPublish(body); err == nil {
+			g.takeRows(kindPublish, p)
+		}
+	case kindRestore:
+		g.takeRestore(body)
+	case kindStop:
+		var stop Stop
+		if json.Unmarshal(body, &stop) == nil && stop.ID > g.stops[stop.Release].ID {
+			g.stops[stop.Release] = stop
+		}
+	case kindCatalog:
+		g.followUncommitted(g.now, entry)
+		for _, logged := range CatalogsIn([][]byte{entry}) {
+			g.known = g.known.Merge(logged)
+		}
+	case kindNotes, kindBeginDigest, kindStepDigest, kindGrids, kindRetryQuery, kindExpiryClock, kindRollback, kindTerm, kindOverride,
+		kindWitness, kindRegister, kindKey, kindSalvage, kindReopen, kindRetiredSources, kindRetiredForgotten:
+		// These change no row's value.
+	default:
+		return fmt.Errorf("the log has an entry of kind %d: read it with the version of Freshet that wrote it", kind)
+	}
+	return nil
+}
+
+// takeRestore passes over an entry that another of its rollback, or a later Stop, has superseded.
+func (g *guesser) takeRestore(body []byte) {
+	step, publishes, err := parseRestore(body)
+	stop := g.stops[step.Release]
+	if err != nil || step.ID < stop.ID || step.ID == stop.ID && step.Steps < stop.Steps {
+		return
+	}
+	g.stops[step.Release] = Stop{ID: step.ID, Steps: step.Steps + 1}
+	for _, part := range publishes {
+		if p, err := parsePublish(part[1:]); err == nil {
+			p.restoring = true
+			g.takeRows(kindPublish, p)
+		}
+	}
+}
+
+// isStopped is checkNotStopped for a log that may have lost the Stop that let the writers go on. A later epoch shows that there was one.
+func (g *guesser) isStopped(p publish) bool {
+	for release, stop := range g.stops {
+		if p.restoring || g.known == nil || !slices.Contains(slices.Collect(maps.Values(g.known.TablesOf(release))), p.Table) {
+			continue
+		}
+		return len(p.writer) > 0 && p.Epoch <= stop.ID || !stop.Resumed && g.whole
+	}
+	return false
+}
+
+func (g *guesser) takeRows(kind byte, p publish) {
+	// Rounded up, so that the group's row supersedes a guess only if it is later for sure.
+	version, stamped := g.version.Next(time.Unix(p.Second+1, 0)), len(p.writer) > 0
+	switch {
+	case kind == kindOpen:
+		if g.whole {
+			g.writers.opened[string(p.writer)] = max(g.writers.opened[string(p.writer)], p.Epoch)
+		}
+		return
+	case kind == kindDrop && p.Table.Valid():
+		for _, held := range g.copies {
+			held.CommitDrop(g.now, version, p.Table)
+		}
+	case kind != kindDrop && xxh3.Hash(p.rows) == p.Fingerprint && !g.isStopped(p) && (!stamped || g.writers.admits(p)) && g.sortWrites(p) == nil:
+		for i, held := range g.copies {
+			if kind == kindExpire { // a row that this log has written may have been too young by then
+				g.writes[i] = slices.DeleteFunc(g.writes[i], func(write exporter.Write) (written bool) {
+					held.Read(p.Table, write.Key, func(r row.Row) { written = !r.Deleted() })
+					return written
+				})
+			}
+			held.Commit(g.now, version, g.writes[i])
+		}
+	}
+	g.clearWrites()
+	g.setVersion(version)
 }

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// kindSalvage is followed by 8 bytes each: the wall clock in seconds, and Salvage.ID.
+	// kindSalvage is followed by 8 bytes each: the wall clock in seconds, and Salvage.ID. After a table's last rows, it also has that table and a frontier.
 	kindSalvage = 70
 	// Stored logs may have these two kinds, which held hints for merging. They changed no row and took no version.
 	kindRetiredSources, kindRetiredForgotten = 42, 43
@@ -77,15 +77,25 @@ func SalvageEntry(wall time.Time, id uint64) []byte {
 	return binary.LittleEndian.AppendUint64(entry, id)
 }
 
+// SalvagedEntry is SalvageEntry for a salvage all of whose rows of a table have been judged. It had every change up to frontier.
+func SalvagedEntry(wall time.Time, id uint64, table row.Table, frontier row.Version) []byte {
+	entry := binary.LittleEndian.AppendUint64(SalvageEntry(wall, id), uint64(table))
+	return binary.LittleEndian.AppendUint64(entry, uint64(frontier))
+}
+
 func (l *Ledger) applySalvage(now time.Duration, body []byte) (uint64, error) {
-	if len(body) != 16 {
+	if len(body) != 16 && len(body) != 32 {
 		return 0, errMalformed
 	}
 	version := l.version.Next(time.Unix(int64(binary.LittleEndian.Uint64(body)), 0))
 	if !l.issue(version) {
 		return 0, group.ErrNotLeader
 	}
-	l.setChanges(l.changes.afterSalvage(version, binary.LittleEndian.Uint64(body[8:])))
+	c := l.changes.afterSalvage(version, binary.LittleEndian.Uint64(body[8:]))
+	if len(body) == 32 {
+		c.Survived = c.Survived.afterSalvage(row.Table(binary.LittleEndian.Uint64(body[16:])), row.Version(binary.LittleEndian.Uint64(body[24:])))
+	}
+	l.setChanges(c)
 	for _, held := range l.copies {
 		held.Commit(now, version, nil)
 	}

@@ -193,21 +193,28 @@ func batchesOf(records []undo.Record) (batches []*batch.Batch) {
 	return batches
 }
 
-func (l *Ledger) applyRestore(now time.Duration, body []byte) error {
+func parseRestore(body []byte) (step restoreStep, publishes [][]byte, _ error) {
 	var parts [][]byte
 	if len(body) > 0 {
 		parts = Parts(body)
 	}
-	var step restoreStep
 	if len(parts) == 0 || json.Unmarshal(parts[0][1:], &step) != nil {
-		return errMalformed
+		return step, nil, errMalformed
+	}
+	return step, parts[1:], nil
+}
+
+func (l *Ledger) applyRestore(now time.Duration, body []byte) error {
+	step, publishes, err := parseRestore(body)
+	if err != nil {
+		return err
 	}
 	next := l.currentRollbacks()
 	stop := next.Stops[step.Release]
 	if stop.ID != step.ID || stop.Steps != step.Steps || stop.At.Era() != l.version.Era() {
 		return ErrSuperseded
 	}
-	for _, part := range parts[1:] {
+	for _, part := range publishes {
 		p, err := parsePublish(part[1:])
 		if err == nil {
 			p.restoring = true

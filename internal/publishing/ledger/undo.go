@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -51,7 +52,8 @@ func (v View) Query(point, through row.Version, tables []row.Table) (undo.Query,
 	if err := v.ledger.currentDating().check(point); err != nil {
 		return undo.Query{}, err
 	}
-	return v.queryByVersion(point, through, tables)
+	query, err := v.queryByVersion(point, through, tables)
+	return query, cmp.Or(err, v.ledger.currentChanges().checkOpenAt(point))
 }
 
 // queryByVersion is Query for a restore point that has been accepted already. A clock that goes wrong later changes nothing about it.

@@ -196,6 +196,9 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		if err := m.describeSalvaged(ctx, files); err != nil {
 			return err
 		}
+		if err := m.reportFrontiers(ctx, files); err != nil {
+			return err
+		}
 		return m.rescueDeletes(ctx, files)
 	}
 	if err := m.findEmptyTables(ctx, files); err != nil {

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -15,8 +16,10 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
@@ -146,6 +149,47 @@ func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
 	batch.SumRescue(request)
 	_, err := callWithTimeout(ctx, m.Origin.Rescue, request)
 	return err
+}
+
+// reportFrontiers follows a salvage's rows. It tells each group how far they went, so that `freshet reopen` can tell whether a release is whole.
+// A table whose rows are left in doubt, with no choice made, has not been imported.
+func (m *importer) reportFrontiers(ctx context.Context, files *contents) error {
+	if m.DryRun || !files.salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
+		return nil
+	}
+	for i, table := range files.tables {
+		undecided := m.outcomes[i].Doubtful > 0 && m.Doubtful == freshetv1.RescueRequest_DOUBTFUL_UNSPECIFIED
+		if table.Retired || undecided || table.Release() == catalog.BaseRelease {
+			continue
+		}
+		request := &freshetv1.RescueRequest{Table: table.Name, SalvageId: m.salvageID, Frontiers: slices.Repeat([]uint64{math.MaxUint64}, m.Origin.Groups())}
+		for p := range files.salvage.Partitions {
+			frontier, err := m.frontierOf(files.salvage, slice{table, p})
+			if err != nil {
+				return err
+			}
+			group := partition.ID(p).Group(m.Origin.Groups())
+			request.Frontiers[group] = min(request.Frontiers[group], frontier)
+		}
+		batch.SumRescue(request)
+		if _, err := callWithTimeout(ctx, m.Origin.Rescue, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// frontierOf returns a version up to which a salvage's copies, or the export among them, had every change of a slice.
+func (m Import) frontierOf(salvage *Salvage, s slice) (uint64, error) {
+	frontier := uint64(salvage.partitionOf(s).Frontier())
+	if !salvage.HasExport {
+		return frontier, nil
+	}
+	deletes, err := m.readDeletes(salvage, s)
+	if len(deletes.Exported) > 0 {
+		frontier = max(frontier, slices.MinFunc(deletes.Exported, func(a, b Span) int { return cmp.Compare(a.First, b.First) }).First)
+	}
+	return frontier, err
 }
 
 // publishAsSalvaged writes rows whatever the origin has. Unlike a writer's, they are taken while an override keeps it closed.

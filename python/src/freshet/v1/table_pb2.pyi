@@ -99,7 +99,7 @@ class ExpireResponse(_message.Message):
     def __init__(self, rows: _Optional[int] = ...) -> None: ...
 
 class RescueRequest(_message.Message):
-    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "checksum")
+    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "frontiers", "checksum")
     class Doubtful(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         DOUBTFUL_UNSPECIFIED: _ClassVar[RescueRequest.Doubtful]
@@ -129,6 +129,7 @@ class RescueRequest(_message.Message):
     DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
     DELETE_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
+    FRONTIERS_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     table: str
     group: int
@@ -144,8 +145,9 @@ class RescueRequest(_message.Message):
     doubtful: RescueRequest.Doubtful
     delete_unknown: bool
     dry_run: bool
+    frontiers: _containers.RepeatedScalarFieldContainer[int]
     checksum: int
-    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., frontiers: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class RescueResponse(_message.Message):
     __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting", "unknown")
@@ -168,18 +170,22 @@ class RescueResponse(_message.Message):
     def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ..., unknown: _Optional[int] = ...) -> None: ...
 
 class ReopenRequest(_message.Message):
-    __slots__ = ("group", "force")
+    __slots__ = ("group", "force", "void_releases")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
+    VOID_RELEASES_FIELD_NUMBER: _ClassVar[int]
     group: int
     force: bool
-    def __init__(self, group: _Optional[int] = ..., force: bool = ...) -> None: ...
+    void_releases: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, group: _Optional[int] = ..., force: bool = ..., void_releases: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ReopenResponse(_message.Message):
-    __slots__ = ("was_closed",)
+    __slots__ = ("was_closed", "unproved")
     WAS_CLOSED_FIELD_NUMBER: _ClassVar[int]
+    UNPROVED_FIELD_NUMBER: _ClassVar[int]
     was_closed: bool
-    def __init__(self, was_closed: bool = ...) -> None: ...
+    unproved: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, was_closed: bool = ..., unproved: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class ExplainRequest(_message.Message):
     __slots__ = ("table", "id")

@@ -1,0 +1,65 @@
+package ledger
+
+// An override raises every version past those that it has lost, so afterwards no frontier shows whether the group
+// has all of a release that was completed before. The group records instead how far its log went, and how far each salvage did.
+
+import (
+	"maps"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// survived is a value, like the changes that it is part of. Its map is only ever replaced.
+type survived struct {
+	// Logged is a version up to which the log had every change at the last override.
+	Logged row.Version `json:",omitempty"`
+	// Salvaged has, for each table of which a salvage was imported, the version up to which that had every change.
+	Salvaged map[row.Table]row.Version `json:",omitempty"`
+}
+
+// loggedUpTo returns a version up to which a log that ends at last has every change. Those that salvages
+// have taken do not count, since they may have been issued after a restore, and so lie above lost ones.
+func (c changes) loggedUpTo(last row.Version) row.Version {
+	switch {
+	case c.ClosedAt != 0:
+		return c.Survived.Logged
+	case c.Use.BySalvage <= c.Use.ByOthers:
+		return last
+	case c.Use.ByOtherSalvages < c.Use.ByOthers:
+		return c.Use.ByOthers
+	}
+	return c.Survived.Logged
+}
+
+func (s survived) afterSalvage(table row.Table, frontier row.Version) survived {
+	salvaged := map[row.Table]row.Version{}
+	maps.Copy(salvaged, s.Salvaged)
+	salvaged[table] = max(salvaged[table], frontier)
+	s.Salvaged = salvaged
+	return s
+}
+
+// Survival says whether a table's changes up to some version have survived the override that has closed the group.
+type Survival int
+
+const (
+	// Unsalvaged: the log lacks some, and no salvage of the table has been imported.
+	Unsalvaged Survival = iota
+	// PartlySalvaged: the salvages lack some too.
+	PartlySalvaged
+	// Whole: the log or a salvage had them all.
+	Whole
+)
+
+// SurvivalOf may be called at any time.
+func (l *Ledger) SurvivalOf(table row.Table, version row.Version) Survival {
+	c := l.currentChanges()
+	frontier, salvaged := c.Survived.Salvaged[table]
+	switch {
+	case version <= max(c.Survived.Logged, frontier), version > c.ClosedAt:
+		return Whole
+	case salvaged:
+		return PartlySalvaged
+	}
+	return Unsalvaged
+}
