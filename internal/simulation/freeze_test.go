@@ -29,16 +29,20 @@ func eachWithWallClocks(t *testing.T, scenario func(w *world)) {
 	t.Parallel()
 	for seed := range firstSeeds(3) {
 		w := newWorld(t, seed)
-		w.wallClocks = true
-		for _, n := range w.nodes {
-			w.wipe(n.Name)
-		}
-		w.run(time.Second)
-		w.publish(w.rows)
-		w.converge()
-		w.run(target)
+		w.loadWithWallClocks()
 		scenario(w)
 	}
+}
+
+func (w *world) loadWithWallClocks() {
+	w.wallClocks = true
+	for _, n := range w.nodes {
+		w.wipe(n.Name)
+	}
+	w.run(time.Second)
+	w.publish(w.rows)
+	w.converge()
+	w.run(target)
 }
 
 // freeze stops some nodes with all their clocks, while every row changes.

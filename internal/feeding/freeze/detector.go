@@ -7,11 +7,12 @@
 // A sender's boot clock is never stepped. If it has advanced by an hour more than ours, we have lost
 // that hour. The node then makes all its proofs an hour older, before it takes any more from that sender (senders.go).
 //
-// A wall clock, be it the node's own, a receiver's or a caller's, may just be wrong. So its jump is only a suspicion:
+// A wall clock, be it the node's own, a relay's, a receiver's or a caller's, may just be wrong. So its jump is only a suspicion:
 // the node adds the jump to the age of its proofs, until it has a mark that the origin made after the jump was seen (jump.go).
 // That mark has come past a comparison of boot clocks at every hop, so any lost time has been counted by then.
 // A relay that has just restarted has had nothing to compare with, so its marks do not count yet; see Detector.Marked.
-// It could never find out that a sibling's old marks look too young, so the sibling holds them back until it has had a new one.
+// It could never find out that another relay's old marks look too young, and nor could a node that has just aged its own.
+// So that relay holds them back until it has had a new one (meetings.go).
 // Marks come about twice a second anyway, so a suspicion causes no traffic. The jump of a caller's or a
 // receiver's clock counts only in the answers to that caller or receiver.
 //
@@ -69,18 +70,25 @@ type Detector struct {
 	// newestMark is the time of the newest mark that the node has had, for any partition.
 	// markedAt is the same for the marks that can settle a jump.
 	newestMark, markedAt duration
+	// unbrokenSince is the time from which on boot clocks were compared at every hop, up to markedAt.
+	unbrokenSince duration
 	// oldestProof is from SetOldestProof.
 	oldestProof duration
 	// usualOffset is the offset of a wall clock that is right; see Clock. It is the median of the node's own and its senders'.
 	usualOffset duration
 	// ownJump is what the node's wall clock showed at the last tick, and senderJump what a sender's shows; see senders.go.
 	ownJump, senderJump duration
+	// steppedJump is the largest step that the wall clock of a running relay showed at the last tick.
+	steppedJump duration
 	// overdueJump is the larger of those that have lasted for ProofTimeout.
 	overdueJump duration
 
 	mu      sync.Mutex
 	senders map[string]*sender
 	lostBy  [Host]time.Duration
+	// correctedAt is when each of those last grew.
+	correctedAt [Host]time.Duration
+	meetings    map[string]meeting
 	// ownJump and senderJump have been above zero since these times.
 	ownJumpAt, senderJumpAt time.Duration
 }
@@ -92,9 +100,10 @@ func (d *duration) store(v time.Duration) { d.nanos.Store(int64(v)) }
 
 // New returns a detector. It judges no clock before the first call of Tick or Epoch.
 func New(options Options) *Detector {
-	d := &Detector{options: options, tolerance: max(options.Target/toleranceParts, minTolerance), senders: map[string]*sender{}}
+	d := &Detector{options: options, tolerance: max(options.Target/toleranceParts, minTolerance), senders: map[string]*sender{}, meetings: map[string]meeting{}}
 	d.newestMark.store(frontier.Never)
 	d.markedAt.store(frontier.Never)
+	d.unbrokenSince.store(frontier.Never)
 	d.oldestProof.store(frontier.Never)
 	d.usualOffset.store(Micros(maxMicros))
 	return d
@@ -121,8 +130,11 @@ func (d *Detector) tick(now time.Duration) {
 	d.ownJump.store(jump.By)
 	d.usualOffset.store(d.medianOffset(now))
 
+	stepped := d.largestStep(now)
+	d.steppedJump.store(stepped.By)
+
 	var overdue time.Duration
-	for _, jump := range []Jump{jump, {By: d.senderJump.load(), SeenAt: d.senderJumpAt}} {
+	for _, jump := range []Jump{jump, stepped, {By: d.senderJump.load(), SeenAt: d.senderJumpAt}} {
 		if jump.Overdue(now) {
 			overdue = max(overdue, jump.By)
 		}
@@ -130,10 +142,14 @@ func (d *Detector) tick(now time.Duration) {
 	d.overdueJump.store(overdue)
 }
 
-// readOwn returns the jump of the node's own wall clock. A slow clock that is stepped to agree with the others has none.
+// readOwn returns the jump of the node's own wall clock.
 func (d *Detector) readOwn(now time.Duration) Jump {
 	reading := d.options.Wall()
-	jump := d.Observe(&d.own, now, reading)
+	return d.beyondUsual(d.Observe(&d.own, now, reading), now, reading)
+}
+
+// beyondUsual returns the part of a jump that took a clock ahead of the others. A slow clock that is stepped to agree with them has none.
+func (d *Detector) beyondUsual(jump Jump, now, reading time.Duration) Jump {
 	ahead := reading - now - d.lost.load() - d.usualOffset.load()
 	if ahead <= d.tolerance {
 		return Jump{}
@@ -150,7 +166,8 @@ func (d *Detector) SetOldestProof(asOf time.Duration) { d.oldestProof.store(asOf
 // Say that a host is frozen together with its relay, and the relay then restarts. The new process cannot know of the
 // lost time, so nobody ages the host's old marks. Its own marks therefore settle a jump only once the old ones are out of use.
 // Nor may they settle it by way of a sibling that was frozen too. So a mark settles nothing after senderCheckedAt, its sender's CheckedAt.
-func (d *Detector) Marked(asOf, senderCheckedAt, metAfter time.Duration) {
+// The same holds if the chain of boot clocks broke further up, at a time that the node has not yet counted: senderUnbrokenSince.
+func (d *Detector) Marked(asOf, senderCheckedAt, senderUnbrokenSince, metAfter time.Duration) {
 	// Two partitions may race here. The earlier time may then win, until the next mark.
 	if asOf > d.newestMark.load() {
 		d.newestMark.store(asOf)
@@ -158,10 +175,35 @@ func (d *Detector) Marked(asOf, senderCheckedAt, metAfter time.Duration) {
 	if metAfter != frontier.Never && d.oldestProof.load() <= metAfter {
 		return
 	}
-	checkedAt := min(asOf, senderCheckedAt)
-	if d.senderJump.load() == 0 && checkedAt > d.markedAt.load() {
+	markedAt, checkedAt := d.markedAt.load(), min(asOf, senderCheckedAt)
+	if d.senderJump.load() != 0 || checkedAt == frontier.Never {
+		return
+	}
+	since := senderUnbrokenSince
+	if metAfter != frontier.Never {
+		since = max(since, min(checkedAt, d.oldestProof.load())) // which is after any freeze that followed metAfter
+	}
+	switch {
+	case since <= markedAt:
+		since = min(since, d.unbrokenSince.load())
+	case markedAt != frontier.Never && senderUnbrokenSince > markedAt && d.oldestProof.load() <= senderUnbrokenSince:
+		return
+	}
+	d.unbrokenSince.store(since)
+	if checkedAt > d.markedAt.load() {
 		d.markedAt.store(checkedAt)
 	}
+}
+
+// UnbrokenSince returns a time such that a peer is shown any freeze between then and CheckedAt, or frontier.Never if it is shown all.
+func (d *Detector) UnbrokenSince(epoch Epoch, peer Tier) time.Duration {
+	since := d.unbrokenSince.load()
+	for tier := peer; tier < Host; tier++ {
+		if epoch.lostBy[tier] > 0 { // LostFor leaves it out
+			since = max(since, epoch.correctedAt[tier])
+		}
+	}
+	return since
 }
 
 // CheckedAt returns a time such that the node has counted any freeze before it, or frontier.Never.
@@ -183,7 +225,7 @@ func (d *Detector) ForCaller(clock *Clock, now, reading time.Duration) Jump {
 	} else if !d.waitedForPause(clock, now, reading) {
 		theirs = d.Observe(clock, now, reading)
 	}
-	ours := Jump{By: max(d.ownJump.load(), d.senderJump.load()), SeenAt: now}
+	ours := Jump{By: max(d.ownJump.load(), d.senderJump.load(), d.steppedJump.load()), SeenAt: now}
 	if theirs.By >= ours.By {
 		return theirs
 	}
@@ -198,8 +240,11 @@ func (d *Detector) ForCaller(clock *Clock, now, reading time.Duration) Jump {
 type Epoch struct {
 	number uint64
 	// lostBy is the time that the node's clock is known to have missed, by the tier whose clock showed it.
-	lostBy [Host]time.Duration
+	lostBy, correctedAt [Host]time.Duration
 }
+
+// Corrections returns how many came before the epoch.
+func (e Epoch) Corrections() uint64 { return e.number }
 
 // Tier is a peer's place on the way from the origin to the hosts.
 type Tier uint8
@@ -227,21 +272,23 @@ func (d *Detector) Epoch(now time.Duration) Epoch {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.tick(now)
-	return Epoch{number: d.corrections.Load(), lostBy: d.lostBy}
+	return Epoch{number: d.corrections.Load(), lostBy: d.lostBy, correctedAt: d.correctedAt}
 }
 
 // Ended reports whether the node has corrected its proofs since an epoch, or is doing so.
 func (d *Detector) Ended(epoch Epoch) bool { return d.corrections.Load() != epoch.number }
 
 // correct counts some time as lost. Lookups go on meanwhile, so it counts as a jump until every proof has been aged.
-func (d *Detector) correct(lost time.Duration, shownBy Tier) {
+func (d *Detector) correct(now, lost time.Duration, shownBy Tier) {
 	lost = min(lost, maxJump)
 	d.senderJump.store(lost)
 	d.corrections.Add(1)
 	d.options.AgeProofs(lost)
 	d.lost.store(d.lost.load() + lost)
 	d.lostBy[shownBy] += lost
+	d.correctedAt[shownBy] = now
 	for _, s := range d.senders {
+		s.step = Jump{} // its next reading shows what is left of that
 		if s.jump > 0 {
 			s.measured = false // it was first measured after the freeze, by a clock that was behind
 		}

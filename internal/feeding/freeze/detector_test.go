@@ -44,7 +44,7 @@ func (m *machine) freeze(length time.Duration) { m.real += length }
 // mark has a new mark arrive, between two ticks.
 func (m *machine) mark() {
 	m.run(100 * time.Millisecond)
-	m.Marked(m.boot, m.boot, frontier.Never)
+	m.Marked(m.boot, m.boot, frontier.Never, frontier.Never)
 	m.run(100 * time.Millisecond)
 }
 
@@ -209,10 +209,10 @@ func TestARestartedRelaysMarksSettleAJumpOnlyOnceEarlierProofsAreOutOfUse(t *tes
 	m.expectJump("at first", caller, time.Hour, time.Hour)
 
 	m.run(time.Second)
-	m.Marked(m.boot, m.boot, metAfter)
+	m.Marked(m.boot, m.boot, frontier.Never, metAfter)
 	m.expectJump("with a proof from before the restart", caller, time.Hour, time.Hour)
 	m.SetOldestProof(reading.Before)
-	m.Marked(m.boot, m.boot, metAfter)
+	m.Marked(m.boot, m.boot, frontier.Never, metAfter)
 	m.expectJump("with none", caller, time.Hour, 0)
 }
 
@@ -221,9 +221,9 @@ func TestAMarkSettlesAJumpOnlyOnceItsSenderHasCheckedItsOwnClock(t *testing.T) {
 	caller, seenAt := new(Clock), m.boot
 	m.expectJump("at first", caller, time.Hour, time.Hour)
 	m.run(time.Second)
-	m.Marked(m.boot, seenAt, frontier.Never)
+	m.Marked(m.boot, seenAt, frontier.Never, frontier.Never)
 	m.expectJump("before the sender has checked", caller, time.Hour, time.Hour)
-	m.Marked(m.boot, m.boot, frontier.Never)
+	m.Marked(m.boot, m.boot, frontier.Never, frontier.Never)
 	m.expectJump("afterwards", caller, time.Hour, 0)
 }
 

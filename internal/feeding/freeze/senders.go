@@ -35,8 +35,11 @@ type sender struct {
 	upstream    bool
 	heardAt     time.Duration
 	wall        Clock
-	// metAfter is for ObserveSender to return, and metAt for MetAt.
-	metAfter, metAt time.Duration
+	// metAfter is for ObserveSender to return.
+	metAfter time.Duration
+	// step is the jump that its wall clock last showed, if it is a relay's that was known before.
+	// That is how a relay looks when it was frozen together with this node, and NTP has set it right.
+	step Jump
 	// jump is what its wall clock showed when it was met. Detector.senderJump is the largest of these.
 	// Without that jump, its wall clock would be ahead of its boot clock by leadWithoutJump.
 	jump, leadWithoutJump time.Duration
@@ -69,7 +72,7 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 		if len(d.senders) >= manySenders {
 			maps.DeleteFunc(d.senders, func(_ string, other *sender) bool { return d.longAgo(now, other.heardAt) })
 		}
-		s = &sender{metAfter: d.newestMark.load(), metAt: now}
+		s = &sender{metAfter: d.newestMark.load()}
 		d.senders[reading.Name] = s
 	}
 	jump := d.observeBetween(&s.wall, reading.After, reading.Before, reading.Wall)
@@ -77,7 +80,6 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 	if s.incarnation != reading.Incarnation {
 		s.incarnation = reading.Incarnation
 		s.metAfter = d.newestMark.load()
-		s.metAt = now
 		s.measured = false
 		s.leadWithoutJump = reading.Wall - reading.Boot - s.jump // it may have another boot clock
 	}
@@ -85,8 +87,11 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 		s.measured = true
 		d.dropJumpOf(s)
 	}
+	s.step = Jump{}
 	if !s.measured {
 		d.meet(s, reading, jump)
+	} else if reading.Tier != Origin && s.jump == 0 {
+		s.step = d.beyondUsual(jump, now, reading.Wall)
 	}
 	if s.jump > 0 && reading.Wall-reading.Boot <= s.leadWithoutJump+d.tolerance {
 		d.dropJumpOf(s) // its wall clock has gone back again
@@ -98,15 +103,14 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 	return s.metAfter
 }
 
-// MetAt returns when the node first read the clocks of a sender's present process, or now if it never has.
-func (d *Detector) MetAt(name string, now time.Duration) time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	s := d.senders[name]
-	if s == nil {
-		return now
+// largestStep returns the largest of the senders' steps that no mark has settled.
+func (d *Detector) largestStep(now time.Duration) (largest Jump) {
+	for _, s := range d.senders {
+		if s.step.By > largest.By && !d.Settled(s.step) && !d.longAgo(now, s.heardAt) {
+			largest = s.step
+		}
 	}
-	return s.metAt
+	return largest
 }
 
 // sameBootClock reports whether an origin node's new process has a boot clock that reads what the last one's would.
@@ -154,7 +158,7 @@ func (d *Detector) knowsUpstream() bool {
 
 func (d *Detector) believeUncontradicted(now time.Duration) {
 	if jump := d.senderJump.load(); jump > 0 && now-d.senderJumpAt >= contradictionTimeout {
-		d.correct(jump, OtherRegion) // it is no measurement, so it stays in this region
+		d.correct(now, jump, OtherRegion) // it is no measurement, so it stays in this region
 	}
 }
 
@@ -182,7 +186,7 @@ func (d *Detector) compareBootClocks(s *sender, reading Reading) {
 	wasLow, wasHigh := s.low-drift, s.high+drift
 	low := reading.Boot - now - d.lost.load()
 	if s.measured && low > wasHigh+d.tolerance {
-		d.correct(low-wasHigh, reading.Tier)
+		d.correct(now, low-wasHigh, reading.Tier)
 		return
 	}
 	if reading.After == frontier.Never {

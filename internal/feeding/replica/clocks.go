@@ -71,7 +71,7 @@ func (n *Node) noteOldestProof(now time.Duration) {
 }
 
 // noteMark tells the detector that the peer has brought a copy's marks up to some time.
-func (p *Peer) noteMark(asOf time.Duration, progress *wire.Progress, pingSent time.Duration) {
+func (p *Peer) noteMark(now, asOf time.Duration, progress *wire.Progress, pingSent time.Duration) {
 	checkedAt := asOf
 	if progress.ClockCheckedAgeMs != 0 {
 		checkedAt = frontier.Anchor(progress.ClockCheckedAgeMs, pingSent)
@@ -80,7 +80,11 @@ func (p *Peer) noteMark(asOf time.Duration, progress *wire.Progress, pingSent ti
 	if observed := p.clocks.metAfter.Load(); observed != nil {
 		metAfter = *observed
 	}
-	p.node.freezes.Marked(asOf, checkedAt, metAfter)
+	unbrokenSince := frontier.Never
+	if progress.ClockUnbrokenAgeMs != 0 {
+		unbrokenSince = frontier.Anchor(progress.ClockUnbrokenAgeMs, now) // here a later time is the safe one
+	}
+	p.node.freezes.Marked(asOf, checkedAt, unbrokenSince, metAfter)
 }
 
 func (p *Peer) tier() freeze.Tier {
@@ -106,13 +110,17 @@ func (p *Peer) writeClocks(frame *wire.Frame) {
 	}
 	p.clocks.sentWall = wall
 	boot := p.SentAt(0) + p.clocks.epoch.LostFor(p.tier())
-	frame.Clocks = &wire.Clocks{BootUs: boot.Microseconds(), WallUs: wall.Microseconds()}
+	frame.Clocks = &wire.Clocks{BootUs: boot.Microseconds(), WallUs: wall.Microseconds(), Corrections: p.clocks.epoch.Corrections()}
 }
 
 // readClocks comes before the frame's messages. After an error the connection must be closed.
 func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Duration) error {
 	if frame.Clocks != nil {
 		p.clocks.remote.Store(frame.Clocks)
+		if p.waitsForCheck() {
+			receiver := freeze.Receiver{Name: p.Remote.Name, Incarnation: p.Remote.Incarnation, Corrections: frame.Clocks.Corrections}
+			p.clocks.metAt.Store(new(p.node.freezes.MetAt(receiver, now)))
+		}
 	}
 	opened := p.clocks.remote.Load()
 	if opened != nil && frame.Ping != 0 && p.sendsMarks() {
@@ -124,9 +132,6 @@ func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Du
 			After: pingSent, Before: now,
 		})
 		p.clocks.metAfter.Store(&metAfter)
-		if p.clocks.metAt.Load() == nil {
-			p.clocks.metAt.Store(new(p.node.freezes.MetAt(p.Remote.Name, now)))
-		}
 	}
 	if p.predatesFreeze() {
 		return ErrFrozen
@@ -145,25 +150,37 @@ func (p *Peer) sendsMarks() bool {
 // predatesFreeze reports whether the node has corrected its proofs since the connection opened.
 func (p *Peer) predatesFreeze() bool { return p.node.freezes.Ended(p.clocks.epoch) }
 
-// holdsMarks reports whether the peer is a sibling that must wait for its marks.
+// holdsMarks reports whether the peer must wait for its marks.
 //
 // Say that two relays are frozen together, and one restarts with its wall clock still behind. It shows the other no jump, and has
 // no earlier reading of the origin's clock. It would keep marks that look too young, and pass them on to its hosts.
-// So a relay sends a sibling's process no marks until its own clock has been checked since they met.
+// So would one that has already found out. So a relay sends it no marks until its own clock has been checked since they met.
 func (p *Peer) holdsMarks() bool {
-	if p.node.options.Wall == nil || p.tier() != freeze.OwnRegion || !p.sendsMarks() {
+	if !p.waitsForCheck() {
 		return false
 	}
 	metAt := p.clocks.metAt.Load()
 	return metAt == nil || p.node.freezes.CheckedAt() <= *metAt
 }
 
-// clockCheckedAge returns the ClockCheckedAgeMs of a Progress for the peer. Only its own region can have been frozen with a relay.
-func (p *Peer) clockCheckedAge(turn mux.Turn) uint64 {
-	if p.node.options.Wall == nil || p.node.hooks.MakesMarks || !p.Local() {
-		return 0
+// waitsForCheck leaves out a host that has never found a freeze, which must be able to start during a cut. Its callers' clocks guard it.
+func (p *Peer) waitsForCheck() bool {
+	return p.node.passesOnMarks() && (p.Remote.Role == Relay || p.clocks.remote.Load().GetCorrections() > 0)
+}
+
+func (n *Node) passesOnMarks() bool { return n.options.Wall != nil && !n.hooks.MakesMarks }
+
+// writeClockCheck says for which span of time the node has counted any freeze, and shows it to the peer.
+func (out *Outbound) writeClockCheck(turn mux.Turn, progress *wire.Progress) {
+	peer := out.Peer
+	if !peer.node.passesOnMarks() {
+		return
 	}
-	return max(1, frontier.Age(frontier.Mark{AsOf: p.node.freezes.CheckedAt()}, turn.PingArrived))
+	freezes := peer.node.freezes
+	progress.ClockCheckedAgeMs = max(1, frontier.Age(frontier.Mark{AsOf: freezes.CheckedAt()}, turn.PingArrived))
+	if since := freezes.UnbrokenSince(peer.clocks.epoch, peer.tier()); since != frontier.Never {
+		progress.ClockUnbrokenAgeMs = uint64(max(1, (turn.Now - since).Milliseconds()))
+	}
 }
 
 // clockJump returns what to add to the ages of the marks that the session sends now. If the receiver's clock

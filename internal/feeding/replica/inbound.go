@@ -234,7 +234,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	if progress := message.GetProgress(); progress != nil && err == nil {
 		in.hearProgress(context.Now, progress)
 		c.noteFallenMarks(marked)
-		in.Peer.noteMark(c.Partition.Timeline.AsOf(c.Partition.Timeline.Newest()), progress, context.PingSent)
+		in.Peer.noteMark(context.Now, c.Partition.Timeline.AsOf(c.Partition.Timeline.Newest()), progress, context.PingSent)
 		c.Policy.HandleProgress(context.Now, in)
 		in.askToVerify(context.Now)
 	}

@@ -323,7 +323,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		out.Sender.HoldMarks(out.Peer.holdsMarks())
 		if progress := out.Sender.Progress(turn.PingArrived+out.clockJump(turn), restored); progress != nil {
 			out.answered, progress.Doubts = turn.Ping, c.doubtsFor(out.Peer)
-			progress.ClockCheckedAgeMs = out.Peer.clockCheckedAge(turn)
+			out.writeClockCheck(turn, progress)
 			promised := row.Version(progress.From + progress.Advance)
 			out.stream.SetPromisedAge(ageSince(turn.Now, c.Partition.Timeline.AsOf(promised)))
 			messages = append(messages, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})

@@ -16,7 +16,7 @@ func TestAMarkChecksTheClockHoweverLongTheMachineHasBeenUp(t *testing.T) {
 		node := &Node{freezes: freeze.New(freeze.Options{Target: 10 * time.Minute})}
 		node.freezes.SetOldestProof(now - bound)
 		origin := &Peer{node: node}
-		origin.noteMark(now, &wire.Progress{}, now)
+		origin.noteMark(now, now, &wire.Progress{}, now)
 		if checked := node.freezes.CheckedAt(); checked != now {
 			t.Errorf("%v after boot, a new mark leaves the clock last checked at %v", now, checked)
 		}

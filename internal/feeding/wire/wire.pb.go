@@ -372,7 +372,9 @@ type Clocks struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	BootUs int64                  `protobuf:"varint,1,opt,name=boot_us,json=bootUs,proto3" json:"boot_us,omitempty"`
 	// Since 1970.
-	WallUs        int64 `protobuf:"varint,2,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	WallUs int64 `protobuf:"varint,2,opt,name=wall_us,json=wallUs,proto3" json:"wall_us,omitempty"`
+	// How often the process has found that it was frozen.
+	Corrections   uint64 `protobuf:"varint,3,opt,name=corrections,proto3" json:"corrections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *Clocks) GetBootUs() int64 {
 func (x *Clocks) GetWallUs() int64 {
 	if x != nil {
 		return x.WallUs
+	}
+	return 0
+}
+
+func (x *Clocks) GetCorrections() uint64 {
+	if x != nil {
+		return x.Corrections
 	}
 	return 0
 }
@@ -3055,10 +3064,12 @@ type Progress struct {
 	Checksum uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Claims that the sender does not cover; see replica/doubts.go. They replace the last ones.
 	Doubts []*Claim `protobuf:"bytes,160,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	// From a relay, inside its region: how long ago it last knew that it had counted any freeze; see package freeze. Zero is not set.
+	// From a relay: how long ago it last knew that it had counted any freeze; see package freeze. Zero is not set.
 	ClockCheckedAgeMs uint64 `protobuf:"varint,170,opt,name=clock_checked_age_ms,json=clockCheckedAgeMs,proto3" json:"clock_checked_age_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The boot clock that the relay shows may lack a freeze from longer ago than this. Zero is for none.
+	ClockUnbrokenAgeMs uint64 `protobuf:"varint,171,opt,name=clock_unbroken_age_ms,json=clockUnbrokenAgeMs,proto3" json:"clock_unbroken_age_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -3164,6 +3175,13 @@ func (x *Progress) GetDoubts() []*Claim {
 func (x *Progress) GetClockCheckedAgeMs() uint64 {
 	if x != nil {
 		return x.ClockCheckedAgeMs
+	}
+	return 0
+}
+
+func (x *Progress) GetClockUnbrokenAgeMs() uint64 {
+	if x != nil {
+		return x.ClockUnbrokenAgeMs
 	}
 	return 0
 }
@@ -3784,10 +3802,11 @@ const file_wire_proto_rawDesc = "" +
 	"\x12answers_for_claims\x18\xa2\x01 \x01(\bR\x10answersForClaims\x12\x13\n" +
 	"\x04part\x18\xaa\x01 \x01(\fR\x04part\x12\x1c\n" +
 	"\tlast_part\x18\xab\x01 \x01(\bR\blastPart\x12,\n" +
-	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\":\n" +
+	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\"\\\n" +
 	"\x06Clocks\x12\x17\n" +
 	"\aboot_us\x18\x01 \x01(\x03R\x06bootUs\x12\x17\n" +
-	"\awall_us\x18\x02 \x01(\x03R\x06wallUs\"\xbe\x02\n" +
+	"\awall_us\x18\x02 \x01(\x03R\x06wallUs\x12 \n" +
+	"\vcorrections\x18\x03 \x01(\x04R\vcorrections\"\xbe\x02\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -4008,7 +4027,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
 	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xf5\x02\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xa9\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -4023,7 +4042,8 @@ const file_wire_proto_rawDesc = "" +
 	"unverified\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\x12,\n" +
 	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubts\x120\n" +
-	"\x14clock_checked_age_ms\x18\xaa\x01 \x01(\x04R\x11clockCheckedAgeMsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
+	"\x14clock_checked_age_ms\x18\xaa\x01 \x01(\x04R\x11clockCheckedAgeMs\x122\n" +
+	"\x15clock_unbroken_age_ms\x18\xab\x01 \x01(\x04R\x12clockUnbrokenAgeMsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
 	"\aAudited\"\b\n" +
 	"\x06Verify\"O\n" +
 	"\bVerified\x12\x1a\n" +
