@@ -146,8 +146,8 @@ class Leaders:
             if address not in self._watchers and not self._closed.is_set():
                 arguments = address, len(self._watchers)
                 watcher = threading.Thread(target=self._follow, args=arguments, name="freshet-leaders", daemon=True)
-                self._watchers[address] = watcher
                 watcher.start()
+                self._watchers[address] = watcher
 
     def _follow(self, address: str, place: int) -> None:
         """Watches a node on one connection after another."""
@@ -161,8 +161,10 @@ class Leaders:
                     self._listen(_Watch(node, node.watch_leaders(self._client), place))
                 except grpc.RpcError as error:
                     refusal = None if transient(error) else error
+                except RuntimeError:  # No thread can start for now.
+                    pass
                 with self._changed:
-                    del self._watches[address]
+                    self._watches.pop(address, None)
                     self._refusals[address] = refusal
                     self._dials.end(place)
                     self._reroute()

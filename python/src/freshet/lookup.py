@@ -253,8 +253,8 @@ class Lookup:
         direct = pool.start(request.question) if pool else None
         try:
             call = direct or sheltered(lambda: node.lookup(request.question))
-        except ValueError:
-            self.failures.append(FreshetError(f"the connection to host {host.node.address} was closed"))
+        except (ValueError, RuntimeError) as error:  # Its connection has just been closed, or no thread can start.
+            self.failures.append(FreshetError(f"no call to host {host.node.address} could begin: {error}"))
             self._unreachable.add(host)
             self._pass_on(request)
             return

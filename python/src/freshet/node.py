@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import queue
 import random
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
@@ -44,6 +45,9 @@ _OPTIONS = [
     ("grpc.keepalive_timeout_ms", 5_000),
 ]
 
+#: The channels for which gRPC could not start a thread. Their calls never end, and nor would closing or collecting one.
+_threadless: list[grpc.Channel] = []
+
 
 class Stream(Protocol[Answer_co]):
     """The answers of a streaming call. Iterating raises grpc.RpcError once it has failed or was cancelled."""
@@ -83,7 +87,10 @@ class ClusterPin:
 
 
 class Node:
-    """Connects when first used. Once closed, its calls end as cancelled and new ones raise ValueError."""
+    """Connects when first used. Once closed, its calls end as cancelled and new ones raise ValueError.
+
+    While the process can start no thread, a new call may raise RuntimeError. A later one can still succeed.
+    """
 
     def __init__(
         self, address: str, role: NodeRole, credentials: grpc.ChannelCredentials | None, pin: ClusterPin | None = None
@@ -111,58 +118,77 @@ class Node:
 
     def hang_up(self) -> None:
         self.hung_up = True
-        self._channel.close()
+        self._close_channel()
 
     def close(self) -> None:
         with forks.closing(self):
+            self._close_channel()
+
+    def _close_channel(self) -> None:
+        if self._channel not in _threadless:
             self._channel.close()
+
+    @contextlib.contextmanager
+    def _beginning_call(self) -> Iterator[None]:
+        with forks.fork_lock():
+            if self._channel in _threadless:
+                probe = threading.Thread(name="freshet-probe")
+                probe.start()  # While that raises, another channel would only be lost too.
+                probe.join()
+                self.dial()
+            channel = self._channel
+            try:
+                yield
+            except RuntimeError:
+                _threadless.append(channel)
+                raise
 
     def redial(self) -> "Node":
         return Node(self.address, self.role, self._credentials, self._pin)
 
     def describe(self, timeout: float) -> "grpc.Future[DescribeResponse]":
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.unary_unary(*_method("DirectoryService/Describe", DescribeResponse))
             return call.future(DescribeRequest(only_own_hosts=True), timeout, self._pin.header())
 
     def lookup(self, request: LookupManyRequest) -> "grpc.Future[LookupManyResponse]":
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.unary_unary(*_method("LookupService/LookupMany", LookupManyResponse))
             return call.future(request, metadata=self._pin.header())
 
     def read(self, request: ReadRequest, timeout: float) -> "grpc.Future[ReadResponse]":
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.unary_unary(*_method("PublishService/Read", ReadResponse))
             return call.future(request, timeout, self._pin.header())
 
     def list_rows(self, request: ListRequest, timeout: float) -> "grpc.Future[ListResponse]":
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.unary_unary(*_method("TableService/List", ListResponse))
             return call.future(request, timeout, self._pin.header())
 
     def reserve(self, request: ReserveRequest, timeout: float) -> "grpc.Future[ReserveResponse]":
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.unary_unary(*_method("BulkService/Reserve", ReserveResponse))
             return call.future(request, timeout, self._pin.header())
 
     def report_mirror(self, request: ReportMirrorRequest, timeout: float) -> "grpc.Future[ReportMirrorResponse]":
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.unary_unary(*_method("WriterService/ReportMirror", ReportMirrorResponse))
             return call.future(request, timeout, self._pin.header())
 
     def watch_leaders(self, client: int) -> Stream[WatchLeadersResponse]:
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.unary_stream(*_method("PublishService/WatchLeaders", WatchLeadersResponse))
             request = WatchLeadersRequest(client=client, only_changes=True)
             return cast(Stream[WatchLeadersResponse], call(request, metadata=self._pin.header()))
 
     def publish_to_node(self, requests: Iterator[bytes]) -> Stream[PublishToNodeResponse]:
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.stream_stream(*_packed_method("PublishService/PublishToNode", PublishToNodeResponse))
             return cast(Stream[PublishToNodeResponse], call(requests, metadata=self._pin.header()))
 
     def publish_to_group(self, requests: Iterator[bytes]) -> Stream[PublishToGroupResponse]:
-        with forks.fork_lock():
+        with self._beginning_call():
             call = self._channel.stream_stream(*_packed_method("PublishService/PublishToGroup", PublishToGroupResponse))
             return cast(Stream[PublishToGroupResponse], call(requests, metadata=self._pin.header()))
 

@@ -93,7 +93,12 @@ class NodeStream:
         self._numbers = itertools.count(1)
         self._heard = time.monotonic()
         self._responses = self._open()
-        threading.Thread(target=self._receive, name="freshet-answers", daemon=True).start()
+        try:
+            threading.Thread(target=self._receive, name="freshet-answers", daemon=True).start()
+        except RuntimeError:
+            self.woken.put(None)
+            self._responses.cancel()
+            raise
 
     def new_call(self, caller: Caller) -> Call:
         call = Call(self, caller, next(self._numbers))

@@ -206,7 +206,7 @@ class Reader:
             self._doubt.clear()
             if self._closed.is_set():
                 return
-            with contextlib.suppress(FreshetError):
+            with contextlib.suppress(FreshetError, RuntimeError):  # The latter while no thread can start.
                 self._routes = self._discovery.refresh(_RELAY_TIMEOUT)
 
 

@@ -67,7 +67,7 @@ class Router:
     def _begin(self, lane: Lane, node: Node) -> None:
         try:
             stream = DetourStream(node) if self._leaders.is_detoured(lane.group) else self._stream_to(node)
-        except ValueError:  # Its connection has just been closed.
+        except (ValueError, RuntimeError):  # Its connection has just been closed, or no thread can start.
             lane.end_call(None)
             return
         call = stream.new_call(lane)

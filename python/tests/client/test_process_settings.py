@@ -1,9 +1,13 @@
 """What other libraries do to a process."""
 
+import contextlib
 import platform
 import subprocess
 import sys
+import threading
+import time
 
+import numpy as np
 import pytest
 
 FORK_BESIDE_A_TRACER = """
@@ -49,3 +53,35 @@ def test_a_forked_child_is_told_that_it_cannot_connect_though_a_hook_has_started
 @pytest.mark.skipif((sys.platform, platform.machine()) != ("linux", "x86_64"), reason="it sets a register of x86-64")
 def test_a_row_that_decays_is_rounded_while_subnormals_are_flushed():
     subprocess.run([sys.executable, "-c", FLUSHED_SUBNORMALS], check=True)
+
+
+@contextlib.contextmanager
+def no_new_threads():
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(threading.Thread, "start", refuse)
+        yield
+
+
+def test_a_reader_refreshes_again_after_a_limit_on_threads(reader, eventually):
+    time.sleep(0.5)  # gRPC's threads end with their calls.
+    with no_new_threads():
+        reader._doubt.set()
+        time.sleep(2)
+    routes = reader._routes
+    eventually(lambda: reader._routes is not routes)
+    assert reader.lookup("users", [1]).answered.all()
+
+
+def test_a_publisher_publishes_again_after_a_limit_on_threads(cluster, publisher):
+    ids, weights = np.arange(500), np.ones((500, 8), np.float32)
+    publisher.publish("items", ids, weights)
+    with no_new_threads():
+        for node in cluster.origins:
+            node.kill()
+            node.start()
+        receipt = publisher.submit("items", ids, weights)
+        time.sleep(3)
+    assert receipt.wait().all()
