@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -307,23 +308,42 @@ func provenOf(hosts []*server) []*server {
 
 // send makes as many calls as a request needs, which as a rule is one.
 func (l *lookup) send(ctx context.Context, whole request) {
+	var turns *semaphore.Weighted
 	for rest := whole.positions; len(rest) > 0; {
 		part := whole
 		part.positions = rest[:l.rows.fitInOneCall(rest)]
 		rest = rest[len(part.positions):]
-		l.call(ctx, &part)
+		if turns == nil && len(rest) > 0 {
+			turns = semaphore.NewWeighted(callsInFlight)
+		}
+		l.call(ctx, &part, turns)
 	}
 }
 
-func (l *lookup) call(ctx context.Context, r *request) {
+// callsInFlight is how many of one request's calls a host has at a time. It would refuse more full ones as overload.
+const callsInFlight = 2
+
+// call makes one call of a request. turns is nil if that is the only one.
+func (l *lookup) call(ctx context.Context, r *request, turns *semaphore.Weighted) {
 	if r.host().avoidUntil.Load() != nil {
 		r.host().avoid(r.sent)
 	}
 	r.wasSilent = r.host().isSilent()
 	l.waiting = append(l.waiting, r)
 	host, q := r.host(), l.rows.question(r.positions)
-	if askedBefore := slices.Index(r.asked, host) < len(r.asked)-1; askedBefore {
-		l.inBackground(ctx, r, func(ctx context.Context) (hostAnswer, error) { return host.lookUpAfresh(ctx, q) })
+	if askedBefore := slices.Index(r.asked, host) < len(r.asked)-1; askedBefore || turns != nil {
+		l.inBackground(ctx, r, func(ctx context.Context) (hostAnswer, error) {
+			if turns != nil {
+				if err := turns.Acquire(ctx, 1); err != nil {
+					return hostAnswer{}, err
+				}
+				defer turns.Release(1)
+			}
+			if askedBefore {
+				return host.lookUpAfresh(ctx, q)
+			}
+			return beginCall(ctx, host.direct, host.connection, host.region, q).finish(ctx)
+		})
 		return
 	}
 	r.call = beginCall(ctx, host.direct, host.connection, host.region, q)

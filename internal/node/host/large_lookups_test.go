@@ -3,9 +3,11 @@ package host
 import (
 	"bytes"
 	"context"
+	"path"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
@@ -102,5 +105,33 @@ func TestTheRoomOfASmallAnswerComesBackOnceItIsSent(t *testing.T) {
 	}
 	if held := r.metric(address, unsent); held > 4<<10 {
 		t.Errorf("%v bytes count as unsent, with no call under way", held)
+	}
+}
+
+func TestALargeLookupHasFewCallsInFlightToAHost(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t)
+	r.hostWithLayer([]byte{1, 2})
+	var calls atomic.Int32
+	stall := func(ctx context.Context, method string, request, reply any, cc *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if path.Base(method) == "LookupMany" && ctx.Err() == nil {
+			calls.Add(1)
+			<-ctx.Done()
+		}
+		return call(ctx, method, request, reply, cc, options...)
+	}
+	reader, err := client.NewReader(t.Context(), r.relays[:], grpc.WithChainUnaryInterceptor(stall))
+	r.check(err)
+	defer reader.Close()
+	r.await(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, err := reader.Lookup(ctx, "items", make([]uint64, 4*freshetv1.MaxLookupRows)); calls.Load() == 0 {
+			return err
+		}
+		return nil
+	})
+	if calls.Load() > 2 {
+		t.Errorf("%d full calls were in flight, and a host's queue holds two for each core", calls.Load())
 	}
 }
