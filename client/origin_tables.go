@@ -41,6 +41,15 @@ func (o *Origin) Completions(ctx context.Context) ([]*freshetv1.Completion, erro
 	return listed.Completions, nil
 }
 
+// Guards returns those of each table that has any, by its name. Like Read, it waits through a change of leader.
+func (o *Origin) Guards(ctx context.Context) (map[string]*freshetv1.Guards, error) {
+	listed, err := leader.Ask(ctx, o.leaders, 0, freshetv1.TableServiceClient.ListTables, &freshetv1.ListTablesRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("list the guards: %w", err)
+	}
+	return listed.Guards, nil
+}
+
 // List returns a page of a partition's rows. Like Read, it waits through a change of leader.
 func (o *Origin) List(ctx context.Context, request *freshetv1.ListRequest) (*freshetv1.ListResponse, error) {
 	group := partition.ID(request.Partition).Group(o.shape.Groups)

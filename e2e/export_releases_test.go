@@ -3,8 +3,10 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
 
@@ -78,4 +80,61 @@ func TestAnImportChangesATowersLayoutOnlyWhenAsked(t *testing.T) {
 	c.checkCommandRefused("could not load the other", "import", larger)
 	c.awaitRanking(1, c.reader("europe").Live)
 	c.mustCommand("import", larger, "--new-layout")
+}
+
+func TestAnExportsReleaseComesBackInItsOwnModelAndFormat(t *testing.T) {
+	plan := smallest()
+	plan.Settings = rankerSettings + adsModel
+	c, export := start(t, plan), t.TempDir()
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	for _, name := range []string{"ads-1", "ads-2", "ads-3"} {
+		c.mustCommand("release", "create", name, "--model", "ads", "--table", "items=fp16:4")
+		c.mustCommand("import", c.checkpointOf(2, 100, 4), "--release", name)
+		c.mustCommand("export", filepath.Join(export, name))
+		c.mustCommand("release", "abort", name)
+	}
+	c.checkCommandRefused("no rows of release ads", "import", filepath.Join(export, "ads-1"), "--model", "ads")
+
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.checkCommandRefused("`freshet release create ads-1 --model ads --table items=fp16:4 --table tower=fp32:dense`", "import", filepath.Join(export, "ads-1"))
+	c.mustCommand("release", "create", "ads-2", "--table", "items=fp16:4")
+	c.mustCommand("release", "create", "ads-3", "--model", "ads")
+	c.awaitTableKnown("items@ads-3", c.Origins)
+	c.checkCommandRefused("is of model ads, and the cluster's of model base", "import", filepath.Join(export, "ads-2"))
+	c.checkCommandRefused("would not come back as they were", "import", filepath.Join(export, "ads-3"))
+}
+
+func TestAnExportOfOneMomentPassesOverARetiredBase(t *testing.T) {
+	c := startForRankersWithHistory(t)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.fillRelease("v2", 2)
+	c.switchTo("v2", 2)
+	point, export := c.awaitRestorePoint(), t.TempDir()
+	c.mustCommand("release", "retire", "base", "--force")
+	c.mustCommand("export", export, "--at", point)
+	if rows := c.salvageLossRows(export, "items@v2"); rows != 100 {
+		t.Errorf("the export has %d rows", rows)
+	}
+}
+
+func TestATowerWithNoLayoutGetsOneInARelease(t *testing.T) {
+	c, export := startForRankers(t), t.TempDir()
+	_, err := c.publisher("trainer").Publish(c.ctx, client.Batch{Table: "tower", IDs: []uint64{0}, Weights: []float32{1, 1}})
+	c.must(err)
+	c.mustCommand("export", export)
+	c.mustCommand("release", "create", "v2")
+	c.mustCommand("import", export, "--release", "v2", "--layout", "tower="+c.checkpointOf(9, 1, 4))
+	c.expectOriginRows("tower@v2", 3) // the weights, their layout and their tag
+}
+
+func TestARowOverAGuardStopsAnImportBeforeItBegins(t *testing.T) {
+	plan := smallest()
+	plan.Settings = strings.Replace(rankerSettings, "dimension: 4", "dimension: 4, max_norm: 100, max_move: 10", 1)
+	c := start(t, plan)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.checkCommandRefused("max_norm", "import", c.checkpointOf(60, 100, 4), "--dry-run")
+	c.checkCommandRefused("nothing was published", "import", c.checkpointOf(20, 100, 4))
+	c.awaitRanking(1, c.reader("europe").Live)
+	c.mustCommand("import", c.checkpointOf(2, 100, 4))
 }

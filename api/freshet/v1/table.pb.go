@@ -72,7 +72,7 @@ func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
 func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type ListTablesRequest struct {
@@ -115,7 +115,9 @@ type ListTablesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tables []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
 	// One for each release that has not been retired.
-	Completions   []*Completion `protobuf:"bytes,2,rep,name=completions,proto3" json:"completions,omitempty"`
+	Completions []*Completion `protobuf:"bytes,2,rep,name=completions,proto3" json:"completions,omitempty"`
+	// By name, for each table that has any.
+	Guards        map[string]*Guards `protobuf:"bytes,3,rep,name=guards,proto3" json:"guards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,66 @@ func (x *ListTablesResponse) GetCompletions() []*Completion {
 	return nil
 }
 
+func (x *ListTablesResponse) GetGuards() map[string]*Guards {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
+// Guards has a table's settings of these names. Zero is no limit.
+type Guards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxNorm       float64                `protobuf:"fixed64,1,opt,name=max_norm,json=maxNorm,proto3" json:"max_norm,omitempty"`
+	MaxMove       float64                `protobuf:"fixed64,2,opt,name=max_move,json=maxMove,proto3" json:"max_move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guards) Reset() {
+	*x = Guards{}
+	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guards) ProtoMessage() {}
+
+func (x *Guards) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guards.ProtoReflect.Descriptor instead.
+func (*Guards) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Guards) GetMaxNorm() float64 {
+	if x != nil {
+		return x.MaxNorm
+	}
+	return 0
+}
+
+func (x *Guards) GetMaxMove() float64 {
+	if x != nil {
+		return x.MaxMove
+	}
+	return 0
+}
+
 // Completion says whether the origin has all of a release's rows, and since when.
 type Completion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -180,7 +242,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	mi := &file_freshet_v1_table_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +254,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[2]
+	mi := &file_freshet_v1_table_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +267,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{2}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Completion) GetRelease() string {
@@ -259,7 +321,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[3]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +333,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[3]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +346,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListRequest) GetTable() string {
@@ -342,7 +404,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +416,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +429,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListResponse) GetIds() []uint64 {
@@ -429,7 +491,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +503,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +516,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -480,7 +542,7 @@ type DropResponse struct {
 
 func (x *DropResponse) Reset() {
 	*x = DropResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +554,7 @@ func (x *DropResponse) String() string {
 func (*DropResponse) ProtoMessage() {}
 
 func (x *DropResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +567,7 @@ func (x *DropResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropResponse.ProtoReflect.Descriptor instead.
 func (*DropResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DropResponse) GetVersion() uint64 {
@@ -527,7 +589,7 @@ type ExpireRequest struct {
 
 func (x *ExpireRequest) Reset() {
 	*x = ExpireRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +601,7 @@ func (x *ExpireRequest) String() string {
 func (*ExpireRequest) ProtoMessage() {}
 
 func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +614,7 @@ func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpireRequest) GetTable() string {
@@ -586,7 +648,7 @@ type ExpireResponse struct {
 
 func (x *ExpireResponse) Reset() {
 	*x = ExpireResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +660,7 @@ func (x *ExpireResponse) String() string {
 func (*ExpireResponse) ProtoMessage() {}
 
 func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +673,7 @@ func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireResponse.ProtoReflect.Descriptor instead.
 func (*ExpireResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpireResponse) GetRows() uint64 {
@@ -659,7 +721,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +733,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +746,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -823,7 +885,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +897,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +910,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -920,7 +982,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +994,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1007,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReopenRequest) GetGroup() uint32 {
@@ -980,7 +1042,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1054,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1067,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReopenResponse) GetWasClosed() bool {
@@ -1032,7 +1094,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1106,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1119,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -1086,7 +1148,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1160,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1173,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -1148,7 +1210,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1222,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1235,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Holding) GetNode() string {
@@ -1217,7 +1279,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1291,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1304,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -1299,7 +1361,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1373,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1386,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -1347,10 +1409,17 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"\x16freshet/v1/table.proto\x12\n" +
 	"freshet.v1\x1a\x1afreshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n" +
-	"\x11ListTablesRequest\"y\n" +
+	"\x11ListTablesRequest\"\x8c\x02\n" +
 	"\x12ListTablesResponse\x12)\n" +
 	"\x06tables\x18\x01 \x03(\v2\x11.freshet.v1.TableR\x06tables\x128\n" +
-	"\vcompletions\x18\x02 \x03(\v2\x16.freshet.v1.CompletionR\vcompletions\"\x90\x01\n" +
+	"\vcompletions\x18\x02 \x03(\v2\x16.freshet.v1.CompletionR\vcompletions\x12B\n" +
+	"\x06guards\x18\x03 \x03(\v2*.freshet.v1.ListTablesResponse.GuardsEntryR\x06guards\x1aM\n" +
+	"\vGuardsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
+	"\x06Guards\x12\x19\n" +
+	"\bmax_norm\x18\x01 \x01(\x01R\amaxNorm\x12\x19\n" +
+	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\x90\x01\n" +
 	"\n" +
 	"Completion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
@@ -1470,59 +1539,63 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_freshet_v1_table_proto_goTypes = []any{
 	(RescueRequest_Doubtful)(0), // 0: freshet.v1.RescueRequest.Doubtful
 	(*ListTablesRequest)(nil),   // 1: freshet.v1.ListTablesRequest
 	(*ListTablesResponse)(nil),  // 2: freshet.v1.ListTablesResponse
-	(*Completion)(nil),          // 3: freshet.v1.Completion
-	(*ListRequest)(nil),         // 4: freshet.v1.ListRequest
-	(*ListResponse)(nil),        // 5: freshet.v1.ListResponse
-	(*DropRequest)(nil),         // 6: freshet.v1.DropRequest
-	(*DropResponse)(nil),        // 7: freshet.v1.DropResponse
-	(*ExpireRequest)(nil),       // 8: freshet.v1.ExpireRequest
-	(*ExpireResponse)(nil),      // 9: freshet.v1.ExpireResponse
-	(*RescueRequest)(nil),       // 10: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),      // 11: freshet.v1.RescueResponse
-	(*ReopenRequest)(nil),       // 12: freshet.v1.ReopenRequest
-	(*ReopenResponse)(nil),      // 13: freshet.v1.ReopenResponse
-	(*ExplainRequest)(nil),      // 14: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 15: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 16: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 17: freshet.v1.RegionHolding
-	(*RescueRequest_Term)(nil),  // 18: freshet.v1.RescueRequest.Term
-	(*Table)(nil),               // 19: freshet.v1.Table
-	(*durationpb.Duration)(nil), // 20: google.protobuf.Duration
+	(*Guards)(nil),              // 3: freshet.v1.Guards
+	(*Completion)(nil),          // 4: freshet.v1.Completion
+	(*ListRequest)(nil),         // 5: freshet.v1.ListRequest
+	(*ListResponse)(nil),        // 6: freshet.v1.ListResponse
+	(*DropRequest)(nil),         // 7: freshet.v1.DropRequest
+	(*DropResponse)(nil),        // 8: freshet.v1.DropResponse
+	(*ExpireRequest)(nil),       // 9: freshet.v1.ExpireRequest
+	(*ExpireResponse)(nil),      // 10: freshet.v1.ExpireResponse
+	(*RescueRequest)(nil),       // 11: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),      // 12: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),       // 13: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),      // 14: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),      // 15: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),     // 16: freshet.v1.ExplainResponse
+	(*Holding)(nil),             // 17: freshet.v1.Holding
+	(*RegionHolding)(nil),       // 18: freshet.v1.RegionHolding
+	nil,                         // 19: freshet.v1.ListTablesResponse.GuardsEntry
+	(*RescueRequest_Term)(nil),  // 20: freshet.v1.RescueRequest.Term
+	(*Table)(nil),               // 21: freshet.v1.Table
+	(*durationpb.Duration)(nil), // 22: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	19, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
-	3,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
-	18, // 2: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	18, // 3: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	0,  // 4: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	16, // 5: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	17, // 6: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	16, // 7: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	20, // 8: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	1,  // 9: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	4,  // 10: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	6,  // 11: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	8,  // 12: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
-	10, // 13: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	12, // 14: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	14, // 15: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 16: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	5,  // 17: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	7,  // 18: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	9,  // 19: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
-	11, // 20: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	13, // 21: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	15, // 22: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	21, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	4,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
+	19, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
+	20, // 3: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	20, // 4: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	0,  // 5: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
+	17, // 6: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	18, // 7: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	17, // 8: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	22, // 9: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	3,  // 10: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
+	1,  // 11: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	5,  // 12: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	7,  // 13: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	9,  // 14: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	11, // 15: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	13, // 16: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	15, // 17: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 18: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	6,  // 19: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	8,  // 20: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	10, // 21: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	12, // 22: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	14, // 23: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	16, // 24: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }
@@ -1537,7 +1610,7 @@ func file_freshet_v1_table_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,7 +35,17 @@ func (o *origin) ListTables(ctx context.Context, _ *freshetv1.ListTablesRequest)
 	tables := slices.DeleteFunc(description.GetTables(), func(table *freshetv1.Table) bool {
 		return table.Retired && !o.replica.Catalog().IsFirstRelease(catalog.ReleaseOf(table.Name))
 	})
-	return &freshetv1.ListTablesResponse{Tables: tables, Completions: o.completions()}, err
+	return &freshetv1.ListTablesResponse{Tables: tables, Completions: o.completions(), Guards: o.describeGuards()}, err
+}
+
+func (o *origin) describeGuards() map[string]*freshetv1.Guards {
+	described := map[string]*freshetv1.Guards{}
+	for _, table := range o.watcher.Current().Tables {
+		if limits := table.Limits.Guards; limits.MaxNorm > 0 || limits.MaxMove > 0 {
+			described[table.Name] = &freshetv1.Guards{MaxNorm: limits.MaxNorm, MaxMove: limits.MaxMove}
+		}
+	}
+	return described
 }
 
 func (o *origin) completions() (all []*freshetv1.Completion) {

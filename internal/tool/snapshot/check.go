@@ -78,7 +78,7 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 		found[b.table.Name] = true
 		c.bytes += b.rows * b.width
 	}
-	if err := cmp.Or(m.checkSalvage(c), m.checkRenames(sources), m.giveLayouts(c, byName)); err != nil {
+	if err := cmp.Or(m.checkSalvage(c), m.checkSameTables(manifest, blocks), m.checkRenames(sources), m.giveLayouts(c, byName)); err != nil {
 		return nil, err
 	}
 	for _, table := range chosen {

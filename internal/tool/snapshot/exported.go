@@ -61,6 +61,13 @@ func (e *Exported) TablesWithRows() []string {
 
 // ModelOf returns a table's model. Earlier versions of Freshet did not record it.
 func (e *Exported) ModelOf(name string) (_ partition.Model, known bool) {
+	if salvage := e.manifest.Salvage; salvage != nil {
+		for _, model := range salvage.Models {
+			if slices.Contains(model.Tables, name) {
+				return partition.Model(model.Name), true
+			}
+		}
+	}
 	i := slices.IndexFunc(e.manifest.Pieces, func(piece Piece) bool { return piece.Table == name })
 	model, err := partition.ParseModel(e.manifest.Pieces[i].Model)
 	return model, err == nil && e.manifest.Pieces[i].Model != ""

@@ -143,6 +143,9 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err == nil {
 		err = m.checkReleasesStayWhole(ctx, files, ids)
 	}
+	if err == nil {
+		err = m.checkGuards(ctx, files)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
@@ -219,15 +222,7 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 	if m.describes(table, rows.layer) {
 		return nil // listLayouts has merged the list, and weights are tagged anew
 	}
-	live, err := m.liveRows(ctx, rows)
-	if err != nil {
-		return err
-	}
-	grid, err := m.gridFor(ctx, rows.chunk)
-	if err != nil {
-		return err
-	}
-	differing, err := rows.differing(live, grid)
+	live, differing, err := m.compare(ctx, rows)
 	if err != nil {
 		return err
 	}

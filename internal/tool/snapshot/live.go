@@ -58,3 +58,16 @@ func (m *importer) liveRows(ctx context.Context, rows fileRows) ([]client.Publis
 		return m.Origin.Read(ctx, rows.table.Name, ids)
 	}, rows.IDs)
 }
+
+// compare returns what the origin has for a chunk's ids, and the rows to publish over that.
+func (m *importer) compare(ctx context.Context, rows fileRows) (live []client.PublishedRow, differing client.Batch, err error) {
+	if live, err = m.liveRows(ctx, rows); err != nil {
+		return nil, differing, err
+	}
+	grid, err := m.gridFor(ctx, rows.chunk)
+	if err != nil {
+		return nil, differing, err
+	}
+	differing, err = rows.differing(live, grid)
+	return live, differing, err
+}

@@ -37,7 +37,8 @@ type Past struct {
 	life  context.Context
 	at    time.Time
 	shape partition.Shape
-	// tables are those that may be listed, by name.
+	// chosen has the tables that may be listed, and tables their ids by name.
+	chosen []client.Table
 	tables map[string]row.Table
 	groups []groupPast
 	// values is a temporary file with the values of the replaced rows, and valueBytes its length.
@@ -72,8 +73,13 @@ func NewPast(ctx context.Context, origin *client.Origin, at time.Time, names []s
 	if err != nil {
 		return nil, err
 	}
+	if len(names) == 0 {
+		if tables, err = withoutRetiredReleases(ctx, origin, tables); err != nil {
+			return nil, err
+		}
+	}
 	shape := partition.Shape{Partitions: origin.Partitions(), Groups: origin.Groups()}
-	p := &Past{Origin: origin, life: ctx, at: at, shape: shape, tables: map[string]row.Table{}, groups: make([]groupPast, shape.Groups)}
+	p := &Past{Origin: origin, life: ctx, at: at, shape: shape, chosen: tables, tables: map[string]row.Table{}, groups: make([]groupPast, shape.Groups)}
 	for _, table := range tables {
 		p.tables[table.Name] = row.NewTable(table.Name, row.Format(table.Format), table.Dimension)
 	}
@@ -86,6 +92,18 @@ func NewPast(ctx context.Context, origin *client.Origin, at time.Time, names []s
 	}
 	return p, os.Remove(p.values.Name())
 }
+
+// withoutRetiredReleases is needed for a model's first release, whose tables stay in the configuration. No history reaches past their drop.
+func withoutRetiredReleases(ctx context.Context, origin *client.Origin, tables []client.Table) ([]client.Table, error) {
+	present := Export{Origin: origin}
+	err := present.readCompletions(ctx)
+	return slices.DeleteFunc(tables, func(table client.Table) bool {
+		return !slices.ContainsFunc(present.completions, func(c *freshetv1.Completion) bool { return c.Release == table.Release() })
+	}), err
+}
+
+// ConfirmedTables is part of Source.
+func (p *Past) ConfirmedTables(context.Context) ([]client.Table, error) { return p.chosen, nil }
 
 // Close frees the temporary file, and leaves the origin open.
 func (p *Past) Close() error { return p.values.Close() }

@@ -86,7 +86,8 @@ func (m *Import) matchReleases(manifest *Manifest, cluster []client.Table) error
 	others := slices.DeleteFunc(slices.Clone(held), of(catalog.BaseRelease))
 	hasBase := len(others) < len(held)
 	if m.Release != "" && m.Release != catalog.BaseRelease {
-		m.keepsFullNames = !hasBase || len(others) > 0 || manifest.Salvage != nil || m.Origin.ModelOf(m.Release) != partition.BaseModel.String()
+		onlyBase := hasBase && len(others) == 0 && !slices.ContainsFunc(manifest.Tables, of(m.Release))
+		m.keepsFullNames = !onlyBase || manifest.Salvage != nil || m.Origin.ModelOf(m.Release) != partition.BaseModel.String()
 	}
 	if len(m.Renames) > 0 {
 		return nil
@@ -98,12 +99,60 @@ func (m *Import) matchReleases(manifest *Manifest, cluster []client.Table) error
 		case release == m.Release && hasBase:
 			return fmt.Errorf("--release would mix the snapshot's rows of base with those of %s: leave it out, and choose tables with --table, as in --table %s", release, name)
 		case !exists && m.Release == "" && len(m.Tables) == 0:
-			return fmt.Errorf("the snapshot has rows of release %s, which the cluster lacks: run `freshet release create %[1]s` with the same tables, or choose others with --table", release)
+			return fmt.Errorf("the snapshot has rows of release %s, which the cluster lacks: run `%s`, or choose others with --table",
+				release, (&Exported{m.Paths[0], manifest}).createCommand(name))
 		}
 	}
 	if m.keepsFullNames && !slices.ContainsFunc(held, of(m.Release)) {
 		return fmt.Errorf("--release: the snapshot has no rows of release %s, but only of %q. To take one of those for a table of that release, "+
 			"add --table TABLE --rename FROM.weight=TABLE.weight --rename FROM.ids=TABLE.ids, or for a module --rename FROM.0=TABLE.0", m.Release, held)
+	}
+	return nil
+}
+
+// createCommand returns the command that creates a table's release again, with its model and the shapes of the tables that have rows.
+func (e *Exported) createCommand(table string) string {
+	release := catalog.ReleaseOf(table)
+	command := "freshet release create " + release
+	if model, known := e.ModelOf(table); known && model != partition.BaseModel {
+		command += " --model " + model.String()
+	}
+	for _, name := range e.TablesWithRows() {
+		if short, of := catalog.SplitName(name); of == release {
+			id, err := e.TableID(name)
+			switch {
+			case err != nil: // the import will name the file
+			case id.Dense():
+				command += fmt.Sprintf(" --table %s=%s:dense", short, id.Format())
+			default:
+				command += fmt.Sprintf(" --table %s=%s:%d", short, id.Format(), id.Dimension())
+			}
+		}
+	}
+	return command
+}
+
+// checkSameTables refuses a snapshot's table that has the same name in the cluster, but another model or format. A release that
+// is created again takes both from defaults. In a table that the configuration names, another format is a choice, unless --exact is given.
+func (m Import) checkSameTables(manifest *Manifest, blocks []*block) error {
+	checked := map[client.Table]bool{}
+	for _, b := range blocks {
+		if manifest == nil || checked[b.table] || b.rows == 0 || b.source.listed.Table != b.table.Name || m.Renames[b.weights.Name] != "" {
+			continue
+		}
+		checked[b.table] = true
+		release, model := b.table.Release(), catalog.BaseRelease
+		if release != catalog.BaseRelease {
+			model = m.Origin.ModelOf(release)
+		}
+		if saved, known := (&Exported{manifest: manifest}).ModelOf(b.table.Name); known && saved.String() != model {
+			return fmt.Errorf("the snapshot's release %s is of model %s, and the cluster's of model %s: choose other tables with --table, "+
+				"or give its tensors other names with --rename", release, saved, model)
+		}
+		if b.format != b.table.Format && (m.Exact || release != model) {
+			return b.errorf("is %s, and the cluster's table %s, so its rows would not come back as they were: "+
+				"import it into a table of its own format, or add --rename %[3]s=%[3]s to convert it", b.format, b.table.Format, b.weights.Name)
+		}
 	}
 	return nil
 }

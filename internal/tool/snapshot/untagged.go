@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
 )
@@ -124,13 +125,14 @@ func (b *block) takeLayoutFrom(path string, tables map[string]client.Table) erro
 	if err != nil {
 		return err
 	}
-	blocks, err := Import{Tables: []string{b.table.Name}}.findBlocks(files.sources, tables)
+	short, release := catalog.SplitName(b.table.Name)
+	blocks, err := Import{Tables: []string{b.table.Name}, Release: release, shortNames: []string{short}}.findBlocks(files.sources, tables)
 	if err != nil {
 		return err
 	}
 	at := slices.IndexFunc(blocks, func(other *block) bool { return other.module != nil })
 	if at < 0 {
-		return fmt.Errorf("%s has no module whose tensors are named %s.*: save one with safetensors.torch.save_model(nn.ModuleDict({%[2]q: module}), path)", path, b.table.Name)
+		return fmt.Errorf("%s has no module whose tensors are named %s.*: save one with safetensors.torch.save_model(nn.ModuleDict({%[2]q: module}), path)", path, short)
 	}
 	template := blocks[at]
 	const remedy = "import with --layout %s=" + NoLayout + ", and then call freshet.torch.migrate_dense"

@@ -55,7 +55,7 @@ func (e Export) releaseOf(s slice, asOf uint64) (model string, _ releaseState) {
 	}
 }
 
-// checkReleasesStayWhole keeps the invariant, and refuses an export's table that is another model's here.
+// checkReleasesStayWhole keeps the invariant.
 func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids *census) error {
 	if !files.whole {
 		return nil
@@ -65,10 +65,8 @@ func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids
 		return err
 	}
 	for _, c := range present.completions {
-		loading, unproved, err := files.partsOf(c)
+		loading, unproved := files.partsOf(c)
 		switch {
-		case err != nil:
-			return err
 		case !c.Complete || c.Release == c.Model || m.Others == Keep: // a model's first release is never loading
 		case loading:
 			return fmt.Errorf("the export was made while release %s was loading, so it has only a part of it, and that release is complete now: "+
@@ -83,24 +81,20 @@ func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids
 }
 
 // partsOf reports whether any file for a release was read during a load, and lists the tables whose files do not show that they have all of it.
-func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unproved []client.Table, _ error) {
+func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unproved []client.Table) {
 	for _, s := range c.sources {
 		for _, table := range c.tablesFilledBy(s) {
 			if table.Release() != release.Release {
 				continue
 			}
 			isOwn := s.listed.Table == table.Name
-			if isOwn && s.listed.Model != "" && s.listed.Model != release.Model {
-				return false, nil, fmt.Errorf("the export's release %s is of model %s, and the cluster's of model %s: choose other tables with --table, "+
-					"or give its tensors other names with --rename", release.Release, s.listed.Model, release.Model)
-			}
 			loading = loading || s.listed.Release == wasLoading
 			if (!isOwn || s.listed.Release != wasComplete) && !slices.Contains(unproved, table) {
 				unproved = append(unproved, table)
 			}
 		}
 	}
-	return loading, unproved, nil
+	return loading, unproved
 }
 
 // tablesFilledBy returns those that an exported file goes to. One with no layers has no block, and empties its own table.

@@ -16,12 +16,29 @@ class ListTablesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ListTablesResponse(_message.Message):
-    __slots__ = ("tables", "completions")
+    __slots__ = ("tables", "completions", "guards")
+    class GuardsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: Guards
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[_Union[Guards, _Mapping]] = ...) -> None: ...
     TABLES_FIELD_NUMBER: _ClassVar[int]
     COMPLETIONS_FIELD_NUMBER: _ClassVar[int]
+    GUARDS_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedCompositeFieldContainer[_directory_pb2.Table]
     completions: _containers.RepeatedCompositeFieldContainer[Completion]
-    def __init__(self, tables: _Optional[_Iterable[_Union[_directory_pb2.Table, _Mapping]]] = ..., completions: _Optional[_Iterable[_Union[Completion, _Mapping]]] = ...) -> None: ...
+    guards: _containers.MessageMap[str, Guards]
+    def __init__(self, tables: _Optional[_Iterable[_Union[_directory_pb2.Table, _Mapping]]] = ..., completions: _Optional[_Iterable[_Union[Completion, _Mapping]]] = ..., guards: _Optional[_Mapping[str, Guards]] = ...) -> None: ...
+
+class Guards(_message.Message):
+    __slots__ = ("max_norm", "max_move")
+    MAX_NORM_FIELD_NUMBER: _ClassVar[int]
+    MAX_MOVE_FIELD_NUMBER: _ClassVar[int]
+    max_norm: float
+    max_move: float
+    def __init__(self, max_norm: _Optional[float] = ..., max_move: _Optional[float] = ...) -> None: ...
 
 class Completion(_message.Message):
     __slots__ = ("release", "model", "complete", "versions", "unproved")

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+func TestOnlyTheLogOrASalvageProvesACompletion(t *testing.T) {
+	f := newFixture(t)
+	logged := f.mustApply(changeOfRow(noon, 1, 1))
+	lost, later := logged.Next(noon.Add(time.Minute)), noon.Add(time.Hour)
+	expect := func(version row.Version, want Survival) {
+		t.Helper()
+		var image bytes.Buffer
+		if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil || f.SurvivalOf(table, version) != want {
+			t.Fatalf("got %v, want %v: %v", f.SurvivalOf(table, version), want, err)
+		}
+	}
+	f.mustApply(SalvageEntry(later, 11), nil) // its version is above the lost one
+	for id := range uint64(2) {
+		f.mustApply(Closing(OverrideEntry(later, 7+id, 0)), nil)
+		expect(logged, Whole)
+		expect(lost, Unsalvaged)
+	}
+	f.mustApply(SalvagedEntry(later, 11, table, lost-1), nil)
+	expect(lost, PartlySalvaged)
+	f.mustApply(SalvagedEntry(later, 12, table, lost), nil)
+	expect(lost, Whole)
+}
+
+func guessFrom(t *testing.T, log ...[]byte) (undoFixture, error) {
+	f := undoFixture{fixture: newFixture(t)}
+	orphan := &group.Orphan{Whole: true, Terms: []byte("{}"), Entries: func(yield func([]byte, error) bool) {
+		for _, entry := range log {
+			if !yield(entry, nil) {
+				return
+			}
+		}
+	}}
+	_, err := f.Quarantine(0, group.QuarantinedState{Orphan: orphan}, func(partition.CopyID, func(io.Writer) error) error { return nil })
+	return f, err
+}
+
+func TestAGuessFollowsARollback(t *testing.T) {
+	f := beginUndoFixture(t)
+	log := [][]byte{CatalogEntry(f.Catalog())}
+	apply := func(entry []byte, err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		log = append(log, entry)
+		_, _ = f.Apply(0, entry) // one is refused
+	}
+	apply(writeEntry(-time.Second, Stamp{}, table, 1, 10))
+	apply(writeEntry(time.Second, Stamp{}, table, 1, 66))
+	apply(StopEntry("base", 1, noon, false), nil)
+	for !f.Stop("base").Finished() {
+		apply(f.nextRestore(1 << 20))
+	}
+	apply(writeEntry(time.Minute, Stamp{}, table, 2, 66))
+	apply(StopEntry("base", 2, noon, true), nil)
+	apply(writeEntry(time.Minute, Stamp{}, table, 3, 12))
+	f.expectRows(table, 10, 0, 12)
+
+	guessed, err := guessFrom(t, log...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	guessed.expectRows(table, 10, 0, 12)
+}
+
+func TestAGuessRefusesAnUnknownKindOfEntry(t *testing.T) {
+	if _, err := guessFrom(t, []byte{255}); err == nil {
+		t.Error("the entry was passed over")
+	}
+}
+
+// An override gives every row one version. If the group had been written to since the fork, a merge then leaves out a row
+// that only the salvaged history changed, and taking all would overwrite the group's newer one.
+func TestAMergeTakesARowThatOnlyTheSalvagedHistoryChanged(t *testing.T) {
+	if knownbug.StillFails(t, "a merge leaves the row out") {
+		return
+	}
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	fork := f.mustApply(changeOfRow(noon, 1, 1))
+	salvaged := row.Row{Key: table.Key(1), Version: fork.Next(noon.Add(time.Minute)), Value: []byte{9, 0, 0, 0}}
+	lost := history.Position{History: f.history, Highest: salvaged.Version}
+	f.mustApply(TermEntry(5), nil)
+	f.mustApply(changeOfRow(noon.Add(time.Hour), 2, 1))
+	f.mustApply(OverrideEntry(noon.Add(time.Hour), 7, 0), nil)
+	if got, _ := f.View().Judge(table, []row.Row{salvaged}, Salvage{ID: 1, Position: lost}); got[0].Relation != Mergeable {
+		t.Error("a merge leaves the row out")
+	}
+}
