@@ -22,7 +22,7 @@ ROUNDED, GRID = ["by_row", "second_sharer"], Grid(2**-9)
 
 @pytest.fixture(scope="module")
 def cluster():
-    tables = [{"name": name, "format": "fp32", "dimension": 8} for name in NAMES]
+    tables = [{"name": name, "format": "fp32", "dimension": 8} for name in [*NAMES, "first", "second"]]
     for table in tables:
         if table["name"] in ROUNDED:
             table["precision"] = GRID.step
@@ -44,6 +44,15 @@ def run_two_ranks(script, *arguments):
 
 def test_tables_that_are_sharded_by_column_are_published_as_whole_rows_of_one_step(cluster, tmp_path):
     run_two_ranks("torchrec_by_column.py", tmp_path, *cluster.origin_addresses)
+
+
+@pytest.mark.parametrize("topic", ["order", "means", "weights", "optimizers"])
+def test_a_sharded_collection_is_served_as_it_was_trained_or_is_refused(cluster, tmp_path, topic):
+    run_two_ranks("torchrec_accepted.py", topic, tmp_path, cluster.relay_addresses[0], *cluster.origin_addresses)
+
+
+def test_a_mirror_on_one_replica_lets_the_trainer_make_more_groups(cluster, tmp_path):
+    run_two_ranks("torchrec_accepted.py", "replicas", tmp_path, cluster.relay_addresses[0])
 
 
 @pytest.mark.parametrize(

@@ -69,6 +69,14 @@ def in_backward_pass() -> bool:
     return torch._C._current_graph_task_id() != -1
 
 
+def in_nested_backward_pass() -> bool:
+    """Whether another backward pass has begun this one, as reentrant checkpointing does. It runs on the same thread."""
+    frame: FrameType | None = sys._getframe()
+    while frame and not frame.f_code.co_qualname.startswith("BackwardCFunction.apply"):
+        frame = frame.f_back
+    return frame is not None
+
+
 def running_optimizer(thread: int) -> str | None:
     """The name of an optimizer that a thread is inside, and that may have moved weights for now, as SAM does.
 

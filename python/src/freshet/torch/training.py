@@ -13,10 +13,11 @@ from torch.nn.utils import parametrize
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
-from freshet.mirror import Mirror
+from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
 from freshet.sender import ExtraRows, OnPublished, Options
 from freshet.torch import moments
+from freshet.torch.holders import Holders
 from freshet.torch.sources import EmbeddingRows, Layers, are_the_same, tensors_of, track_embedding, track_layers
 from freshet.torch.streams import Streams
 from freshet.torch.watchdog import Watchdog
@@ -90,11 +91,13 @@ class OptimizerMirror(Mirror):
         self._modules: list[nn.Module] = [source.module for source in embeddings]
         self._modules += [tower.module for tower in towers]
         self._related: weakref.WeakKeyDictionary[nn.Module, list[nn.Module] | None] = weakref.WeakKeyDictionary()
+        self._holders = Holders({source.module: source.table.name for source in embeddings})
+        self._holders.tables |= {tower.module: tower.table.name for tower in towers}
         self._trainer = threading.get_ident()  # the thread that stepped last
         self._gradient_hooks: dict[torch.Tensor, RemovableHandle] = {}
         self._gradient_hooks_due = 0.0  # when to look again for parameters that have none
         self._gradient_lock = threading.Lock()  # Autograd has a thread for each device.
-        self._backward_pass = -1  # the id of the last one that was heard
+        self._backward_pass = -1  # the id of the newest one that was heard
         self._had_gradient: set[EmbeddingRows] = set()  # as the step began, or may get one from its closure
         self._stepped_in_block: set[EmbeddingRows] = set()
 
@@ -104,6 +107,7 @@ class OptimizerMirror(Mirror):
         self._stepped_tensors: list[torch.Tensor] = []  # those that the modules had at the last step
         self._stepped_in_training_mode: list[nn.Module] = []
         self._called_since_step: set[nn.Module] = set()  # in a training forward pass
+        self._stepped_in_backward = False
         self._in_step = False  # A step has begun and not ended. One that raises calls no hook.
 
     def before_step(self, optimizer: Optimizer, has_closure: bool) -> None:
@@ -135,7 +139,8 @@ class OptimizerMirror(Mirror):
             self._stepped_tensors = self._tensors()
             self._stepped_in_training_mode = [module for module in self._modules if module.training]
             self._called_since_step.clear()
-            if not moments.in_backward_pass():
+            self._stepped_in_backward = moments.in_backward_pass()
+            if not self._stepped_in_backward:
                 self._trainer = threading.get_ident()
             moments.wait_for_forward(self)
         self._in_step = False
@@ -169,7 +174,8 @@ class OptimizerMirror(Mirror):
         """On a GPU, autograd calls this on a thread of its own, while the trainer's thread waits in backward."""
         backward_pass = torch._C._current_graph_task_id()
         with self._gradient_lock:
-            if backward_pass != self._backward_pass:
+            # Optimizers may step during a pass. One with a lower id has only resumed, after one nested in it.
+            if backward_pass > self._backward_pass:
                 self._backward_pass = backward_pass
                 self._begin_backward_pass()
 
@@ -177,6 +183,9 @@ class OptimizerMirror(Mirror):
         if self._device.is_recording() or self._open_blocks:
             return
         if self._is_evaluating():
+            self._note_training()
+            return
+        if self._stepped_in_backward and moments.in_nested_backward_pass():
             self._note_training()
             return
         # A backward pass between two optimizers may belong to a forward pass from before the first.
@@ -258,6 +267,10 @@ class OptimizerMirror(Mirror):
         self._in_step = False  # A flush is the trainer's word that the model is whole, even after a step has raised.
         return super()._copy_everything(seconds_left)
 
+    def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
+        self._holders.check()
+        super()._copy_changes(embeddings, towers)
+
     def _end_update(self) -> None:
         super()._end_update()
         self._close_update()
@@ -298,6 +311,7 @@ class OptimizerMirror(Mirror):
         The list is empty for a model that is trained while only its moving average is mirrored.
         """
         if module not in self._related:
+            self._holders.learn(module)
             parts = set(module.modules())
             called = [mirrored for mirrored in self._modules if parts & _called_parts(mirrored)]
             own = {id(weight) for part in _called_parts(module) for weight in part.parameters(recurse=False)}

@@ -180,10 +180,23 @@ def exchange_all(tables: list[ColumnTable], occasion: Occasion) -> None:
         raise ValueError(f"the ranks could not join the columns of {list(own[1])}: restart them all") from error
 
 
-@functools.cache
 def host_group(model_group: Any) -> Any:
     """The model's ranks, in a group that carries host memory. Its calls cannot come between those of training."""
-    return dist.new_group(dist.get_process_group_ranks(model_group), backend="gloo", use_local_synchronization=True)
+    return _host_group(dist.group.WORLD, tuple(dist.get_process_group_ranks(model_group)))
+
+
+@functools.cache
+def _host_group(_world: Any, ranks: tuple[int, ...]) -> Any:
+    """PyTorch names a group by a count that all ranks must agree on, and other replicas make no such group.
+
+    So this one is named by a number that the count never has, and is not counted.
+    """
+    groups = dist.distributed_c10d._world
+    count, groups.group_count = groups.group_count, -1
+    try:
+        return dist.new_group(list(ranks), backend="gloo", use_local_synchronization=True)
+    finally:
+        groups.group_count = count
 
 
 def _gather(own: object, group: Any) -> list[Any]:

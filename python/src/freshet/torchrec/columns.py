@@ -1,4 +1,4 @@
-"""The order of the columns that a TorchRec collection of bags returns.
+"""The order of the columns that a TorchRec collection of bags returns, or of the entries in another's dictionary.
 
 An unsharded collection, as a ranker has, returns its tables in the order of its configuration. A sharded one groups
 them by kind of sharding, and then by rank. A tower that was trained on one order scores wrongly on the other.
@@ -14,10 +14,12 @@ from torchrec.modules.embedding_modules import get_embedding_names_by_table
 
 def check_column_order(model: nn.Module, collection: Any) -> None:
     """Raises ValueError if sharding has changed the order of a collection's output. It changes nothing in the model."""
-    if not isinstance(collection, ShardedEmbeddingBagCollection):
-        return  # An EmbeddingCollection returns a dictionary.
-    unsharded = [name for names in get_embedding_names_by_table(collection._embedding_bag_configs) for name in names]
-    sharded = list(collection._embedding_names)
+    if isinstance(collection, ShardedEmbeddingBagCollection):
+        configs, sharded = collection._embedding_bag_configs, list(collection._embedding_names)
+    else:  # A table that is sharded by column is named once for each piece.
+        configs = collection._embedding_configs
+        sharded = list(dict.fromkeys(name for names in collection._embedding_names_per_sharding for name in names))
+    unsharded = [name for names in get_embedding_names_by_table(configs) for name in names]
     if sharded == unsharded:
         return
     if any(type(part) is SparseArch and part.embedding_bag_collection is collection for part in model.modules()):

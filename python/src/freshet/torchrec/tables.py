@@ -19,7 +19,20 @@ from freshet.torchrec.kernels import Kernel, Shard, kernels_of, moved
 #: Other kernels keep a row's newest value in a cache, or have no matrix at all.
 _KERNELS = ("dense", "fused", "fused_uvm")
 _WHOLE_ROWS = ("table_wise", "row_wise", "table_row_wise", "data_parallel")
-_BY_COLUMN = ("column_wise", "table_column_wise", "grid_shard")
+_BY_COLUMN = ("column_wise", "table_column_wise")
+#: FBGEMM's optimizers that move only the rows of their batch. Others also visit every row, as for a moving average.
+_SPARSE_OPTIMIZERS = (
+    "SGD",
+    "EXACT_SGD",
+    "LARS_SGD",
+    "ADAM",
+    "PARTIAL_ROWWISE_ADAM",
+    "LAMB",
+    "PARTIAL_ROWWISE_LAMB",
+    "EXACT_ADAGRAD",
+    "ROWWISE_ADAGRAD",
+    "EXACT_ROWWISE_ADAGRAD",
+)
 
 
 class ShardedTable:
@@ -62,7 +75,7 @@ class ShardedTable:
 
         is_fused = not is_copied and self._plan.compute_kernel != "dense"
         shards = [
-            Shard(table_of(config), kernel_for(kernel), index, is_fused=is_fused)
+            Shard(table_of(config), kernel_for(kernel), index, is_fused=is_fused and _is_sparse(kernel))
             for kernel in self._kernels
             for index, config in enumerate(kernel.config.embedding_tables)
             if config.name == self._name and config.local_rows
@@ -76,6 +89,15 @@ class ShardedTable:
         """The mirror would go on reading the old kernels' weights, which never change again."""
         if list(kernels_of(self.collection)) != self._kernels:
             raise moved(self._name)
+
+
+def _is_sparse(kernel: Any) -> bool:
+    return kernel.emb_module.optimizer.name in _SPARSE_OPTIMIZERS
+
+
+def has_raw_ids(model: nn.Module, collection: Any) -> bool:
+    managed = (part for part in model.modules() if isinstance(part, BaseShardedManagedCollisionEmbeddingCollection))
+    return any(collection in part.modules() for part in managed)
 
 
 def find_table(collections: Iterable[tuple[str, Any, Iterable[str]]], wanted: str) -> tuple[Any, str]:

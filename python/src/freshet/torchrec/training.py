@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch.utils.hooks import unserializable_hook
 from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.model_tracker.delta_store import DeltaStoreTrec
 from torchrec.distributed.types import ShardedModule, ShardingEnv2D
@@ -27,7 +28,8 @@ from freshet.torchrec.by_column import ColumnTable, Occasion, exchange_all, host
 from freshet.torchrec.collisions import ManagedSlots
 from freshet.torchrec.columns import check_column_order
 from freshet.torchrec.kernels import Kernel, Shard, Stack, stack_up
-from freshet.torchrec.tables import ShardedTable, sharded_collections
+from freshet.torchrec.pooling import check_pooling
+from freshet.torchrec.tables import ShardedTable, has_raw_ids, sharded_collections
 from freshet.torchrec.unsharded import mirror_unsharded
 
 
@@ -105,11 +107,11 @@ def _mirror_sharded(
             )
         elif model._env.rank == 0:
             towers.append(track_layers(table, source))
-    if not any_column_order:
-        has_tower = any(table.dense for table in sources)  # It may read any collection.
-        mirrored = [each.collection for each in tables]
-        for _, collection in sharded_collections(model.module):
-            if has_tower or collection in mirrored:
+    has_tower = any(table.dense for table in sources)  # It may read any collection.
+    for _, collection in sharded_collections(model.module):
+        if has_tower or any(each.collection is collection for each in tables):
+            check_pooling(collection, has_raw_ids=has_raw_ids(model.module, collection))
+            if not any_column_order:
                 check_column_order(model.module, collection)
     mirror = ShardedMirror(publisher, tables, shards, by_column, towers, options)
     mirror._tables = {table.name: table for table in sources}  # Any rank may mark any of them.
@@ -138,7 +140,7 @@ class ShardedMirror(Mirror):
         one_on_each_device = list({tensor.device: tensor for tensor in tensors}.values())
         weights = {shard.table.name: shard.tensors() for shard in trained}
         weights |= {tower.table.name: list(tower.module.parameters()) for tower in towers}
-        watchdog = Watchdog(lambda: weights, signs_in_an_update=4 + len(trained))
+        watchdog = Watchdog(lambda: weights, signs_in_an_update=4 + len(trained) + len(towers))
         self._joined = [table.joined for table in by_column if table.joined.rows]
         super().__init__(
             publisher, [*shards, *self._joined], towers, Streams(lambda: one_on_each_device), watchdog, options
@@ -148,6 +150,8 @@ class ShardedMirror(Mirror):
         self._by_column = by_column
         self._stacks = stack_up(shards)
         self._unfused = [shard for shard in shards if not shard.is_fused]
+        self._tower_weights = [weight for tower in towers for weight in tower.module.parameters()]
+        self._backward_pass = -1  # the id of the last one that has reached a tower
 
     def mark(self, table: str) -> None:
         """A table that is sharded by column waits for the end of the next block, since it takes all ranks to read."""
@@ -162,6 +166,18 @@ class ShardedMirror(Mirror):
         for kernel in self._kernels:
             hook = _LookupHook(self, [stack for stack in stacks if stack.kernel is kernel])
             self._hooks.enter_context(kernel.module.register_forward_hook(hook, with_kwargs=True))
+        before_gradient = unserializable_hook(functools.partial(self._before_gradient))  # type: ignore[no-untyped-call]
+        for weight in self._tower_weights:
+            if weight.requires_grad:
+                self._hooks.enter_context(weight.register_hook(before_gradient))  # type: ignore[no-untyped-call]
+
+    @untraced
+    def _before_gradient(self, _: torch.Tensor) -> None:
+        """A tower may be trained with no block, over tables whose kernels are not mirrored or take no gradient."""
+        before, self._backward_pass = self._backward_pass, torch._C._current_graph_task_id()
+        if before != self._backward_pass and not self._open_blocks and not self._device.is_recording():
+            self._note_change()
+            self._note_training()
 
     def _accept_evictions(self, stacks: list[Stack]) -> None:
         """An eviction resets its slots by one edit of the buffer. Their new ids mark them, so no other row need be."""
