@@ -19,6 +19,9 @@ from torchrec.modules.mc_embedding_modules import ManagedCollisionEmbeddingBagCo
 import freshet.torch
 import freshet.torchrec
 from freshet.local import Cluster
+from freshet.slots import FIRST_SHARED_ID
+from freshet.torch import operator
+from freshet.torch.connections import Connection
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 NAMES = ["users", "cities", "videos"]
@@ -96,6 +99,35 @@ def test_each_remedy_gives_the_trainers_scores(publisher, reader, eventually, na
 
     with torch.no_grad():
         eventually(check)
+
+
+def test_a_tower_that_is_trained_with_no_blocks_raises_though_no_table_is_mirrored(publisher, monkeypatch):
+    monkeypatch.setattr("freshet.torch.watchdog._PERIOD", 0)
+    trained, tables = shard(Model(SHARDED_ORDER, "by position"))
+    optimizer = torch.optim.SGD(tables["tower"].parameters(), lr=0.1)
+    batch = torchrec.KeyedJaggedTensor(NAMES, torch.randint(50, (24,)), lengths=torch.full((12,), 2))
+
+    def train():
+        with freshet.torchrec.attach(publisher, trained, {"tower": tables["tower"]}):
+            for _ in range(50):
+                trained(batch).sum().backward()
+                optimizer.step()
+
+    with pytest.raises(ValueError, match="'tower' keeps changing"):
+        train()
+
+
+def test_raw_ids_are_found_when_only_one_table_must_be_asked_again(publisher, reader, eventually, monkeypatch):
+    for name in "users", "videos":
+        publisher.publish(name, [FIRST_SHARED_ID, FIRST_SHARED_ID - 1], torch.tensor([[1.0] * 8, [2.0] * 8]))
+    sources = operator.describe([operator.Source(name, 8, id_space=2000) for name in ("users", "videos")])
+
+    def check():
+        monkeypatch.setattr(operator, "_shards", {"users": 2})
+        rows = operator.look_up([torch.tensor([900, 1900])] * 2, sources, Connection(reader).name)
+        assert [each[:, 0].tolist() for each in rows] == [[1, 2], [1, 2]]
+
+    eventually(check)
 
 
 def test_managed_collisions_are_imported_under_their_raw_ids(cluster, reader, eventually, tmp_path):

@@ -15,6 +15,7 @@ from freshet.arrays import Ids, as_ids
 from freshet.reader import Reader
 from freshet.rows import Rows
 from freshet.slots import IdSpace
+from freshet.torch.calls import check_release
 from freshet.torch.connections import reader_named
 
 #: How many shared rows each table of raw ids had at its last lookup. It only says how many to ask for.
@@ -41,53 +42,42 @@ class Source:
             raise ValueError(f"table {table!r} has dimension {known.dimension}, not {dimension}: name another table")
         return cls(table, known.dimension, None if rows is None else int(rows))
 
+    def release_under(self, reader: Reader) -> str:
+        return self.table.partition("@")[2] or reader.release
+
 
 def describe(sources: Sequence[Source]) -> str:
     return json.dumps([dataclasses.asdict(source) for source in sources])
-
-
-def check_fit(reader: Reader, sources: str) -> None:
-    """Raises ValueError unless the reader's release has these tables, with these dimensions."""
-    for source in _parse(sources):
-        Source.find(reader, source.table, source.dimension, source.rows)
-
-
-def exported_release(model: torch.nn.Module) -> str | None:
-    """The release that an exported graph in the model reads, if there is one. It cannot be changed."""
-    for part in model.modules():
-        graph = getattr(part, "graph", None)
-        for node in graph.nodes if isinstance(graph, torch.fx.Graph) else ():
-            if node.target in (torch.ops.freshet.lookup, torch.ops.freshet.lookup.default):
-                return reader_named(str(node.args[2])).release
-    return None
 
 
 def look_up(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.Tensor]:
     """Returns a float32 row for each id, on its device. All inputs go in one lookup. sources is from describe."""
     if torch.jit.is_tracing():  # type: ignore[attr-defined, no-untyped-call]
         raise RuntimeError(
-            f"a trace would keep some sizes of this lookup in table {_parse(sources)[0].table!r} for all inputs: "
+            f"a trace would keep some sizes of this lookup in table {parse(sources)[0].table!r} for all inputs: "
             "use torch.compile or torch.export"
         )
     return cast(list[torch.Tensor], torch.ops.freshet.lookup(ids, sources, connection))
 
 
 @functools.cache
-def _parse(sources: str) -> list[Source]:
+def parse(sources: str) -> list[Source]:
     return [Source(**fields) for fields in json.loads(sources)]
 
 
 def _shapes(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.Tensor]:
-    pairs = zip(ids, _parse(sources), strict=True)
+    pairs = zip(ids, parse(sources), strict=True)
     return [each.new_empty((*each.shape, source.dimension), dtype=torch.float32) for each, source in pairs]
 
 
 def _run(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.Tensor]:
     inputs: dict[Source, list[int]] = {}
-    for index, source in enumerate(_parse(sources)):
+    for index, source in enumerate(parse(sources)):
         inputs.setdefault(source, []).append(index)
     questions = [_Question(source, [ids[index] for index in indices]) for source, indices in inputs.items()]
     reader = reader_named(connection)
+    for source in inputs:
+        check_release(source.table, source.release_under(reader))
     while True:
         answers = reader.lookup_many({question.source.table: question.ids() for question in questions})
         is_whole = [question.take(answers[question.source.table]) for question in questions]
@@ -114,12 +104,14 @@ class _Question:
             )
         self._distinct = as_ids(distinct)
         self._weights: NDArray[np.float32] = np.zeros((0, source.dimension), np.float32)
+        self._row_of: NDArray[np.intp] | None = None  # for raw ids: where each distinct id's row is in the answer
+        self._shards = _shards.get(source.table, 1)
 
     def ids(self) -> Ids:
         """One shared row more than there were is asked for, which shows that there are no more now."""
         if self.source.id_space is None:
             return self._distinct
-        space = IdSpace(self.source.id_space, _shards.get(self.source.table, 1) + 1)
+        space = IdSpace(self.source.id_space, self._shards + 1)
         return np.concatenate([self._distinct, space.shared_ids()])
 
     def take(self, rows: Rows) -> bool:
@@ -129,21 +121,21 @@ class _Question:
             return True
         count = len(self._distinct)
         if rows.found[-1]:
-            _shards[self.source.table] = 2 * (len(rows.ids) - count)
+            self._shards = 2 * (len(rows.ids) - count)
             return False
         shards = int(np.flatnonzero(rows.found[count:]).max(initial=0)) + 1
         _shards[self.source.table] = shards
         missing = np.flatnonzero(~rows.found[:count])
         owners = IdSpace(self.source.id_space, shards).owners(self._distinct[missing])
-        row_of = np.arange(count)
-        row_of[missing] = count + owners
-        self._places = row_of[self._places]
+        self._row_of = np.arange(count)
+        self._row_of[missing] = count + owners
         return True
 
     def outputs(self) -> list[torch.Tensor]:
         outputs, start = [], 0
+        all_places = self._places if self._row_of is None else self._row_of[self._places]
         for ids in self._inputs:
-            places = self._places[start : start + ids.numel()].reshape(ids.shape)
+            places = all_places[start : start + ids.numel()].reshape(ids.shape)
             outputs.append(torch.from_numpy(self._weights.take(places, axis=0)).to(ids.device))
             start += ids.numel()
         return outputs

@@ -2,17 +2,20 @@
 
 Weights are never written while they serve. A refresh loads them into a copy of the model, and then replaces one
 reference. A request reads that reference once, so all its layers are from one refresh, however long it takes.
+
+A call may leave things in the model, such as a cache that was computed from its weights. So each refresh makes two
+copies that share their parameters: one that serves, and a template that is never called, from which the next starts.
 """
 
 import atexit
-import copy
 import logging
 import math
 import threading
 import time
 import types
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from concurrent import futures
 from typing import Any
 
 import torch
@@ -20,10 +23,12 @@ from torch import nn
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
+from freshet.torch import calls
 from freshet.torch.closures import attribute_leading_to, attribute_viewing
+from freshet.torch.fit import check_fit, exported_release, move_stand_ins
 from freshet.torch.layout import Layout
+from freshet.torch.model_copies import ModelCopy, Retired, copy_model, enter_modes_again, take_settings, wait_for_gpus
 from freshet.torch.moments import untraced
-from freshet.torch.operator import check_fit, exported_release
 from freshet.torch.serving import load_dense
 from freshet.torch.stand_ins import ConnectedModule
 
@@ -39,14 +44,25 @@ class Ranker(ConnectedModule):
     """Calls a model, and keeps its dense modules equal to their tables. Safe for concurrent use.
 
     towers gives each dense table's module, which is the model or a part of it. They are loaded now, and again every so
-    many seconds. The model that was given is never changed: the attribute `model` is the copy that serves now.
+    many seconds. The model that was given keeps its weights: the attribute `model` is the copy that serves now.
     If refreshes keep failing, calls raise their error.
 
-    When another release becomes live, a refresh moves the towers and all stand-ins to it together. With a reader from
-    in_release, it stays with that release.
+    A parameter that is in no tower is refused, since it would be served untrained. fixed lists the modules and
+    parameters that have their final values already.
+
+    When another release becomes live, a refresh moves the towers and all stand-ins to it together, if the model fits
+    it. With a reader from in_release, it stays with that release.
     """
 
-    def __init__(self, reader: Reader, model: nn.Module, towers: Mapping[str, nn.Module], *, every: float = 2) -> None:
+    def __init__(
+        self,
+        reader: Reader,
+        model: nn.Module,
+        towers: Mapping[str, nn.Module],
+        *,
+        every: float = 2,
+        fixed: Iterable[nn.Module | nn.Parameter] = (),
+    ) -> None:
         super().__init__(reader)
         if not 0 < every < threading.TIMEOUT_MAX:
             raise ValueError(f"every is {every}: give a positive number of seconds")
@@ -61,9 +77,26 @@ class Ranker(ConnectedModule):
         self._paths = {table: paths[tower] for table, tower in towers.items()}
         _check_copies_stand_alone(model, list(self._paths.values()))
         self._every = every
-        self._exported_release = exported_release(model)
+        self._template = copy_model(model, _tower_tensors(model, self._paths.values()) | self._tower_buffers(model))
+        _check_parameters_travel(self._template, self._paths.values(), fixed)
+        calls.unwatch(self._template.modules)
+        enter_modes_again(self._template.model, through_training=True)  # The model may have been called already.
+        self._exported_release = exported_release(reader, self._template.modules)
+        #: The last release that the model has served. A copy of the Ranker falls back on it.
+        self._fitting_release: str | None = None
         self._refresher = _Refresher()
-        self._current()
+        layers = [part for tower in towers.values() for part in tower.modules() if Layout(part).tensors]
+        self._refresher.originals.update(layers)
+        self.refresh()
+        calls.watch(layers)
+        self._refresher.start(self)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy or a pickle has nothing that calls have left in the model."""
+        state: dict[str, Any] = super().__getstate__()  # type: ignore[no-untyped-call]
+        unused = copy_model(state["_template"].model, ()).model
+        take_settings(unused, self.model)
+        return state | {"_modules": state["_modules"] | {"model": unused}}
 
     @property
     def versions(self) -> dict[str, int]:
@@ -76,11 +109,27 @@ class Ranker(ConnectedModule):
         return self._refresher.release
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
-        model = self._current()
-        return self._refresher.call(model, *args, **kwargs)
+        serving, scope = self._current()
+        return self._call_in_scope(serving, scope, args, kwargs)
+
+    @torch.compiler.disable(recursive=False)  # type: ignore[no-untyped-call, untyped-decorator]
+    def _call_in_scope(self, serving: ModelCopy, scope: calls.Scope, args: Any, kwargs: Any) -> Any:
+        outer = calls.this_thread.scope
+        try:
+            calls.this_thread.scope = scope
+            return self._refresher.call(serving.model, *args, **kwargs)
+        finally:
+            calls.this_thread.scope = outer
 
     def compile(self, *args: Any, **kwargs: Any) -> None:
         """Compiles the model's call, once for each release. Unlike torch.compile(ranker), it allows fullgraph."""
+        from torch._inductor import config  # Importing it takes a second.
+
+        if config.freezing or (kwargs.get("options") or {}).get("freezing"):
+            raise ValueError(
+                "Inductor's freezing makes constants of the weights, which a Ranker keeps replacing: "
+                "compile without TORCHINDUCTOR_FREEZING and the option freezing"
+            )
         self._refresher.make_call = lambda: torch.compile(_call_with_own_code(), *args, **kwargs)
         self._refresher.call = self._refresher.make_call()
 
@@ -88,7 +137,8 @@ class Ranker(ConnectedModule):
         """Loads the tables that have changed. If it raises, the model is as it was."""
         with self._refresher.lock:
             start, reader = time.monotonic(), self._wanted_reader()
-            serving = self._refresher.release
+            serving = self._fitting_release
+            self._refresher.retired.free_unused()
             try:
                 self._load(reader)
             except (ValueError, FreshetError) as error:
@@ -110,19 +160,35 @@ class Ranker(ConnectedModule):
         changed = {table: path for table, path in self._paths.items() if moves or self._has_changed(reader, table)}
         if not changed and not moves:
             return
-        fresh = _copy_with_own_towers(self.model, list(changed.values()))
+        template = copy_model(self._template.model, _tower_tensors(self._template.model, changed.values()))
+        take_settings(template.model, self.model)
         if moves:
-            _move_stand_ins(fresh, reader.release)
-        loaded = {table: load_dense(reader, table, fresh.get_submodule(path)) for table, path in changed.items()}
+            move_stand_ins(reader, template.modules)
+        loaded = {name: load_dense(reader, name, template.model.get_submodule(path)) for name, path in changed.items()}
         if moves:
+            check_fit(reader, template.modules, self._paths, self._fitting_release)
             self._refresher.call = self._refresher.make_call()
         # A host that is a little behind may have answered the second time.
         if moves or all(version >= self.versions[table] for table, version in loaded.items()):
-            self.model, self._refresher.versions = fresh, self.versions | loaded
-            self._refresher.release = reader.release
+            self._serve(template, reader, self.versions | loaded)
+
+    def _serve(self, template: ModelCopy, reader: Reader, versions: dict[str, int]) -> None:
+        refresher = self._refresher
+        fresh = copy_model(template.model, self._tower_buffers(template.model))
+        enter_modes_again(fresh.model, through_training=False)
+        wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
+        if refresher.serving:
+            refresher.retired.add(refresher.serving[0])
+        refresher.serving = fresh, calls.Scope(reader, refresher.originals)
+        self._template, self.model, refresher.versions = template, fresh.model, versions
+        self._fitting_release = refresher.release = reader.release
+
+    def _tower_buffers(self, model: nn.Module) -> set[torch.Tensor]:
+        """A call may write to them."""
+        return {buffer for path in self._paths.values() for buffer in model.get_submodule(path).buffers()}
 
     @untraced
-    def _current(self) -> nn.Module:
+    def _current(self) -> tuple[ModelCopy, calls.Scope]:
         is_traced = torch.jit.is_tracing() or torch._guards.active_fake_mode()  # type: ignore[attr-defined, no-untyped-call]
         if is_traced:
             raise RuntimeError(
@@ -130,11 +196,16 @@ class Ranker(ConnectedModule):
                 "export its model, and put the loaded program's module in a Ranker"
             )
         if self._is_overdue():
-            with self._refresher.lock:
-                if self._is_overdue():
-                    self.refresh()
+            self.reader._owner.check("Reader")
+            self._refresher.share_attempt(self._refresh_if_overdue, self.reader.timeout)
         self._refresher.start(self)
-        return self.model
+        assert self._refresher.serving
+        return self._refresher.serving
+
+    def _refresh_if_overdue(self) -> None:
+        with self._refresher.lock:
+            if self._is_overdue():
+                self.refresh()
 
     def _is_overdue(self) -> bool:
         return time.monotonic() > self._refresher.refreshed_at + self._every + _GRACE
@@ -149,6 +220,9 @@ class _Refresher:
 
     def __init__(self) -> None:
         self.lock = threading.RLock()
+        self.serving: tuple[ModelCopy, calls.Scope] | None = None
+        self.originals: weakref.WeakSet[nn.Module] = weakref.WeakSet()
+        self.retired = Retired()
         self.versions: dict[str, int] = {}
         self.release: str | None = None
         self.warned_of: str | None = None  # the last release that could not be moved to
@@ -156,6 +230,8 @@ class _Refresher:
         self.call: Callable[..., Any] = _call
         self.make_call: Callable[[], Callable[..., Any]] = lambda: _call
         self._started = threading.Lock()  # taken once, and never released
+        self._attempt: futures.Future[None] | None = None  # the last refresh that calls have asked for
+        self._attempt_lock = threading.Lock()
 
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return _Refresher, ()
@@ -164,6 +240,28 @@ class _Refresher:
         if self._started.acquire(blocking=False):
             arguments = weakref.WeakMethod(ranker.refresh), ranker._every
             threading.Thread(target=_keep_fresh, args=arguments, name=_THREAD_NAME, daemon=True).start()
+
+    def share_attempt(self, refresh: Callable[[], None], timeout: float) -> None:
+        """Waits for one refresh together with all other callers. In turn, each would wait out the others' timeouts."""
+        with self._attempt_lock:
+            attempt = self._attempt
+            if attempt is None or attempt.done():
+                attempt = futures.Future()
+                threading.Thread(target=_settle, args=(attempt, refresh), name=_THREAD_NAME, daemon=True).start()
+                self._attempt = attempt
+        if not futures.wait([attempt], timeout).done:
+            raise FreshetError(
+                f"the dense layers are overdue, and did not come in {timeout:g} s: try again, or in another region"
+            )
+        attempt.result()
+
+
+def _settle(attempt: "futures.Future[None]", refresh: Callable[[], None]) -> None:
+    try:
+        refresh()
+        attempt.set_result(None)
+    except BaseException as error:
+        attempt.set_exception(error)
 
 
 def _keep_fresh(method: "weakref.WeakMethod[Callable[[], None]]", every: float) -> None:
@@ -211,7 +309,7 @@ def _check_copies_stand_alone(model: nn.Module, paths: list[str]) -> None:
             f"{attribute!r} is tied to the model that it was made for, by a view of a tower's weights, so it would "
             "not see new ones: take the view in each call, from self"
         )
-    attribute = attribute_leading_to([*tensors, *stand_ins], _copy_with_own_towers(model, paths))
+    attribute = attribute_leading_to([*tensors, *stand_ins], copy_model(model, tensors).model)
     if attribute:
         raise ValueError(
             f"{attribute!r} is tied to the model that it was made for, by a closure or a global variable, so it would "
@@ -219,20 +317,24 @@ def _check_copies_stand_alone(model: nn.Module, paths: list[str]) -> None:
         )
 
 
-def _move_stand_ins(model: nn.Module, release: str) -> None:
-    for part in model.modules():
-        if isinstance(part, ConnectedModule) and part.reader.release != release:
-            part.reader = part.reader.in_release(release)
-            check_fit(part.reader, getattr(part, "_sources", "[]"))
+def _check_parameters_travel(
+    copied: ModelCopy, paths: Iterable[str], fixed: Iterable[nn.Module | nn.Parameter]
+) -> None:
+    """Freezing a parameter says that it is fixed too, unless the towers are frozen as well, as for serving."""
+    carried = _tower_tensors(copied.model, paths)
+    known = carried.union(*(each.parameters() if isinstance(each, nn.Module) else [each] for each in fixed))
+    frozen_is_fixed = any(tensor.requires_grad for tensor in carried)
+    left_out = [
+        name
+        for name, parameter in copied.model.named_parameters()
+        if parameter not in known and parameter.numel() and (parameter.requires_grad or not frozen_is_fixed)
+    ]
+    if left_out:
+        raise ValueError(
+            f"no table carries the parameters {left_out}, so they would be served untrained: put them in a tower, in "
+            "the trainer too. If they have their final values, list them or their modules in fixed"
+        )
 
 
-def _tower_tensors(model: nn.Module, paths: list[str]) -> set[torch.Tensor]:
+def _tower_tensors(model: nn.Module, paths: Iterable[str]) -> set[torch.Tensor]:
     return {tensor for path in paths for tensor in Layout(model.get_submodule(path)).tensors}
-
-
-def _copy_with_own_towers(model: nn.Module, paths: list[str]) -> nn.Module:
-    """The copy shares all other tensors with the model."""
-    own = _tower_tensors(model, paths)
-    shared = {id(tensor): tensor for tensor in (*model.parameters(), *model.buffers()) if tensor not in own}
-    with torch.inference_mode(False):
-        return copy.deepcopy(model, shared)

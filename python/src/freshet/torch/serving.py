@@ -59,7 +59,23 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
         )
     check_rounding(reader.table(table), module, layout.by_name(), weights.numpy())
     _copy_all_or_none(tensors, torch.split(weights, sizes))
+    torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
+    _announce_load(module)
     return int(rows.versions[0])
+
+
+def _announce_load(module: nn.Module) -> None:
+    """A module that keeps results of its weights drops them when it hears of load_state_dict."""
+    if any(map(_listens_for_loads, module.modules())):
+        with torch.no_grad():
+            module.load_state_dict(module.state_dict())
+
+
+def _listens_for_loads(module: nn.Module) -> bool:
+    hooks = [*module._load_state_dict_pre_hooks.values(), *module._load_state_dict_post_hooks.values()]
+    hooks = [getattr(hook, "hook", hook) for hook in hooks]  # PyTorch wraps some.
+    listeners = [*hooks, type(module)._load_from_state_dict, type(module).load_state_dict]
+    return any(not str(getattr(each, "__module__", "")).startswith("torch.") for each in listeners)
 
 
 def _has_tag(reader: Reader, table: str, tag: bytes) -> bool:

@@ -1,0 +1,131 @@
+"""Decides whether a ranker's model was built for a release. Each check raises ValueError if it was not."""
+
+from collections.abc import Collection, Iterator
+from typing import NamedTuple
+
+import torch
+from torch import nn
+
+from freshet.reader import Reader
+from freshet.releases import BASE, name_in, release_of
+from freshet.torch.connections import reader_named
+from freshet.torch.operator import Source, parse
+from freshet.torch.stand_ins import ConnectedModule
+
+
+class Read(NamedTuple):
+    """A table that a stand-in or an exported graph looks up."""
+
+    release: str
+    source: Source
+
+    @property
+    def table(self) -> str:
+        return short_name(self.source.table)
+
+
+def short_name(table: str) -> str:
+    return table.partition("@")[0]
+
+
+def exported_release(reader: Reader, modules: Collection[nn.Module]) -> str | None:
+    """The release that an exported graph reads, if there is one. A Ranker cannot move it."""
+    releases = [read.release for read in _exported_reads(modules)]
+    if not releases:
+        return None
+    own = [release for release in releases if _is_of_model(reader, release)]
+    release = (own or releases)[0]
+    names_another_model = not own and reader.model != BASE
+    if names_another_model or (reader._is_named and reader.release != release):
+        raise ValueError(
+            f"the model was exported in release {release}, and the reader is of {reader.release}: "
+            "export it once for each release, with stand-ins that were made from that release's reader"
+        )
+    return release
+
+
+def move_stand_ins(reader: Reader, modules: Collection[nn.Module]) -> None:
+    """Those of another model stay with their release, on whose rows the towers were trained."""
+    for part in modules:
+        if isinstance(part, ConnectedModule):
+            release = part.reader.release
+            if release != reader.release and _is_of_model(reader, release):
+                part.reader = part.reader.in_release(reader.release)
+
+
+def check_fit(reader: Reader, modules: Collection[nn.Module], towers: Collection[str], previous: str | None) -> None:
+    """The stand-ins have been moved. previous is the release that the model is known to fit, if any."""
+    reads = {*_stand_in_reads(modules), *_exported_reads(modules)}
+    own = {read for read in reads if _is_of_model(reader, read.release)}
+    used = {read.table for read in own} | set(map(short_name, towers))
+    for name in [name_in(read.release, read.source.table) for read in own] + [
+        name_in(reader.release, t) for t in towers
+    ]:
+        if release_of(name) != reader.release and _is_of_model(reader, release_of(name)):
+            raise ValueError(
+                f"table {short_name(name)!r} is read in release {release_of(name)}, and the rest of the model in "
+                f"{reader.release}: name the table without its release"
+            )
+    for read in own:
+        Source.find(reader, read.table, read.source.dimension, read.source.rows)
+    for read in reads - own:
+        if read.source.table in _tables_of(reader, reader.release) - used:
+            raise ValueError(
+                f"table {read.table!r} is read in release {read.release}, of another model, and not in the Ranker's, "
+                f"{reader.release}: make the stand-in from the Ranker's reader, or name '{read.table}@{read.release}'"
+            )
+    if previous not in (None, reader.release):
+        _check_like(reader, reader.in_release(str(previous)), own, used)
+
+
+def _check_like(reader: Reader, previous: Reader, reads: Collection[Read], used: set[str]) -> None:
+    """Compares two releases by their tables and rows, whoever has written them."""
+    known = _tables_of(reader, previous.release)
+    if known and (gained := _tables_of(reader, reader.release) - known - used):
+        raise ValueError(
+            f"it has the tables {sorted(gained)}, which {previous.release} lacks and the model does not read: "
+            "start a ranker that is built as its trainer is"
+        )
+    for table, rows in {(read.table, read.source.rows) for read in reads}:
+        if rows and _end_of(reader, table, rows) != _ENDS_THERE:
+            was = _end_of(previous, table, rows) if known else _ENDS_THERE
+            if _end_of(reader, table, rows) != was:
+                raise ValueError(
+                    f"its table {table!r} does not end after {rows} rows, as the model's does: "
+                    "start a ranker that is built as its trainer is"
+                )
+
+
+_ENDS_THERE = [True, False]
+
+
+def _end_of(reader: Reader, table: str, rows: int) -> list[bool]:
+    """Whether the table has the last of so many rows, and the next."""
+    return [bool(found) for found in reader.lookup(table, [rows - 1, rows]).found]
+
+
+def _tables_of(reader: Reader, release: str) -> set[str]:
+    tables = reader._routes.tables.values()
+    return {short_name(table.name) for table in tables if table.release == release and not table.retired}
+
+
+def _is_of_model(reader: Reader, release: str) -> bool:
+    return reader.in_release(release).model == reader.model
+
+
+def _stand_in_reads(modules: Collection[nn.Module]) -> Iterator[Read]:
+    for part in modules:
+        if isinstance(part, ConnectedModule):
+            yield from _reads(part.reader, getattr(part, "_sources", "[]"))
+
+
+def _exported_reads(modules: Collection[nn.Module]) -> Iterator[Read]:
+    for part in modules:
+        graph = getattr(part, "graph", None)
+        for node in graph.nodes if isinstance(graph, torch.fx.Graph) else ():
+            if node.target in (torch.ops.freshet.lookup, torch.ops.freshet.lookup.default):
+                yield from _reads(reader_named(str(node.args[2])), str(node.args[1]))
+
+
+def _reads(reader: Reader, sources: str) -> list[Read]:
+    return [Read(source.release_under(reader), source) for source in parse(sources)]

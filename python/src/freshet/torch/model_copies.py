@@ -1,0 +1,91 @@
+"""The copies of a model that a Ranker makes, and when their memory may be freed."""
+
+import copy
+import weakref
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+
+import torch
+from torch import nn
+
+
+@dataclass(frozen=True)
+class ModelCopy:
+    """A model, with all that was copied for it. That includes what modules() misses, as in a plain dict."""
+
+    model: nn.Module
+    modules: list[nn.Module]
+    tensors: list[torch.Tensor]
+
+    def on_gpus(self) -> list[torch.Tensor]:
+        return [each for each in (*self.tensors, *self.model.parameters(), *self.model.buffers()) if each.is_cuda]
+
+
+def copy_model(model: nn.Module, own: Collection[torch.Tensor]) -> ModelCopy:
+    """The copy shares the model's parameters and buffers, apart from those in own."""
+    shared = {id(tensor): tensor for tensor in {*model.parameters(), *model.buffers()}.difference(own)}
+    memo: dict[int, object] = dict(shared)
+    with torch.inference_mode(False):
+        copied = copy.deepcopy(model, memo)
+    made = [value for key, value in memo.items() if key not in shared]
+    modules = dict.fromkeys([*copied.modules(), *(value for value in made if isinstance(value, nn.Module))])
+    return ModelCopy(copied, list(modules), [value for value in made if isinstance(value, torch.Tensor)])
+
+
+def take_settings(model: nn.Module, serving: nn.Module) -> None:
+    """Repeats on a copy what eval() and to() have done to the one that serves. They share their parameters already."""
+    theirs = dict(serving.named_modules())
+    for path, part in model.named_modules():
+        other = theirs.get(path, part)
+        part.training = other.training
+        their_buffers = dict(other.named_buffers(recurse=False, remove_duplicate=False))
+        for name, buffer in list(part.named_buffers(recurse=False, remove_duplicate=False)):
+            like = their_buffers.get(name, buffer)
+            if (like.device, like.dtype) != (buffer.device, buffer.dtype):
+                with torch.inference_mode(False):
+                    part._buffers[name] = buffer.to(like)
+
+
+@torch.no_grad()
+def enter_modes_again(model: nn.Module, *, through_training: bool) -> None:
+    """A module that keeps results for serving drops them, or computes them anew, in a train method of its own."""
+    modes = {part: part.training for part in model.modules()}
+    for part, mode in modes.items():
+        if type(part).train is not nn.Module.train:
+            if through_training:
+                part.train(True)
+            part.train(mode)
+    for part, mode in modes.items():
+        part.training = mode
+
+
+def wait_for_gpus(tensors: Iterable[torch.Tensor]) -> None:
+    """Returns once the tensors' devices have run all that is queued now, on every stream."""
+    for device in {tensor.device for tensor in tensors}:
+        torch.cuda.synchronize(device)
+
+
+class Retired:
+    """Keeps the GPU memory of replaced copies until no kernel can read it.
+
+    A call returns while its kernels are still queued. PyTorch gives freed memory at once to the next tensor of the
+    stream that allocated it, whatever other streams have queued. The model may use streams that the Ranker never sees,
+    so this waits for the whole device, after the last caller has let go of the copy.
+    """
+
+    def __init__(self) -> None:
+        self._held: list[tuple[weakref.WeakSet[nn.Module], list[torch.Tensor]]] = []
+
+    def add(self, replaced: ModelCopy) -> None:
+        if tensors := replaced.on_gpus():
+            self._held.append((weakref.WeakSet(replaced.modules), tensors))
+
+    def free_unused(self) -> None:
+        in_use, unused = [], []
+        for modules, tensors in self._held:
+            if modules:
+                in_use.append((modules, tensors))
+            else:
+                unused += tensors
+        wait_for_gpus(unused)
+        self._held = in_use

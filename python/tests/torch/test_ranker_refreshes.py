@@ -1,0 +1,197 @@
+"""Nothing that a call leaves behind, or reaches outside its own copy, makes a Ranker score with old weights."""
+
+import copy
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+from torch import nn
+
+import freshet
+import freshet.torch
+from freshet.local import Cluster
+
+X = torch.randn(5, 4, generator=torch.Generator().manual_seed(0))
+
+
+@pytest.fixture
+def cluster():
+    with Cluster([{"name": "tower", "format": "fp32", "dense": True}]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def publish(publisher, reader, eventually):
+    def publish(tower):
+        """Returns it once the only host has it."""
+        versions = []
+        freshet.torch.attach(publisher, [], {"tower": tower}, on_published=lambda _, new: versions.extend(new)).close()
+        eventually(lambda: freshet.torch.load_dense(reader, "tower", copy.deepcopy(tower)) == versions[-1])
+        return tower.eval()
+
+    return publish
+
+
+class Caching(nn.Linear):
+    def __init__(self):
+        super().__init__(4, 1)
+        self.cached = None
+
+    def forward(self, x):
+        if self.cached is None:
+            self.cached = self.weight.detach().sum()
+        return super().forward(x) + self.cached
+
+
+class CachingInBuffers(nn.Linear):
+    def __init__(self):
+        super().__init__(4, 1)
+        self.register_buffer("cached", torch.zeros(()), persistent=False)
+
+    def forward(self, x):
+        if not self.cached:
+            self.cached.copy_(self.weight.detach().sum())
+        return super().forward(x) + self.cached
+
+
+class KeepingItsGraph(Caching):
+    def forward(self, x):
+        self.last = nn.Linear.forward(self, x)
+        return self.last
+
+
+class DroppingInTrain(Caching):
+    def train(self, mode=True):
+        if mode:
+            self.cached = None
+        return super().train(mode)
+
+
+class DroppingInLoad(Caching):
+    def _load_from_state_dict(self, *arguments):
+        self.cached = None
+        return super()._load_from_state_dict(*arguments)
+
+
+def dropping_in_a_hook():
+    tower = Caching()
+    tower.register_load_state_dict_pre_hook(lambda module, *_: setattr(module, "cached", None))
+    return tower
+
+
+def spectral_norm():
+    return nn.utils.spectral_norm(nn.Linear(4, 1))
+
+
+@pytest.mark.parametrize("make", [Caching, CachingInBuffers, KeepingItsGraph, spectral_norm])
+def test_what_a_call_leaves_in_the_model_ends_with_its_weights(reader, publish, make):
+    publish(make())
+    model = make().eval()
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model}, every=3600)
+    for call in ranker, lambda x: ranker.model(x):
+        call(X)
+        trained, copied = publish(make()), copy.deepcopy(ranker)
+        ranker.refresh()
+        assert torch.equal(ranker(X), trained(X))
+        assert torch.equal(copied(X), trained(X))
+
+
+@pytest.mark.parametrize("make", [DroppingInTrain, DroppingInLoad, dropping_in_a_hook])
+def test_a_model_that_was_warmed_up_drops_its_cache(reader, publish, make):
+    trained, model = publish(make()), make().eval()
+    model(X)
+    assert torch.equal(freshet.torch.Ranker(reader, model, {"tower": model})(X), trained(X))
+
+
+@pytest.mark.parametrize("target", ["ranker", "model"])
+def test_a_mode_and_a_type_that_are_set_later_outlast_refreshes(reader, publish, target):
+    def make():
+        return nn.Sequential(nn.BatchNorm1d(4), nn.Dropout(), nn.Linear(4, 1))
+
+    publish(make())
+    model = make()
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model}, every=3600)
+    (ranker if target == "ranker" else ranker.model).eval().double()
+    trained = publish(make()).double()
+    ranker.refresh()
+    assert torch.equal(ranker(X.double()), trained(X.double()))
+
+
+class ByName(nn.Sequential):
+    def forward(self, x, role="serving"):
+        return globals()[f"{role}_tower"](x)
+
+
+class WeightByName(nn.Sequential):
+    def forward(self, x, role="serving"):
+        return x @ globals()[f"{role}_tower"].weight.T
+
+
+READS_A_WEIGHT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no hook hears of a plain read")
+
+
+@pytest.mark.parametrize("kind", [ByName, pytest.param(WeightByName, marks=READS_A_WEIGHT)])
+def test_a_call_that_reaches_the_original_raises(reader, publish, monkeypatch, kind):
+    publish(nn.Linear(4, 1))
+    model = kind(nn.Linear(4, 1))
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model[0]})
+    monkeypatch.setitem(globals(), "serving_tower", model[0])
+    with pytest.raises(ValueError, match="reach all layers through self"):
+        ranker(X)
+    assert torch.equal(torch.compile(model[0], backend="eager", fullgraph=True)(X), model(X))
+    ranker.compile(backend="eager")
+    with pytest.raises(ValueError, match="reach all layers through self"):
+        ranker(X)
+
+
+def test_a_parameter_that_no_table_carries_is_refused_unless_it_is_fixed(reader, publish):
+    publish(nn.Linear(4, 1))
+    model = nn.Sequential(nn.Linear(4, 1), nn.PReLU())
+    for requires_grad in False, True:
+        with pytest.raises(ValueError, match=r"no table carries the parameters \['1.weight'\]"):
+            freshet.torch.Ranker(reader, model.requires_grad_(requires_grad), {"tower": model[0]})
+    for fixed in model[1], model[1].weight:
+        freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[fixed])
+    model[1].requires_grad_(False)
+    freshet.torch.Ranker(reader, model, {"tower": model[0]})
+
+
+def test_a_load_under_autocast_serves_at_once(reader, publish):
+    trained, served = publish(nn.Linear(4, 1)), nn.Linear(4, 1)
+    with torch.no_grad(), torch.autocast("cpu"):
+        served(X)
+        freshet.torch.load_dense(reader, "tower", served)
+        assert torch.equal(served(X), trained(X))
+
+
+def test_freezing_is_refused(reader, publish):
+    model = publish(nn.Linear(4, 1))
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model})
+    with pytest.raises(ValueError, match="freezing"):
+        ranker.compile(options={"freezing": True})
+    with torch._inductor.config.patch(freezing=True), pytest.raises(ValueError, match="freezing"):
+        ranker.compile(fullgraph=True)
+
+
+def test_calls_do_not_wait_out_each_others_timeouts(cluster, publish, monkeypatch):
+    model, timeout = publish(nn.Linear(4, 1)), 3
+
+    def time_a_call(_):
+        start = time.monotonic()
+        with pytest.raises(freshet.FreshetError):
+            ranker(X)
+        return time.monotonic() - start
+
+    with freshet.Reader(cluster.relay_addresses, timeout=timeout) as reader:
+        ranker = freshet.torch.Ranker(reader, model, {"tower": model}, every=0.1)
+        monkeypatch.setattr("freshet.torch.ranker._GRACE", 0)
+        os.kill(cluster.hosts[0].running.pid, signal.SIGSTOP)
+        try:
+            time.sleep(0.5)
+            with ThreadPoolExecutor(16) as threads:
+                assert max(threads.map(time_a_call, range(16))) < 4 * timeout
+        finally:
+            os.kill(cluster.hosts[0].running.pid, signal.SIGCONT)

@@ -1,0 +1,127 @@
+"""A Ranker moves only to a release that its model was built for, and never scores with parts of two."""
+
+import copy
+import pickle
+import subprocess
+
+import pytest
+import torch
+from torch import nn
+
+import freshet.torch
+from freshet import Publisher
+from freshet.local import Cluster
+from freshet.torch import Ranker, stand_in
+
+TABLES = [{"name": "videos", "format": "fp32", "dimension": 4}, {"name": "tower", "format": "fp32", "dense": True}]
+IDS = torch.arange(200)
+
+
+class Model(nn.Module):
+    def __init__(self, rows=50, holder=nn.ModuleDict, **others):
+        super().__init__()
+        self.tables, self.tower = holder({"videos": nn.Embedding(rows, 4), **others}), nn.Linear(4, 1)
+
+    def forward(self, ids):
+        return self.tower(sum(table(ids % table.num_embeddings) for table in self.tables.values()))
+
+    def reading(self, reader, name="videos"):
+        self.tables["videos"] = stand_in(reader, name, self.tables["videos"])
+        return self
+
+
+def ranker_of(reader, model):
+    return Ranker(reader, model, {"tower": model.tower}, every=3600)
+
+
+@pytest.fixture
+def cluster():
+    with Cluster(TABLES, settings={"models": [{"name": "ads", "share": "30%", "tables": TABLES}]}) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def train(cluster, reader, eventually):
+    def run(*arguments):
+        subprocess.run(["freshet", "release", *arguments, "--config", cluster.config], check=True)
+
+    def train(model, release="base", *creating):
+        """Returns the model once the region serves it as its live release."""
+        if release == "v2":
+            run("create", release, *creating)
+        with Publisher(cluster.origin_addresses, "ads/trainer" if release == "ads" else release, release=release) as to:
+            freshet.torch.attach(to, [], {**model.tables, "tower": model.tower}).close()
+        if release == "v2":
+            run("complete", release)
+            run("promote", release, "--when-ready")
+            eventually(lambda: reader.live().release == release)
+        served, rows = reader.in_release(release), model.tables["videos"].num_embeddings
+        eventually(lambda: freshet.torch.load_dense(served, "tower", nn.Linear(4, 1)))
+        eventually(lambda: served.lookup("videos", range(rows)).found.all())
+        return model
+
+    return train
+
+
+@pytest.mark.parametrize("change", ["more rows", "fewer rows", "another table"])
+def test_a_ranker_and_its_copies_stay_if_the_release_is_of_another_model(reader, train, caplog, change):
+    old = train(Model())
+    ranker = ranker_of(reader, Model().reading(reader))
+    copies = [copy.deepcopy(ranker), pickle.loads(pickle.dumps(ranker))]
+    if change == "another table":
+        train(Model(brands=nn.Embedding(10, 4)), "v2", "--table", "brands=fp32:4")
+    else:
+        train(Model(100 if change == "more rows" else 25), "v2")
+    ranker.refresh()
+    freshet.torch.serve_from(reader)
+    try:
+        for each in ranker, *copies:
+            assert torch.equal(each(IDS), old(IDS))
+            assert each.release == "base"
+    finally:
+        freshet.torch.serve_from(None)
+    assert "stays with release base" in caplog.text
+
+
+def test_stand_ins_move_with_the_tower_or_nothing_does(reader, train):
+    old = train(Model())
+    in_a_dict = ranker_of(reader, Model(holder=dict).reading(reader))
+    in_full = ranker_of(reader, Model().reading(reader, "videos@base"))
+    videos = stand_in(reader, "videos", nn.Embedding(50, 4))
+
+    class Outside(Model):
+        def forward(self, ids):
+            return self.tower(videos(ids % 50))
+
+    outside = ranker_of(reader, Outside().reading(reader))
+    assert torch.equal(outside(IDS), old(IDS))
+    new = train(Model(), "v2")
+    for ranker in in_a_dict, in_full, outside:
+        ranker.refresh()
+    assert torch.equal(in_a_dict(IDS), new(IDS))
+    assert torch.equal(in_full(IDS), old(IDS))
+    with pytest.raises(ValueError, match="'videos' is read in release base"):
+        outside(IDS)
+    with pytest.raises(ValueError, match="'videos' is read in release base"):
+        ranker_of(reader, Model().reading(reader, "videos@base"))
+
+
+def test_another_models_stand_in_stays_in_that_model(reader, train):
+    base, trained, ads = train(Model()), train(Model(), "ads"), reader.in_model("ads")
+    trained.tables["watched"] = base.tables["videos"]
+    model = Model(watched=stand_in(reader.in_model("base"), "videos", nn.Embedding(50, 4))).reading(ads)
+    assert torch.equal(ranker_of(ads, model)(IDS), trained(IDS))
+    with pytest.raises(ValueError, match="make the stand-in from the Ranker's reader"):
+        ranker_of(ads, Model().reading(reader))
+    ranker_of(ads, Model().reading(reader, "videos@base"))
+
+
+def test_an_export_is_refused_for_another_release_than_its_own(reader, train):
+    old = train(Model())
+    exported = torch.export.export(Model().reading(reader), (IDS,)).module()
+    train(Model(), "v2")
+    train(Model(), "ads")
+    for other in reader.in_release("v2"), reader.in_model("ads"):
+        with pytest.raises(ValueError, match="exported in release base"):
+            ranker_of(other, exported)
+    assert torch.equal(ranker_of(reader.in_release("base"), exported)(IDS), old(IDS))
