@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
@@ -98,6 +100,9 @@ func (o *Origin) checkRetired(ctx context.Context, table string) error {
 	if err != nil {
 		return err
 	}
+	if err := releasesIn(cluster).CheckUnambiguous(table); err != nil {
+		return err
+	}
 	if _, err := findTable(tablesOf(cluster), table); err != nil {
 		return err
 	}
@@ -109,7 +114,7 @@ func (o *Origin) checkRetired(ctx context.Context, table string) error {
 		cancel()
 		switch {
 		case err != nil:
-		case slices.ContainsFunc(told.Tables, func(t *freshetv1.Table) bool { return t.Name == table && t.Retired }):
+		case slices.ContainsFunc(told.Tables, func(t *freshetv1.Table) bool { return t.Name == catalog.Recorded(table) && t.Retired }):
 			agreed++
 		default:
 			inUse = append(inUse, node.Name)
@@ -122,4 +127,21 @@ func (o *Origin) checkRetired(ctx context.Context, table string) error {
 		return errors.New("fewer than two origin nodes answer: `freshet status` says why")
 	}
 	return nil
+}
+
+// releasesIn returns as much of the catalog as says which releases have which tables.
+func releasesIn(cluster *freshetv1.DescribeResponse) *catalog.Catalog {
+	known := &catalog.Catalog{Tables: map[string]row.Table{}, Releases: map[string]catalog.Release{}}
+	for _, table := range tablesOf(cluster) {
+		known.Tables[table.Name] = table.id()
+	}
+	for _, release := range cluster.Releases {
+		known.Releases[release.Name] = catalog.Release{State: catalog.ReleaseState(release.State), Model: partition.Model(release.Model)}
+	}
+	return known
+}
+
+// Namesakes returns a table's names, such as "items@base", in all the releases of its model that hold rows, as last heard.
+func (o *Origin) Namesakes(table string) []string {
+	return releasesIn(o.description.Load()).Namesakes(table)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
 )
@@ -85,6 +86,7 @@ func tablesOf(description *freshetv1.DescribeResponse) []Table {
 }
 
 func findTable(tables []Table, name string) (Table, error) {
+	name = catalog.Recorded(name)
 	if i := slices.IndexFunc(tables, func(t Table) bool { return t.Name == name }); i >= 0 {
 		return tables[i], nil
 	}

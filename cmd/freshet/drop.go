@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
 type dropCommand struct {
 	originFlags
-	Table string `arg:"" help:"The table's name."`
+	Table string `arg:"" help:"The table's name, such as items, or items@v2 if there are several releases."`
 	// AcceptDataLoss lets the drop go ahead, which frees the table's memory and disk. The gain was not measured. It is off by default so
 	// that no slip of the hand deletes a table. Give it once the table is retired, and exported if it may be wanted again. See
 	// journal/dropping-a-table.md.
@@ -36,5 +38,10 @@ func (c *dropCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Dropped %s. Each region drops it as soon as it hears from the origin.\n", c.Table)
+	for _, other := range origin.Namesakes(c.Table) {
+		if other != catalog.Explicit(c.Table) {
+			fmt.Printf("%s is another release's table, and was left alone.\n", other)
+		}
+	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 
 type expireCommand struct {
 	originFlags
-	Table string `arg:"" help:"The table's name."`
+	Table string `arg:"" help:"The table's name, such as items, or items@v2 if there are several releases."`
 	// AcceptDataLoss lets the rows go, which frees their memory. It is off by default because so many rows at once
 	// may mean that a trainer is missing. Give it once that is ruled out. See journal/expiry.md.
 	AcceptDataLoss bool `help:"Confirm that the rows are to be deleted. Without it they are only counted."`

@@ -142,7 +142,7 @@ func (c *releaseListCommand) Run(ctx context.Context) error {
 
 type releaseCompleteCommand struct {
 	releaseFlags
-	Force bool `help:"Go on even if one of its tables has no rows."`
+	Force bool `help:"Go on even if one of its tables has no rows, or an import into it has not finished."`
 }
 
 func (c *releaseCompleteCommand) Run(ctx context.Context) error {

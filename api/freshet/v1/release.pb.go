@@ -691,7 +691,11 @@ type RegionRelease struct {
 	// A host has answered from it in the last ten seconds.
 	Read bool `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
 	// No relay is reporting, so those two are not known.
-	Silent        bool `protobuf:"varint,6,opt,name=silent,proto3" json:"silent,omitempty"`
+	Silent bool `protobuf:"varint,6,opt,name=silent,proto3" json:"silent,omitempty"`
+	// Some of those lookups named no release.
+	ReadUnnamed bool `protobuf:"varint,7,opt,name=read_unnamed,json=readUnnamed,proto3" json:"read_unnamed,omitempty"`
+	// Every reporting relay and ready host knew this DescribeResponse.releases_revision when it said the above.
+	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +772,20 @@ func (x *RegionRelease) GetSilent() bool {
 	return false
 }
 
+func (x *RegionRelease) GetReadUnnamed() bool {
+	if x != nil {
+		return x.ReadUnnamed
+	}
+	return false
+}
+
+func (x *RegionRelease) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_freshet_v1_release_proto protoreflect.FileDescriptor
 
 const file_freshet_v1_release_proto_rawDesc = "" +
@@ -817,14 +835,16 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.freshet.v1.ReleaseStateR\x05state\x123\n" +
 	"\aregions\x18\x03 \x03(\v2\x19.freshet.v1.RegionReleaseR\aregions\x12\x14\n" +
-	"\x05model\x18x \x01(\tR\x05model\"\x91\x01\n" +
+	"\x05model\x18x \x01(\tR\x05model\"\xd0\x01\n" +
 	"\rRegionRelease\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\bR\x04next\x12\x14\n" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x12\n" +
 	"\x04read\x18\x05 \x01(\bR\x04read\x12\x16\n" +
-	"\x06silent\x18\x06 \x01(\bR\x06silent2\xbe\x03\n" +
+	"\x06silent\x18\x06 \x01(\bR\x06silent\x12!\n" +
+	"\fread_unnamed\x18\a \x01(\bR\vreadUnnamed\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x04R\brevision2\xbe\x03\n" +
 	"\x0eReleaseService\x12T\n" +
 	"\rCreateRelease\x12 .freshet.v1.CreateReleaseRequest\x1a!.freshet.v1.CreateReleaseResponse\x12K\n" +
 	"\n" +

@@ -24,8 +24,8 @@ const (
 	thinReportEvery = 2 * time.Second
 	// MaxHostReport is the size of a host's largest report, which is a few lines of text.
 	// A relay's has some figures for each copy as well.
-	MaxHostReport        = 4 << 10
-	maxRelayReport       = 32 << 10
+	MaxHostReport        = 4<<10 + reportReleasesBytes
+	maxRelayReport       = 32<<10 + reportReleasesBytes
 	reportPartitionBytes = 32
 )
 

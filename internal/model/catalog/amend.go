@@ -63,7 +63,8 @@ func (c *Catalog) Amend(poll Poll) *Catalog {
 	}
 	if len(parents) == 1 { // otherwise the poll's evidence is about other lists
 		amended.Relays, amended.Changes = c.amendRelays(poll, next)
-		if c.stamped() && len(amended.Tables) == len(c.Tables) && amended.Settings.equal(c.Settings) {
+		amended.amendSwitches(c, poll)
+		if c.stamped() && maps.Equal(amended.Tables, c.Tables) && amended.Settings.equal(c.Settings) && maps.Equal(amended.Switches, c.Switches) {
 			return c
 		}
 	}
@@ -101,8 +102,8 @@ func (c *Catalog) addTables(poll Poll) {
 			if _, recorded := c.Table(name); recorded || !poll.agrees(func(other *Catalog) bool { return other.Tables[name] == table }) {
 				continue
 			}
-			if shape, certain := poll.shapeOf(name, table); certain && len(c.Tables) < MaxTables {
-				c.Tables[name] = shape
+			if shape, certain := poll.shapeOf(name, table); certain {
+				_ = c.addTable(name, shape) // status names a table that is left out
 			}
 		}
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// MaxTables is the most tables that a cluster may ever have had. A catalog of so many still fits in one frame.
+// MaxTables is the most tables that a cluster may have, apart from those of retired releases. A catalog of so many still fits in one frame.
 const MaxTables = 10_000
 
 // Catalog is what the origin has recorded. It is never changed once shared.

@@ -17,13 +17,15 @@ import (
 const (
 	// MaxReleases is how many releases of one model may hold rows at a time.
 	MaxReleases = 8
+	// MaxReleaseName is the length of a release's longest name.
+	MaxReleaseName = 32
 	// MaxTableName is the length of the longest full name.
 	MaxTableName = 128
 )
 
 var (
 	// A release's name has no dot, since in a tensor's name a dot ends the table's.
-	releaseName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,31}$`)
+	releaseName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]*$`)
 	tableName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 )
 
@@ -55,6 +57,9 @@ func (c *Catalog) Edit(leastRevision uint64, change func(Edit) error) (*Catalog,
 	return e.draft, nil
 }
 
+// Touch has the edit make a new revision even if it changes nothing. What a node says under that revision, it has said since.
+func (e Edit) Touch() { e.draft.Revision = e.revision }
+
 // Shape is that of a table's rows. Dimension zero stands for dense layers.
 type Shape struct {
 	Format    row.Format
@@ -66,7 +71,7 @@ func (e Edit) Create(model partition.Model, name string, shapes map[string]Shape
 	if !e.draft.HasModel(model) {
 		return fmt.Errorf("there is no model %q: use one of %v, or add it to the configuration", model, e.draft.ModelNames())
 	}
-	if !releaseName.MatchString(name) {
+	if !releaseName.MatchString(name) || len(name) > MaxReleaseName {
 		return fmt.Errorf("%q cannot name a release: use up to 32 letters, digits, hyphens and underscores", name)
 	}
 	if inRange := share >= 0 && share <= 1; !inRange {
@@ -91,11 +96,11 @@ func (e Edit) Create(model partition.Model, name string, shapes map[string]Shape
 		return nil
 	case len(slices.DeleteFunc(e.holdingRows(), ofAnotherModel)) >= MaxReleases:
 		return fmt.Errorf("there are %d releases already: retire one first", MaxReleases)
-	case len(e.draft.Tables)+len(tables) > MaxTables:
-		return fmt.Errorf("a cluster can have had at most %d tables, in all its releases", MaxTables)
 	}
-	for short, id := range tables {
-		e.draft.Tables[NameIn(name, short)] = id
+	for _, short := range slices.Sorted(maps.Keys(tables)) {
+		if err := e.draft.addTable(NameIn(name, short), tables[short]); err != nil {
+			return err
+		}
 	}
 	e.draft.Releases[name] = Release{State: Loading, Model: model, Created: e.revision, Share: share}
 	return nil

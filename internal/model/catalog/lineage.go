@@ -95,7 +95,9 @@ func (c *Catalog) absorb(lost *Catalog, shared, revision uint64, poll Poll) {
 		theirs := lost.Tables[name]
 		// A group that did not lose its log may hold rows in the lost shape. They must not be hidden.
 		onlyTheirsHeld := slices.Contains(poll.Held, theirs) && !slices.Contains(poll.Held, ours)
-		if !recorded && len(c.Tables) < MaxTables || recorded && onlyTheirsHeld {
+		if !recorded {
+			_ = c.addTable(name, theirs) // the origin's tables stand
+		} else if onlyTheirsHeld {
 			c.Tables[name] = theirs
 		}
 	}

@@ -65,6 +65,11 @@ func (r Release) HeldAt(group int, frontier row.Version) bool {
 	return r.State == Complete && (group >= len(r.Versions) || frontier >= r.Versions[group])
 }
 
+// SameCompletion reports whether two records claim the same rows. A restored origin may have filled a release anew, or given its name to another.
+func (r Release) SameCompletion(other Release) bool {
+	return r.State == other.State && r.Created == other.Created && slices.Equal(r.Versions, other.Versions)
+}
+
 // ReadyAt is HeldAt for a switch, which also waits for the rows that later completions cover.
 func (r Release) ReadyAt(group int, frontier row.Version) bool {
 	return r.HeldAt(group, frontier) && (group >= len(r.Latest) || frontier >= r.Latest[group])
@@ -72,6 +77,7 @@ func (r Release) ReadyAt(group int, frontier row.Version) bool {
 
 // Switch says which release a region serves.
 type Switch struct {
+	// Live is empty in a region that was removed, or for which none has been chosen yet. See regions.go.
 	Live string
 	// Next, if set, is to become live once the region has all of it.
 	Next string `json:",omitzero"`
@@ -172,12 +178,16 @@ func (c *Catalog) switchesOf(model partition.Model) (switches []Switch) {
 	return switches
 }
 
-// SwitchOf says which of a model's releases a region serves. One that was added since the last switch begins like the first of the others.
+// SwitchOf says which of a model's releases a region serves. Until a release is created, that is the first.
 func (c *Catalog) SwitchOf(model partition.Model, region string) Switch {
 	if recorded, found := c.Switches[switchKey(model, region)]; found {
 		return recorded
 	}
 	if others := c.switchesOf(model); len(others) > 0 {
+		if c.Relays[region] == nil {
+			return agreed(slices.DeleteFunc(others, func(other Switch) bool { return other.Live == "" }))
+		}
+		// Earlier versions of Freshet stored no switch for a new region, and had it serve this.
 		return Switch{Live: others[0].Live}
 	}
 	return Switch{Live: model.String()}

@@ -53,9 +53,11 @@ func (c *Config) Disagreement(recorded *catalog.Catalog) error {
 	if recorded == nil {
 		return nil
 	}
-	found := c.disagreementOnModels(recorded)
+	found := slices.Concat(c.disagreementOnModels(recorded), c.disagreementOnReleases(recorded))
 	for _, table := range c.Tables {
 		switch id, known := recorded.Table(table.Name); {
+		case !known && recorded.CheckUnused(table.Name, table.ID()) != nil:
+			found = append(found, recorded.CheckUnused(table.Name, table.ID()))
 		case !known:
 			found = append(found, fmt.Errorf("its file has table %q, which the origin has not recorded: add it alike to every origin node's file, or remove it", table.Name))
 		case id != table.ID():
@@ -114,7 +116,9 @@ func (c *Config) asRecorded(recorded *catalog.Catalog) *Config {
 		return c
 	}
 	kept := *c
-	kept.Tables = slices.DeleteFunc(slices.Clone(c.Tables), func(table Table) bool { return recorded.Tables[table.Name] != table.ID() })
+	kept.Tables = slices.DeleteFunc(slices.Clone(c.Tables), func(table Table) bool {
+		return recorded.Tables[table.Name] != table.ID() || table.isShadowed(recorded)
+	})
 	return &kept
 }
 

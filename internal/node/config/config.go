@@ -75,8 +75,8 @@ type Table struct {
 	// Zero stands for an eighth of the table's root mean square weight.
 	MaxStep float64
 	Limits  Limits
-	// ReleaseLimits has the limits of the releases whose table of this name has others.
-	ReleaseLimits map[string]Limits
+	// Releases has the settings of the releases whose table of this name has others.
+	Releases map[string]ReleaseSettings
 }
 
 // ID returns the identity under which the table's rows are stored and sent.

@@ -23,19 +23,27 @@ type Limits struct {
 	Expiry expiry.Policy
 }
 
-// parseLimits reads a table's own limits, and under `releases` those of the releases that differ from it.
-func parseLimits(fields map[string]field, dense bool) (own Limits, byRelease map[string]Limits) {
-	own = overrideLimits(Limits{}, fields, dense)
+// ReleaseSettings are those in which one release's table may differ from the file's.
+type ReleaseSettings struct {
+	Limits  Limits
+	Retired bool
+}
+
+// parseReleases reads the entries under a table's `releases`. What one leaves out is as in the table.
+func parseReleases(f field, table Table) (byRelease map[string]ReleaseSettings) {
 	taken := firstUses{}
-	for _, item := range fields["releases"].list(0, "") {
-		release := item.section("name", guard.MaxNorm, guard.MaxMove, "ttl", "max_expiry_share")
+	for _, item := range f.list(0, "") {
+		release := item.section("name", guard.MaxNorm, guard.MaxMove, "ttl", "max_expiry_share", "retired")
 		name := taken.add(release["name"], required(release["name"], "v2", parseName))
 		if byRelease == nil {
-			byRelease = map[string]Limits{}
+			byRelease = map[string]ReleaseSettings{}
 		}
-		byRelease[name] = overrideLimits(own, release, dense)
+		byRelease[name] = ReleaseSettings{
+			Limits:  overrideLimits(table.Limits, release, table.Dimension == 0),
+			Retired: optional(release["retired"], table.Retired, either("true", "false")),
+		}
 	}
-	return own, byRelease
+	return byRelease
 }
 
 func overrideLimits(limits Limits, fields map[string]field, dense bool) Limits {
@@ -56,14 +64,6 @@ func (t Table) ExpiryPolicy() expiry.Policy {
 		return expiry.Policy{}
 	}
 	return expiry.Policy{TTL: given.TTL, MaxShare: cmp.Or(given.MaxShare, defaultExpiryShare)}
-}
-
-// limitsIn returns the limits of the table's namesake in a release.
-func (t Table) limitsIn(release string) Limits {
-	if limits, differ := t.ReleaseLimits[release]; differ {
-		return limits
-	}
-	return t.Limits
 }
 
 // parseGuard keeps to limits whose squares fit a float32.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // Model is one that shares the cluster with the base model. Its tables are among the configuration's, named like "items@ads".
@@ -56,6 +57,17 @@ func (c *Config) parseModels(f field) {
 	}
 	if err := c.fillShares(); err != nil {
 		f.fail("%w", err)
+	}
+}
+
+// checkIDs refuses two tables, of any models, that would share their rows.
+func (c *Config) checkIDs(f field) {
+	named := map[row.Table]string{}
+	for _, table := range c.Tables {
+		if other, taken := named[table.ID()]; taken && other != table.Name {
+			f.fail("%w", catalog.Collision(table.Name, other))
+		}
+		named[table.ID()] = table.Name
 	}
 }
 

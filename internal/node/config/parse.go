@@ -74,6 +74,7 @@ func (p parser) config(f field) *Config {
 	c.Feeds = parseFeeds(top["feeds"], c.Staleness.Bound)
 	c.Tables = parseTables(top["tables"])
 	c.parseModels(top["models"])
+	c.checkIDs(top["tables"])
 	c.Origin = p.origin(top["origin"])
 	for _, region := range top["regions"].list(1, "for hosts to join") {
 		c.Regions = append(c.Regions, p.region(region, c.Shape()))
@@ -150,7 +151,8 @@ func parseTables(f field) []Table {
 		}
 		table.Precision = optional(fields["precision"], Precision{}, func(text string) (Precision, error) { return ParsePrecision(text, table.Format) })
 		table.MaxStep = optional(fields["max_step"], 0, func(text string) (float64, error) { return ParseStep(text, table.Format) })
-		table.Limits, table.ReleaseLimits = parseLimits(fields, table.Dimension == 0)
+		table.Limits = overrideLimits(Limits{}, fields, table.Dimension == 0)
+		table.Releases = parseReleases(fields["releases"], table)
 		tables = append(tables, table)
 	}
 	return tables

@@ -161,7 +161,7 @@ func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table,
 		return held, table, s.checkArrived(held, known, name)
 	}
 	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
-	if err := cmp.Or(held.Node.Ready(), held.Node.Replica.Ready(callClock.now())); err != nil {
+	if err := cmp.Or(held.Node.Ready(), held.modelsReady(callClock.now(), known, name)); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
 	known = held.Node.Replica.Catalog()

@@ -2,22 +2,18 @@ package lookup
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
 // A host answers from a release only while it has all of it. Otherwise it would say "not found"
 // of rows that are on their way, or that were dropped, and a ranker would take them for zeros.
-
-// arrival names a release. A restored origin may have given its name to another.
-type arrival struct {
-	name    string
-	created uint64
-}
 
 // checkArrived returns a gRPC error unless the shard has had all of a table's release. Call it before reading rows.
 func (s *Service) checkArrived(held *shardRows, known *catalog.Catalog, table string) error {
@@ -30,8 +26,11 @@ func (s *Service) checkArrived(held *shardRows, known *catalog.Catalog, table st
 		return errRetired(name)
 	}
 	// A copy that loses rows refuses until it has caught up, so what has arrived once need not be looked for again.
-	if _, arrived := held.arrived.Load(arrival{name, release.Created}); arrived && release.State == catalog.Complete {
+	if arrived, found := held.arrived.Load(name); found && arrived.(*catalog.Release).SameCompletion(release) {
 		return nil
+	}
+	if err := known.CheckChosen(held.region, release.Model); err != nil {
+		return s.Refuse(err)
 	}
 	groups := held.Node.Replica.Options().Shape().Groups
 	for _, p := range held.holds {
@@ -46,7 +45,7 @@ func (s *Service) checkArrived(held *shardRows, known *catalog.Catalog, table st
 			return s.Refuse(fmt.Errorf("it does not have all of release %s yet: see `freshet release list`", name))
 		}
 	}
-	held.arrived.Store(arrival{name, release.Created}, true)
+	held.arrived.Store(name, new(release))
 	return nil
 }
 
@@ -74,4 +73,18 @@ func (held *shardRows) checkNotRetired(tables ...string) error {
 
 func errRetired(release string) error {
 	return status.Errorf(codes.NotFound, "table: its release, %s, was retired: read the live release", release)
+}
+
+// modelsReady returns nil if every model that a table could belong to is within its bound.
+func (held *shardRows) modelsReady(now time.Duration, known *catalog.Catalog, table string) error {
+	models := known.ModelNames()
+	if release, recorded := known.Release(catalog.ReleaseOf(table)); recorded {
+		models = []partition.Model{release.Model}
+	}
+	for _, model := range models {
+		if err := held.Node.Replica.ModelReady(now, model); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -76,7 +76,7 @@ type shardRows struct {
 	holds   []partition.ID
 	batches sync.Pool
 	region  string
-	// arrived has the releases of which the shard has had every row, each as an arrival.
+	// arrived has the releases of which the shard has had every row, by name, each as the *catalog.Release that it then was.
 	arrived sync.Map
 }
 

@@ -23,7 +23,7 @@ const answerTimeout = 25 * time.Second
 // Explain is part of the TableService.
 func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest) (*freshetv1.ExplainResponse, error) {
 	cluster := o.watcher.Current().WithImporters(o.replica.Catalog())
-	table, err := o.table(ctx, request.Table)
+	table, err := o.operatorsTable(ctx, request.Table)
 	if err != nil {
 		return nil, invalid(err)
 	}

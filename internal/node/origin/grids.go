@@ -29,7 +29,7 @@ func (o *origin) describeGrids(grids map[string]grid.Grid) map[string]*freshetv1
 	}
 	for _, table := range o.watcher.Current().Tables {
 		if g := described[table.Name]; g != nil {
-			g.HasTtl = table.ExpiryPolicy().TTL > 0
+			g.HasTtl = o.expirer.mayExpire(table)
 		}
 	}
 	return described

@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/pacing"
@@ -125,6 +126,9 @@ func (s *releaseService) expectedBytes(model partition.Model, shapes map[string]
 
 // RecordLoad is part of the ReleaseService.
 func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) (_ *freshetv1.RecordLoadResponse, err error) {
+	if err := s.origin.groups.barrier(ctx, 0); err != nil || !s.origin.ledgers[0].Catalog().HasReleases() {
+		return &freshetv1.RecordLoadResponse{}, asStatus(err)
+	}
 	var versions []row.Version
 	if request.Finished {
 		if versions, err = s.takeVersions(ctx); err != nil {
@@ -156,7 +160,10 @@ func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1
 				}
 			}
 		}
-		return edit.Complete(request.Name, versions)
+		if request.Force {
+			edit.ForgetLoads(request.Name)
+		}
+		return cmp.Or(s.checkNotRolledBackInPart(request.Name), edit.Complete(request.Name, versions))
 	})
 	return &freshetv1.CompleteReleaseResponse{}, err
 }
@@ -187,12 +194,20 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 			regions = s.origin.watcher.Current().RegionNames()
 		}
 		for _, region := range regions {
-			if err := edit.Promote(request.Name, region, isReady(state, request.Name, region), request.WhenReady); err != nil {
+			if err := edit.Promote(request.Name, region, isReady(state, known, request.Name, region), request.WhenReady); err != nil {
 				return err
 			}
-		}
-		if len(request.Regions) == 0 {
-			return s.promoteRemovedRegions(known, edit, request.Name)
+			live := known.SwitchOf(known.ModelOfRelease(request.Name), region).Live
+			if live == request.Name {
+				continue
+			}
+			if err := s.checkNotRolledBackInPart(request.Name); err != nil {
+				return err
+			}
+			if regionOf(state, live, region).GetReadUnnamed() && !request.Force {
+				return fmt.Errorf("rankers in %s have made lookups that name no release in the last ten seconds, and cannot follow a switch: "+
+					"upgrade their library, or have them ask for TABLE@RELEASE, or add --force to fail their lookups", region)
+			}
 		}
 		return nil
 	})
@@ -211,21 +226,15 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 	return response, nil
 }
 
-// promoteRemovedRegions moves on the regions that only the catalog still has. They would keep their release from ever being retired.
-func (s *releaseService) promoteRemovedRegions(known *catalog.Catalog, edit catalog.Edit, name string) error {
-	for _, region := range known.Regions() {
-		if !s.isRemoved(region) {
-			continue
-		}
-		if err := edit.Promote(name, region, true, true); err != nil {
-			return err
-		}
+// checkNotRolledBackInPart refuses a release that has some rows of one time and some of another.
+func (s *releaseService) checkNotRolledBackInPart(name string) error {
+	switch phase := s.origin.ledgers[0].Rollbacks()[name].Phase; {
+	case phase.Running():
+		return fmt.Errorf("release %s is being rolled back: wait for that", name)
+	case phase == ledger.Failed:
+		return fmt.Errorf("the rollback of release %s has failed: run it again, or accept its rows with `freshet rollback --release %[1]s --resume-writers`", name)
 	}
 	return nil
-}
-
-func (s *releaseService) isRemoved(region string) bool {
-	return !slices.Contains(s.origin.watcher.Current().RegionNames(), region)
 }
 
 // promoteWhenReady makes the switches that were recorded for later, until ctx ends.
@@ -244,7 +253,7 @@ func (s *releaseService) promoteWhenReady(ctx context.Context) {
 				if present.Next == "" {
 					continue
 				}
-				ready := isReady(state, present.Next, region) || s.isRemoved(region)
+				ready := isReady(state, known, present.Next, region) && s.checkNotRolledBackInPart(present.Next) == nil
 				if err := edit.Promote(present.Next, region, ready, true); err != nil {
 					return err
 				}
@@ -268,49 +277,6 @@ func awaitsRegion(known *catalog.Catalog) bool {
 	return false
 }
 
-// RetireRelease is part of the ReleaseService.
-func (s *releaseService) RetireRelease(ctx context.Context, request *freshetv1.RetireReleaseRequest) (*freshetv1.RetireReleaseResponse, error) {
-	state, err := s.monitor.Status(ctx, nil)
-	if err != nil {
-		return nil, asStatus(err)
-	}
-	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
-		switch {
-		case request.Dropped:
-			return edit.Dropped(request.Name)
-		case request.OnlyIfLoading:
-			return edit.Abort(request.Name)
-		}
-		if err := edit.Retire(request.Name); err != nil {
-			return err
-		}
-		if release, _ := known.Release(request.Name); release.State == catalog.Complete && !request.Force {
-			return checkUnread(state, request.Name)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	response := &freshetv1.RetireReleaseResponse{}
-	if !request.Dropped { // even if it is Retired, since an origin on a backup may have its rows again
-		response.Tables = fullNames(recorded, request.Name)
-	}
-	return response, nil
-}
-
-func checkUnread(state *freshetv1.StatusResponse, release string) error {
-	for _, there := range regionsOf(state, release) {
-		if there.Read {
-			return fmt.Errorf("rankers in %s have read release %s in the last ten seconds: move them to the live release, or add --force to fail their lookups", there.Region, release)
-		}
-		if there.Silent {
-			return fmt.Errorf("%s is not reporting, and its rankers may be reading release %s: wait for it, or add --force", there.Region, release)
-		}
-	}
-	return nil
-}
-
 func regionsOf(state *freshetv1.StatusResponse, release string) []*freshetv1.RegionRelease {
 	for _, listed := range state.Releases {
 		if listed.Name == release {
@@ -320,8 +286,20 @@ func regionsOf(state *freshetv1.StatusResponse, release string) []*freshetv1.Reg
 	return nil
 }
 
-func isReady(state *freshetv1.StatusResponse, release, region string) bool {
-	return slices.ContainsFunc(regionsOf(state, release), func(there *freshetv1.RegionRelease) bool { return there.Region == region && there.Ready })
+// regionOf returns nil if the status lacks the release or the region.
+func regionOf(state *freshetv1.StatusResponse, release, region string) *freshetv1.RegionRelease {
+	for _, there := range regionsOf(state, release) {
+		if there.Region == region {
+			return there
+		}
+	}
+	return nil
+}
+
+// isReady goes by the given catalog, which may be newer than that of the status.
+func isReady(state *freshetv1.StatusResponse, known *catalog.Catalog, release, region string) bool {
+	there := regionOf(state, release, region)
+	return there.GetReady() && there.Revision >= known.Releases[release].Changed
 }
 
 func fullNames(known *catalog.Catalog, release string) []string {
@@ -381,4 +359,12 @@ func (o *origin) checkRelease(name string, pacedOrEmpty bool) error {
 			"use `freshet import`, a PyTorch mirror or Origin.BeginLoad, or stop this trainer", name, catalog.ReleaseOf(name))
 	}
 	return nil
+}
+
+// operatorsTable is table for a name that an operator typed, which must say its release if it could mean several.
+func (o *origin) operatorsTable(ctx context.Context, name string) (config.Table, error) {
+	if err := o.replica.Catalog().CheckUnambiguous(name); err != nil {
+		return config.Table{}, fmt.Errorf("table: %w", err)
+	}
+	return o.table(ctx, catalog.Recorded(name))
 }

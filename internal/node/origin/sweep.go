@@ -213,7 +213,7 @@ func (e *expirer) report(table config.Table) *report.Expiry {
 
 // Expire is part of the TableService.
 func (o *origin) Expire(ctx context.Context, request *freshetv1.ExpireRequest) (*freshetv1.ExpireResponse, error) {
-	table, err := o.table(ctx, request.Table)
+	table, err := o.operatorsTable(ctx, request.Table)
 	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
 		return nil, invalid(err)
 	}

@@ -127,7 +127,7 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 
 // Drop is part of the TableService.
 func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*freshetv1.DropResponse, error) {
-	table, err := o.table(ctx, request.Table)
+	table, err := o.operatorsTable(ctx, request.Table)
 	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
 		return nil, invalid(err)
 	}

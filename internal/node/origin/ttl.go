@@ -3,6 +3,7 @@ package origin
 // This file tells the origin nodes of each other's ttls and training. sweep.go acts on that.
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type expirer struct {
 	trainedAt sync.Map
 	// agreed is the outcome of the last poll.
 	agreed atomic.Pointer[[]expiringTable]
+	// heard has each origin node's last answer, by its name.
+	heard atomic.Pointer[map[string]*report.TrainingResponse]
 
 	mu sync.Mutex
 	// progress has each table's standing in each group that this node leads.
@@ -53,7 +56,18 @@ type expiringTable struct {
 func newExpirer(o *origin) *expirer {
 	e := &expirer{origin: o, progress: map[row.Table]map[int]sweepProgress{}, expired: map[row.Table]uint64{}}
 	e.agreed.Store(new([]expiringTable))
+	e.heard.Store(new(map[string]*report.TrainingResponse))
 	return e
+}
+
+// mayExpire reports whether any origin node's file gives a table a ttl. Other groups go by most files, whatever this node's says.
+func (e *expirer) mayExpire(table config.Table) bool {
+	for _, answer := range *e.heard.Load() {
+		if answer.GetTables()[table.Name] != nil {
+			return true
+		}
+	}
+	return table.ExpiryPolicy().TTL > 0
 }
 
 // trainedTable returns the name of the table that a request trains. It is "" for deletes, loads, rollbacks, and a release that is live nowhere.
@@ -129,9 +143,6 @@ func (e *expirer) tablesConcerned() (tables []config.Table) {
 // poll returns those of the tables on whose policy more than half of the origin nodes agree with this one. So one wrong file deletes nothing.
 // It also learns of the training in other nodes' groups, without which a group that holds only forgotten rows would keep them for ever.
 func (e *expirer) poll(ctx context.Context, others *siblings, tables []config.Table) (agreed []expiringTable) {
-	if len(tables) == 0 {
-		return nil
-	}
 	asked := clock.Now()
 	answers := e.askAll(ctx, others)
 	for _, table := range tables {
@@ -172,5 +183,10 @@ func (e *expirer) askAll(ctx context.Context, others *siblings) []*report.Traini
 		})
 	}
 	asking.Wait()
+	heard := map[string]*report.TrainingResponse{}
+	for i, node := range nodes {
+		heard[node.Name] = cmp.Or(answers[i], (*e.heard.Load())[node.Name])
+	}
+	e.heard.Store(&heard)
 	return answers
 }

@@ -21,10 +21,13 @@ import (
 // observeReleases returns what a node reports of its own copies.
 func (n Node) observeReleases(now time.Duration, copies []replica.CopyStatus) *report.Releases {
 	known := n.Replica.Catalog()
-	said := &report.Releases{Read: n.Replica.ReleasesRead(now)}
+	said := &report.Releases{Read: n.Replica.ReleasesRead(now), ReadUnnamed: n.Replica.WasRead(now, replica.UnnamedRelease)}
+	if known.HasReleases() {
+		said.Revision = known.Revision
+	}
 	for _, name := range known.ReleaseNames() {
 		release := known.Releases[name]
-		lacks := func(c replica.CopyStatus) bool { return !release.HeldAt(c.Group, c.Frontier) }
+		lacks := func(c replica.CopyStatus) bool { return !release.ReadyAt(c.Group, c.Frontier) }
 		own := copiesOf(release.Model, copies)
 		if release.State == catalog.Complete && len(own) > 0 && !slices.ContainsFunc(own, lacks) {
 			said.Held = append(said.Held, name)
@@ -43,7 +46,7 @@ func (n Node) observeReleases(now time.Duration, copies []replica.CopyStatus) *r
 
 // sumReleases returns what a relay reports of itself and its hosts. It lists only names that its own catalog has.
 func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *report.Releases) *report.Releases {
-	sum := &report.Releases{RoomMib: own.RoomMib}
+	sum := &report.Releases{RoomMib: own.RoomMib, Revision: own.Revision}
 	var reporting []*report.Host
 	for _, m := range r {
 		if !m.lost(now) {
@@ -54,6 +57,10 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 		if hasLessRoom(host.Releases, sum) {
 			sum.RoomMib = host.Releases.RoomMib
 		}
+		if host.Refusal == "" {
+			sum.Revision = min(sum.Revision, host.Releases.GetRevision())
+		}
+		sum.ReadUnnamed = sum.ReadUnnamed || host.Releases.GetReadUnnamed()
 	}
 	for _, name := range known.ReleaseNames() {
 		if known.Releases[name].State != catalog.Complete {
@@ -136,6 +143,7 @@ func describeReleases(cluster *config.Config, known *catalog.Catalog, reports []
 		m := newMerger(cluster, reportsOf(model, reports))
 		for _, region := range cluster.Regions {
 			there := m.releaseIn(region, name)
+			there.Ready = there.Ready && there.Revision >= known.Releases[name].Changed && len(known.Releases[name].Loads) == 0
 			there.Live = known.SwitchOf(model, region.Name).Live == name
 			there.Next = known.SwitchOf(model, region.Name).Next == name
 			release.Regions = append(release.Regions, there)
@@ -154,7 +162,11 @@ func (m *merger) releaseIn(region config.Region, name string) *freshetv1.RegionR
 			continue
 		}
 		held.add(relay, 0)
+		if there.Silent || relay.Releases.GetRevision() < there.Revision {
+			there.Revision = relay.Releases.GetRevision()
+		}
 		there.Silent = false
+		there.ReadUnnamed = there.ReadUnnamed || name == catalog.BaseRelease && relay.Releases.GetReadUnnamed()
 		there.Read = there.Read || slices.Contains(relay.Releases.GetRead(), name)
 		lacked = lacked || !slices.Contains(relay.Releases.GetHeld(), name)
 	}

@@ -166,6 +166,9 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		defer run.pace.End()
 		m.Progress.follow(run.pace)
 	}
+	if err := run.recordLoad(ctx, files, false); err != nil {
+		return nil, fmt.Errorf("nothing was published: %w", err)
+	}
 	if files.salvage == nil {
 		if err := run.listLayouts(ctx, files); err != nil {
 			return nil, fmt.Errorf("no weights were published: %w", err)
@@ -173,6 +176,9 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	}
 	if err := run.load(ctx, files); err != nil {
 		return nil, fmt.Errorf("%w; some rows may have been published: run the command again to finish it", err)
+	}
+	if err := run.recordLoad(ctx, files, true); err != nil {
+		return nil, fmt.Errorf("%w; all rows were published: run the command again to record that", err)
 	}
 	return run.outcomes, nil
 }

@@ -2558,7 +2558,11 @@ type Releases struct {
 	// Those that have lately had a lookup.
 	Read []string `protobuf:"bytes,2,rep,name=read,proto3" json:"read,omitempty"`
 	// The size of the largest further release for whose part it has memory. Absent if it cannot tell.
-	RoomMib       *uint64 `protobuf:"varint,3,opt,name=room_mib,json=roomMib,proto3,oneof" json:"room_mib,omitempty"`
+	RoomMib *uint64 `protobuf:"varint,3,opt,name=room_mib,json=roomMib,proto3,oneof" json:"room_mib,omitempty"`
+	// That of the catalog by which it says all this. For a relay: the oldest among it and its ready hosts.
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Whether base has lately had a lookup that named no release.
+	ReadUnnamed   bool `protobuf:"varint,5,opt,name=read_unnamed,json=readUnnamed,proto3" json:"read_unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2612,6 +2616,20 @@ func (x *Releases) GetRoomMib() uint64 {
 		return *x.RoomMib
 	}
 	return 0
+}
+
+func (x *Releases) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Releases) GetReadUnnamed() bool {
+	if x != nil {
+		return x.ReadUnnamed
+	}
+	return false
 }
 
 var File_report_proto protoreflect.FileDescriptor
@@ -2846,11 +2864,13 @@ const file_report_proto_rawDesc = "" +
 	"\akeeping\x18\t \x01(\x0e2\x1a.freshet.report.v1.KeepingR\akeeping\x127\n" +
 	"\breleases\x18\n" +
 	" \x01(\v2\x1b.freshet.report.v1.ReleasesR\breleases\x124\n" +
-	"\alookups\x18\v \x01(\v2\x1a.freshet.report.v1.LookupsR\alookups\"_\n" +
+	"\alookups\x18\v \x01(\v2\x1a.freshet.report.v1.LookupsR\alookups\"\x9e\x01\n" +
 	"\bReleases\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\tR\x04held\x12\x12\n" +
 	"\x04read\x18\x02 \x03(\tR\x04read\x12\x1e\n" +
-	"\broom_mib\x18\x03 \x01(\x04H\x00R\aroomMib\x88\x01\x01B\v\n" +
+	"\broom_mib\x18\x03 \x01(\x04H\x00R\aroomMib\x88\x01\x01\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12!\n" +
+	"\fread_unnamed\x18\x05 \x01(\bR\vreadUnnamedB\v\n" +
 	"\t_room_mib*L\n" +
 	"\aKeeping\x12\x17\n" +
 	"\x13KEEPING_UNSPECIFIED\x10\x00\x12\x10\n" +

@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+)
+
+// A region serves only a release that an operator chose: for it, or for all the others.
+
+// CheckChosen returns an error if a region has no live release of one of some models.
+func (c *Catalog) CheckChosen(region string, models ...partition.Model) error {
+	for _, model := range models {
+		if c.HasReleases() && c.SwitchOf(model, region).Live == "" {
+			return fmt.Errorf("no release of model %s has been chosen for %s: run `freshet release promote RELEASE --region %[2]s`", model, region)
+		}
+	}
+	return nil
+}
+
+// amendSwitches has a draft follow the regions that the files add and remove.
+func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
+	for _, model := range c.ModelNames() {
+		if len(c.switchesOf(model)) == 0 {
+			continue
+		}
+		// What follows from other switches is no newer than they are, so on a restored origin it yields to any that was lost.
+		var newest uint64
+		var present, removed []Switch
+		var unchosen []string
+		for _, region := range c.Regions() {
+			key, own := switchKey(model, region), before.SwitchOf(model, region)
+			newest = max(newest, own.Revision)
+			switch {
+			case poll.agrees(func(file *Catalog) bool { return file.Relays[region] == nil }):
+				if own.Live != "" {
+					removed = append(removed, own)
+				}
+				own = Switch{Revision: own.Revision}
+			case own.Live != "":
+				present = append(present, own)
+			case own.Next == "":
+				unchosen = append(unchosen, key)
+			}
+			c.Switches[key] = own
+		}
+		if len(present) == 0 { // one edit has replaced them all
+			present = removed
+		}
+		inherited := agreed(present)
+		inherited.Revision = newest
+		for _, key := range unchosen {
+			c.Switches[key] = inherited
+		}
+	}
+}
+
+// agreed returns the releases that all of some switches name, or none if they differ.
+func agreed(switches []Switch) Switch {
+	differs := func(other Switch) bool { return other.Live != switches[0].Live || other.Next != switches[0].Next }
+	if len(switches) == 0 || slices.ContainsFunc(switches, differs) {
+		return Switch{}
+	}
+	return switches[0]
+}
