@@ -59,7 +59,7 @@ func (g *group) mayHaveMoved(now time.Duration) bool {
 // askFromOutside is for a node that has no seat. It need not watch for one: see askBack.
 func (g *group) askFromOutside(now time.Duration) {
 	members := g.presumedMembership().Seats
-	hasLostTrack := !slices.ContainsFunc(members[:], func(s seat) bool {
+	hasLostTrack := !g.informed || !slices.ContainsFunc(members[:], func(s seat) bool {
 		a, answered := g.answers[s.Node]
 		return answered && now-a.at < askAsOutsider+absence && a.Last.Index > founding.Index
 	})

@@ -46,10 +46,10 @@ type rounds struct {
 	grown   int64
 	// kept is what was logged between the last two rounds, which only the next one deletes.
 	kept int64
-	// free is the room that the disk had at the end of the last round.
-	free int64
-	// freeMeanwhile is the room after the latest write to the log that was made during a round.
-	freeMeanwhile int64
+	// freeAfter is the room that the disk had at the end of the last round.
+	freeAfter int64
+	// free is the room as last measured, which it is after each write to the log. unwritten is the bytes of entries that wait for a write.
+	free, unwritten int64
 	// began and ended are of the last round that saved.
 	began, ended time.Duration
 }
@@ -85,12 +85,12 @@ func (n *Node) maybeStartRound(now time.Duration) {
 		if g.busy != "" {
 			return
 		}
-		if m := g.member; r.urgent && m != nil && m.handed.Index < m.hard.Commit {
-			return // its checkpoint would cover too little
+		if m := g.member; m != nil && m.holdsUpCut() {
+			return
 		}
 		unsaved = unsaved || g.condition.Unsaved > 0
 	}
-	mustSave := r.urgent || unsaved && r.rested(now, n.options.LongestRest)
+	mustSave := r.urgent || n.logNeedsCutting() || unsaved && r.rested(now, n.options.LongestRest)
 	due := mustSave || r.grown >= n.roundBytes()
 	if r.running || !due {
 		return
@@ -117,7 +117,7 @@ func (n *Node) maySkipSaving() bool {
 	usual := n.roundBytes()
 	isLarge := usual > n.options.CheckpointBytes
 	isLate := n.rounds.grown > 2*usual
-	hasRoom := n.rounds.free > 2*usual
+	hasRoom := n.rounds.freeAfter > 2*usual
 	return n.rounds.saved && isLarge && !isLate && hasRoom
 }
 
@@ -128,7 +128,7 @@ func (n *Node) continueRound(next int, keep uint64) {
 			return
 		}
 	}
-	if n.rounds.freeMeanwhile < n.roomForARound() {
+	if n.shortOfRoom() {
 		keep = n.rounds.segment // a member that lags must then fetch a snapshot
 	}
 	needed := keep
@@ -142,12 +142,16 @@ func (n *Node) continueRound(next int, keep uint64) {
 	// A bootstrap record that made some of those segments needless may still be on its way to the disk.
 	n.write(nil, func(time.Duration, []wal.Entry) {
 		var free int64
+		var unknown error
 		n.run(CheckpointLane, func(time.Duration) error {
 			err := n.log.Trim(needed)
-			free, _ = n.options.Folder.Free() // a disk that cannot say counts as full
+			free, unknown = n.options.Folder.Free()
 			return err
 		}, func(now time.Duration) {
-			n.rounds.running, n.rounds.urgent, n.rounds.free = false, false, free
+			n.rounds.running, n.rounds.urgent, n.rounds.freeAfter = false, false, free
+			if unknown == nil {
+				n.rounds.free = free
+			}
 			if n.rounds.saved {
 				n.rounds.ended = now
 			}
@@ -218,7 +222,7 @@ func (m *member) freeze(then func(Image, func(io.Writer) error)) {
 
 func (m *member) saveCheckpoint(then func()) {
 	m.saving = true
-	index, name := m.handed.Index, m.checkpointName()
+	index, held, name := m.handed.Index, m.condition.Held, m.checkpointName()
 	m.freeze(func(image Image, save func(io.Writer) error) {
 		var err error
 		m.node.run(CheckpointLane, func(time.Duration) error {
@@ -231,10 +235,10 @@ func (m *member) saveCheckpoint(then func()) {
 			m.saving = false
 			switch {
 			case err == nil:
-				m.saved = index
+				m.saved, m.savedBytes = index, held
 			case errors.Is(err, ErrMemory): // the next poll finds that, and the log is kept meanwhile
 			case m.phase != gone: // the save of a member that was given up is expected to fail
-				m.node.fail(fmt.Errorf("checkpoint of group %d: %w", m.number, err))
+				m.node.fail(fmt.Errorf("checkpoint of group %d: %w", m.number, m.node.withRoomNeeded(err)))
 			}
 			then()
 		})

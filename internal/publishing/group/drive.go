@@ -64,7 +64,7 @@ func (m *member) screen(now time.Duration, from string, message *raftpb.Message)
 			return false
 		}
 	case raftpb.MsgApp:
-		return len(m.node.queued) < maxQueuedWrites && !m.node.logOutrunsRound()
+		return len(m.node.queued) < maxQueuedWrites && !m.node.logNeedsCutting()
 	case raftpb.MsgAppResp:
 		// An id must not help to commit its own removal: its copy is about to be given up.
 		// And only a member of another history can acknowledge what this one has not sent.

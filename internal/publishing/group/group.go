@@ -36,6 +36,11 @@ type group struct {
 	requestedID uint64
 	// known is the newest membership that the node knows to be committed.
 	known membership
+	// informed says that a member of the working group has answered in this run. Until then
+	// known may be from an old disk, or from a node as ignorant as this one, and may lack this node's seat.
+	informed bool
+	// soughtAt is when the node began to ask those without a seat whether they could take one; see Node.Replace.
+	soughtAt time.Duration
 
 	// answers holds each node's latest answer to a question of this run.
 	answers map[string]heard
@@ -55,6 +60,8 @@ type group struct {
 
 	// mayHaveCheckpoint is false once the checkpoint file is known not to exist.
 	mayHaveCheckpoint bool
+	// savedBytes is about what the group held when its checkpoint was written.
+	savedBytes int64
 	// saving says that the checkpoint file is being replaced.
 	saving  bool
 	polling bool
@@ -169,6 +176,7 @@ func (g *group) resume(c bootstrap, log map[int]*wal.Group, saved imageHeader) {
 	g.node.rounds.grow(s.entries)
 	m := g.newMember(c, s, stored.State)
 	w := m.startFrom(saved)
+	m.replayTo = m.hard.Commit
 	m.findPending()
 	m.restart(w)
 	g.log.Info("member loaded", "id", m.id, "checkpoint", saved.At.Index, "last", m.last.Index, "term", m.hard.Term)

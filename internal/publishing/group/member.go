@@ -61,6 +61,10 @@ type member struct {
 	firstMembership membership
 	// saved is the index that the checkpoint covers.
 	saved uint64
+	// replayTo is what its log had committed when the node started.
+	replayTo uint64
+	// uncopiedAfter is what handed was when a round last had no room to copy the entries after it.
+	uncopiedAfter position
 	// ledAt is the last tick at which it knew of a leader, or zero.
 	ledAt time.Duration
 
@@ -201,6 +205,9 @@ func (m *member) poll(now time.Duration) {
 		if condition.Damaged {
 			m.reload(now)
 			return
+		}
+		if m.condition.Held == 0 && m.rowCheck.loaded {
+			m.savedBytes = condition.Held
 		}
 		m.condition = condition
 		for _, note := range condition.Notes {

@@ -66,6 +66,9 @@ func (n *Node) Move(now time.Duration, group int, target seating.Seats, mayCopy 
 	return err
 }
 
+// SetRelays says how many relays are connected to the node. No seat moves to a node that fewer have called, since it could not feed their shards.
+func (n *Node) SetRelays(count int) { n.relays = count }
+
 // stepToward returns the membership with one step taken, or as it is if there is none to take yet.
 func (l *leadership) stepToward(now time.Duration, target seating.Seats, mayCopy bool) membership {
 	next := l.member.membership
@@ -135,8 +138,8 @@ func (l *leadership) moveHeldUp(now time.Duration) string {
 		return fmt.Sprintf("%s is sick", incoming.Node)
 	case !l.isWarm(now, incoming):
 		return fmt.Sprintf("%s is checking its rows, and catching up", incoming.Node)
-	case a.Reach < m.condition.Reach:
-		return fmt.Sprintf("the relays of some region have not called %s: add it to their files", incoming.Node)
+	case a.Reach < m.condition.Reach || a.Relays < m.node.relays:
+		return fmt.Sprintf("some relays have not called %s: add it to their files", incoming.Node)
 	}
 	if !m.vouches() {
 		return "the group has had a cold start, and waits for the relays"

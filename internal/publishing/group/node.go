@@ -3,7 +3,6 @@ package group
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/seating"
@@ -43,6 +42,8 @@ type Node struct {
 	// depositions counts the times that it has lost a group which it was not handing over.
 	depositions int
 	work        fitness.Work
+	// relays is from SetRelays.
+	relays int
 	// cacheShare is each member's part of Options.CacheBytes.
 	cacheShare int64
 	// err is final. Once it is set, nothing is sent, written or applied.
@@ -66,7 +67,7 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	n := &Node{options: options, start: options.Random.Uint64(), log: log}
 	n.SetNodes(options.Nodes)
 	n.toldFitness, n.othersFitness = map[string]*fitness.Report{}, map[string]heardFitness{}
-	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull, freeMeanwhile: math.MaxInt64}
+	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull, free: freeOrAmple(options.Folder)}
 	if contents.NearlyFull {
 		options.Log.Warn("the disk is nearly full, so this node will take part only once it has cut its log: give it more room")
 	}
@@ -153,7 +154,7 @@ func (n *Node) Propose(now time.Duration, group int, entry []byte, done func(uin
 	if err != nil {
 		return err
 	}
-	if n.checkpointsOverdue() || n.logOutrunsRound() {
+	if n.checkpointsOverdue() || n.logNeedsCutting() {
 		return fmt.Errorf("%w: checkpoints have fallen behind the log", ErrBusy)
 	}
 	if !m.hasCommittedInTerm() { // see restart.go
@@ -225,6 +226,7 @@ func (n *Node) run(lane Lane, work func(now time.Duration) error, then func(now 
 // write calls then once w, and every write before it, is durable.
 func (n *Node) write(w *wal.Write, then func(now time.Duration, stored []wal.Entry)) {
 	n.queued = append(n.queued, queuedWrite{w, then})
+	n.rounds.unwritten += entryBytes(w)
 	n.flush()
 }
 
@@ -246,18 +248,17 @@ func (n *Node) flush() {
 		}
 	}
 	var stored [][]wal.Entry
-	inRound, free := n.rounds.running, int64(math.MaxInt64)
+	var free int64
 	n.run(LogLane, func(time.Duration) (err error) {
 		if len(writes) > 0 {
 			stored, err = n.log.Append(writes)
 		}
-		if inRound {
-			free = freeOrAmple(n.options.Folder)
-		}
+		free = freeOrAmple(n.options.Folder)
 		return err
 	}, func(now time.Duration) {
-		n.rounds.freeMeanwhile = free
+		n.rounds.free = free
 		for _, q := range queued {
+			n.rounds.unwritten -= entryBytes(q.write)
 			var entries []wal.Entry
 			if q.write != nil {
 				entries, stored = stored[0], stored[1:]

@@ -109,7 +109,7 @@ func (l *leadership) changeMembership(next membership) error {
 }
 
 // Replace moves the seat of a node that is down to another node, in a group that
-// this node leads. With no successor named it picks one that has no seat. An incoming member comes before
+// this node leads. With no successor named it picks one that answers and has no seat. An incoming member comes before
 // either, since it has a start. It returns ErrBusy until the change is committed, and nil once the dead node has no seat.
 func (n *Node) Replace(now time.Duration, group int, dead, successor string) error {
 	m, err := n.establishedLeader(group)
@@ -124,17 +124,15 @@ func (n *Node) Replace(now time.Duration, group int, dead, successor string) err
 		return fmt.Errorf("%s answered in the last %v: stop it first", dead, absence)
 	}
 	next := m.membership
-	if next.moving() {
+	if number == spareSeat || next.moving() && m.up(now, next.incoming().Node) {
 		next = next.withIncomingIn(number) // which only calls the move off, if it is the incoming node that has died
 	} else {
-		candidates := slices.Concat([]string{successor}, n.options.Nodes[group%len(n.options.Nodes):], n.options.Nodes)
-		i := slices.IndexFunc(candidates, func(node string) bool {
-			return slices.Contains(n.options.Nodes, node) && m.membership.seatOf(node) < 0
-		})
-		if i < 0 {
-			return fmt.Errorf("every node already has a seat: add one to origin.nodes, or start an empty node named %s", dead)
+		next = next.withoutMove()
+		next.Seats[number] = seat{}
+		next.Seats[number].Node, err = m.chooseSuccessor(now, dead, successor)
+		if err != nil {
+			return err
 		}
-		next.Seats[number] = seat{Node: candidates[i]}
 	}
 	next.Generation++
 	if err := m.leadership.changeMembership(next); err != nil {
@@ -142,6 +140,34 @@ func (n *Node) Replace(now time.Duration, group int, dead, successor string) err
 	}
 	m.drive(now)
 	return fmt.Errorf("%w: the change is not yet committed", ErrBusy)
+}
+
+// chooseSuccessor returns a node that answers and has no seat. That is the wanted one, unless none is named or it has a seat already.
+// A leader seldom hears from such nodes, so it asks them, and returns ErrBusy until they have had time to answer.
+func (m *member) chooseSuccessor(now time.Duration, dead, wanted string) (string, error) {
+	nodes := m.node.options.Nodes
+	first := m.number % len(nodes)
+	seated := m.membership.withoutMove()
+	candidates := slices.DeleteFunc(slices.Concat(nodes[first:], nodes[:first]), func(node string) bool { return seated.seatOf(node) >= 0 })
+	if slices.Contains(candidates, wanted) {
+		candidates = []string{wanted}
+	}
+	if len(candidates) == 0 {
+		return "", fmt.Errorf("every node already has a seat: add one to origin.nodes, or start an empty node named %s", dead)
+	}
+	if m.soughtAt == 0 || now-m.soughtAt > 2*absence {
+		m.soughtAt = now
+	}
+	for _, node := range candidates {
+		if m.up(now, node) {
+			return node, nil
+		}
+		m.sendQuestion(node, m.question(now))
+	}
+	if now-m.soughtAt < absence {
+		return "", fmt.Errorf("%w: it is waiting for %s to answer", ErrBusy, list(candidates))
+	}
+	return "", fmt.Errorf("there is no answer from %s: start a node that can take the seat", list(candidates))
 }
 
 // Seatless reports whether the group is known to have no seat for this node.

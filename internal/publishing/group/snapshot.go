@@ -36,7 +36,7 @@ func (n *Node) Snapshot(group int, ready func(stream func(io.Writer) error)) err
 // fetch takes up a leader's offer. The member leaves Raft, makes the snapshot its
 // checkpoint, and starts from it just as it would after a crash.
 func (m *member) fetch(now time.Duration, from string, offered uint64) {
-	if m.saving || now < m.fetchAt || m.node.logOutrunsRound() {
+	if m.saving || now < m.fetchAt || !m.node.hasRoomToFetch() {
 		return
 	}
 	m.log.Info("fetching a snapshot", "from", from, "have", m.hard.Commit, "need", offered)

@@ -6,6 +6,7 @@ package group
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -17,6 +18,9 @@ import (
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
+// leastGrowthParts: however short of room a node is, its log may grow by one such part of the usual between two rounds.
+const leastGrowthParts = 8
+
 // copyUnapplied returns writes that repeat each member's entries that have not been applied. With the checkpoints
 // that follow, they make all earlier segments needless.
 //
@@ -26,6 +30,8 @@ import (
 // No frame may be on its way, and these writes must be the first of the next. Only then
 // is a member's storage the end of its log, so that the copy undoes no other write.
 func (n *Node) copyUnapplied() (writes []queuedWrite) {
+	needed, _ := n.Room()
+	room := max(n.rounds.free-n.rounds.unwritten-needed, 0) + n.options.CheckpointBytes
 	for _, g := range n.groups {
 		m := g.member
 		if m == nil {
@@ -36,6 +42,15 @@ func (n *Node) copyUnapplied() (writes []queuedWrite) {
 		if first < 0 || m.farFromApplied() {
 			continue
 		}
+		var bytes int64
+		for _, e := range s.entries[first:] {
+			bytes += int64(e.Length)
+		}
+		if bytes > room && m.uncopiedAfter != m.handed {
+			m.uncopiedAfter = m.handed
+			continue // unless the member is stuck, the next round will find them applied
+		}
+		room -= bytes
 		again := &wal.Write{Group: m.number, Again: slices.Clone(s.entries[first:])}
 		writes = append(writes, queuedWrite{again, func(_ time.Duration, copied []wal.Entry) { copy(s.entries[first:], copied) }})
 	}
@@ -53,24 +68,70 @@ func (m *member) farFromApplied() bool {
 	return bytes > farBytes
 }
 
-// logOutrunsRound reports whether the log is about to take the room that the running round needs. The node then
-// takes no entries, as leader or follower, until the round has cut the log. That slows the trainers, where a full disk would stop the node.
-func (n *Node) logOutrunsRound() bool {
-	if !n.rounds.running {
-		return false
-	}
+// logNeedsCutting reports whether the log is about to take the room that a round needs. A round then begins, and the node takes
+// no entries, as leader or follower, until it has cut the log. That slows the trainers, where a full disk would stop the node.
+//
+// The log may always grow a little between two rounds. Otherwise a disk that something else has filled would hold the groups up for good.
+func (n *Node) logNeedsCutting() bool {
 	usual := n.roundBytes()
-	growsFast := n.rounds.grown > usual/8 || n.rounds.kept > usual+usual/8
-	return growsFast && n.rounds.freeMeanwhile < n.roomForARound()
+	hasGrown := n.rounds.grown+n.rounds.unwritten > usual/leastGrowthParts
+	wasLate := n.rounds.running && n.rounds.kept > usual+usual/leastGrowthParts
+	return (hasGrown || wasLate) && n.shortOfRoom()
 }
 
-// roomForARound allows for a checkpoint beside its old one, which its bases can double, and for the entries that are under way.
-func (n *Node) roomForARound() int64 {
-	var largest int64
+func (n *Node) shortOfRoom() bool {
+	needed, _ := n.Room()
+	return n.rounds.free-n.rounds.unwritten < needed
+}
+
+// Room returns how much of its disk the node must keep free, and how many bytes its groups hold. That allows for each checkpoint
+// that is written beside its old one, for rows that none has yet, for the log's least growth before and during a round, and for two entries on top of that.
+// An Image must leave out whatever can be recomputed rather than take any of it.
+func (n *Node) Room() (needed, held int64) {
+	var largest, extra int64
 	for _, g := range n.groups {
+		held += g.condition.Held
 		largest = max(largest, g.condition.Held)
+		if g.member != nil && g.member.phase == fetching {
+			extra += g.condition.Held
+		} else {
+			extra += max(g.condition.Held-g.savedBytes, 0)
+		}
 	}
-	return 2*largest + 2*n.options.CheckpointBytes
+	return largest + extra + 2*n.roundBytes()/leastGrowthParts + 2*n.options.CheckpointBytes, held
+}
+
+// holdsUpCut reports whether a round that began now would leave the log uncut for this member's sake, where a later one will not.
+func (m *member) holdsUpCut() bool {
+	isReplaying := m.handed.Index < min(m.replayTo, m.hard.Commit)
+	return isReplaying || (m.phase == fetching || m.farFromApplied()) && m.node.shortOfRoom()
+}
+
+// hasRoomToFetch has a node that is short of room replace its checkpoints one at a time.
+func (n *Node) hasRoomToFetch() bool {
+	if !n.shortOfRoom() {
+		return true
+	}
+	return !n.logNeedsCutting() && !slices.ContainsFunc(n.groups, func(g *group) bool { return g.saving })
+}
+
+// withRoomNeeded adds advice to the error of a write, if the disk is short of room.
+func (n *Node) withRoomNeeded(err error) error {
+	needed, _ := n.Room()
+	if free := freeOrAmple(n.options.Folder); free < needed {
+		return fmt.Errorf("%w: the disk needs %d MiB more room", err, (needed-free)>>20+1)
+	}
+	return err
+}
+
+// entryBytes counts a write's new entries.
+func entryBytes(w *wal.Write) (bytes int64) {
+	if w != nil {
+		for _, e := range w.Entries {
+			bytes += int64(len(e.Data))
+		}
+	}
+	return bytes
 }
 
 // freeOrAmple holds back no publish for a disk that cannot say how full it is.

@@ -26,6 +26,8 @@ type Status struct {
 	Waiting string
 	// Unverified says that the member awaits a comparison of the rows that it loaded. It votes, but could feed no region.
 	Unverified bool
+	// Uninformed says that the node knows of no seat for itself, and has yet to hear that from the group.
+	Uninformed bool
 	// Comparing says that the members' rows are being compared, or are about to be.
 	Comparing bool
 	// Outvoted counts the times that the node gave up rows which were damaged, or differed from the
@@ -38,10 +40,15 @@ type Status struct {
 // Unready says why the group cannot yet spare another node, or is empty. Were the other two restarted
 // while this member is unverified, none would be left that may feed a region.
 func (s Status) Unready() string {
-	if s.Waiting == "" && s.Unverified {
+	switch {
+	case s.Waiting != "":
+		return s.Waiting
+	case s.Uninformed:
+		return "it does not know yet whether it has a seat, and only a group with a leader can say: see `freshet status`"
+	case s.Unverified:
 		return "it is comparing the rows that it loaded with the other members'"
 	}
-	return s.Waiting
+	return ""
 }
 
 // Seats reports whether a node has a seat, as a voter or as a learner.
@@ -77,6 +84,7 @@ func (n *Node) Status(now time.Duration) []Status {
 		if g.isIncoming() { // the group does not count on it yet, so it holds nothing up
 			s.Seated, s.Unverified, s.Waiting = false, false, ""
 		}
+		s.Uninformed = !s.Seated && !g.informed
 		all[i] = s
 	}
 	return all
