@@ -153,8 +153,8 @@ func TestANodeThatKeepsOnlyAFolderOfAGroupIsNotWaitedFor(t *testing.T) {
 	s := newScene(2)
 	s.origins[2].Groups[0] = &report.Group{Quarantined: []string{"in a folder"}, Seatless: true, Waiting: "it has no seat"}
 	status := s.status(t)
-	if len(status.Warnings) != 1 || status.Warnings[0].Code != "origin_rows_aside" {
-		t.Errorf("want a warning of the folder alone, and got %v", status.Warnings)
+	if len(status.Warnings) != 2 || status.Warnings[0].Code != "origin_rows_aside" || status.Warnings[1].Code != "few_voters" {
+		t.Errorf("want warnings only of the folder and of the two voters, and got %v", status.Warnings)
 	}
 	if members := status.Groups[0].Members; len(members) != 2 {
 		t.Errorf("the members are %v", members)

@@ -27,6 +27,7 @@ var (
 	originCutOff    = problem{"origin_cut_off", warning}
 	originEmpty     = problem{"origin_empty", warning}
 	memberWaiting   = problem{"member_waiting", warning}
+	fewVoters       = problem{"few_voters", warning}
 	memberOutvoted  = problem{"member_outvoted", warning}
 	membersDiffer   = problem{"members_differ", critical}
 	originRowsAside = problem{"origin_rows_aside", warning}
@@ -56,11 +57,14 @@ func sortWarnings(warnings []*freshetv1.Warning) {
 
 func (m *merger) warnOfGroup(group *freshetv1.GroupStatus, waiting []string) {
 	subject := fmt.Sprintf("group %d", group.Group)
+	isDown := func(node *freshetv1.OriginStatus) bool { return !node.Up }
 	switch {
 	case group.Leader == "":
 		m.warn(noLeader, subject, "%s", strings.Join(append([]string{"has no leader, so its rows cannot be published"}, waiting...), "; "))
 	case len(waiting) > 0:
 		m.warn(memberWaiting, subject, "has a member that does not count yet; %s", strings.Join(waiting, "; "))
+	case len(group.Members) < seating.Size && !slices.ContainsFunc(m.status.Origins, isDown): // or else originDown says so
+		m.warn(fewVoters, subject, "has only %d voters, so it cannot lose another: start the node that has its third seat, or run `freshet replace` on it", len(group.Members))
 	}
 }
 
