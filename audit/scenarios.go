@@ -776,9 +776,10 @@ func restoreRelays(r *run) {
 	r.kill(hosts...)()
 	time.Sleep(10 * second)
 	r.stopWriters()
-	r.importSalvage(r.salvageStopped(hosts[1:], "--partial"), "merge") // The trainers have run on the backup.
+	salvage := r.salvageStopped(hosts[1:], "--partial")
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	r.overrideAlone()
+	r.importSalvage(salvage, "merge") // The trainers have run on the backup.
 	r.reopen()
 	r.mustHaveKept(served)
 	r.startWriters()

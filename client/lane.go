@@ -305,13 +305,15 @@ func (l *lane) next(ctx context.Context) *freshetv1.PublishToGroupRequest {
 		return nil
 	}
 	p := l.parts[l.sent]
+	expiry := l.beginCopy(p)
 	request := &freshetv1.PublishToGroupRequest{
 		Group:   uint32(l.group),
 		Rows:    p.rows,
 		PassOn:  true,
 		Stamp:   l.stamp(p),
-		Expires: l.leaderClock.Before(l.beginCopy(p)),
+		Expires: l.leaderClock.Before(expiry),
 	}
+	request.LifetimeMs = leader.Lifetime(expiry - p.sentAt)
 	if request.Expires.Clock == 0 {
 		p.lastCopyRefused() // it serves only to get a reading
 	}

@@ -83,9 +83,11 @@ func TestAHostKeepsTheLastCopyOfWhatAnOldBackupLacks(t *testing.T) {
 	c.awaitEqual(trainer)
 	c.expectNothingToRepair()
 
-	// The relays start empty, so the origin meets nobody who is ahead of it.
+	// The relays start empty and the host is paused, so the origin meets nobody who is ahead of it.
+	c.freeze(c.Hosts...)
 	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.publishUsers(newTrainer(c.publisher("restarted")), 3, hundredUsers(2000), nil)
+	c.thaw(c.Hosts...)
 	c.awaitStatus(`europe-host-1: holds publishes that the origin has lost`)
 	if output, err := c.command("verify"); err == nil {
 		t.Errorf("verify finds nothing wrong:\n%s", output)

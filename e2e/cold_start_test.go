@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // resume is the operator's word that the origin is on its newest disks. Many tests give it falsely, to show what still holds then.
@@ -59,8 +60,9 @@ func TestAnUnwitnessedOriginFeedsNobodyAndSaysWhatItWaitsFor(t *testing.T) {
 	}
 }
 
-// The model is loaded, and the origin restarted, before any relay has run.
-func TestRelaysThatHaveNeverRunWitnessANewCluster(t *testing.T) {
+// The model is loaded, and the origin restarted, before any relay has run. The folders
+// would be the same if the relays had been fed and emptied, and the origin restored.
+func TestRelaysOnEmptyFoldersAreNoWitnessesThoughTheLogHasNeverSeenThem(t *testing.T) {
 	plan := smallest()
 	plan.Copies, plan.NoInit = 0, true
 	c := start(t, plan)
@@ -72,8 +74,45 @@ func TestRelaysThatHaveNeverRunWitnessANewCluster(t *testing.T) {
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.stopAll(c.Origins...)
 	c.startAll(c.Processes()...)
+	c.awaitStatus("empty or damaged folders of europe-relay-1, europe-relay-2")
+	c.resume()
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.awaitEqual(trainer)
+}
+
+func TestARunningHostThatIsAheadStopsPublishesAfterAResume(t *testing.T) {
+	c := start(t, smallest())
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	c.expectNothingToRepair() // by its end, the host has had marks above those rows
+	c.resumeOnBackupsAndEmptyRelays(backups)
+	c.awaitStatus(`a host of europe-relay-\d: holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.expectNoAcknowledgement(trainer.publisher)
+
+	c.mustCommand("override", "--accept-data-loss")
+	c.mustCommand("reopen")
+	c.publishUsers(newTrainer(c.publisher("restarted")), 3, hundredUsers(0), nil)
+}
+
+func TestNoHostGoesBackwardAfterAResumeOnABackup(t *testing.T) {
+	if knownbug.StillFails(t, "rows at lower versions") {
+		return
+	}
+	c := start(t, smallest())
+	trainer, host, ids := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(0)
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids, nil)
+	c.awaitEqual(trainer)
+	served := c.awaitUsers(host, ids).Versions
+	c.restartOn(backups, c.Processes()...)
+	c.resume()
+	if count := goneBack(c.awaitUsers(host, ids), served); count > 0 {
+		t.Errorf("the host serves %d rows at lower versions", count)
+	}
 }
 
 // The relays have lost their folders, and the host that has the newer rows is stopped, so nobody in reach is ahead.

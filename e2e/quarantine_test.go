@@ -145,14 +145,14 @@ func TestAHostsFolderRemembersEnoughForItToRefuse(t *testing.T) {
 
 	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitUsers(c.Relays["europe"][0], ids)
+	restarted := c.publisher("restarted")
 	c.must(host.Start())
 	c.awaitStatus(`europe-host-1: refuses lookups, because this node has seen publishes that the origin has lost`)
 	if rows, err := c.lookUpOnce(host, "users", ids); err == nil {
 		t.Fatalf("the host answers at version %d, after %d", rows.Versions[0], witness.served[host][0])
 	}
-	// A host's word stops no publish.
-	c.publishUsers(newTrainer(c.publisher("restarted")), 3, hundredUsers(1000), nil)
 	c.awaitStatus(`a host of europe-relay-\d: holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.expectNoAcknowledgement(restarted) // its folder has the seals too
 	c.mustCommand("override", "--accept-data-loss")
 	c.mustCommand("reopen")
 	witness.awaitOrigins(host)

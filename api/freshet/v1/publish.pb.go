@@ -458,6 +458,9 @@ type PublishToGroupRequest struct {
 	// Otherwise it fails with ABORTED, and the trailer freshet-clock has the clock's id, a space, and its milliseconds.
 	// So once the time has passed, the request can never land over a publish that begins afterwards.
 	Expires *ClockReading `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
+	// How long before `expires` the request was sent, or 0 if that is not known. The request then also fails as expired if a writer
+	// that was opened since may have published one of its rows. So a killed trainer's last requests cannot land over its successor's rows.
+	LifetimeMs uint64 `protobuf:"varint,7,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// On a stream's first request: if the node does not lead the group but reaches
 	// its leader, it passes the whole stream on. See WatchLeadersResponse.reached.
 	PassOn bool `protobuf:"varint,30,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
@@ -532,6 +535,13 @@ func (x *PublishToGroupRequest) GetExpires() *ClockReading {
 		return x.Expires
 	}
 	return nil
+}
+
+func (x *PublishToGroupRequest) GetLifetimeMs() uint64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
 }
 
 func (x *PublishToGroupRequest) GetPassOn() bool {
@@ -1274,13 +1284,15 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12*\n" +
-	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xaa\x02\n" +
+	"\x03now\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\x03now\"\xcb\x02\n" +
 	"\x15PublishToGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12$\n" +
 	"\x04rows\x18\x02 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x03 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x122\n" +
-	"\aexpires\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x17\n" +
+	"\aexpires\x18\x05 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x1f\n" +
+	"\vlifetime_ms\x18\a \x01(\x04R\n" +
+	"lifetimeMs\x12\x17\n" +
 	"\apass_on\x18\x1e \x01(\bR\x06passOn\x12\x12\n" +
 	"\x04call\x18\x06 \x01(\x04R\x04call\x125\n" +
 	"\x04more\x18_ \x03(\v2!.freshet.v1.PublishToGroupRequestR\x04more\"I\n" +

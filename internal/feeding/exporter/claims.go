@@ -139,6 +139,9 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	relay.hasVersions = len(frame.Claims.Claims) > 0
 	if frame.AnswersForClaims && relay.open != nil {
 		relay.answered, relay.answeredAt, relay.open = *relay.open, now, nil
+		if frame.SealsUnsaved {
+			relay.answered.seals = nil
+		}
 	}
 	if !peer.Closed() {
 		n.testimonies.byPeer[peer] = relay
@@ -163,6 +166,10 @@ func (n *Node) listIfUnlisted(now time.Duration, peer *replica.Peer) {
 	relay.listed, relay.firstHeard = true, now
 }
 
+func (n *Node) isHeard(peer *replica.Peer, relay *testifier) bool {
+	return relay.listed && !peer.Removed() || n.options.Awaited != nil && n.options.Awaited(peer.Remote.Name)
+}
+
 // eachTestifier calls do for each connected relay that has made its claims, by its newest connection.
 func (n *Node) eachTestifier(do func(name string, relay *testifier)) {
 	peers := n.Peers()
@@ -170,7 +177,7 @@ func (n *Node) eachTestifier(do func(name string, relay *testifier)) {
 	n.testimonies.mu.Lock()
 	defer n.testimonies.mu.Unlock()
 	for _, peer := range peers {
-		if relay := n.testimonies.byPeer[peer]; relay != nil && relay.listed && !seen[peer.Remote.Name] && !peer.Removed() {
+		if relay := n.testimonies.byPeer[peer]; relay != nil && !seen[peer.Remote.Name] && n.isHeard(peer, relay) {
 			seen[peer.Remote.Name] = true
 			do(peer.Remote.Name, relay)
 		}

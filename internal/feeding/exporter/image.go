@@ -18,6 +18,8 @@ import (
 )
 
 // An origin's image is the copy's rows, followed by what each region lacks, as wire.Backlog messages.
+// With their bases those can be several times the rows. They are only beliefs, which each session's comparison
+// corrects, so they stop where the disk has no room to spare. Rows that are left out then cross whole.
 
 // Save writes an image while rows go on changing, and returns its frontier.
 func (c *Copy) Save(w io.Writer) (row.Version, error) {
@@ -31,9 +33,16 @@ func (c *Copy) Save(w io.Writer) (row.Version, error) {
 	}
 	c.Unlock()
 	frontier, err := rows.Save(w, c.RLocker())
+	_, held := c.Unsaved()
+	var backlogBytes int
+	fits := func(bytes int) bool {
+		backlogBytes += bytes
+		room := c.node.options.RoomForBacklogs
+		return room == nil || float64(backlogBytes) <= room()*float64(held)
+	}
 	for i, region := range regions {
 		if err == nil {
-			err = c.saveBacklog(w, region, trackedFrom[i])
+			err = c.saveBacklog(w, region, trackedFrom[i], fits)
 		}
 	}
 	return frontier, err
@@ -62,13 +71,17 @@ func (c *Copy) Load(now time.Duration, from io.Reader) error {
 	return nil
 }
 
-func (c *Copy) saveBacklog(w io.Writer, region *replica.RegionFeed, trackedFrom row.Version) (err error) {
+func (c *Copy) saveBacklog(w io.Writer, region *replica.RegionFeed, trackedFrom row.Version, fits func(bytes int) bool) (err error) {
 	backlog := &wire.Backlog{Region: region.Site, TrackedFrom: uint64(trackedFrom)}
 	var encoded []byte
 	for next := 0; ; {
 		c.RLock()
 		backlog.Entries, next = region.Feed.SaveBacklog(backlog.Entries[:0], next)
+		frontier := c.Partition.Rows.Frontier
 		c.RUnlock()
+		if len(backlog.Entries) > 0 && !fits(len(backlog.Entries)) {
+			backlog.Entries, backlog.TrackedFrom = nil, uint64(frontier)
+		}
 		// As protodelim would write it, but for the garbage.
 		encoded, err = proto.MarshalOptions{}.MarshalAppend(binary.AppendUvarint(encoded[:0], uint64(proto.Size(backlog))), backlog)
 		if err == nil {

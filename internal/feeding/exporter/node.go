@@ -30,6 +30,10 @@ type Options struct {
 	Listed func(relay, region string) bool
 	// Seal, if set, returns a group's newest seal, if that may go to a relay whose first claims came at some time; see replica/seals.go.
 	Seal func(group int, relay replica.Identity, heard time.Duration) history.Seal
+	// Awaited, if set, reports whether a cold start needs a relay's claims, which then count even if it has been removed. It must not block.
+	Awaited func(relay string) bool
+	// RoomForBacklogs, if set, returns how many bytes of backlogs an image may have for each byte of its rows.
+	RoomForBacklogs func() float64
 	// Lenders names, for each relay, the relay whose share of the budgets it may borrow. The catalog replaces it, once that is known.
 	Lenders map[string]string
 }

@@ -90,9 +90,10 @@ func (n *Node) listClaims(now time.Duration) {
 		return
 	}
 	type key struct {
-		group uint32
-		kind  wire.Claim_Kind
-		term  uint64
+		group  uint32
+		kind   wire.Claim_Kind
+		term   uint64
+		sealed bool
 	}
 	listed, routine, highest := &wire.Claims{}, true, map[key]*wire.Claim{}
 	for held := range n.Copies {
@@ -100,11 +101,11 @@ func (n *Node) listClaims(now time.Duration) {
 		routine = routine && ordinary
 		for _, claim := range claims {
 			claim.Group = uint32(held.ID.Group(n.options.Shape().Groups))
-			k := key{claim.Group, claim.Kind, claim.Term}
-			if earlier := highest[k]; earlier != nil {
-				earlier.Version = max(earlier.Version, claim.Version)
-			} else {
+			k := key{claim.Group, claim.Kind, claim.Term, claim.Mac != 0}
+			if earlier := highest[k]; earlier == nil {
 				highest[k], listed.Claims = claim, append(listed.Claims, claim)
+			} else if claim.Version > earlier.Version {
+				earlier.Version, earlier.Mac = claim.Version, claim.Mac
 			}
 		}
 	}
@@ -164,7 +165,7 @@ func (n *Node) claimHooks() replica.PeerHooks {
 			defer c.mu.Unlock()
 			if list, asked := c.asked[peer]; asked && c.finished >= list {
 				delete(c.asked, peer)
-				frame.Claims, frame.AnswersForClaims = c.latest, true
+				frame.Claims, frame.AnswersForClaims, frame.SealsUnsaved = c.latest, true, peer.AskedWhileStuck()
 				c.sent[peer] = claimsSent{c.news, c.latest, turn.Now}
 				return
 			}

@@ -56,6 +56,8 @@ type doubt struct {
 	reportOnly bool
 	// passedOn is a seal from another relay, which the origin has yet to judge.
 	passedOn bool
+	// seal is what a host has shown for its claim, if anything; see host_seals.go.
+	seal history.Seal
 	// proved says that a mark from after heard has come, and did not settle it: the origin has lost that version.
 	proved bool
 }
@@ -123,6 +125,9 @@ func (n *Node) Recall(now time.Duration, known map[partition.CopyID]history.Clai
 // DoubtSeals follows RecallSeals. A folder has a version's seal before the version is served, and its mark only afterwards.
 // Showing the seals to the origin is not enough: it may feed a relay, or that relay's sibling, before it has judged them.
 func (n *Node) DoubtSeals(now time.Duration) {
+	if n.hooks.SealsComeWithMarks {
+		return // it has only passed-on seals, and never hears the origin's own
+	}
 	kept, _ := n.Seals()
 	for c := range n.Copies {
 		seals := kept[c.ID.Group(n.options.Shape().Groups)]
@@ -195,7 +200,10 @@ func (c *Copy) hearSubscriber(now time.Duration, peer *Peer, request *wire.Subsc
 			return
 		}
 	}
-	c.addDoubt(doubt{Doubt: Doubt{peer.Remote.Site, claim}, source: fromSubscriber, peer: peer, heard: now, reportOnly: c.Policy.Restored()})
+	c.addDoubt(doubt{
+		Doubt: Doubt{peer.Remote.Site, claim}, seal: DecodeSeal(request.Seal),
+		source: fromSubscriber, peer: peer, heard: now, reportOnly: c.Policy.Restored(),
+	})
 }
 
 // hearProgress follows a Progress that has been applied. Its doubts replace those of the last from the same source.
@@ -203,6 +211,7 @@ func (in *Inbound) hearProgress(now time.Duration, progress *wire.Progress) {
 	c := in.copy
 	if newest := c.Partition.Timeline.Newest(); newest > c.known().Version && c.covers(c.known()) {
 		c.doubting.known = history.Keep(c.soundHistory().ClaimOf(newest))
+		c.keepHostsSeal(progress.Seal)
 		c.lostRows.found = false
 	}
 	if len(progress.Doubts) == 0 && len(c.doubting.doubts) == 0 {
@@ -316,6 +325,11 @@ func (c *Copy) Claims(now time.Duration) (claims []*wire.Claim, routine bool) {
 	for _, d := range c.doubting.doubts {
 		if d.source == fromSubscriber && d.proved && d.peer.Remote.Role == Host {
 			add(wire.Claim_KIND_HOSTS, d.Claim)
+			if d.seal.MAC != 0 {
+				sealed := EncodeClaim(d.seal.Claim)
+				sealed.Kind, sealed.Mac = wire.Claim_KIND_HOSTS, d.seal.MAC
+				claims = append(claims, sealed)
+			}
 			routine = false
 		}
 	}

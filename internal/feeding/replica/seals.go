@@ -149,12 +149,21 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 // It must not run beside Receive.
 func (p *Peer) KeepSealsAhead(now time.Duration, frame []byte) (kept, mustWait bool) {
 	claims, mustWait := p.ClaimsIn(frame)
+	if mux.AsksForClaims(frame) {
+		// A cold start needs the answer even from a relay whose disk is stuck. Only a recall needs the seals saved.
+		stuck := p.node.SealsStuck()
+		p.askedWhileStuck.Store(stuck)
+		mustWait = mustWait || !stuck
+	}
 	if len(claims.GetSeals()) == 0 || feed.CheckClaims(claims) != nil {
 		return false, mustWait
 	}
 	p.node.KeepSeals(now, p, claims)
 	return true, mustWait
 }
+
+// AskedWhileStuck reports whether the peer's last question for claims was taken in without waiting for a save.
+func (p *Peer) AskedWhileStuck() bool { return p.askedWhileStuck.Load() }
 
 // SetSealsStuck says whether the node's driver cannot save its seals for now, and reports whether that is news.
 func (n *Node) SetSealsStuck(stuck bool) (changed bool) { return n.sealing.stuck.Swap(stuck) != stuck }
@@ -167,16 +176,17 @@ func (n *Node) SealsToPassOn(to *Peer) NewestSeals {
 	if to.Remote.Role != Relay || !to.fed.Load() {
 		return nil
 	}
-	return func(group int) history.Seal {
-		s := &n.sealing
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		kept := s.of(group)
-		if kept.PassedOn.Version > kept.Direct.Version {
-			return kept.PassedOn
-		}
-		return kept.Direct
+	return n.sealing.newest
+}
+
+func (s *sealing) newest(group int) history.Seal {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kept := s.of(group)
+	if kept.PassedOn.Version > kept.Direct.Version {
+		return kept.PassedOn
 	}
+	return kept.Direct
 }
 
 // NewestSeals returns the seal of a group that a peer may have, or the zero Seal. It is nil if the peer gets none.

@@ -144,6 +144,8 @@ type Frame struct {
 	AsksForClaims bool `protobuf:"varint,161,opt,name=asks_for_claims,json=asksForClaims,proto3" json:"asks_for_claims,omitempty"`
 	// From a relay: `claims` is its answer to that.
 	AnswersForClaims bool `protobuf:"varint,162,opt,name=answers_for_claims,json=answersForClaims,proto3" json:"answers_for_claims,omitempty"`
+	// With that answer: the relay's disk is stuck, so it has not saved those seals.
+	SealsUnsaved bool `protobuf:"varint,163,opt,name=seals_unsaved,json=sealsUnsaved,proto3" json:"seals_unsaved,omitempty"`
 	// The next bytes of an encoded Frame with one message, which was too long for a thin connection; see mux/parts.go.
 	// Only for a node whose hello says that it joins parts.
 	Part []byte `protobuf:"bytes,170,opt,name=part,proto3" json:"part,omitempty"`
@@ -342,6 +344,13 @@ func (x *Frame) GetAsksForClaims() bool {
 func (x *Frame) GetAnswersForClaims() bool {
 	if x != nil {
 		return x.AnswersForClaims
+	}
+	return false
+}
+
+func (x *Frame) GetSealsUnsaved() bool {
+	if x != nil {
+		return x.SealsUnsaved
 	}
 	return false
 }
@@ -1672,6 +1681,8 @@ type Subscribe struct {
 	Fill *Fill `protobuf:"bytes,100,opt,name=fill,proto3" json:"fill,omitempty"`
 	// The highest mark that the receiver has had, in this life or an earlier one.
 	Known *Claim `protobuf:"bytes,160,opt,name=known,proto3" json:"known,omitempty"`
+	// From a host: the seal that came with that mark. Its MAC is its checksum.
+	Seal *Claim `protobuf:"bytes,163,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The receiver serves nothing for now, and will have what it takes from an unverified sender verified.
 	TakesUnverified bool `protobuf:"varint,65,opt,name=takes_unverified,json=takesUnverified,proto3" json:"takes_unverified,omitempty"`
 	// The receiver has the first `offset` bytes of this version of a dense layer. It has no data.
@@ -1797,6 +1808,13 @@ func (x *Subscribe) GetFill() *Fill {
 func (x *Subscribe) GetKnown() *Claim {
 	if x != nil {
 		return x.Known
+	}
+	return nil
+}
+
+func (x *Subscribe) GetSeal() *Claim {
+	if x != nil {
+		return x.Seal
 	}
 	return nil
 }
@@ -3064,6 +3082,8 @@ type Progress struct {
 	Checksum uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Claims that the sender does not cover; see replica/doubts.go. They replace the last ones.
 	Doubts []*Claim `protobuf:"bytes,160,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// To a host, with marks: the group's newest seal.
+	Seal *Claim `protobuf:"bytes,163,opt,name=seal,proto3" json:"seal,omitempty"`
 	// From a relay: how long ago it last knew that it had counted any freeze; see package freeze. Zero is not set.
 	ClockCheckedAgeMs uint64 `protobuf:"varint,170,opt,name=clock_checked_age_ms,json=clockCheckedAgeMs,proto3" json:"clock_checked_age_ms,omitempty"`
 	// The boot clock that the relay shows may lack a freeze from longer ago than this. Zero is for none.
@@ -3168,6 +3188,13 @@ func (x *Progress) GetChecksum() uint32 {
 func (x *Progress) GetDoubts() []*Claim {
 	if x != nil {
 		return x.Doubts
+	}
+	return nil
+}
+
+func (x *Progress) GetSeal() *Claim {
+	if x != nil {
+		return x.Seal
 	}
 	return nil
 }
@@ -3771,7 +3798,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\xe6\a\n" +
+	"wire.proto\x12\ffreshet.wire\"\x8c\b\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -3799,7 +3826,8 @@ const file_wire_proto_rawDesc = "" +
 	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\x12-\n" +
 	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\x12'\n" +
 	"\x0fasks_for_claims\x18\xa1\x01 \x01(\bR\rasksForClaims\x12-\n" +
-	"\x12answers_for_claims\x18\xa2\x01 \x01(\bR\x10answersForClaims\x12\x13\n" +
+	"\x12answers_for_claims\x18\xa2\x01 \x01(\bR\x10answersForClaims\x12$\n" +
+	"\rseals_unsaved\x18\xa3\x01 \x01(\bR\fsealsUnsaved\x12\x13\n" +
 	"\x04part\x18\xaa\x01 \x01(\fR\x04part\x12\x1c\n" +
 	"\tlast_part\x18\xab\x01 \x01(\bR\blastPart\x12,\n" +
 	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\"\\\n" +
@@ -3922,7 +3950,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xa7\x04\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xd1\x04\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -3938,7 +3966,8 @@ const file_wire_proto_rawDesc = "" +
 	"\fcheck_secret\x183 \x01(\fR\vcheckSecret\x12'\n" +
 	"\x0ftakes_forwarded\x18U \x01(\bR\x0etakesForwarded\x12&\n" +
 	"\x04fill\x18d \x01(\v2\x12.freshet.wire.FillR\x04fill\x12*\n" +
-	"\x05known\x18\xa0\x01 \x01(\v2\x13.freshet.wire.ClaimR\x05known\x12)\n" +
+	"\x05known\x18\xa0\x01 \x01(\v2\x13.freshet.wire.ClaimR\x05known\x12(\n" +
+	"\x04seal\x18\xa3\x01 \x01(\v2\x13.freshet.wire.ClaimR\x04seal\x12)\n" +
 	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverified\x129\n" +
 	"\rpartial_layer\x18\xf2\x01 \x01(\v2\x13.freshet.wire.PieceR\fpartialLayerJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"\x1c\n" +
 	"\x04Fill\x12\x14\n" +
@@ -4027,7 +4056,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
 	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xa9\x03\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xd3\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -4041,7 +4070,8 @@ const file_wire_proto_rawDesc = "" +
 	"unverified\x18A \x01(\bR\n" +
 	"unverified\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\x12,\n" +
-	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubts\x120\n" +
+	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubts\x12(\n" +
+	"\x04seal\x18\xa3\x01 \x01(\v2\x13.freshet.wire.ClaimR\x04seal\x120\n" +
 	"\x14clock_checked_age_ms\x18\xaa\x01 \x01(\x04R\x11clockCheckedAgeMs\x122\n" +
 	"\x15clock_unbroken_age_ms\x18\xab\x01 \x01(\x04R\x12clockUnbrokenAgeMsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
 	"\aAudited\"\b\n" +
@@ -4187,23 +4217,25 @@ var file_wire_proto_depIdxs = []int32{
 	39, // 37: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
 	15, // 38: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
 	3,  // 39: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
-	31, // 40: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
-	22, // 41: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	19, // 42: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	25, // 43: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	24, // 44: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
-	26, // 45: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
-	27, // 46: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
-	28, // 47: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	27, // 48: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
-	3,  // 49: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	40, // 50: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	42, // 51: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	3,  // 40: freshet.wire.Subscribe.seal:type_name -> freshet.wire.Claim
+	31, // 41: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
+	22, // 42: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	19, // 43: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	25, // 44: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	24, // 45: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
+	26, // 46: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
+	27, // 47: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
+	28, // 48: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	27, // 49: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
+	3,  // 50: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	3,  // 51: freshet.wire.Progress.seal:type_name -> freshet.wire.Claim
+	40, // 52: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	42, // 53: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }

@@ -74,3 +74,8 @@ func (c *Clock) Before(deadline time.Duration) *freshetv1.ClockReading {
 		Milliseconds: c.reading.GetMilliseconds() + uint64(slowestClock*float64(elapsed.Milliseconds())),
 	}
 }
+
+// Lifetime returns the lifetime_ms of a request whose expiry is from [Clock.Before], and which is sent so long before the deadline.
+func Lifetime(left time.Duration) uint64 {
+	return uint64(max(slowestClock*float64(left.Milliseconds()), 1))
+}

@@ -165,7 +165,8 @@ type sharedCall struct {
 
 func (c *sharedCall) Send(request *freshetv1.PublishToGroupRequest) error {
 	numbered := &freshetv1.PublishToGroupRequest{
-		Call: c.id, Group: request.Group, Rows: request.Rows, Stamp: request.Stamp, After: request.After, Expires: request.Expires, PassOn: request.PassOn,
+		Call: c.id, Group: request.Group, Rows: request.Rows, Stamp: request.Stamp, After: request.After, PassOn: request.PassOn,
+		Expires: request.Expires, LifetimeMs: request.LifetimeMs,
 	}
 	select {
 	case c.stream.requests <- numbered:

@@ -25,11 +25,14 @@ const keepRegisterEvery = 200 * time.Millisecond
 // followRelays runs for the node's life, since a group has a cold start whenever its other two members restart.
 func (o *origin) followRelays(ctx context.Context) {
 	var registerAt time.Duration
+	var connected int
 	for now := range clock.Ticks(ctx, group.TickEvery) {
 		registerDue := now >= registerAt
 		if registerDue {
 			registerAt = now + keepRegisterEvery - group.TickEvery/2
+			connected = len(o.replica.Testifiers(0))
 		}
+		var needed []string
 		regions := sync.OnceValue(o.listedRelays)
 		for number, l := range o.ledgers {
 			// Listing the relays takes a while in a large cluster. Only a cold start needs them, and a leader's register.
@@ -39,18 +42,27 @@ func (o *origin) followRelays(ctx context.Context) {
 			if !coldStart && !(leads && registerDue) {
 				continue
 			}
+			needed = append(needed, l.Refusals().Needed()...)
 			relays := lineage.Relays{Regions: regions(), Connected: o.replica.Testifiers(number)}
 			if since := l.Refusals().Advance(now, relays); since != 0 {
 				o.replica.AskForClaims(since)
 			}
 		}
+		o.neededRelays.Store(&needed)
 		o.groups.do(func(node *group.Node, _ time.Duration) {
+			node.SetRelays(connected)
 			for number := range o.ledgers {
 				o.announceIfWitnessed(node, number)
 				o.seatless[number].Store(node.Seatless(number))
 			}
 		})
 	}
+}
+
+// awaitsRelay is exporter.Options.Awaited. The catalog can drop a relay during a cold start, while the groups' registers cannot.
+func (o *origin) awaitsRelay(name string) bool {
+	needed := o.neededRelays.Load()
+	return needed != nil && slices.Contains(*needed, name)
 }
 
 // listedRelays returns the region of each relay. It goes by the file as well as the catalog, which a restore may have taken back.

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -110,7 +109,7 @@ func (o *origin) propose(ctx context.Context, number int, entry []byte, done fun
 	if err != nil {
 		return err
 	}
-	err = o.proposeBefore(ctx, nil, number, entry, func(version uint64, err error) {
+	err = o.proposeIf(ctx, func(time.Duration) error { return nil }, number, entry, func(version uint64, err error) {
 		release()
 		done(version, err)
 	})
@@ -120,11 +119,11 @@ func (o *origin) propose(ctx context.Context, number int, entry []byte, done fun
 	return err
 }
 
-// proposeBefore is propose for an entry that has been admitted, and may expire.
-func (o *origin) proposeBefore(ctx context.Context, expires *freshetv1.ClockReading, number int, entry []byte, done func(version uint64, err error)) (err error) {
+// proposeIf is propose for an entry that has been admitted, and must pass a check at the moment that it joins the log.
+func (o *origin) proposeIf(ctx context.Context, check func(now time.Duration) error, number int, entry []byte, done func(version uint64, err error)) (err error) {
 	for waited := time.Duration(0); ; waited += busyPause {
 		o.groups.do(func(node *group.Node, now time.Duration) {
-			err = checkExpiry(expires, now)
+			err = check(now)
 			if err == nil {
 				err = node.Propose(now, number, entry, done)
 			}

@@ -30,6 +30,8 @@ type proposal struct {
 	group   int
 	entry   []byte
 	expires *freshetv1.ClockReading
+	// request is nil unless the entry is a client's publish or opening.
+	request *freshetv1.PublishToGroupRequest
 	done    func(ledger.Outcome)
 }
 
@@ -141,7 +143,7 @@ func (o *origin) proposeTogether(ctx context.Context, proposals []proposal, answ
 	number := proposals[0].group
 	o.rescuing[number].RLock()
 	defer o.rescuing[number].RUnlock()
-	return o.proposeBefore(ctx, expires, number, entry, o.answerEach(proposals, answered))
+	return o.proposeIf(ctx, func(now time.Duration) error { return o.checkInTime(now, expires, proposals) }, number, entry, o.answerEach(proposals, answered))
 }
 
 // answerEach returns the function that takes the result of the proposals' entry.

@@ -151,7 +151,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 		}
 		answer(done)
 	}
-	return propose(ctx, proposal{group: int(request.Group), entry: entry, expires: request.Expires, done: finish})
+	return propose(ctx, proposal{group: int(request.Group), entry: entry, expires: request.Expires, request: request, done: finish})
 }
 
 // checkOpening has group 0 take every opening before any other group does. Another group may have been overridden

@@ -109,7 +109,7 @@ func (o *origin) proposeAtOnce(node *group.Node, now time.Duration, e *roundEntr
 		return group.ErrBusy
 	}
 	defer o.rescuing[e.group].RUnlock()
-	if err := checkExpiry(e.expires, now); err != nil {
+	if err := o.checkInTime(now, e.expires, e.proposals); err != nil {
 		return err
 	}
 	return node.Propose(now, e.group, e.entry, o.answerEach(e.proposals, e.endGathering))

@@ -52,7 +52,7 @@ func TestAnImageKeepsTheRegisterEvenIfItIsEmpty(t *testing.T) {
 		want []string
 	}{
 		"a log from before there was one": {nil, []string{"blank"}},
-		"no relay has connected yet":      {[][]byte{registerEntry()}, nil},
+		"no relay has connected yet":      {[][]byte{registerEntry()}, []string{"blank"}},
 		"three have": {[][]byte{registerEntry(
 			lineage.Transition{Relay: "blank", To: lineage.Active},
 			lineage.Transition{Relay: "unlisted", To: lineage.Active},

@@ -15,7 +15,7 @@ const kindTerm = 15
 func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{kindTerm}, id) }
 
 // RegisteringTermEntry is TermEntry with one more byte, which says that the leader keeps a register of relays. A log
-// whose first version follows such an entry knows every relay that it has fed, so the others may start on empty folders.
+// whose first version follows such an entry has never fed a relay without seals.
 func RegisteringTermEntry(id uint64) []byte { return append(TermEntry(id), 1) }
 
 // TermID makes a random number into an id, which is never zero. It is even for a term that is after

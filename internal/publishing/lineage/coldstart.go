@@ -187,7 +187,7 @@ func (l *Refusals) survey(now time.Duration, relays Relays) (wait Wait, allJudge
 		case l.register[name].State == Suspended:
 		case !connected, !answered && now-l.start.askedAt >= stuckAfter:
 			wait.Absent = append(wait.Absent, name)
-		case answered && l.hasLostItsSeals(name, relay):
+		case answered && l.mayHaveLostSeals(relay):
 			wait.Emptied = append(wait.Emptied, name)
 			allJudged = allJudged && judged
 		case !judged:
@@ -200,17 +200,16 @@ func (l *Refusals) survey(now time.Duration, relays Relays) (wait Wait, allJudge
 	return wait, allJudged
 }
 
-// hasLostItsSeals tells a relay whose folder was emptied or damaged from one that has never been given a seal.
-func (l *Refusals) hasLostItsSeals(name string, relay exporter.Testifier) bool {
+// mayHaveLostSeals reports whether a relay's folder may have been emptied or damaged. That the log has never seen
+// the relay proves nothing: the log may be a backup from before the relay first connected.
+func (l *Refusals) mayHaveLostSeals(relay exporter.Testifier) bool {
 	switch {
 	case relay.HasSeal, l.past.position.Highest == 0:
 		return false
-	case l.register != nil:
-		return l.register[name].State != Unregistered
-	case len(l.keys) == 0:
+	case l.register == nil && len(l.keys) == 0:
 		return !relay.HasVersions // the folders are from before there were seals
 	}
-	return true // the log is from before there was a register
+	return true
 }
 
 // Contradicted reports whether any relay says that it is ahead of the log.
@@ -257,4 +256,16 @@ func (l *Refusals) Resume(dryRun bool) (without []string, _ error) {
 		l.start.state = Witnessed
 	}
 	return l.start.wait.Relays(), nil
+}
+
+// Needed names the registered relays whose word a cold start needs. It returns none for a group that is witnessed.
+func (l *Refusals) Needed() (names []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for name, entry := range l.register {
+		if l.start.state != Witnessed && entry.State != Suspended {
+			names = append(names, name)
+		}
+	}
+	return names
 }

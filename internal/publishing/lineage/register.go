@@ -47,7 +47,7 @@ const (
 type RelayState uint8
 
 const (
-	// Unregistered relays have never been seen, or are no longer listed. An empty folder is no loss to them.
+	// Unregistered relays have never been seen, or are no longer listed.
 	Unregistered RelayState = iota
 	// Active relays may be fed, so a cold start waits for them.
 	Active

@@ -18,7 +18,7 @@ import (
 //
 // With one witness, the group vouches for no copy of that relay's region. Once the loss is sure it halts: it acknowledges
 // no publish, since the operator may yet go back to the newer folders, and vouches for no copy at all. That takes
-// one good seal (see seal.go), or two witnesses of which neither can be repeating a lie. A host is never a witness.
+// one good seal (see seal.go), or two witnesses of which neither can be repeating a lie. A host is a witness only with a good seal.
 //
 // Marks follow rows by about a second, so a relay may be ahead by its rows alone. If their term is unknown
 // here, it is a witness too. If not, one flipped bit could explain that, and nothing is recorded. But
@@ -107,9 +107,12 @@ func (l *Refusals) lacks(t exporter.Testimony) bool {
 
 // showsLoss reports whether a claim that the log lacks can be neither a host's lie nor a flipped bit.
 func (l *Refusals) showsLoss(t exporter.Testimony) bool {
+	if t.Kind == wire.Claim_KIND_HOSTS {
+		return l.isSealed(t) && !l.past.forgotten(t.Version)
+	}
 	terms := l.past.position.Terms
 	unknownTerm := t.Term != 0 && !slices.ContainsFunc(terms, func(term history.Term) bool { return term.ID == t.Term })
-	return t.Kind == wire.Claim_KIND_KNOWN || isSeal(t) || t.Kind != wire.Claim_KIND_HOSTS && unknownTerm
+	return t.Kind == wire.Claim_KIND_KNOWN || isSeal(t) || unknownTerm
 }
 
 // suggestsLoss is showsLoss, but also for the rows of any term that issues no more versions.
@@ -120,6 +123,9 @@ func (l *Refusals) suggestsLoss(t exporter.Testimony) bool {
 
 // witnessOf returns the witness that a claim makes, if it shows a loss. A log with no key may be from before there were seals.
 func (l *Refusals) witnessOf(t exporter.Testimony) Witness {
+	if t.Kind == wire.Claim_KIND_HOSTS {
+		t.Relay = HostOf + t.Relay
+	}
 	proved := l.isSealed(t)
 	return Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim, Proved: proved, Hearsay: t.Hearsay && !proved && len(l.keys) > 0}
 }

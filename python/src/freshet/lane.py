@@ -342,6 +342,7 @@ class Lane:
             part.expired_at = max(part.expired_at, min(part.sent_at + life, part.deadline))
             request.expires.CopyFrom(self._reading)
             request.expires.milliseconds += int(1000 * _SLOWEST_CLOCK * (part.expired_at - self._read_at))
+            request.lifetime_ms = max(int(1000 * _SLOWEST_CLOCK * (part.expired_at - part.sent_at)), 1)
 
     def _note_expiry(self, error: grpc.RpcError) -> None:
         """Takes the time from a leader that found a part expired, or meant for another leader."""

@@ -76,12 +76,13 @@ class PublishResponse(_message.Message):
     def __init__(self, versions: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ..., now: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
 
 class PublishToGroupRequest(_message.Message):
-    __slots__ = ("group", "rows", "stamp", "after", "expires", "pass_on", "call", "more")
+    __slots__ = ("group", "rows", "stamp", "after", "expires", "lifetime_ms", "pass_on", "call", "more")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_FIELD_NUMBER: _ClassVar[int]
+    LIFETIME_MS_FIELD_NUMBER: _ClassVar[int]
     PASS_ON_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
@@ -90,10 +91,11 @@ class PublishToGroupRequest(_message.Message):
     stamp: Stamp
     after: int
     expires: ClockReading
+    lifetime_ms: int
     pass_on: bool
     call: int
     more: _containers.RepeatedCompositeFieldContainer[PublishToGroupRequest]
-    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., pass_on: bool = ..., call: _Optional[int] = ..., more: _Optional[_Iterable[_Union[PublishToGroupRequest, _Mapping]]] = ...) -> None: ...
+    def __init__(self, group: _Optional[int] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., after: _Optional[int] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., lifetime_ms: _Optional[int] = ..., pass_on: bool = ..., call: _Optional[int] = ..., more: _Optional[_Iterable[_Union[PublishToGroupRequest, _Mapping]]] = ...) -> None: ...
 
 class PublishToNodeResponse(_message.Message):
     __slots__ = ("answers",)
