@@ -50,6 +50,7 @@ func largeBacklogAfterARestart(t *testing.T, rows int) {
 		node.Kill()
 	}
 	c.startAll(c.Origins...)
+	c.resume() // no relay can witness this cold start from behind the cut
 	c.await(func() error {
 		_, err := publisher.Publish(ctx, client.Batch{Table: "items", IDs: ids[:1], Values: values[:2]})
 		return err

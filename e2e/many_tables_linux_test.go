@@ -143,6 +143,12 @@ func TestAClusterHoldsTenThousandTables(t *testing.T) {
 		node.Kill()
 	}
 	c.startAll(c.Origins...)
-	c.startEmpty(c.Relays["europe"][0])
+	emptied := c.Relays["europe"][0]
+	c.startEmpty(emptied)
+	c.await(func() error { // it does not listen yet
+		_, err := c.fetch(emptied, "/metrics")
+		return err
+	})
+	c.resume() // an empty folder is no witness of the origin's cold start
 	awaitAll()
 }

@@ -1,0 +1,16 @@
+# Three of the tests that CI skips failed
+
+**Fixed in part.** Found by a model that ran them with `-heavy`. All three predate [witnessed cold starts](../witnessing-a-cold-start.md), and waited for an origin that was rightly waiting for an operator.
+Each now runs `freshet resume`, as the manual says. No size, limit or assertion has changed.
+
+| test | what was wrong | one run since, on 3 cores |
+|---|---|---|
+| `TestARegionWithALargeBacklogIsFedAfterTheOriginRestarts` | It restarts the origin while the only relays are behind a cut. | Passed. Rows flowed 7 s after the cut was healed. |
+| `TestARegionWithASmallBacklogIsFedAfterTheOriginRestarts` | The same. | Passed. Rows flowed after 1 s. |
+| `TestAClusterHoldsTenThousandTables` | It empties a relay as it restarts the origin. It also asked that relay for metrics before it listened. | Failed beside a build, and passed by itself. |
+
+**Still open.** In the run beside a build, the relays kept hanging up on the restarted origin nodes for about 20 s ("nothing heard for 4s"), and leaders changed.
+`freshet resume` gave up after its 30 s with "group 1 has no leader", though the logs show that all three groups resumed. An earlier run, without `resume`, had such hang-ups too.
+We did not find out why an origin node with 10,000 tables is silent for that long after a start. It has no expected failure, since no short test shows it every time.
+
+The other 15 tests of `lanes/skips.txt` were not run with these.
