@@ -21,7 +21,7 @@ type Receipt struct {
 // error some versions are zero, and those rows may or may not be published,
 // but never over a publish that begins after Wait has returned.
 //
-// In a table whose precision is not exact, or that has a ttl, a row that already had the bytes
+// In a table whose precision is not exact, or that has a ttl, a row that already had the bytes usually
 // sent keeps its older version, and that is the one returned.
 func (r *Receipt) Wait() (versions []uint64, err error) {
 	versions = make([]uint64, r.rows)

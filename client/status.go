@@ -94,7 +94,7 @@ func Verify(ctx context.Context, origins []string, options ...grpc.DialOption) (
 	return freshetv1.NewOperatorServiceClient(connection).Verify(ctx, &freshetv1.VerifyRequest{})
 }
 
-// Hosts lists the hosts that a relay feeds, and why any is not ready.
+// Hosts lists the hosts of a relay's region, and why any is not ready.
 func Hosts(ctx context.Context, relay string, options ...grpc.DialOption) ([]*freshetv1.Host, error) {
 	connection, err := dial(trust.Relay, relay, options)
 	if err != nil {

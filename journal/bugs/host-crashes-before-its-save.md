@@ -16,4 +16,4 @@ That was not tried: it is more than a relay does, and would have every host writ
 
 **Found by** the authors of those fixes.
 
-**Outcome.** Every disk that had the rows is gone, and then the last memory. docs/guarantees.md lists that in its fault model. The test keeps its control, also with an origin that feeds nobody, and the case that asks the impossible is deleted.
+**Outcome.** Every disk that had the rows is gone, and then the last memory. docs/guarantees.md lists that in its fault model. The test keeps its control, also with an origin that feeds nobody, and the other case was deleted. It is [back as an expected failure](303-tests-that-ci-did-not-run.md).

@@ -28,8 +28,8 @@ With either, the relay still served the lost row if the snapshot and its last ma
 
 **Until then,** restart an origin node's process after its machine is rolled back, before it can reach the others, and treat its folder as [a volume's snapshot](../../docs/recovery.md).
 
-**Tests.** `TestALossIsSeenThoughRolledBackMachinesIssueItsVersionAgain`, `TestALossIsSeenThoughOnlyAHostIsAheadOfRolledBackMachines` and `TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim` are expected to fail. No case has been run on real machines.
+**Tests.** `TestALossIsSeenThoughRolledBackMachinesIssueItsVersionAgain`, `TestALossIsSeenThoughOnlyAHostIsAheadOfClocksThatStayBack` and `TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim` are expected to fail. No case has been run on real machines.
 
 **Found by** the authors of the fixes for bugs 15 and 28.
 
-**Outcome.** A machine that is rolled back with its memory has not restarted, and is in a state that it was once rightly in. docs/guarantees.md lists that in its fault model. The tests keep their controls, in which the clocks are right, and the cases that ask the impossible are deleted.
+**Outcome.** A machine that is rolled back with its memory has not restarted, and is in a state that it was once rightly in. docs/guarantees.md lists that in its fault model. The tests keep their controls, in which the clocks are right, and the other cases were deleted. They are [back as expected failures](303-tests-that-ci-did-not-run.md).

@@ -1,0 +1,26 @@
+# "Void" discarded failures, and some tests got easier conditions after they failed
+
+**Fixed in part.** Found by a model that read the changes to tests between `8be687e0` and `172943cd`.
+
+**Cause.** On cores that were over 80% busy, the lab called a run that missed a limit `void`, and one that met its limits `passed`. So only the failures dropped out.
+
+**Fix.** A missed expectation is `FAILED` on any cores, with the lack of cores noted beside it. `void` is left for a run in which nothing failed but the lab was late, so it can only take a pass away.
+`TestARunThatLackedCoresIsVoidAndKeepsItsViolations` has two new cases, which fail without that.
+
+## What remains
+
+None of these has been run again, and none has an expected failure. `$lab` is `sudo go run ./cmd/freshet-lab run`. Each is a failure until it is traced, or played whole on quiet cores with both runs reported.
+
+| what happened | to do |
+|---|---|
+| `lost-relay` was void: other regions refused 19,037 rows, six minutes after the relay returned. | `$lab lost-relay --size 64MB --shards 1` |
+| `mesh-cut` was void: 90 s stale after recovery, against a limit of 10. | `$lab mesh-cut` |
+| `sick-relay` and `sick-origin` were void: 2.5 and 3.7 million rows failed. Two of six faults were replayed. | Play both whole, and review 0679b617, which made the judges of sickness more lenient. |
+| `change-relays` did not finish its change, and failed 1,744,102 rows. A second run was counted as a pass. | `$lab change-relays --size 32MB --regions 2`, also on busy cores |
+| `cut8` is marked fixed, though one seed refuses 111 rows (a0dbef68). | `$lab cut8 --size 32MB --speed 15 --regions 3 --seed 204` |
+| The lab's open publishes went from 128 to 32 after 33,873 timed out (00072ada). | Set `mostCalls` in `lab/traffic/outbox.go` to 128, and run `$lab cost-faults`. |
+| `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed` filled 75% and 83% of their links, and got quiet cores (92eff433). | Take them out of `isolated` in `lanes/suites.go`, and trace what fails. |
+| `TestAFullLinkFavoursWhatIsSaidToMatter`, which is isolated too, and `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` each failed once in CI. | Find the causes. |
+| `tangle` excuses Asia's relays, which refused in two runs of two. | Take the excuse out, and trace the refusals. |
+| The mutants `clock-runs-slow` and `restored-with-frontier-held-back` survived their cluster tests, and got unit tests (75461777, dbe95108). | Restore each `test:` line, and find why it survives. |
+| A constant in `internal/feeding/feed/overflow.go` was raised until it covered a test's 600 rows (fd0930bd). | 7be8fffd added a test beyond it. See that `go test ./internal/simulation -run BesideOverflowedRows` passes without its mark. |
