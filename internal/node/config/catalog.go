@@ -36,7 +36,7 @@ func (c *Config) Catalog() *catalog.Catalog {
 func (c *Config) RecordedTable(recorded *catalog.Catalog, name string) (Table, error) {
 	id, known := recorded.Table(name)
 	if !known {
-		return Table{}, unknown(recorded.Names(), "table", name, func(name string) string { return name })
+		return Table{}, unknown(catalog.Choices(recorded.Names()), "table", name, func(name string) string { return name })
 	}
 	table, err := c.Table(name)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/answer"
@@ -168,7 +169,7 @@ func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table,
 	if table, recorded := known.Table(name); recorded {
 		return held, table, s.checkArrived(held, known, name)
 	}
-	return nil, 0, status.Errorf(codes.NotFound, "table: %q is unknown: use one of %q, or add it to the configuration", name, known.Names())
+	return nil, 0, status.Errorf(codes.NotFound, "table: %q is unknown: use one of %q, or add it to the configuration", name, catalog.Choices(known.Names()))
 }
 
 // mostRows returns how many of a table's rows one answer may hold.

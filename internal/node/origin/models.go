@@ -29,16 +29,22 @@ func (o *origin) modelOf(table string) partition.Model {
 const layoutsWriter = "freshet-layouts"
 
 func (o *origin) limitCallToModel(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if model := port.Caller(ctx).Model; model != "" {
-		if err := checkWithinModel(o.replica.Catalog(), model, request); err != nil {
-			return nil, err
-		}
+	if err := o.checkCallersModel(ctx, request); err != nil {
+		return nil, err
 	}
 	return handle(ctx, request)
 }
 
-func (o *origin) limitStreamToModel(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if model := port.Caller(stream.Context()).Model; model != "" {
+func (o *origin) checkCallersModel(ctx context.Context, request any) error {
+	if model := port.Caller(ctx).Model; model != "" {
+		return checkWithinModel(o.replica.Catalog(), model, request)
+	}
+	return nil
+}
+
+// limitStreamToModel ends a stream at a refusal. So it leaves out PublishToNode, which carries many calls, and checks each itself.
+func (o *origin) limitStreamToModel(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if model := port.Caller(stream.Context()).Model; model != "" && info.FullMethod != freshetv1.PublishService_PublishToNode_FullMethodName {
 		stream = limitedStream{ServerStream: stream, origin: o, model: model}
 	}
 	return handle(server, stream)

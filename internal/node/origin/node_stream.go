@@ -224,6 +224,9 @@ func (s *nodeStream) check(call *nodeCall) {
 		r.request = nil // the entry has a copy of the rows
 		err := errCallEnded
 		if !refused {
+			err = s.origin.checkCallersModel(s.ctx, request)
+		}
+		if err == nil {
 			err = s.origin.takeRequest(s.ctx, request, s.origin.proposeMerged, func(result published) { s.answer(call, r, result) })
 		}
 		r.release()
