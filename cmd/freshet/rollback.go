@@ -29,7 +29,7 @@ type rollbackCommand struct {
 	ResumeWriters bool     `required:"" xor:"what" help:"Let trainers that start from now on publish again."`
 	Release       string   `placeholder:"NAME" help:"The release to roll back, if not the live one."`
 	DryRun        bool     `help:"Only count the rows, and estimate each region's time."`
-	Force         bool     `help:"With --resume-writers, give up a rollback that is still running."`
+	Force         bool     `help:"With --to, go back even to when a live release had no rows. With --resume-writers, give up a rollback that is still running."`
 }
 
 func (*rollbackCommand) Help() string {
@@ -71,9 +71,6 @@ func (c *rollbackCommand) Run(ctx context.Context) error {
 	if c.ResumeWriters && c.DryRun {
 		return errors.New("--dry-run goes only with --to")
 	}
-	if c.Force && !c.ResumeWriters {
-		return errors.New("--force goes only with --resume-writers")
-	}
 	origin, err := c.dialOrigin(ctx)
 	if err != nil {
 		return err
@@ -111,7 +108,7 @@ func (c *rollbackCommand) plan(ctx context.Context, origin *client.Origin) error
 func (c *rollbackCommand) rollBack(ctx context.Context, origin *client.Origin) error {
 	limited, cancel := context.WithTimeout(ctx, rollbackCallTimeout)
 	defer cancel()
-	begun, err := origin.BeginRollback(limited, &freshetv1.BeginRollbackRequest{Release: c.Release, To: c.To.point})
+	begun, err := origin.BeginRollback(limited, &freshetv1.BeginRollbackRequest{Release: c.Release, To: c.To.point, Force: c.Force})
 	switch status.Code(err) {
 	case codes.OK:
 	case codes.FailedPrecondition, codes.NotFound, codes.PermissionDenied:

@@ -437,9 +437,11 @@ func (x *RollbackCounts) GetWaitingBytes() uint64 {
 }
 
 type BeginRollbackRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Release       string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	To            *RestorePoint          `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	To      *RestorePoint          `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Go back even to a time at which a live release had no rows.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,13 @@ func (x *BeginRollbackRequest) GetTo() *RestorePoint {
 		return x.To
 	}
 	return nil
+}
+
+func (x *BeginRollbackRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type BeginRollbackResponse struct {
@@ -1093,7 +1102,9 @@ type RollBackGroupResponse struct {
 	Finished       bool            `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
 	WritersStopped bool            `protobuf:"varint,5,opt,name=writers_stopped,json=writersStopped,proto3" json:"writers_stopped,omitempty"`
 	// After STEP_CHECK and STEP_COUNT, a version that the group has taken just now.
-	Version       uint64 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"fixed64,6,opt,name=version,proto3" json:"version,omitempty"`
+	// After STEP_CHECK: the release had rows in this group at the restore point.
+	HadRows       bool `protobuf:"varint,7,opt,name=had_rows,json=hadRows,proto3" json:"had_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1170,6 +1181,13 @@ func (x *RollBackGroupResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *RollBackGroupResponse) GetHadRows() bool {
+	if x != nil {
+		return x.HadRows
+	}
+	return false
+}
+
 var File_freshet_v1_rollback_proto protoreflect.FileDescriptor
 
 const file_freshet_v1_rollback_proto_rawDesc = "" +
@@ -1199,10 +1217,11 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\brestored\x18\x01 \x01(\x04R\brestored\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\x04R\adeleted\x12#\n" +
-	"\rwaiting_bytes\x18\x04 \x01(\x04R\fwaitingBytes\"Z\n" +
+	"\rwaiting_bytes\x18\x04 \x01(\x04R\fwaitingBytes\"p\n" +
 	"\x14BeginRollbackRequest\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12(\n" +
-	"\x02to\x18\x02 \x01(\v2\x18.freshet.v1.RestorePointR\x02to\"I\n" +
+	"\x02to\x18\x02 \x01(\v2\x18.freshet.v1.RestorePointR\x02to\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"I\n" +
 	"\x15BeginRollbackResponse\x120\n" +
 	"\brollback\x18\x01 \x01(\v2\x14.freshet.v1.RollbackR\brollback\".\n" +
 	"\x12GetRollbackRequest\x12\x18\n" +
@@ -1254,14 +1273,15 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"STEP_COUNT\x10\x02\x12\r\n" +
 	"\tSTEP_STOP\x10\x03\x12\x10\n" +
 	"\fSTEP_RESTORE\x10\x04\x12\x0f\n" +
-	"\vSTEP_RESUME\x10\x05\"\xfc\x02\n" +
+	"\vSTEP_RESUME\x10\x05\"\x97\x03\n" +
 	"\x15RollBackGroupResponse\x12E\n" +
 	"\x06tables\x18\x01 \x03(\v2-.freshet.v1.RollBackGroupResponse.TablesEntryR\x06tables\x126\n" +
 	"\brestored\x18\x02 \x01(\v2\x1a.freshet.v1.RollbackCountsR\brestored\x12.\n" +
 	"\x04done\x18\x03 \x01(\v2\x1a.freshet.v1.RollbackCountsR\x04done\x12\x1a\n" +
 	"\bfinished\x18\x04 \x01(\bR\bfinished\x12'\n" +
 	"\x0fwriters_stopped\x18\x05 \x01(\bR\x0ewritersStopped\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x06R\aversion\x1aU\n" +
+	"\aversion\x18\x06 \x01(\x06R\aversion\x12\x19\n" +
+	"\bhad_rows\x18\a \x01(\bR\ahadRows\x1aU\n" +
 	"\vTablesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.freshet.v1.RollbackCountsR\x05value:\x028\x01*\xd7\x01\n" +

@@ -43,12 +43,12 @@ func (c *Copy) checkReplaced() {
 type Standing struct {
 	Version row.Version
 	Deleted bool
-	// Pending counts the regions for which its value is waiting to be sent, and Sent the others that the copy feeds.
+	// Pending counts the regions for which its value is waiting to be sent, and Sent those that may have had the change that was asked about.
 	Pending, Sent int
 }
 
-// Standings returns one for each of a few keys. They must not be used if the copy is Damaged afterwards.
-func (c *Copy) Standings(table row.Table, keys []row.Key) []Standing {
+// Standings returns one for each of a few keys, each with the version of one of its changes. They must not be used if the copy is Damaged afterwards.
+func (c *Copy) Standings(table row.Table, keys []row.Key, changes []row.Version) []Standing {
 	standings := make([]Standing, len(keys))
 	c.Lock()
 	defer c.Unlock()
@@ -59,7 +59,8 @@ func (c *Copy) Standings(table row.Table, keys []row.Key) []Standing {
 		for _, region := range c.Regions {
 			if _, pending := region.Feed.IsPending(table, key); pending {
 				standings[i].Pending++
-			} else {
+			}
+			if !region.Feed.LacksChange(table, key, changes[i]) {
 				standings[i].Sent++
 			}
 		}

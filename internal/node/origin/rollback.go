@@ -85,12 +85,43 @@ func (s *rollbackService) restorePoint(now time.Time, point *freshetv1.RestorePo
 	to, oldest := asked.Truncate(period), now.Add(-length).Truncate(period)
 	switch {
 	case isUnderWay(latest, to):
+	case latest.Phase == ledger.Failed && latest.To == to.Unix(): // its history is still pinned
 	case asked.After(now):
 		return to, refusal("%s is in the future: the origin's clock says %s", formatTime(asked), formatTime(now))
 	case to.Before(oldest):
 		return to, refusal("%s is outside the history, which reaches back %s to %s: choose a later time, or import an export", formatTime(asked), length, formatTime(oldest))
 	}
 	return to, nil
+}
+
+// recordedPoint returns a restore point, or the whole minute before it if the history has only that. It has, if origin.history was longer at the time.
+func (s *rollbackService) recordedPoint(ctx context.Context, release string, to time.Time, latest ledger.Rollback) time.Time {
+	minute := to.Truncate(time.Minute)
+	if minute.Equal(to) || isUnderWay(latest, to) {
+		return to
+	}
+	check := func(point time.Time) codes.Code {
+		_, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_CHECK, ledger.Rollback{Release: release, To: point.Unix()})
+		return grpcstatus.Code(err)
+	}
+	if refused := check(to); (refused == codes.FailedPrecondition || refused == codes.NotFound) && check(minute) == codes.OK {
+		return minute
+	}
+	return to
+}
+
+// checkStillDone asks each group whether it has all the rows of a rollback that group 0 has recorded as done.
+func (s *rollbackService) checkStillDone(ctx context.Context, done ledger.Rollback) error {
+	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_UNSPECIFIED, done)
+	if err != nil {
+		return err
+	}
+	for number, answer := range answers {
+		if !answer.Finished {
+			return refusal("an override has lost group %d's part of the rollback, so it has the bad rows again: resume the writers, and import an export", number)
+		}
+	}
+	return nil
 }
 
 // checkWasComplete refuses to take a release back to when it was loading. It would stay complete, so hosts would serve a part of it.
@@ -114,6 +145,9 @@ func isUnderWay(latest ledger.Rollback, to time.Time) bool {
 func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.PlanRollbackRequest) (*freshetv1.PlanRollbackResponse, error) {
 	if request.OnlyTime {
 		to, err := s.restorePoint(time.Now(), request.To, ledger.Rollback{})
+		if err == nil {
+			to = s.recordedPoint(ctx, catalog.BaseRelease, to, ledger.Rollback{})
+		}
 		return &freshetv1.PlanRollbackResponse{To: timestamppb.New(to)}, err
 	}
 	release, latest, err := s.latest(ctx, request.Release)
@@ -127,6 +161,7 @@ func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.P
 	if err := s.checkWasComplete(release, to); err != nil {
 		return nil, err
 	}
+	to = s.recordedPoint(ctx, release, to, latest)
 	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, ledger.Rollback{Release: release, To: to.Unix()})
 	if err != nil {
 		return nil, asStatus(err)
@@ -150,9 +185,10 @@ func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.P
 func (s *rollbackService) crossingTimes(bytes int, share float64) map[string]*durationpb.Duration {
 	cluster := s.origin.watcher.Current()
 	times := map[string]*durationpb.Duration{}
-	for region, bitsPerSecond := range cluster.Budgets(cluster.Origin.Site) {
+	budgets := cluster.Budgets(cluster.Origin.Site)
+	for region, bitsPerSecond := range budgets {
 		if egress := float64(cluster.Origin.Egress); egress > 0 {
-			bitsPerSecond = min(bitsPerSecond, egress)
+			bitsPerSecond = min(bitsPerSecond, egress/float64(len(budgets)))
 		}
 		times[region] = durationpb.New(time.Duration(8 * float64(bytes) / (share * bitsPerSecond) * float64(time.Second)))
 	}
@@ -176,8 +212,12 @@ func (s *rollbackService) BeginRollback(ctx context.Context, request *freshetv1.
 	if err := s.checkWasComplete(release, to); err != nil {
 		return nil, err
 	}
+	to = s.recordedPoint(ctx, release, to, latest)
 	if isUnderWay(latest, to) {
-		return &freshetv1.BeginRollbackResponse{Rollback: s.describe(latest)}, nil
+		if latest.Phase == ledger.Done {
+			err = s.checkStillDone(ctx, latest)
+		}
+		return &freshetv1.BeginRollbackResponse{Rollback: s.describe(latest)}, asStatus(err)
 	}
 	next := ledger.Rollback{Release: release, Phase: ledger.Stopping, To: to.Unix(), StoppedAt: now.Unix()}
 	if latest.Phase.Stopped() {
@@ -186,6 +226,10 @@ func (s *rollbackService) BeginRollback(ctx context.Context, request *freshetv1.
 	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_CHECK, next)
 	if err != nil {
 		return nil, asStatus(err)
+	}
+	hadRows := slices.ContainsFunc(answers, (*freshetv1.RollBackGroupResponse).GetHadRows)
+	if !hadRows && !request.Force && s.origin.replica.Catalog().IsLive(release) {
+		return nil, refusal("release %s is live, and had no rows at %s: choose a later time, or add --force to delete all of its rows", release, formatTime(to))
 	}
 	next.ID = answers[0].Version
 	if _, err := s.origin.proposeAndWait(ctx, 0, ledger.RollbackEntry(latest, next)); err != nil {
@@ -212,7 +256,7 @@ func (s *rollbackService) describe(r ledger.Rollback) *freshetv1.Rollback {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if run := s.runs[r.Release]; run != nil && run.record == r {
+	if run := s.runs[r.Release]; run != nil && run.record == r && r.Phase != ledger.Done {
 		run.describe(described)
 	}
 	return described

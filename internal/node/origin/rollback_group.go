@@ -31,6 +31,9 @@ func (s *rollbackService) RollBackGroup(ctx context.Context, request *freshetv1.
 	if err != nil {
 		return nil, asStatus(err)
 	}
+	if isUndoing := request.Step != freshetv1.RollBackGroupRequest_STEP_UNSPECIFIED && request.Step != freshetv1.RollBackGroupRequest_STEP_RESUME; isUndoing && o.ledgers[number].Closed() {
+		return nil, refusal("%v", ledger.ErrClosed)
+	}
 	response := &freshetv1.RollBackGroupResponse{}
 	switch request.Step {
 	case freshetv1.RollBackGroupRequest_STEP_CHECK, freshetv1.RollBackGroupRequest_STEP_COUNT:
@@ -61,10 +64,14 @@ func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, 
 	if err != nil {
 		return err
 	}
+	source := s.source(ctx, number, pinOf(request))
 	if request.Step == freshetv1.RollBackGroupRequest_STEP_CHECK {
+		if response.HadRows, err = view.HadRows(source, query); err != nil {
+			return err
+		}
 		query.Tables = nil
 	}
-	counts, err := view.Count(s.source(ctx, number, pinOf(request)), query)
+	counts, err := view.Count(source, query)
 	response.Tables = map[uint64]*freshetv1.RollbackCounts{}
 	for table, counted := range counts {
 		response.Tables[uint64(table)] = describeCounts(*counted)

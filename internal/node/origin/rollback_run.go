@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -68,7 +69,7 @@ func (s *rollbackService) run(ctx context.Context) {
 			return outdated
 		})
 		for release, record := range records {
-			if s.runs[release] == nil && (record.Phase.Running() || record.Phase == ledger.Resuming) {
+			if s.runs[release] == nil && record.Phase != ledger.Failed && record.Phase != ledger.Resumed {
 				life, cancel := context.WithCancel(ctx)
 				run := &rollbackRun{service: s, record: record, cancel: cancel, done: make([]ledger.Counts, s.origin.shape.Groups)}
 				s.runs[release] = run
@@ -83,7 +84,7 @@ func (s *rollbackService) run(ctx context.Context) {
 func (r *rollbackRun) advance(ctx context.Context) {
 	for refusals := 0; ctx.Err() == nil; clock.Sleep(ctx, rollbackRetryPause) {
 		next, err := r.finishPhase(ctx)
-		if status.Code(err) == codes.FailedPrecondition && r.record.Phase.Running() {
+		if status.Code(err) == codes.FailedPrecondition && r.record.Phase.Stopped() {
 			refusals++
 		}
 		if err != nil && refusals >= rollbackRefusals {
@@ -104,7 +105,7 @@ func (r *rollbackRun) advance(ctx context.Context) {
 
 func (r *rollbackRun) failed(cause error) ledger.Rollback {
 	failed, rows := r.record, "no row was changed"
-	if r.record.Phase == ledger.Restoring {
+	if r.record.Phase != ledger.Stopping {
 		rows = "only some rows were restored"
 	}
 	failed.Phase = ledger.Failed
@@ -122,6 +123,11 @@ func (r *rollbackRun) finishPhase(ctx context.Context) (next ledger.Rollback, er
 		next.Phase = ledger.Done
 		err = r.restore(ctx)
 		next.Total = r.restored()
+	case ledger.Done: // which only the operator ends, unless it turns out to be untrue
+		for err == nil && clock.Sleep(ctx, rollbackRetryPause) {
+			err = r.service.checkStillDone(ctx, r.record)
+		}
+		err = cmp.Or(err, ctx.Err())
 	case ledger.Resuming:
 		next.Phase = ledger.Resumed
 		_, err = r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_RESUME, r.record)

@@ -39,11 +39,14 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 	for _, region := range cluster.Regions {
 		heard, lastHeard := newHoldings(cluster.Partitions), newHoldings(cluster.Partitions)
 		hosts := newHostCounts()
+		paced := pacing.Region{Name: region.Name, CutOff: true, Unheard: true}
 		for _, node := range region.Relays {
 			if relay := m.relays[node.Name]; relay != nil {
+				paced.CutOff, paced.Unheard = false, false
 				heard.add(relay, relay.HeardAgo)
 				addHostCounts(hosts, relay.Hosts)
 			} else if relay := m.silent[node.Name]; relay != nil {
+				paced.Unheard = false
 				lastHeard.add(relay, relay.HeardAgo)
 				addHostCounts(hosts, relay.Hosts)
 			}
@@ -54,14 +57,15 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 		in := m.inflowOf(region.Name)
 		bitsPerSecond := max(in.budget, in.used, 1)
 		if age < 0 || hosts.Ready+notReady(hosts).Count == 0 {
-			regions = append(regions, pacing.Region{Name: region.Name, OutOfService: true, CompleteAt: now, BytesPerSecond: bitsPerSecond / 8})
+			paced.OutOfService, paced.CompleteAt, paced.BytesPerSecond = true, now, bitsPerSecond/8
+			regions = append(regions, paced)
 			continue
 		}
 		if ageHeard > trendSpan {
 			// Rows have waited for as long as use is measured over. So that is all that gets through, whatever the budget.
 			bitsPerSecond = max(in.used, 1)
 		}
-		paced := pacing.Region{Name: region.Name, CompleteAt: now - age, BytesPerSecond: bitsPerSecond / 8}
+		paced.CompleteAt, paced.BytesPerSecond = now-age, bitsPerSecond/8
 		if in.partitionsFed >= cluster.Partitions {
 			// A sender's report is made once in that time, and a relay's may wait as long again to be sent.
 			paced.BacklogBytes, paced.BacklogAt = in.backlogBytes, now-2*observeEvery
@@ -112,7 +116,7 @@ func (m *merger) inflowOf(region string) (in inflow) {
 	}
 	in.budget = cmp.Or(direct, widest)
 	if egress := float64(m.cluster.Origin.Egress); egress > 0 {
-		in.budget = min(in.budget, egress)
+		in.budget = min(in.budget, egress/float64(len(m.cluster.Budgets(m.cluster.Origin.Site)))) // a load goes to all of them
 	}
 	return in
 }

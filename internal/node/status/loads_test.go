@@ -25,6 +25,8 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 	europe := func(age time.Duration, bytesPerSecond float64) []pacing.Region {
 		return []pacing.Region{{Name: "europe", CompleteAt: now - age, BytesPerSecond: bytesPerSecond}}
 	}
+	cutOff := []pacing.Region{{Name: "europe", CutOff: true, CompleteAt: now - 14*time.Minute, BytesPerSecond: 1000}}
+	longCutOff := []pacing.Region{{Name: "europe", OutOfService: true, CutOff: true, CompleteAt: now, BytesPerSecond: 1000}}
 	outOfService := []pacing.Region{{Name: "europe", OutOfService: true, CompleteAt: now, BytesPerSecond: 1000}}
 	for name, test := range map[string]struct {
 		age, silence time.Duration
@@ -36,8 +38,8 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 		"idle links: the origin's budget":  {age: time.Second, hosts: 1, want: europe(time.Second, 1000)},
 		"a full mesh: both links":          {age: time.Minute, hosts: 1, usedOfEach: 8000, want: europe(time.Minute, 2000)},
 		"links below their budgets":        {age: time.Minute, hosts: 1, usedOfEach: 800, want: europe(time.Minute, 200)},
-		"cut off: the age goes on growing": {age: time.Minute, silence: 13 * time.Minute, hosts: 1, want: europe(14*time.Minute, 1000)},
-		"cut off and past the bound":       {age: time.Minute, silence: 15 * time.Minute, hosts: 1, want: outOfService},
+		"cut off: the age goes on growing": {age: time.Minute, silence: 13 * time.Minute, hosts: 1, want: cutOff},
+		"cut off and past the bound":       {age: time.Minute, silence: 15 * time.Minute, hosts: 1, want: longCutOff},
 		"back, and catching up":            {age: 20 * time.Minute, hosts: 1, usedOfEach: 8000, want: europe(20*time.Minute, 2000)},
 		"no hosts":                         {age: time.Minute, want: outOfService},
 		"no proof of its age":              {age: -1, hosts: 1, want: outOfService},
@@ -63,5 +65,17 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 		if !slices.Equal(got[:1], test.want) || !hasRows {
 			t.Errorf("%s: got %v and hasRows %v, want %v", name, got, hasRows, test.want)
 		}
+	}
+}
+
+func TestRegionsDivideTheEgressAndAreUnheardByANewOrigin(t *testing.T) {
+	cluster := &config.Config{Partitions: 1, Groups: 1, Origin: config.Origin{Site: "training", Egress: 8000}}
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		cluster.Regions = append(cluster.Regions, config.Region{Name: name, Relays: placement.List{{Name: name + "-1"}}})
+		cluster.Links = append(cluster.Links, config.Link{From: "training", To: name, Budget: 8000})
+	}
+	got, _ := pacingRegions(time.Hour, cluster, nil)
+	if got[0].BytesPerSecond != 200 || !got[0].Unheard {
+		t.Errorf("one of five regions that share 1,000 bytes a second is %+v", got[0])
 	}
 }

@@ -84,6 +84,7 @@ func (v View) RestoreEntry(wall time.Time, stop Stop, source undo.Source, maxByt
 		}
 		taken = append(taken, record.Record)
 		step.Counts.add(record.Row)
+		// A row that a region has had a bad value of waits as a small step from that one, and will cross as a large step.
 		addsNothing := pending && record.present.Sent == 0 && !record.Table.Dense()
 		if addsNothing && step.Counts.WaitingBytes < mostWaitingBytes {
 			step.Counts.WaitingBytes += uint64(len(record.Value) + RowOverhead)
@@ -154,11 +155,11 @@ func (v View) lookUp(candidates []candidate) bool {
 	}
 	for at, all := range byPlace {
 		for some := range slices.Chunk(all, rowsUnderLock) {
-			keys := make([]row.Key, len(some))
+			keys, changes := make([]row.Key, len(some)), make([]row.Version, len(some))
 			for i, c := range some {
-				keys[i] = c.Key
+				keys[i], changes[i] = c.Key, c.Changed
 			}
-			for i, standing := range l.copies[at.copy].Standings(at.table, keys) {
+			for i, standing := range l.copies[at.copy].Standings(at.table, keys, changes) {
 				some[i].present = standing
 			}
 		}

@@ -3,7 +3,7 @@ package ledger
 // A rollback is decided in group 0's log, as a Rollback, and whoever leads that group carries it on:
 //
 //	Stopping ──► Restoring ──► Done ──► Resuming ──► Resumed
-//	    └────────────┴───────► Failed ─────┘
+//	    └────────────┴──────────┴► Failed ─┘
 //
 // In Stopping, every group logs a Stop, from which on it refuses the release's writers, and proves that it can read
 // its history. No row changes before all have. In Restoring, each group's leader publishes the old rows; see restore.go.

@@ -28,8 +28,8 @@ type Request struct {
 	// Standby says that the rows are of a release that is live nowhere. Share, unless zero, is the most of a link that it may take.
 	Standby bool
 	Share   float64
-	// Urgent says that the rows undo bad training, whose writers are stopped. They may fill the widest window even if a region is behind
-	// or cut off, since the writers would have added more meanwhile. They may go beyond it while the backlog allows, since many are in that already.
+	// Urgent says that the rows undo bad training, whose writers are stopped. They may fill the widest window even if a region is behind,
+	// since the writers would have added more meanwhile. They may go beyond it while the backlog allows, since many are in that already.
 	Urgent bool
 	// BytesPublished, if it is known, is all that the load has published, under this leader and earlier ones.
 	BytesPublished *int
@@ -85,6 +85,9 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 		load.waiting = true
 		size := float64(request.RowBytes + rowOverhead)
 		regions := p.regionsPacing(now, load)
+		if request.Urgent {
+			regions = withoutCutOff(regions)
+		}
 		room, tightest := p.room(now, regions, request.Urgent)
 		if request.Standby {
 			room, tightest = p.standbyRoom(now, regions, request, room, tightest)

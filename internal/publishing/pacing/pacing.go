@@ -16,6 +16,7 @@
 package pacing
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -26,7 +27,9 @@ type Region struct {
 	Name string
 	// OutOfService: by its last report, the region answers no lookup whatever a load does. It holds back only a load's start.
 	OutOfService bool
-	// CompleteAt is the time up to which the region is known to have every change.
+	// CutOff: none of its relays is heard now. Unheard: nor has any origin node heard one since it started, so it may be serving.
+	CutOff, Unheard bool
+	// CompleteAt is the time up to which the region is known to have every change. If it is OutOfService, it is the present.
 	CompleteAt time.Duration
 	// BytesPerSecond is how fast its links bring rows in.
 	BytesPerSecond float64
@@ -61,7 +64,11 @@ func Limit(target, bound time.Duration) time.Duration {
 // Pacer paces all of a cluster's loads. It is not safe for concurrent use.
 type Pacer struct {
 	target, bound time.Duration
-	regions       []Region
+	// unbounded: no host refuses, so no deadline paces. bound is then only the scale of the other limits.
+	unbounded bool
+	regions   []Region
+	// lastInService has each region as it was when it last may have been serving.
+	lastInService map[string]Region
 	// grants go back for one bound.
 	grants []grant
 	// paidUntil is, by region, when a link that ran at overdrive would have carried all that was granted.
@@ -80,15 +87,32 @@ type grant struct {
 
 // New returns a pacer that knows of no region, and so holds nothing back.
 func New() *Pacer {
-	return &Pacer{paidUntil: map[string]time.Duration{}, loads: map[uint64]*Load{}}
+	return &Pacer{paidUntil: map[string]time.Duration{}, loads: map[uint64]*Load{}, lastInService: map[string]Region{}}
 }
 
-// Observe replaces what the pacer knows of the cluster. With a bound of zero no host refuses, so nothing is paced.
+// Observe replaces what the pacer knows of the cluster. The bound is zero for none.
 func (p *Pacer) Observe(target, bound time.Duration, regions []Region) {
-	p.target, p.bound, p.regions = target, bound, regions
-	if bound == 0 {
-		p.regions = nil
+	p.target, p.bound, p.unbounded = target, cmp.Or(bound, target), bound == 0
+	p.regions = make([]Region, len(regions))
+	for i, region := range regions {
+		p.regions[i] = p.bridgeGap(region)
 	}
+}
+
+// bridgeGap takes a region that seems out of service for one that has had no rows since its last good report, until that would
+// have put it past the bound. Reports have gaps while relays or origin nodes restart, and hosts serve on through those.
+func (p *Pacer) bridgeGap(region Region) Region {
+	last, known := p.lastInService[region.Name]
+	if !region.OutOfService || region.Unheard && !known {
+		last, known = region, true
+		last.OutOfService = false
+		p.lastInService[region.Name] = last
+	}
+	if now := region.CompleteAt; !known || region.OutOfService && now-last.CompleteAt > p.bound {
+		return region
+	}
+	last.CutOff = region.CutOff
+	return last
 }
 
 // RetryAfter returns how long a load that was held back should wait before it asks again.
@@ -105,6 +129,15 @@ func (p *Pacer) regionsPacing(now time.Duration, load *Load) []Region {
 	return p.regionsInService()
 }
 
+// withoutCutOff leaves out the regions that are cut off, if any other is serving. That one must not serve bad rows for their sake.
+func withoutCutOff(regions []Region) []Region {
+	connected := slices.DeleteFunc(slices.Clone(regions), func(region Region) bool { return region.CutOff })
+	if slices.ContainsFunc(connected, func(region Region) bool { return !region.OutOfService }) {
+		return connected
+	}
+	return regions
+}
+
 func (p *Pacer) regionsInService() []Region {
 	return slices.DeleteFunc(slices.Clone(p.regions), func(region Region) bool { return region.OutOfService })
 }
@@ -112,6 +145,9 @@ func (p *Pacer) regionsInService() []Region {
 // room returns the bytes that each of the regions can take now, and the region that can take the fewest.
 func (p *Pacer) room(now time.Duration, regions []Region, urgent bool) (bytes float64, tightest string) {
 	bytes = math.Inf(1)
+	if p.unbounded {
+		return bytes, ""
+	}
 	for _, region := range regions {
 		unpaid := max(0, p.paidUntil[region.Name]-now)
 		burst := (p.bound/burstsInBound - overdrive*unpaid).Seconds() * region.BytesPerSecond

@@ -1,0 +1,52 @@
+package pacing
+
+import (
+	"testing"
+	"time"
+)
+
+// secondsGranted returns how many seconds of a link a load gets while the pacer observes some regions.
+func secondsGranted(p *Pacer, from, to, bound time.Duration, request Request, regions func(now time.Duration) []Region) (seconds float64) {
+	request.Rows, request.RowBytes, request.BytesPublished = 1<<30, rowBytes, new(0)
+	for now := from; now < to; now += time.Second {
+		p.Observe(target, bound, regions(now))
+		rows, _ := p.Reserve(now, request)
+		seconds += 256 * float64(rows) / linkRate
+	}
+	return seconds
+}
+
+func keepingUp(now time.Duration) []Region { return []Region{regionAt("europe", now, linkRate)} }
+
+func TestARegionWithNoGoodReportPacesALoadForOneBound(t *testing.T) {
+	for name, unheard := range map[string]bool{"its relays have restarted": false, "the origin has restarted in a cut": true} {
+		p, start := New(), time.Hour
+		if !unheard {
+			p.Observe(target, bound, keepingUp(start))
+		}
+		gap := func(now time.Duration) []Region {
+			return []Region{{Name: "europe", OutOfService: true, CutOff: unheard, Unheard: unheard, CompleteAt: now, BytesPerSecond: linkRate}}
+		}
+		if got := secondsGranted(p, start, start+bound, bound, Request{}, gap); got > Limit(target, bound).Seconds()/2 {
+			t.Errorf("%s: the load got %.0f s of the link", name, got)
+		}
+		if got := secondsGranted(p, start+bound, start+bound+2*time.Second, bound, Request{}, gap); got < 3600 {
+			t.Errorf("%s: after a bound the load got only %.0f s of the link", name, got)
+		}
+	}
+}
+
+func TestARegionThatIsCutOffHoldsNoRollbackBackFromTheOthers(t *testing.T) {
+	regions := func(now time.Duration) []Region {
+		return append(keepingUp(now), Region{Name: "asia", CutOff: true, CompleteAt: time.Hour - 4*time.Minute, BytesPerSecond: linkRate})
+	}
+	if got := secondsGranted(New(), time.Hour, time.Hour+10*time.Minute, bound, Request{Urgent: true}, regions); got < 600 {
+		t.Errorf("in 600 s the rollback got %.0f s of the link", got)
+	}
+}
+
+func TestAShareHoldsWithNoBound(t *testing.T) {
+	if got := secondsGranted(New(), time.Hour, 2*time.Hour, 0, Request{Standby: true, Share: 0.1}, keepingUp); got < 350 || got > 370 {
+		t.Errorf("in an hour, a tenth of the link came to %.0f s of it", got)
+	}
+}
