@@ -39,6 +39,7 @@ def test_an_unknown_table_has_its_code_among_hundreds():
         assert host.lookup(LookupManyRequest(tables=["none"], counts=[0])).code() == grpc.StatusCode.NOT_FOUND
         stamp = Stamp(writer="trainer", epoch=1, sequence=1)
         request = PublishToGroupRequest(stamp=stamp, rows=Rows(table="none", ids=[1]), pass_on=True)
+        request.expires.milliseconds = 1
         with pytest.raises(grpc.RpcError, match=r'no table .?"none') as raised:
             next(iter(origin.publish_to_group(iter([request.SerializeToString()]))))
         assert raised.value.code() == grpc.StatusCode.INVALID_ARGUMENT
