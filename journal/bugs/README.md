@@ -1,6 +1,6 @@
 # Bugs against the promises
 
-One file each. Those with a number were found by a review of all four promises, and the rest since.
+One file each. Those with a number were found by reviews of the promises, and the rest along the way.
 
 - 1: [Part of a mass delete never reached a region](01-lost-deletes.md)
 - 2: [A mirror that was left wrote old weights over later rows](02-left-mirror-overwrites.md)
@@ -86,6 +86,44 @@ One file each. Those with a number were found by a review of all four promises, 
 - 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](81-narrow-rows-recover-slowly.md)
 - 82: [With a narrow way back, a region took minutes to catch up](82-narrow-way-back.md)
 - 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md)
+- 111: [A rollback stays "done" after an override has lost part of it](111-rollback-stays-done-after-an-override.md)
+- 114: [A rollback on a closed origin never ends](114-rollback-on-a-closed-origin.md)
+- 161: [A burst of deletes, or one large one, leaves a silent gap in every node's history](161-deletes-leave-a-gap-in-the-history.md)
+- 162: [A rollback evicts the history that it reads, and stops half done for good](162-rollback-evicts-its-own-history.md)
+- 163: [Drained nodes delete the history that a rollback is reading](163-drained-nodes-delete-a-rollbacks-history.md)
+- 164: [After a wrong clock, a rollback or `export --at` takes the wrong minute, and succeeds](164-rollback-after-a-wrong-clock.md)
+- 165: [A rollback spreads one member's wrong row](165-rollback-spreads-a-wrong-row.md)
+- 166: [A rollback to before the first import empties the live model unasked](166-rollback-empties-the-live-model.md)
+- 167: [A rollback on a full link takes the region past the bound](167-rollback-on-a-full-link.md)
+- 168: [A rollback waits for a region that is cut off, while healthy ones serve the bad rows](168-rollback-waits-for-a-cut-off-region.md)
+- 169: [After `history` is shortened, or a clock has been ahead, a good rollback is refused](169-good-rollback-is-refused.md)
+- 231: [A Python publish that Ctrl-C had ended landed over later rows](231-interrupted-publish.md)
+- 232: [One lookup that repeated a layer's id stalled a shard](232-repeated-layer.md)
+- 233: [Interrupted lookups hung a Python reader for good](233-interrupted-lookups.md)
+- 234: [A host never took back the room of a small gRPC answer](234-small-answers-keep-room.md)
+- 235: [Lookups that named a layer escaped a host's limit on memory](235-layers-escape-admission.md)
+- 236: [One message of 90 MiB took 5 GB of an origin node](236-one-message-of-many-requests.md)
+- 237: [A Python publisher deadlocked in a signal's handler](237-publishing-in-a-handler.md)
+- 238: [A forked child with a thread hung in `Reader(...)`](238-forked-child-with-a-thread.md)
+- 239: [One large Go lookup overloaded idle hosts](239-large-go-lookup.md)
+- 240: [A lookup with a layer never left a stalled host](240-layer-on-a-stalled-host.md)
+- 241: [Python's partial answer lacks the rows of healthy hosts](241-first-wave-takes-the-timeout.md)
+- 242: [A large Go lookup failed if it also named a small layer](242-layer-beside-a-full-call.md)
+- 243: [One batch for another model failed the good batches beside it](243-one-refused-batch.md)
+- 244: [With hundreds of tables, an unknown one gave `INTERNAL`](244-unknown-table-among-hundreds.md)
+- 245: [With subnormals flushed, Python called a finite row NaN](245-flushed-subnormals.md)
+- 251: [Relays of regions that are frozen together have hosts serve past the bound](251-regions-frozen-together.md)
+- 254: [A paced load runs unpaced when a relay is replaced, and the region refuses](254-paced-load-runs-free-in-a-gap.md)
+- 257: [The pacer gives each region the whole of `egress`](257-pacer-gives-each-region-the-egress.md)
+- 271: [`--share` is ignored under `bound: off`](271-share-with-no-bound.md)
+- 301: [A test failed on any machine that had been up for under 15 minutes](301-a-machine-that-has-just-booted.md)
+- 302: [Three of the tests that CI skips failed](302-heavy-tests-that-failed.md)
+- 303: [Some tests were deleted, or never run by CI](303-tests-that-ci-did-not-run.md)
+- 304: ["Void" discarded failures, and some tests got easier conditions after they failed](304-failures-that-were-discarded.md)
+- 305: [The documents contradicted each other in 19 places](305-documents-that-contradict.md)
+- 416: [After a limit on threads, a Python reader never refreshed again](416-reader-after-a-thread-limit.md)
+- 417: [A Python submit that raised part way landed over later rows](417-submit-that-raises-part-way.md)
+- 419: [After a limit on threads, a Python publisher never published again](419-publisher-after-a-thread-limit.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
