@@ -26,7 +26,9 @@ func (p *Partition) DropTable(table *rowset.Table, version row.Version) {
 			feed.forgetUpTo(table, version)
 		}
 	}
-	p.Changed += max(table.Bytes(), 1) // so that a checkpoint frees the disk too
+	changed := max(table.Bytes(), 1) // so that a checkpoint frees the disk too
+	p.Changed += changed
+	p.gatherDrop(table, version, changed)
 	table.SetDropped(version)
 	if table.RemoveUpTo(version) {
 		p.planner.Forget(table.Number)

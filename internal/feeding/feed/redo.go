@@ -15,7 +15,7 @@ import (
 // A partition can gather what it receives for a redo log, which package checkpoint keeps on
 // disk. Replaying the log's batches on the rows that it began with repeats the changes (replay.go).
 //
-// Only ordinary rows and dense layers are gathered. All other changes are rare: an audit's repairs, drops, an
+// Only ordinary rows, dense layers and drops are gathered. All other changes are rare: an audit's repairs, an
 // override's new versions, a refill, starting over after damage. They end the log, and a new checkpoint takes them in.
 // They need not say so. A batch is complete only if it accounts for all that Partition.Changed has
 // counted, so a change that was made in any other way cannot be followed by a frontier that covers it.
@@ -83,8 +83,19 @@ func (p *Partition) gatherRedo(table *rowset.Table, rows []row.Row, block *wire.
 	default:
 		step.Change = &wire.RedoStep_Rows{Rows: block}
 	}
-	p.redo.steps = appendBatch(p.redo.steps, &wire.RedoBatch{Steps: []*wire.RedoStep{step}})
-	p.redo.changed += changed
+	p.redo.add(step, changed)
+}
+
+// gatherDrop is gatherRedo for a drop.
+func (p *Partition) gatherDrop(table *rowset.Table, version row.Version, changed int64) {
+	if p.redo != nil {
+		p.redo.add(&wire.RedoStep{Change: &wire.RedoStep_Drop{Drop: &wire.Drop{Table: uint64(table.ID()), Version: uint64(version)}}}, changed)
+	}
+}
+
+func (r *redo) add(step *wire.RedoStep, changed int64) {
+	r.steps = appendBatch(r.steps, &wire.RedoBatch{Steps: []*wire.RedoStep{step}})
+	r.changed += changed
 }
 
 // encode returns a block that is good until the next call.

@@ -55,6 +55,13 @@ func decodeHistory(encoded *wire.RedoHistory) history.History {
 
 func (r *Receiver) replay(step *wire.RedoStep, decoder *coding.Decoder) error {
 	p := r.partition
+	if drop := step.GetDrop(); drop != nil {
+		table, err := p.tableNamed(drop.Table)
+		if err == nil && row.Version(drop.Version) > table.Dropped {
+			p.DropTable(table, row.Version(drop.Version))
+		}
+		return err
+	}
 	if layer := step.GetLayer(); layer != nil {
 		table, err := p.tableNamed(layer.Table)
 		if err != nil || !table.ID().Dense() {

@@ -44,3 +44,27 @@ func TestRowsThatAreNewerThanADropArriveThoughTheirSenderNeverTellsOfIt(t *testi
 		t.Errorf("the relay's frontier is %d, and that it has the row of version 101 is %v", rows.Frontier, present)
 	}
 }
+
+func TestADropIsLogged(t *testing.T) {
+	p := newPair(t)
+	relay, restarted := p.relay.Copy(partition.BaseModel.Copy(0)), newPair(t).relay.Copy(partition.BaseModel.Copy(0))
+	relay.StartLog()
+	replay := func(wantRow bool) {
+		t.Helper()
+		batch, complete := relay.TakeLog(nil)
+		if err := restarted.Replay(batch); err != nil || !complete {
+			t.Fatalf("the log has stopped (%v)", err)
+		}
+		if _, present := restarted.Partition.Rows.Table(items).Find(1); present != wantRow {
+			t.Errorf("that the replayed copy has the row is %v", present)
+		}
+	}
+	p.publish(5)
+	p.run(t, 30, untouched)
+	replay(true)
+	relay.DropTable(items, 100)
+	replay(false)
+	p.publish(101)
+	p.run(t, 30, untouched)
+	replay(true)
+}

@@ -118,6 +118,7 @@ type RedoStep struct {
 	//
 	//	*RedoStep_Rows
 	//	*RedoStep_Layer
+	//	*RedoStep_Drop
 	Change        isRedoStep_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -185,6 +186,15 @@ func (x *RedoStep) GetLayer() *Piece {
 	return nil
 }
 
+func (x *RedoStep) GetDrop() *Drop {
+	if x != nil {
+		if x, ok := x.Change.(*RedoStep_Drop); ok {
+			return x.Drop
+		}
+	}
+	return nil
+}
+
 type isRedoStep_Change interface {
 	isRedoStep_Change()
 }
@@ -199,9 +209,15 @@ type RedoStep_Layer struct {
 	Layer *Piece `protobuf:"bytes,3,opt,name=layer,proto3,oneof"`
 }
 
+type RedoStep_Drop struct {
+	Drop *Drop `protobuf:"bytes,4,opt,name=drop,proto3,oneof"`
+}
+
 func (*RedoStep_Rows) isRedoStep_Change() {}
 
 func (*RedoStep_Layer) isRedoStep_Change() {}
+
+func (*RedoStep_Drop) isRedoStep_Change() {}
 
 type RedoHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -286,11 +302,12 @@ const file_redo_proto_rawDesc = "" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x16\n" +
 	"\x06tables\x18\x05 \x03(\x06R\x06tables\x123\n" +
-	"\ahistory\x18\x06 \x01(\v2\x19.freshet.wire.RedoHistoryR\ahistory\"\x87\x01\n" +
+	"\ahistory\x18\x06 \x01(\v2\x19.freshet.wire.RedoHistoryR\ahistory\"\xb1\x01\n" +
 	"\bRedoStep\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12(\n" +
 	"\x04rows\x18\x02 \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12+\n" +
-	"\x05layer\x18\x03 \x01(\v2\x13.freshet.wire.PieceH\x00R\x05layerB\b\n" +
+	"\x05layer\x18\x03 \x01(\v2\x13.freshet.wire.PieceH\x00R\x05layer\x12(\n" +
+	"\x04drop\x18\x04 \x01(\v2\x12.freshet.wire.DropH\x00R\x04dropB\b\n" +
 	"\x06change\"o\n" +
 	"\vRedoHistory\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
@@ -317,17 +334,19 @@ var file_redo_proto_goTypes = []any{
 	(*RedoHistory)(nil), // 2: freshet.wire.RedoHistory
 	(*Rows)(nil),        // 3: freshet.wire.Rows
 	(*Piece)(nil),       // 4: freshet.wire.Piece
+	(*Drop)(nil),        // 5: freshet.wire.Drop
 }
 var file_redo_proto_depIdxs = []int32{
 	1, // 0: freshet.wire.RedoBatch.steps:type_name -> freshet.wire.RedoStep
 	2, // 1: freshet.wire.RedoBatch.history:type_name -> freshet.wire.RedoHistory
 	3, // 2: freshet.wire.RedoStep.rows:type_name -> freshet.wire.Rows
 	4, // 3: freshet.wire.RedoStep.layer:type_name -> freshet.wire.Piece
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: freshet.wire.RedoStep.drop:type_name -> freshet.wire.Drop
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_redo_proto_init() }
@@ -339,6 +358,7 @@ func file_redo_proto_init() {
 	file_redo_proto_msgTypes[1].OneofWrappers = []any{
 		(*RedoStep_Rows)(nil),
 		(*RedoStep_Layer)(nil),
+		(*RedoStep_Drop)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
