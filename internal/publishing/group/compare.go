@@ -24,6 +24,8 @@ const (
 	roundPause = 2 * time.Second
 	// disputePause is the rest while members differ. Publishes may have replaced the rows in question since.
 	disputePause = 10 * time.Second
+	// Each time that an audit needs another round it waits twice as long for slow members, by up to mostAuditPatience.
+	mostAuditPatience = 10 * time.Minute
 )
 
 // Digest sums up a machine's state in one round. Round is zero if there has been none.
@@ -75,6 +77,9 @@ func (c *rowCheck) compare(now time.Duration) {
 	case now >= r.compareAt && (c.auditNeedsRound(now) || c.anyUncompared(now) || c.unverified() && now >= r.recompareAt):
 		round := 1 + m.node.options.Random.Uint64N(1<<52)
 		r.compareAt, r.recompareAt = now+roundPause, now+disputePause
+		if m.auditWanted && r.auditAfter != 0 {
+			r.auditPatience = min(2*r.auditPatience+disputePause, mostAuditPatience)
+		}
 		if m.auditWanted {
 			r.auditAfter = round
 		}
@@ -90,7 +95,7 @@ func (c *rowCheck) compare(now time.Duration) {
 // auditNeedsRound gives slow members longer than roundPause to end an audit's round. Only their digests of the latest one count.
 func (c *rowCheck) auditNeedsRound(now time.Duration) bool {
 	r := c.member.leadership
-	return c.member.auditWanted && (r.auditAfter == 0 || now >= r.recompareAt)
+	return c.member.auditWanted && (r.auditAfter == 0 || now >= r.recompareAt+r.auditPatience)
 }
 
 // unverified reports whether nothing may be fed or read from the member's rows.
@@ -217,7 +222,7 @@ func (c *rowCheck) judge(now time.Duration) {
 func (c *rowCheck) endAudit(round uint64, outcome func()) {
 	m := c.member
 	if r := m.leadership; r != nil && r.auditAfter == round {
-		r.auditAfter, m.auditWanted = 0, false
+		r.auditAfter, r.auditPatience, m.auditWanted = 0, 0, false
 		m.onMachine(func(time.Duration) { outcome() }, nil)
 	}
 }

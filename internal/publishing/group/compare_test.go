@@ -128,3 +128,18 @@ func TestAnAuditEndsThoughTheOtherMembersAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAuditEndsHoweverSlowTheOtherMembersAre(t *testing.T) {
+	script(t, 3, 1, func(w *world) {
+		w.run(10 * time.Second)
+		w.await(5*time.Second, w.leads(w.machines[0]))
+		for _, m := range w.machines[1:] {
+			m.process.digestDelay = 25 * time.Second
+		}
+		w.run(10 * time.Second)
+		audits := w.counts["audits"]
+		if w.run(2 * time.Minute); w.counts["audits"] == audits {
+			w.violate("no audit has ended")
+		}
+	})
+}

@@ -45,6 +45,8 @@ type leadership struct {
 	// recompareAt is when a dispute calls for another.
 	recompareAt time.Duration
 	auditAfter  uint64
+	// auditPatience is how much longer than disputePause the audit waits for that round's digests.
+	auditPatience time.Duration
 	// overrides are the entries that recordOverrides has proposed, the last of them at index lastOverride.
 	overrides    [][]byte
 	lastOverride uint64
