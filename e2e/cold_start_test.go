@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
 	"github.com/larkfeed/freshet/knownbug"
@@ -169,4 +170,25 @@ func TestAnOverrideAsksTheRelaysWhatTheLostMembersFedThem(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "being set aside") || len(outcomes) > 0 {
 		t.Errorf("the override did not notice that the region is ahead (%v): %v", err, outcomes)
 	}
+}
+
+// Another relay holds the cold start up until the catalog has dropped the first.
+func TestAColdStartHearsARelayThatIsRemovedMeanwhile(t *testing.T) {
+	plan := smallest()
+	plan.Copies = 0
+	c := start(t, plan)
+	removed := c.addRelay(partition.Shard{Count: 1})
+	c.awaitListedRelays()
+	trainer, slow := newTrainer(c.publisher("trainer")), c.Relays["europe"][1]
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	c.awaitEqual(trainer)
+	c.expectNothingToRepair() // by its end, every relay has saved its seals
+	for _, node := range append(slices.Clone(c.Origins), slow) {
+		node.Kill()
+	}
+	c.must(c.RemoveRelays(removed))
+	c.startAll(c.Origins...)
+	c.awaitStatus(removed.Name + ".*safe to stop")
+	c.startAll(slow)
+	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 }

@@ -37,9 +37,12 @@ func (o *origin) describeGrids(grids map[string]grid.Grid) map[string]*freshetv1
 
 // withFlags marks the entry of a publish to a table whose precision is not exact, or that has a ttl. Where any table's
 // is auto, it marks every bulk publish too, since all tables count as load on the links.
-func (o *origin) withFlags(entry []byte, rows *freshetv1.Rows) []byte {
-	cluster := o.watcher.Current()
+func (o *origin) withFlags(entry []byte, request *freshetv1.PublishToGroupRequest) []byte {
+	cluster, rows := o.watcher.Current(), request.Rows
 	var flags ledger.Flags
+	if request.After != 0 {
+		flags |= ledger.ExactAfter
+	}
 	if table, err := cluster.Table(rows.Table); err == nil && (!table.Precision.Exact() || table.ExpiryPolicy().TTL > 0) {
 		flags |= ledger.SkipUnchanged
 	}

@@ -123,6 +123,9 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 			return err
 		}
 	}
+	if err := o.checkWritableOrRetry(ctx, request, entry, propose); err != nil {
+		return err
+	}
 	if err := o.guard(ctx, request, entry, propose); err != nil {
 		return err
 	}
@@ -234,7 +237,7 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 	if err != nil {
 		return nil, err
 	}
-	flagged := o.withFlags(data[group.ChecksumBytes:], request.Rows) // in place
+	flagged := o.withFlags(data[group.ChecksumBytes:], request) // in place
 	return putChecksumIf(data[:group.ChecksumBytes+len(flagged)], func(inside []byte) bool {
 		return ledger.Publishes(inside, b) && ledger.HasStamp(inside, stampOf(request))
 	})
@@ -264,11 +267,34 @@ func (o *origin) batch(ctx context.Context, rows *freshetv1.Rows) (batch.Batch, 
 	if err != nil {
 		return batch.Batch{}, err
 	}
+	return batch.FromRows(table.ID(), rows), nil
+}
+
+// checkWritableOrRetry lets a repeat have its version, though its table has stopped taking such rows since.
+func (o *origin) checkWritableOrRetry(ctx context.Context, request *freshetv1.PublishToGroupRequest, entry []byte, propose proposer) error {
+	if request.Rows == nil {
+		return nil
+	}
+	refusal := o.checkWritable(ctx, request.Rows)
+	if refusal == nil {
+		return nil
+	}
+	if isRetry, err := isRetry(ctx, request, entry, propose); err != nil || isRetry {
+		return err
+	}
+	return invalid(refusal)
+}
+
+func (o *origin) checkWritable(ctx context.Context, rows *freshetv1.Rows) error {
+	table, err := o.table(ctx, rows.GetTable())
+	if err != nil {
+		return err
+	}
 	if err := o.checkRelease(table.Name, rows.Paced || len(rows.Ids) == 0); err != nil {
-		return batch.Batch{}, err
+		return err
 	}
 	if table.Retired {
-		return batch.Batch{}, fmt.Errorf("table: %q is retired: stop publishing to it, or remove `retired` from the configuration", table.Name)
+		return fmt.Errorf("table: %q is retired: stop publishing to it, or remove `retired` from the configuration", table.Name)
 	}
-	return batch.FromRows(table.ID(), rows), nil
+	return nil
 }

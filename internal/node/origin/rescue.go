@@ -40,6 +40,9 @@ func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequ
 	// Lost rows never wait for room, whichever release they belong to.
 	rows := &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes, Paced: true}
 	b, err := o.batch(ctx, rows)
+	if err == nil {
+		err = o.checkWritable(ctx, rows)
+	}
 	if err != nil && request.DryRun { // a retired table's rows may be judged, though not published
 		if table, unknown := o.table(ctx, request.Table); unknown == nil {
 			b, err = batch.FromRows(table.ID(), rows), nil

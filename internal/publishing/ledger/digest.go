@@ -2,8 +2,12 @@ package ledger
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -18,6 +22,8 @@ const (
 	urgentSteps = 8
 	// withWriters ends the entry that begins a round in which the writers count too. Older logs have rounds without it.
 	withWriters = 1
+	// withClocks takes its place in a round in which clocksDigest counts as well.
+	withClocks = 2
 )
 
 // digesting is the ledger's part in a comparison of the members. One entry begins
@@ -57,7 +63,7 @@ func (l *Ledger) BeginDigest(round uint64) []byte {
 		largest = max(largest, bytes)
 	}
 	entry := binary.LittleEndian.AppendUint64([]byte{kindBeginDigest}, round)
-	return append(entry, byte(row.RangeBits(int(largest), stepBytes)), withWriters)
+	return append(entry, byte(row.RangeBits(int(largest), stepBytes)), withClocks)
 }
 
 func (l *Ledger) beginDigest(body []byte) error {
@@ -69,13 +75,31 @@ func (l *Ledger) beginDigest(body []byte) error {
 	}
 	if l.exact {
 		l.running = group.Digest{Round: binary.LittleEndian.Uint64(body), Sum: uint64(l.version)}
-		if len(body) == 10 {
+		if len(body) == 10 && body[9] >= withWriters {
 			l.running.Sum += l.writers.digest() + l.currentRollbacks().digest()
+		}
+		if len(body) == 10 && body[9] >= withClocks {
+			l.running.Sum += l.clocksDigest()
 		}
 		l.dueAt, l.due, l.hurried = 0, row.Range{Bits: int(body[8])}, false
 		l.planPiece(0, 0)
 	}
 	return nil
+}
+
+// clocksDigest covers what decides which rows a publish or an expiry changes. The
+// rest of changes is left out: members that loaded older images have guessed it, each in its own way.
+func (l *Ledger) clocksDigest() uint64 {
+	sum := history.Sum(0).With(uint64(l.changes.Rewritten), uint64(l.changes.ClosedAt))
+	total := uint64(sum)
+	for table, clock := range l.clocks.save() {
+		if len(clock.Markers) == 0 {
+			clock.Markers = nil // as after a load
+		}
+		text, _ := json.Marshal(clock) // it has only numbers
+		total += xxh3.HashSeed(text, uint64(table))
+	}
+	return total
 }
 
 // HurryDigest is part of group.Machine.

@@ -22,7 +22,7 @@ import (
 //	grids:   | JSON |
 //	open:    | head | writer |
 //	notes:   | 4 bytes: copy, see notedAddress | 4: length | note | ... again for other partitions
-//	begin digest: | 8 bytes: round | 1: bits in a range of keys | 1: withWriters |
+//	begin digest: | 8 bytes: round | 1: bits in a range of keys | 1: withClocks |
 //	step digest:  nothing
 //	drop:    | head |
 const (
@@ -95,8 +95,8 @@ type publish struct {
 	writer, keys, importance, values []byte
 	// rows is keys, importance and values together.
 	rows []byte
-	// skipUnchanged, bulk and rescue are its Flags.
-	skipUnchanged, bulk, rescue bool
+	// skipUnchanged, bulk, rescue and exactAfter are its Flags.
+	skipUnchanged, bulk, rescue, exactAfter bool
 	// restoring says that it is part of a rollback.
 	restoring bool
 	// expiring says that it is the body of a kindExpire.

@@ -18,7 +18,7 @@ import (
 // The other is a row's first after an override. The rows that the override went on without
 // may yet come back, and only its version can show them that the row has been published since.
 
-// Flags are what an entry says about a publish to a table whose precision is not exact.
+// Flags are what an entry says about a publish, beside its stamp and rows.
 type Flags uint8
 
 const (
@@ -28,6 +28,8 @@ const (
 	Bulk
 	// rescue has the publish fail if a row was written after the version in its head's After; see rescue.go.
 	rescue
+	// ExactAfter has Stamp.After need that very sequence. In older logs any as high would do.
+	ExactAfter
 )
 
 // WithFlags adds flags to an entry that PublishEntry made, and may reuse its memory.
@@ -43,6 +45,7 @@ func parseFlaggedPublish(body []byte) (publish, error) {
 	p, err := parsePublish(body[:len(body)-1])
 	flags := Flags(body[len(body)-1])
 	p.skipUnchanged, p.bulk, p.rescue = flags&SkipUnchanged != 0, flags&Bulk != 0, flags&rescue != 0
+	p.exactAfter = flags&ExactAfter != 0
 	return p, err
 }
 

@@ -182,10 +182,18 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 		return 0, fmt.Errorf("stamp.sequence: %w: %d is below %d: publish the rows' current values under a higher one", ErrLate, p.Sequence, last)
 	case p.After > last:
 		return 0, fmt.Errorf("after: %w: send sequence %d again, and then this one", ErrEarly, p.After)
+	case p.exactAfter && w.hasSkipped(p.After):
+		return 0, fmt.Errorf("after: %w: sequence %d was not published, and a later one was: send this one without `after`", ErrEarly, p.After)
 	}
 	recent := append(w.Recent[max(0, len(w.Recent)+1-remembered):], receipt{p.Sequence, p.Fingerprint, version})
 	ws.remember(&writer{Name: w.Name, Epoch: w.Epoch, Active: version, Recent: recent})
 	return version, nil
+}
+
+// hasSkipped reports whether a sequence is known not to have been published.
+func (w *writer) hasSkipped(sequence uint64) bool {
+	forgotten := len(w.Recent) == remembered && sequence < w.Recent[0].Sequence
+	return !forgotten && !slices.ContainsFunc(w.Recent, func(r receipt) bool { return r.Sequence == sequence })
 }
 
 // fenceAll ends every writer's epoch. Each must be opened in a later one.
