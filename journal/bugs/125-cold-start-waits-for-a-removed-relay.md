@@ -1,0 +1,11 @@
+# A cold start waited for good for a relay that was running
+
+**Fixed.** Found by a model that checked a record of requests under random faults. The origin lost power while a relay was being removed.
+
+**Cause.** The catalog went on to drop the relay, whose claims were then ignored. The groups' registers cannot change in a cold start, and still needed them.
+
+**Fix.** A relay is heard for as long as an unwitnessed group's register has it. It is still not fed.
+
+**Test.** `TestAColdStartHearsARelayThatIsRemovedMeanwhile`.
+
+**Left.** Status can call that relay safe to stop while the cold start still waits for others. If it is stopped then, the origin names it, and needs it back or a `resume`.
