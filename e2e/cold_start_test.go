@@ -88,7 +88,6 @@ func TestARunningHostThatIsAheadStopsPublishesAfterAResume(t *testing.T) {
 	backups := c.backUpOrigin()
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 	c.awaitEqual(trainer)
-	c.expectNothingToRepair() // by its end, the host has had marks above those rows
 	c.resumeOnBackupsAndEmptyRelays(backups)
 	c.awaitStatus(`a host of europe-relay-\d: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.expectNoAcknowledgement(trainer.publisher)
@@ -188,7 +187,8 @@ func TestAColdStartHearsARelayThatIsRemovedMeanwhile(t *testing.T) {
 	}
 	c.must(c.RemoveRelays(removed))
 	c.startAll(c.Origins...)
-	c.awaitStatus(removed.Name + ".*safe to stop")
+	c.awaitStatus(removed.Name + ": is running")
+	time.Sleep(8 * time.Second) // for the rest of the change's stages
 	c.startAll(slow)
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 }

@@ -177,7 +177,7 @@ func (n *Node) claimHooks() replica.PeerHooks {
 				frame.Claims, c.sent[peer] = c.latest, claimsSent{c.news, c.latest, turn.Now}
 			}
 		},
-		WriteTrailer: func(peer *replica.Peer, frame *wire.Frame) { peer.SealRows(frame, n.SealsToPassOn(peer)) },
+		WriteTrailer: func(peer *replica.Peer, frame *wire.Frame) { peer.SealRows(frame, n.SealsForRows(peer)) },
 		ReadHeader: func(now time.Duration, peer *replica.Peer, frame *wire.Frame) {
 			n.KeepSeals(now, peer, frame.Claims)
 			if peer.Remote.Role == replica.Origin {

@@ -125,7 +125,7 @@ func (n *Node) Recall(now time.Duration, known map[partition.CopyID]history.Clai
 // DoubtSeals follows RecallSeals. A folder has a version's seal before the version is served, and its mark only afterwards.
 // Showing the seals to the origin is not enough: it may feed a relay, or that relay's sibling, before it has judged them.
 func (n *Node) DoubtSeals(now time.Duration) {
-	if n.hooks.SealsComeWithMarks {
+	if n.hooks.SealsOnlyFromRelays {
 		return // it has only passed-on seals, and never hears the origin's own
 	}
 	kept, _ := n.Seals()
@@ -211,7 +211,7 @@ func (in *Inbound) hearProgress(now time.Duration, progress *wire.Progress) {
 	c := in.copy
 	if newest := c.Partition.Timeline.Newest(); newest > c.known().Version && c.covers(c.known()) {
 		c.doubting.known = history.Keep(c.soundHistory().ClaimOf(newest))
-		c.keepHostsSeal(progress.Seal)
+		c.sealKnownMark()
 		c.lostRows.found = false
 	}
 	if len(progress.Doubts) == 0 && len(c.doubting.doubts) == 0 {

@@ -1,42 +1,48 @@
 package replica
 
 // A host may be the only one left that knows of a publish, and its bare word stops no group, since it may lie. So relays give it
-// a seal with its marks. It shows that when it subscribes, and a relay which finds it ahead hands the seal on to the origin.
+// seals with its rows and marks. It shows one when it subscribes, and a relay which finds it ahead hands that on to the origin.
+//
+// A host's PassedOn seal is its newest. But one that has lost its rows is fed again by a restored origin, whose seals are
+// newer still. So in the place of a relay's Direct seal it keeps the one that it had when its known mark last moved on.
 
-import (
-	"github.com/larkfeed/freshet/internal/feeding/wire"
-	"github.com/larkfeed/freshet/internal/model/history"
-)
+import "github.com/larkfeed/freshet/internal/feeding/wire"
 
-func (c *Copy) sealForMarks(to *Peer, progress *wire.Progress) *wire.Claim {
-	if to.Remote.Role != Host || len(progress.MarkVersions) == 0 {
-		return nil
+// SealsForRows is SealsToPassOn for a frame that has rows or marks, which brings a host its seals too.
+func (n *Node) SealsForRows(to *Peer) NewestSeals {
+	if to.Remote.Role == Host {
+		return n.sealing.newest
 	}
-	return c.newestSeal()
+	return n.SealsToPassOn(to)
 }
 
-// keepHostsSeal must be called only as the copy's known mark moves on, so that the seal of a lost version is not replaced.
-func (c *Copy) keepHostsSeal(encoded *wire.Claim) {
-	if !c.Node.hooks.SealsComeWithMarks || encoded == nil {
+func (c *Copy) sealKnownMark() {
+	if !c.Node.hooks.SealsOnlyFromRelays {
 		return
 	}
-	s := &c.Node.sealing
+	s, group := &c.Node.sealing, c.ID.Group(c.Options.Shape().Groups)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.keep(c.ID.Group(c.Options.Shape().Groups), history.Seals{PassedOn: DecodeSeal(encoded)})
+	kept := s.of(group)
+	kept.Direct = kept.PassedOn
+	s.keep(group, kept)
 }
 
+// hostsSeal returns the seal for a subscription, or nil.
 func (c *Copy) hostsSeal() *wire.Claim {
-	if !c.Node.hooks.SealsComeWithMarks {
+	if !c.Node.hooks.SealsOnlyFromRelays {
 		return nil
 	}
-	return c.newestSeal()
-}
-
-func (c *Copy) newestSeal() *wire.Claim {
-	group := c.ID.Group(c.Options.Shape().Groups)
-	if seal := c.Node.sealing.newest(group); seal.MAC != 0 {
-		return EncodeSeal(group, seal)
+	s, group := &c.Node.sealing, c.ID.Group(c.Options.Shape().Groups)
+	s.mu.Lock()
+	kept := s.of(group)
+	s.mu.Unlock()
+	seal := kept.PassedOn
+	if !c.covers(c.known()) {
+		seal = kept.Direct
 	}
-	return nil
+	if seal.MAC == 0 {
+		return nil
+	}
+	return EncodeSeal(group, seal)
 }

@@ -66,8 +66,9 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	c.retryAt[peer] = now + retryAfter
 	receiver, request := c.Partition.Subscribe()
 	if known := c.known(); known.Version != 0 {
-		request.Known, request.Seal = EncodeClaim(known), c.hostsSeal()
+		request.Known = EncodeClaim(known)
 	}
+	request.Seal = c.hostsSeal()
 	if peer.Local() {
 		request.TakesForwarded = true
 		request.TakesUnverified = !c.Policy.Restored()

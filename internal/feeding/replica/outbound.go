@@ -324,7 +324,6 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		if progress := out.Sender.Progress(turn.PingArrived+out.clockJump(turn), restored); progress != nil {
 			out.answered, progress.Doubts = turn.Ping, c.doubtsFor(out.Peer)
 			out.writeClockCheck(turn, progress)
-			progress.Seal = c.sealForMarks(out.Peer, progress)
 			promised := row.Version(progress.From + progress.Advance)
 			out.stream.SetPromisedAge(ageSince(turn.Now, c.Partition.Timeline.AsOf(promised)))
 			messages = append(messages, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})

@@ -65,8 +65,8 @@ type Hooks struct {
 	MakesMarks bool
 	// RowsOnlyInMemory says that the node saves no rows as it runs, and so must watch for signs that it has their last copy; see lastcopy.go.
 	RowsOnlyInMemory bool
-	// SealsComeWithMarks says that the node has its seals only from Progress messages; see host_seals.go.
-	SealsComeWithMarks bool
+	// SealsOnlyFromRelays says that the node never hears from the origin; see host_seals.go.
+	SealsOnlyFromRelays bool
 }
 
 // Direction is where a peer stands on the way from the origin to the hosts. The catalog travels down, and status reports up.

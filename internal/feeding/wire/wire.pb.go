@@ -1681,7 +1681,7 @@ type Subscribe struct {
 	Fill *Fill `protobuf:"bytes,100,opt,name=fill,proto3" json:"fill,omitempty"`
 	// The highest mark that the receiver has had, in this life or an earlier one.
 	Known *Claim `protobuf:"bytes,160,opt,name=known,proto3" json:"known,omitempty"`
-	// From a host: the seal that came with that mark. Its MAC is its checksum.
+	// From a host: a seal of all that it has had. Its MAC is its checksum.
 	Seal *Claim `protobuf:"bytes,163,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The receiver serves nothing for now, and will have what it takes from an unverified sender verified.
 	TakesUnverified bool `protobuf:"varint,65,opt,name=takes_unverified,json=takesUnverified,proto3" json:"takes_unverified,omitempty"`
@@ -3082,8 +3082,6 @@ type Progress struct {
 	Checksum uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// Claims that the sender does not cover; see replica/doubts.go. They replace the last ones.
 	Doubts []*Claim `protobuf:"bytes,160,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	// To a host, with marks: the group's newest seal.
-	Seal *Claim `protobuf:"bytes,163,opt,name=seal,proto3" json:"seal,omitempty"`
 	// From a relay: how long ago it last knew that it had counted any freeze; see package freeze. Zero is not set.
 	ClockCheckedAgeMs uint64 `protobuf:"varint,170,opt,name=clock_checked_age_ms,json=clockCheckedAgeMs,proto3" json:"clock_checked_age_ms,omitempty"`
 	// The boot clock that the relay shows may lack a freeze from longer ago than this. Zero is for none.
@@ -3188,13 +3186,6 @@ func (x *Progress) GetChecksum() uint32 {
 func (x *Progress) GetDoubts() []*Claim {
 	if x != nil {
 		return x.Doubts
-	}
-	return nil
-}
-
-func (x *Progress) GetSeal() *Claim {
-	if x != nil {
-		return x.Seal
 	}
 	return nil
 }
@@ -4056,7 +4047,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12'\n" +
 	"\x0fsender_frontier\x18\x03 \x01(\x04R\x0esenderFrontier\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xd3\x03\n" +
+	"\bchecksum\x18\x0f \x01(\aR\bchecksum\"\xa9\x03\n" +
 	"\bProgress\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\aadvance\x18\x02 \x01(\x04R\aadvance\x12\x16\n" +
@@ -4070,8 +4061,7 @@ const file_wire_proto_rawDesc = "" +
 	"unverified\x18A \x01(\bR\n" +
 	"unverified\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\aR\bchecksum\x12,\n" +
-	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubts\x12(\n" +
-	"\x04seal\x18\xa3\x01 \x01(\v2\x13.freshet.wire.ClaimR\x04seal\x120\n" +
+	"\x06doubts\x18\xa0\x01 \x03(\v2\x13.freshet.wire.ClaimR\x06doubts\x120\n" +
 	"\x14clock_checked_age_ms\x18\xaa\x01 \x01(\x04R\x11clockCheckedAgeMs\x122\n" +
 	"\x15clock_unbroken_age_ms\x18\xab\x01 \x01(\x04R\x12clockUnbrokenAgeMsJ\x04\bF\x10GJ\x04\bG\x10H\"\t\n" +
 	"\aAudited\"\b\n" +
@@ -4228,14 +4218,13 @@ var file_wire_proto_depIdxs = []int32{
 	28, // 48: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
 	27, // 49: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
 	3,  // 50: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	3,  // 51: freshet.wire.Progress.seal:type_name -> freshet.wire.Claim
-	40, // 52: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	42, // 53: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	40, // 51: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	42, // 52: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
