@@ -122,3 +122,18 @@ func TestAScaleWatchNoticesJumpsAndNotTraining(t *testing.T) {
 		}
 	}
 }
+
+func TestAScaleWatchNoticesGrowthInSmallStepsOnce(t *testing.T) {
+	table, rows, jumps := row.NewTable("items", row.FP32, 1), stored{}, 0
+	var watch ScaleWatch
+	for step := range 60 {
+		b := batchOf(table, slices.Repeat([][]float32{{float32(math.Pow(1.5, float64(min(step, 30))))}}, 500)...)
+		if _, jumped := watch.Observe(time.Duration(step)*time.Second, b, rows.read); jumped {
+			jumps++
+		}
+		rows.publish(b)
+	}
+	if jumps != 1 {
+		t.Errorf("rows that grew 190,000 times were seen to jump %d times", jumps)
+	}
+}

@@ -12,6 +12,9 @@ const (
 	// A table has changed scale if most of its last window samples have a norm of jumpFactor times the old one, or of that part of it.
 	jumpFactor = 10
 	window     = 31
+	// It has also changed scale if most have grown by growthFactor since they were first sampled in a span of growthSpan.
+	// Training takes a new row to ten times its first step, but not to a thousand. mostBaselines rows are remembered.
+	growthFactor, growthSpan, mostBaselines = 1000, 15 * time.Minute, 4096
 	// One write in sampleEvery is sampled. So are the first freeSamples of each second, lest a slow table go unwatched.
 	sampleEvery = 512
 	freeSamples = 256
@@ -39,12 +42,45 @@ type ScaleWatch struct {
 	// ratios is a ring of the last samples, of which there have been count in all.
 	ratios [window]float64
 	count  int
+	growth growth
+}
+
+// sampled names a row, or the piece of a dense layer that begins at an offset.
+type sampled struct {
+	key    row.Key
+	offset int
+}
+
+// growth compares samples with the norms that their rows had minutes ago, since a trainer may diverge in many small steps.
+type growth struct {
+	since     time.Duration
+	baselines map[sampled]float64
+	// ratios and count are as in ScaleWatch.
+	ratios [window]float64
+	count  int
+}
+
+func (g *growth) add(name sampled, oldNorm, norm float64) {
+	if baseline, known := g.baselines[name]; known {
+		g.ratios[g.count%window] = norm / baseline
+		g.count++
+	} else if len(g.baselines) < mostBaselines {
+		g.baselines[name] = max(oldNorm, norm)
+	}
+}
+
+func medianOf(ratios [window]float64) float64 {
+	slices.Sort(ratios[:])
+	return ratios[window/2]
 }
 
 // Observe samples a batch that is about to be published, and reports whether the table is changing scale.
 func (w *ScaleWatch) Observe(now time.Duration, b batch.Batch, published Published) (_ Jump, jumped bool) {
 	if len(b.IDs) == 0 || !holdsWeights(b.Table, b.IDs[0]) {
 		return Jump{}, false
+	}
+	if w.growth.baselines == nil || now-w.growth.since >= growthSpan {
+		w.growth = growth{since: now, baselines: map[sampled]float64{}}
 	}
 	before := w.count
 	if b.Table.Dense() && b.Table.Format() != row.Int8 {
@@ -55,10 +91,15 @@ func (w *ScaleWatch) Observe(now time.Duration, b batch.Batch, published Publish
 	if w.count == before || w.count < window {
 		return Jump{}, false
 	}
-	sorted := w.ratios
-	slices.Sort(sorted[:])
-	median := sorted[window/2]
-	return Jump{At: now, Factor: median}, median >= jumpFactor || median <= 1.0/jumpFactor
+	factor := medianOf(w.ratios)
+	jumped = factor >= jumpFactor || factor <= 1.0/jumpFactor
+	if grown := medianOf(w.growth.ratios); !jumped && grown >= growthFactor {
+		factor, jumped = grown, true
+	}
+	if jumped {
+		w.growth = growth{} // so that it is told once
+	}
+	return Jump{At: now, Factor: factor}, jumped
 }
 
 // allowance returns how many of some writes to sample.
@@ -83,7 +124,9 @@ func (w *ScaleWatch) sampleRows(b batch.Batch, count int, published Published) {
 	for sample := range keys {
 		keys[sample] = b.Table.Key(b.IDs[position(sample)])
 	}
-	published(b.Table, keys, func(sample int, old []byte) { w.add(b.Table.Format(), b.Value(position(sample)), old) })
+	published(b.Table, keys, func(sample int, old []byte) {
+		w.add(sampled{key: keys[sample]}, b.Table.Format(), b.Value(position(sample)), old)
+	})
 }
 
 func (w *ScaleWatch) sampleLayer(b batch.Batch, published Published) {
@@ -96,16 +139,18 @@ func (w *ScaleWatch) sampleLayer(b batch.Batch, published Published) {
 		for sample := range count {
 			start := sample * pieces / count * layerPieceBytes
 			end := min(start+layerPieceBytes, len(old))
-			w.add(b.Table.Format(), b.Values[start:end], old[start:end])
+			w.add(sampled{b.Table.Key(b.IDs[0]), start}, b.Table.Format(), b.Values[start:end], old[start:end])
 		}
 	})
 }
 
 // add leaves out a row that is new, or was all zeros: its first steps are no change of scale.
-func (w *ScaleWatch) add(format row.Format, value, old []byte) {
+func (w *ScaleWatch) add(name sampled, format row.Format, value, old []byte) {
 	oldNorm := distance(format, old, nil)
 	if oldNorm > 0 {
-		w.ratios[w.count%window] = distance(format, value, nil) / oldNorm
+		norm := distance(format, value, nil)
+		w.growth.add(name, oldNorm, norm)
+		w.ratios[w.count%window] = norm / oldNorm
 		w.count++
 	}
 }
