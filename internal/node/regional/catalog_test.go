@@ -17,16 +17,20 @@ import (
 func openOn(t *testing.T, folder disk.FS) *Node { return openHolding(t, folder, []partition.ID{0}) }
 
 func openHolding(t *testing.T, folder disk.FS, holds []partition.ID) *Node {
+	return openOf(t, folder, holds, 1)
+}
+
+func openOf(t *testing.T, folder disk.FS, holds []partition.ID, partitions int) *Node {
 	listener, err := port.Listen("127.0.0.1:0", port.Security{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	options := replica.Options{Self: replica.Identity{Role: replica.Host}, Partitions: 1, Groups: 1, Target: time.Minute, Log: slog.New(slog.DiscardHandler)}
+	options := replica.Options{Self: replica.Identity{Role: replica.Host}, Partitions: partitions, Groups: 1, Target: time.Minute, Log: slog.New(slog.DiscardHandler)}
 	n, err := Open(Options{
 		Replica: serving.NewHost(serving.HostOptions{Options: options, Relays: func(partition.ID) []string { return nil }}),
 		Holds:   holds, Folder: folder, Port: listener,
-		Owner: disk.Identity{Cluster: "ranking", Role: "host", Node: "east", Partitions: 1, Groups: 1},
+		Owner: disk.Identity{Cluster: "ranking", Role: "host", Node: "east", Partitions: partitions, Groups: 1},
 	})
 	if err != nil {
 		t.Fatal(err)

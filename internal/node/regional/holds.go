@@ -19,7 +19,18 @@ func (n *Node) Holds() []partition.ID { return *n.holds.Load() }
 // adjustCopies makes the copies those of the last SetHolds in every model, and calls added with each new one.
 // It keeps one that may be the last of some publishes; see replica/leaving.go. It must not run beside a load or a save.
 func (n *Node) adjustCopies(added func(partition.CopyID)) {
-	var wanted []partition.CopyID
+	n.adjusting.Lock()
+	spare := n.Replica.Spare(clock.Now(), n.addCopies(added))
+	n.adjusting.Unlock()
+	for _, id := range spare {
+		n.log.Info("no longer holding a partition", "partition", id)
+		n.Cache.Remove(id)
+		n.Replica.CloseCopy(id)
+	}
+}
+
+// addCopies holds the copies that the node should, and returns them. It never touches the disk. The caller holds adjusting.
+func (n *Node) addCopies(added func(partition.CopyID)) (wanted []partition.CopyID) {
 	for _, model := range n.Replica.Models() {
 		wanted = append(wanted, model.Copies(n.Holds())...)
 	}
@@ -29,11 +40,7 @@ func (n *Node) adjustCopies(added func(partition.CopyID)) {
 			added(id)
 		}
 	}
-	for _, id := range n.Replica.Spare(clock.Now(), wanted) {
-		n.log.Info("no longer holding a partition", "partition", id)
-		n.Cache.Remove(id)
-		n.Replica.CloseCopy(id)
-	}
+	return wanted
 }
 
 // holdRememberedModels is for a folder that has lost its catalog. A model's copies must still get their files and marks, or they could go backward.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +74,8 @@ type Node struct {
 	unreadMarks atomic.Pointer[error]
 	// lostRowsTrouble is from the last saveLostRows.
 	lostRowsTrouble atomic.Pointer[error]
+	// adjusting is held while it is decided which copies the node holds.
+	adjusting sync.Mutex
 }
 
 // Open acquires the data folder. The node holds no rows until Run.

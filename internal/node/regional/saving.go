@@ -95,6 +95,13 @@ func (n *Node) keepSaved(ctx context.Context) {
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	writers.Go(func() { n.keepKnownSaved(ctx) })
+	writers.Go(func() { // the loops below stand still while the disk hangs
+		for range clock.Ticks(ctx, pollEvery) {
+			n.adjusting.Lock()
+			n.addCopies(n.beginSaving)
+			n.adjusting.Unlock()
+		}
+	})
 	if n.options.Saving == SaveAtStop {
 		for now := range clock.Ticks(ctx, pollEvery) {
 			n.saveLostRows()
