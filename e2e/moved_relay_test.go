@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // As docs/relays.md says. Its sibling confirms the move, so the relay need not wait out the bound.
@@ -63,6 +65,22 @@ func TestARelayThatTheOriginHasAtAnotherAddressIsNotReady(t *testing.T) {
 
 // As docs/relays.md says. The new relay's name sorts before the kept one, so it is the one that dials.
 func TestAShardThatHasLostBothRelaysAndTheirAddressesNeedNotWaitOutTheBound(t *testing.T) {
+	moveBothRelays(t)
+}
+
+func TestAHostWhoseRelaysHaveAllMovedIsFedOrNamedByStatus(t *testing.T) {
+	if knownbug.StillFails(t, "is neither fed nor named") {
+		return
+	}
+	c := moveBothRelays(t)
+	time.Sleep(10 * time.Second)
+	host := c.Hosts[0].Name
+	if status := c.status(); status.Regions[0].HostsReady < 3 && !strings.Contains(fmt.Sprint(status.Warnings), host) {
+		t.Errorf("%s is neither fed nor named", host)
+	}
+}
+
+func moveBothRelays(t *testing.T) cluster {
 	c := start(t, smallest())
 	trainer := newTrainer(c.publisher("trainer"))
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
@@ -98,6 +116,7 @@ func TestAShardThatHasLostBothRelaysAndTheirAddressesNeedNotWaitOutTheBound(t *t
 	c.awaitReadyz(kept)
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 	c.awaitEqualOn(trainer, []*local.Process{kept, added})
+	return c
 }
 
 // The old process is turned away by every peer, and pays for its calls from a floor, which is 0.5% of this budget.

@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
 	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 )
@@ -19,6 +20,8 @@ const (
 	gather = 2 * time.Second
 	// An offer counts ages in this part of the staleness target.
 	agesPerTarget = 100
+	// pingsOfSilence is how many of the importer's pings a relay may miss before it turns to its other siblings.
+	pingsOfSilence = 3
 )
 
 // sources is where a relay's copy takes its rows from.
@@ -55,16 +58,25 @@ func (c *relayCopy) preferred() bool {
 }
 
 func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer) {
+	// A third relay has only what the importer gave it. Each block would come twice, and the second time without its bases.
+	isFed := c.Restored() && !c.importing() && slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return c.deliversImport(now, peer) })
 	for _, peer := range peers {
 		if !c.IsHolder(peer) {
 			continue
 		}
-		if !slices.Contains(c.choice.Ignored(), peer.Remote.Name) {
+		standsBy := isFed && !peer.Offered().Imports(c.ID)
+		if !standsBy && !slices.Contains(c.choice.Ignored(), peer.Remote.Name) {
 			c.subscribe(now, peer)
 		} else if in := c.InboundFrom(peer); in != nil {
 			in.Unsubscribe()
 		}
 	}
+}
+
+// deliversImport reports whether a sibling imports the partition, and passes it on to this relay beyond doubt.
+func (c *relayCopy) deliversImport(now time.Duration, peer *replica.Peer) bool {
+	return c.IsHolder(peer) && peer.Offered().Imports(c.ID) && c.SessionFrom(peer) == failover.CaughtUp &&
+		!peer.Stuck() && peer.Silence(now) <= pingsOfSilence*mux.PingEvery(c.Options.Target)
 }
 
 // chooseImport keeps one session with another site, if this relay is the region's importer.
@@ -80,7 +92,7 @@ func (c *relayCopy) chooseImport(now time.Duration, peers []*replica.Peer) {
 		return
 	}
 	view := route.View{
-		Age: c.roughAge(now), Source: c.route.Current(),
+		Age: c.roughAge(now), ModelTarget: c.Options.Target, Source: c.route.Current(),
 		Stalling: c.diversion.Stalling(), Congested: c.diversion.Congested(now), Diverted: c.diversion.Site(),
 		CatchingUp: c.importing() && (current == nil || current.Receiver.State() != feed.CaughtUp),
 	}

@@ -8,6 +8,7 @@ import (
 // Pressure says how badly some connections need their budget.
 type Pressure struct {
 	// Age is that of the stalest frontier that their receivers have been promised. It is at least the target while one has been promised none.
+	// The ages of a model with a shorter target count that many times over.
 	Age time.Duration
 	// LayerBytes of dense layers are waiting. They need LayerRate bytes a second to meet the target, which is +Inf once they cannot.
 	LayerBytes int64
@@ -26,7 +27,7 @@ func (c *Conn) Pressure(now time.Duration) (pressure Pressure) {
 	for _, stream := range c.streams {
 		age := c.options.Target
 		if stream.hasPromised {
-			age = now - stream.promisedAsOf
+			age = time.Duration(float64(now-stream.promisedAsOf) * max(1, c.options.Target.Seconds()/stream.target.Seconds()))
 		}
 		pressure.Age = max(pressure.Age, age)
 		if !stream.waiting[LayerLane] {

@@ -61,6 +61,7 @@ type Stream struct {
 	standing   Standing
 	// promisedAsOf dates the frontier in the session's last Progress, if it has sent one.
 	hasPromised  bool
+	target       time.Duration // of its model
 	promisedAsOf time.Duration
 }
 

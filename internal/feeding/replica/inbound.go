@@ -218,7 +218,7 @@ func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wir
 	wasBehind := in.Receiver.State() != feed.CaughtUp
 	err := in.apply(context, incarnation, message)
 	if wasBehind && in.Receiver.State() == feed.CaughtUp {
-		in.Peer.caughtUpAt.Store(int64(context.Now))
+		in.Peer.gainedAt.Store(int64(context.Now))
 	}
 	if unverified && (c.Partition.Changed != changed || c.Partition.Rows.Frontier != frontier) {
 		c.becomeUnverified()

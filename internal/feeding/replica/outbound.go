@@ -325,7 +325,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 			out.answered, progress.Doubts = turn.Ping, c.doubtsFor(out.Peer)
 			out.writeClockCheck(turn, progress)
 			promised := row.Version(progress.From + progress.Advance)
-			out.stream.SetPromisedAge(ageSince(turn.Now, c.Partition.Timeline.AsOf(promised)))
+			out.stream.SetPromisedAge(ageSince(turn.Now, c.Partition.Timeline.AsOf(promised)), c.Options.Target)
 			messages = append(messages, &wire.Message{Body: &wire.Message_Progress{Progress: progress}})
 		}
 	}

@@ -49,8 +49,8 @@ type Peer struct {
 	fed, subscribed atomic.Bool
 	// workedAt is when any session from the remote last brought more than its Start or End; see stall.go.
 	workedAt atomic.Int64
-	// caughtUpAt is when a session from the remote last caught up.
-	caughtUpAt atomic.Int64
+	// gainedAt is when a session from the remote last caught up, or brought rows that it was behind by.
+	gainedAt atomic.Int64
 
 	// Only Tick uses this. It says that some session from the peer has not caught up yet.
 	catchingUp bool
@@ -104,7 +104,7 @@ func (p *Peer) SetDispatcher(dispatcher Dispatcher) { p.dispatcher = dispatcher 
 func (n *Node) Connect(now time.Duration, remote Identity, wake func()) *Peer {
 	p := &Peer{Remote: remote, node: n, direction: n.hooks.Direction(remote), nextReport: now, dispatcher: new(inPlace)}
 	p.offer.Store(&Offer{})
-	p.caughtUpAt.Store(int64(frontier.Never))
+	p.gainedAt.Store(int64(frontier.Never))
 	p.clocks.epoch = n.freezes.Epoch(now)
 	options := mux.Options{
 		Name: remote.Name, Incarnation: remote.Incarnation,
@@ -151,9 +151,9 @@ func (p *Peer) Close() {
 func (p *Peer) Closed() bool { return p.closed.Load() }
 
 // Gaining reports whether a session from the peer that has been behind since some time can be expected to catch up.
-// A connection's sessions do so in turn (mux/catchup.go), so that holds until none has for four symptom timeouts.
+// A connection's sessions do so in turn (mux/catchup.go), so that holds until none has gained for four symptom timeouts.
 func (p *Peer) Gaining(now, behindSince time.Duration) bool {
-	waited := now - max(behindSince, time.Duration(p.caughtUpAt.Load()))
+	waited := now - max(behindSince, time.Duration(p.gainedAt.Load()))
 	return waited < 4*health.SymptomTimeout(p.node.options.Target)
 }
 

@@ -58,6 +58,9 @@ func (in *Inbound) noteHeard(now time.Duration, message *wire.Message) {
 	if message.GetStart() == nil && message.GetEnd() == nil {
 		in.Peer.workedAt.Store(int64(now))
 	}
+	if message.GetRows() != nil {
+		in.Peer.gainedAt.Store(int64(now))
+	}
 	if message.GetProgress() != nil {
 		delete(in.copy.stalls, in.Peer)
 	}

@@ -150,3 +150,18 @@ func TestANeighbourWhoseConnectionsKeepStallingIsLeft(t *testing.T) {
 		t.Errorf("it chose %q, want the origin", got)
 	}
 }
+
+func TestAModelLeavesASlowLinkByItsOwnTarget(t *testing.T) {
+	const age = 30 * time.Second
+	plan := NewPlan(mesh(4, 0, even))
+	p, _ := through(plan)
+	view := View{
+		Age: age, Source: "r0", Congested: true,
+		Offers: []Offer{{Site: "r0", Hops: 1, Load: Load{3, age}}, {Site: "r2", Hops: 2, Load: Load{3, time.Second}}},
+	}
+	for modelTarget, want := range map[time.Duration]string{0: "", 20 * time.Second: "r2"} {
+		if view.ModelTarget = modelTarget; plan.Choose("r1", p, view).Alternative != want {
+			t.Errorf("with a target of %v: %+v", modelTarget, plan.Choose("r1", p, view))
+		}
+	}
+}

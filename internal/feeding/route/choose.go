@@ -44,6 +44,8 @@ type Offer struct {
 type View struct {
 	Offers []Offer
 	Age    time.Duration // of its own frontier
+	// ModelTarget, unless zero, is the staleness target of the partition's model, and counts in place of the plan's.
+	ModelTarget time.Duration
 	// Source is the last choice that was taken. CatchingUp says that it has yet to send all that it holds.
 	Source     string
 	CatchingUp bool
@@ -69,6 +71,7 @@ type Choice struct {
 func (plan *Plan) Choose(region string, p partition.ID, view View) Choice {
 	self := slices.IndexFunc(plan.topology.Regions, func(r Region) bool { return r.Name == region })
 	c := chooser{Topology: plan.topology, View: view, self: self, path: plan.paths[p], rank: plan.ranks[p]}
+	c.Target = cmp.Or(view.ModelTarget, c.Target)
 	c.passOverUnlinked()
 	c.passOverSilent()
 	entry := c.newEntry()

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+func TestMaxMoveHoldsBetweenPublishesThatAreInFlightTogether(t *testing.T) {
+	if knownbug.StillFails(t, "moved by 999, under a max_move of 1") {
+		return
+	}
+	c := start(t, withUserLimits("max_move: 1"))
+	publisher := c.publisher("trainer")
+	for id := range uint64(500) {
+		first, err := publisher.Submit(c.ctx, usersOfNorm(id, id+1, 1))
+		c.must(err)
+		_, refusal := publisher.Publish(c.ctx, usersOfNorm(id, id+1, 1000))
+		if _, err := first.Wait(); err == nil && refusal == nil {
+			t.Fatalf("user %d moved by 999, under a max_move of 1", id)
+		}
+	}
+}
+
+// The rows need about three bounds of the link.
+func TestABulkPublishFailsNoLookup(t *testing.T) {
+	if knownbug.StillFails(t, "a lookup of the live table failed") {
+		return
+	}
+	const rows = 16_000
+	plan := smallest()
+	plan.Binary, plan.Budget, plan.Settings = plainBinary, 1e6, settings+"\nstaleness: {target: 7s, bound: 10s}"
+	c := start(t, plan)
+	publisher := c.publisher("trainer")
+	c.publishNorm(publisher, 0, 8, 1)
+	c.awaitRegionRows(8)
+	reader, load := c.reader("europe"), bulk(0, rows)
+	weights := make([]float32, rows*128)
+	for i := range weights {
+		weights[i] = float32(rand.NormFloat64())
+	}
+	load.Table, load.Values, load.Bulk = "items", client.Encode(nil, client.FP16, weights), true
+	go func() { _, _ = publisher.Publish(c.ctx, load) }() // the loop below waits for its rows
+	for c.status().Regions[0].Rows < rows+8 {
+		if _, err := reader.Lookup(c.ctx, "users", usersOfNorm(0, 8, 1).IDs); err != nil {
+			t.Fatalf("a lookup of the live table failed: %v", err)
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
