@@ -57,7 +57,7 @@ def import_module(run, tmp_path):
 
 
 def mirror(publisher, table, module):
-    freshet.torch.attach(publisher, [], {table: module}).close()
+    freshet.torch.attach(publisher, [], {table: module}, round_towers=table in FORMATS).close()
 
 
 def is_listed(publisher, table, module):

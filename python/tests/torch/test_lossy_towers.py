@@ -60,6 +60,7 @@ def cluster():
         for case in CASES
         for setting in SETTINGS
     ]
+    tables += [{"name": f"unasked_{setting}", "dense": True, **SETTINGS[setting]} for setting in SETTINGS]
     with Cluster(tables) as cluster:
         yield cluster
 
@@ -87,7 +88,7 @@ def test_a_mirrored_tower(publisher, reader, eventually, case, setting):
     table, x, trained = f"mirror_{case}_{setting}", features(case), Tower(first)
 
     def train_and_serve():
-        with freshet.torch.attach(publisher, [], {table: trained}) as mirror, mirror.step():
+        with freshet.torch.attach(publisher, [], {table: trained}, round_towers=True) as mirror, mirror.step():
             trained.train_on(x)
         expect_the_same_scores(reader, eventually, table, trained, x)
 
@@ -98,7 +99,42 @@ def test_a_mirrored_tower(publisher, reader, eventually, case, setting):
         train_and_serve()
     if setting != "grid":
         with pytest.raises(ValueError, match=tensor):
-            freshet.torch.attach(publisher, [], {table: trained})
+            freshet.torch.attach(publisher, [], {table: trained}, round_towers=True)
+
+
+@pytest.mark.parametrize("setting", [setting for setting in SETTINGS if setting != "fp32"])
+def test_a_mirror_rounds_no_tower_unasked(publisher, setting):
+    with pytest.raises(ValueError, match="round_towers=True"):
+        freshet.torch.attach(publisher, [], {f"unasked_{setting}": Tower("linear")}).close()
+    if setting == "bf16":
+        freshet.torch.attach(publisher, [], {"unasked_bf16": Tower("linear").bfloat16()}).close()
+
+
+def import_tower(cluster, folder, table, tower):
+    save_model(nn.ModuleDict({table: tower}), folder / "model.safetensors")
+    return subprocess.run(["freshet", "import", folder, "--config", cluster.config], capture_output=True, text=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import judges only the weights")
+def test_an_import_rounds_no_tower_unasked(cluster, publisher, tmp_path):
+    torch.manual_seed(0)
+    assert import_tower(cluster, tmp_path, "unasked_int8", Tower("linear")).returncode != 0
+
+
+def masked_tower():
+    tower = Tower("linear")
+    tower.register_buffer("no_peeking", nn.Transformer.generate_square_subsequent_mask(6))
+    return tower
+
+
+def test_a_mirror_names_a_mask_that_no_table_takes(publisher):
+    with pytest.raises(ValueError, match=r"no_peeking.*persistent=False"):
+        freshet.torch.attach(publisher, [], {"unasked_fp32": masked_tower()}).close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import finds the infinity in the joined layer")
+def test_an_import_names_a_mask_that_no_table_takes(cluster, publisher, tmp_path):
+    assert "no_peeking" in import_tower(cluster, tmp_path, "unasked_fp32", masked_tower()).stderr
 
 
 @pytest.mark.parametrize("setting", SETTINGS)
@@ -107,8 +143,7 @@ def test_an_imported_tower(cluster, publisher, reader, eventually, tmp_path, cas
     first, _, _, refusing, tensor = CASES[case]
     table, x, trained = f"import_{case}_{setting}", features(case), Tower(first)
     trained.train_on(x)
-    save_model(nn.ModuleDict({table: trained}), tmp_path / "model.safetensors")
-    ended = subprocess.run(["freshet", "import", tmp_path, "--config", cluster.config], capture_output=True, text=True)
+    ended = import_tower(cluster, tmp_path, table, trained)
     if setting in refusing:
         assert ended.returncode != 0
         assert any(name in ended.stderr for name in tensor.split("|"))

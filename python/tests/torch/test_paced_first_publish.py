@@ -4,6 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 from torch import nn
 
 import freshet.torch
@@ -37,3 +38,34 @@ def test_a_first_publish_that_takes_longer_than_the_bound_fails_no_lookup(eventu
             time.sleep(0.2)
         loading.result()
         assert np.array_equal(reader.lookup("second", np.arange(5000)).weights(), second.weight.detach().numpy())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the mirror's one thread waits inside its round")
+def test_a_tower_does_not_wait_for_rows_that_are_paced(eventually):
+    modules, towers = {"second": nn.Embedding(50_000, 64), "tower": nn.Linear(4, 1)}, []  # over 100 s of the link
+    tables = [*TABLES, {"name": "tower", "format": "fp32", "dense": True}]
+
+    def note(batch, _):
+        towers.extend([batch] * batch.table.dense)
+
+    with (
+        Cluster(
+            tables,
+            settings={"staleness": {"target": "7s", "bound": "10s"}, "partitions": 6, "groups": 3},
+            budget="1Mbps",
+        ) as cluster,
+        Publisher(cluster.origin_addresses, "trainer") as publisher,
+        Reader(cluster.relay_addresses) as reader,
+    ):
+        publisher.publish("live", [0], np.ones((1, 4), np.float32))
+        eventually(lambda: reader.lookup("live", [0]).found.all())
+        mirror = freshet.torch.attach(publisher, [], modules, dense_every=0.1, on_published=note)
+        try:
+            eventually(lambda: mirror.published > 1)
+            with mirror.step():
+                modules["tower"].reset_parameters()
+            time.sleep(5)
+            if len(towers) < 2:
+                pytest.fail("the second tower was not published")
+        finally:
+            mirror._stop(10)

@@ -195,3 +195,32 @@ def test_calls_do_not_wait_out_each_others_timeouts(cluster, publish, monkeypatc
                 assert max(threads.map(time_a_call, range(16))) < 4 * timeout
         finally:
             os.kill(cluster.hosts[0].running.pid, signal.SIGCONT)
+
+
+class Siamese(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.left = self.right = nn.Linear(4, 1)
+
+    def forward(self, x):
+        return self.left(x) * self.right(-x)
+
+
+class WithAPlainTensor(nn.Linear):
+    def __init__(self):
+        super().__init__(4, 1)
+        self.scale = torch.arange(4.0)
+
+    def forward(self, x):
+        return super().forward(x * self.scale)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ValueError, reason="an export's module has other ties and buffers than its model"
+)
+@pytest.mark.parametrize("make", [Siamese, WithAPlainTensor])
+def test_a_loaded_export_is_served(reader, publish, tmp_path, make):
+    trained = publish(make())
+    torch.export.save(torch.export.export(make(), (X,)), tmp_path / "model.pt2")
+    model = torch.export.load(tmp_path / "model.pt2").module()
+    assert torch.equal(freshet.torch.Ranker(reader, model, {"tower": model})(X), trained(X))

@@ -1,11 +1,13 @@
 """A Ranker moves only to a release that its model was built for, and never scores with parts of two."""
 
+import contextlib
 import copy
 import pickle
 import subprocess
 
 import pytest
 import torch
+from safetensors.torch import save_file
 from torch import nn
 
 import freshet.torch
@@ -125,3 +127,60 @@ def test_an_export_is_refused_for_another_release_than_its_own(reader, train):
         with pytest.raises(ValueError, match="exported in release base"):
             ranker_of(other, exported)
     assert torch.equal(ranker_of(reader.in_release("base"), exported)(IDS), old(IDS))
+
+
+@pytest.mark.parametrize(
+    "options", [{"mode": "sum"}, {"padding_idx": 0}, {"max_norm": 1}, {"num_embeddings": 60}], ids=str
+)
+def test_a_stand_in_with_other_options_than_the_trainers_is_refused(reader, train, options):
+    trained = train(Model(videos=nn.EmbeddingBag(**{"num_embeddings": 50, "embedding_dim": 4} | options)))
+    [name] = options
+    with pytest.raises(ValueError, match=f"table 'videos' has {name}=.*, and its trainer {name}="):
+        ranker_of(reader, Model(videos=freshet.torch.EmbeddingBag(reader, "videos", num_embeddings=50)))
+    assert torch.allclose(
+        ranker_of(reader, copy.deepcopy(trained).reading(reader))(IDS[None]), trained(IDS[None]), atol=1e-4
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a Ranker knows whose tower a stand-in feeds")
+def test_other_options_are_refused_outside_a_ranker(reader, train):
+    train(Model(videos=nn.EmbeddingBag(50, 4, mode="sum")))
+    with pytest.raises(ValueError, match="mode"):
+        freshet.torch.EmbeddingBag(reader, "videos")(IDS[None])
+
+
+@pytest.mark.parametrize("by", ["mirror", "import"])
+def test_a_vocabulary_that_has_grown_is_served(cluster, reader, train, eventually, tmp_path, by):
+    train(Model())
+    grown = Model(60)
+    if by == "mirror":
+        train(grown)
+    else:
+        save_file(nn.ModuleDict({**grown.tables, "tower": grown.tower}).state_dict(), tmp_path / "model.safetensors")
+        subprocess.run(["freshet", "import", tmp_path, "--config", cluster.config], check=True)
+    tower = nn.Linear(4, 1)
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", tower) and torch.equal(tower.bias, grown.tower.bias))
+    for rows in 50, 60:
+        ranker = ranker_of(reader, Model(rows).reading(reader))
+        eventually(lambda: torch.equal(ranker(IDS[:rows]), grown(IDS[:rows])))  # noqa: B023
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an export holds its towers, and no rows")
+def test_an_export_outside_a_ranker_follows_its_trainer_or_raises(reader, train, eventually):
+    train(Model())
+    ranker = ranker_of(reader, Model().reading(reader))
+    exported, new = torch.export.export(ranker.model, (IDS,)).module(), train(Model())
+    eventually(lambda: ranker.refresh() or torch.equal(ranker(IDS), new(IDS)))
+    with contextlib.suppress(ValueError):
+        if not torch.equal(exported(IDS), new(IDS)):
+            pytest.fail("new rows were scored by the old tower")
+
+
+def test_a_pickle_that_names_no_release_is_served(reader, train):
+    """Versions up to 172943cd saved none."""
+    trained = train(Model())
+    state = ranker_of(reader, Model().reading(reader)).__getstate__()
+    del state["_fitting_release"]
+    loaded = Ranker.__new__(Ranker)
+    loaded.__setstate__(state)
+    assert torch.equal(loaded(IDS), trained(IDS))

@@ -101,6 +101,13 @@ def test_each_remedy_gives_the_trainers_scores(publisher, reader, eventually, na
         eventually(check)
 
 
+def test_sharding_by_grid_is_refused(publisher):
+    trained, tables = shard(Model(SHARDED_ORDER, "by position"))
+    trained.module.sparse.module_sharding_plan["users"].sharding_type = "grid_shard"  # A real one needs GPUs.
+    with pytest.raises(ValueError, match="'users' is grid_shard"):
+        freshet.torchrec.attach(publisher, trained, tables).close()
+
+
 def test_a_tower_that_is_trained_with_no_blocks_raises_though_no_table_is_mirrored(publisher, monkeypatch):
     monkeypatch.setattr("freshet.torch.watchdog._PERIOD", 0)
     trained, tables = shard(Model(SHARDED_ORDER, "by position"))

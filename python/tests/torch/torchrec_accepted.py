@@ -22,6 +22,7 @@ from torchrec.modules.mc_embedding_modules import ManagedCollisionEmbeddingBagCo
 
 import freshet.torchrec
 from freshet.torchrec.by_column import host_group
+from freshet.torchrec.tables import ShardedTable
 
 NAMES, META = ["first", "second"], torch.device("meta")
 WAYS = {
@@ -121,6 +122,9 @@ def compare(case, publisher, reader):
             freshet.torchrec.attach(publisher, trained, tables, extra_rows="delete")
         return
     served = freshet.torchrec.stand_in(reader, collection_of(case))
+    assert dict(getattr(served, "collection", served)._facts()) == {
+        name: ShardedTable(trained, name).facts() for name in NAMES
+    }
     with freshet.torchrec.attach(publisher, trained, tables, every=0.05, extra_rows="delete") as mirror:
         for step in range(1, 6):
             with mirror.step():

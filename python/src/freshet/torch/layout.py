@@ -7,7 +7,7 @@ import itertools
 import secrets
 import sys
 import threading
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 import numpy as np
 import torch
@@ -21,6 +21,7 @@ from freshet.formats import Format, decode, encode
 from freshet.grid import Grid
 from freshet.publisher import Publisher
 from freshet.table import Precision, Table
+from freshet.torch import record
 from freshet.torch.rounding import check_rounding
 
 #: The id of the row that has the layout of a dense table's row 0. That takes 128 weights, which are 0 or 1 so that any
@@ -84,6 +85,12 @@ class Layout:
 
     def check_format(self, table: Table) -> None:
         """Refuses at once a table from which load_dense would refuse the module's present weights."""
+        for name, tensor in self.by_name().items():
+            if not isinstance(tensor, nn.Parameter) and not tensor.float().isfinite().all():
+                raise ValueError(
+                    f"{name} of the module for table {table.name!r} has a NaN or an infinity, which no table takes: "
+                    "register a constant, such as a mask, with persistent=False"
+                )
         if table.format is Format.FP32:
             return
         weights = torch.cat([tensor.detach().to("cpu", torch.float32).ravel() for tensor in self.tensors])
@@ -201,8 +208,8 @@ def tags_in(row: NDArray[np.float32] | None) -> list[bytes]:
 class LayoutRow:
     """A mirror's part in the rows LAYOUT_ID and HISTORY_ID, and in that of the tags."""
 
-    def __init__(self, table: Table, layout: Layout) -> None:
-        self._table, self._layout = table, layout
+    def __init__(self, table: Table, layout: Layout, trained_with: Callable[[], record.Record] = dict) -> None:
+        self._table, self._layout, self._trained_with = table, layout, trained_with
 
     def publish(
         self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
@@ -218,8 +225,10 @@ class LayoutRow:
         queued = sum(size for table, size in towers.items() if _partition(table, 0, publisher._partitions) == ours)
         tag, kept = self._layout.tag(values), min(max(queued // 64, _FEWEST_TAGS), _MOST_TAGS)
         id = tags_id(self._table, publisher._partitions)
-        tags = [other for other in tags_in(self._read(publisher, withdrawn, id)) if other != tag] + [tag]
-        row = np.frombuffer(b"".join(tags[-kept:]), np.uint8).astype(np.float32)
+        earlier, tags = record.split(tags_in(self._read(publisher, withdrawn, id)))
+        tags = [other for other in tags if other != tag] + [tag]
+        pieces = record.join(record.following(earlier, self._trained_with()), tags[-kept:])
+        row = np.frombuffer(b"".join(pieces), np.uint8).astype(np.float32)
         batch = _listing(self._table, id, row)
         publisher.submit_batch(dataclasses.replace(batch, withdrawn=withdrawn)).wait()
 

@@ -94,9 +94,13 @@ class Ranker(ConnectedModule):
     def __getstate__(self) -> dict[str, Any]:
         """A copy or a pickle has nothing that calls have left in the model."""
         state: dict[str, Any] = super().__getstate__()  # type: ignore[no-untyped-call]
-        unused = copy_model(state["_template"].model, ()).model
+        unused = copy_model(state.pop("_template").model, ()).model
         take_settings(unused, self.model)
         return state | {"_modules": state["_modules"] | {"model": unused}}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__({"_fitting_release": None} | state)  # type: ignore[no-untyped-call]
+        self._template = copy_model(self.model, self._tower_buffers(self.model))
 
     @property
     def versions(self) -> dict[str, int]:

@@ -7,7 +7,7 @@ The errors are worked out from the rounded weights alone, so a ranker can judge 
 `freshet import` applies the same limits before it publishes, in internal/tool/snapshot/lossy.go.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 import torch
@@ -58,6 +58,16 @@ def check_rounding(
                 f"table {table.name!r} is {how}, which is too coarse for the module's {name}, so a ranker would not "
                 "score as the trainer does: give the module a table with format fp32 and precision exact"
             )
+
+
+def check_exact(table: Table, tensors: Iterable[torch.Tensor]) -> None:
+    """No limit on the weights bounds the error of a score: an input in the thousands multiplies it by as much."""
+    keeps_them = table.format is Format.FP32 or all(tensor.dtype == _DTYPES.get(table.format) for tensor in tensors)
+    if not keeps_them or table.precision is Precision.FIXED:
+        raise ValueError(
+            f"table {table.name!r} would round its module's weights, which can move scores far: give it format fp32 "
+            "and no precision. Or attach with round_towers=True, if all the module's inputs are normalised"
+        )
 
 
 def _finest_step(weights: NDArray[np.float32]) -> float:

@@ -4,7 +4,7 @@ import contextlib
 import gc
 import operator
 import time
-from collections.abc import Collection, Hashable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import NamedTuple, cast
 
 import torch
@@ -19,6 +19,8 @@ from freshet.slots import SlotMap
 from freshet.table import MAX_LAYER_BYTES, Table
 from freshet.torch.copies import LayersSnapshot, copy_range, copy_rows, reshaped
 from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
+from freshet.torch.record import Facts, Record, options_of
+from freshet.torch.rounding import check_exact
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
 _UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
@@ -210,6 +212,11 @@ class EmbeddingRows(Matrix):
         self._what = f"the module for table {table.name!r}"
         self._checked: list[torch.Tensor] = []  # the module's tensors at the last look
         super().__init__(table, self._find_weight())
+        self._options = options_of(module)
+
+    def facts(self) -> Facts:
+        size = {"input_hash_size": self.slots.space.size} if self.slots else {"num_embeddings": self.rows}
+        return self._options | {"input_hash_size": None} | size
 
     def tensors(self) -> list[torch.Tensor]:
         return tensors_of(self.module)
@@ -246,7 +253,9 @@ class EmbeddingRows(Matrix):
 class Layers:
     """A module's dense weights as the one row 0, so that hosts swap them all together. It is a mirror.TowerSource."""
 
-    def __init__(self, table: Table, module: nn.Module, mirrored: Collection[nn.Module]) -> None:
+    def __init__(
+        self, table: Table, module: nn.Module, mirrored: Collection[nn.Module], trained_with: Callable[[], Record]
+    ) -> None:
         self.table = table
         self.module = module
         self._mirrored = mirrored
@@ -264,7 +273,7 @@ class Layers:
         self._digest = layout.digest
         self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in _integer_buffers(layout).items()}
         layout.check_format(table)
-        self.description: Description = LayoutRow(table, layout)
+        self.description: Description = LayoutRow(table, layout, trained_with)
 
     def tensors(self) -> list[torch.Tensor]:
         return Layout(self.module, self._mirrored).tensors
@@ -284,11 +293,31 @@ class Layers:
         return LayersSnapshot(self._what, layout.tensors, integers, self._integers)
 
 
-def track_layers(table: Table, module: nn.Module, mirrored: Collection[nn.Module] = ()) -> Layers:
-    """The embeddings in mirrored are left out."""
+def track_layers(
+    table: Table,
+    module: nn.Module,
+    mirrored: Collection[nn.Module],
+    trained_with: Callable[[], Record],
+    *,
+    may_round: bool,
+) -> Layers:
+    """The embeddings in mirrored are left out. The mirror's thread calls trained_with."""
     if not isinstance(module, nn.Module):
         raise TypeError(f"table {table.name!r} is dense, and was given a {type(module).__name__}: give it an nn.Module")
-    return Layers(table, module, mirrored)
+    layers = Layers(table, module, mirrored, trained_with)
+    if not may_round:
+        check_exact(table, layers.tensors())
+    return layers
+
+
+def track_towers(
+    modules: Iterable[tuple[Table, nn.Module]], embeddings: list[EmbeddingRows], *, may_round: bool
+) -> list[Layers]:
+    def trained_with() -> Record:
+        return {source.table.name.partition("@")[0]: source.facts() for source in embeddings}
+
+    mirrored = [source.module for source in embeddings]
+    return [track_layers(table, module, mirrored, trained_with, may_round=may_round) for table, module in modules]
 
 
 def track_embedding(table: Table, module: nn.Module) -> EmbeddingRows:

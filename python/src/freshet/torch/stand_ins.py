@@ -10,6 +10,7 @@ from freshet.errors import FreshetError
 from freshet.reader import Reader
 from freshet.torch.connections import Connection, reader_named
 from freshet.torch.operator import Source, describe, look_up
+from freshet.torch.record import Facts, options_of
 
 #: The functions that compute a plain embedding's output.
 _PLAIN_FORWARDS = (nn.Embedding.forward, nn.EmbeddingBag.forward)
@@ -35,6 +36,10 @@ class ConnectedModule(nn.Module):
     @reader.setter
     def reader(self, reader: Reader) -> None:
         self._connection = Connection(reader)
+
+    def _facts(self) -> list[tuple[str, Facts]]:
+        """Each table that it reads, with what it takes the trainer's module to be."""
+        return []
 
 
 class _StandIn(ConnectedModule):
@@ -77,6 +82,9 @@ class _StandIn(ConnectedModule):
 
     def extra_repr(self) -> str:
         return f"{self.table!r}, {self.embedding_dim}"
+
+    def _facts(self) -> list[tuple[str, Facts]]:
+        return [(self.table, options_of(self) | {"num_embeddings": self.num_embeddings})]
 
     def _look_up(self, input: torch.Tensor) -> torch.Tensor:
         """Returns a matrix with a row for each id."""

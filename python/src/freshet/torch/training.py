@@ -18,7 +18,7 @@ from freshet.publisher import Publisher
 from freshet.sender import ExtraRows, OnPublished, Options
 from freshet.torch import moments
 from freshet.torch.holders import Holders
-from freshet.torch.sources import EmbeddingRows, Layers, are_the_same, tensors_of, track_embedding, track_layers
+from freshet.torch.sources import EmbeddingRows, Layers, are_the_same, tensors_of, track_embedding, track_towers
 from freshet.torch.streams import Streams
 from freshet.torch.watchdog import Watchdog
 
@@ -33,6 +33,9 @@ def attach(
     initial: bool = True,
     extra_rows: ExtraRows = "refuse",
     on_published: OnPublished | None = None,
+    # It halves or quarters a tower's bytes. It is off because a raw input multiplies the error of its weights. Turn it
+    # on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
+    round_towers: bool = False,
 ) -> "OptimizerMirror":
     """Publishes modules in the background, each to the table that it is listed under, until the mirror is closed.
 
@@ -48,6 +51,7 @@ def attach(
 
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
     thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.
+    A dense table that would round its module is refused, unless round_towers accepts that.
     """
     options = Options(every, dense_every, initial, extra_rows, on_published)
     listed = list(optimizers) if isinstance(optimizers, Iterable) else [optimizers]
@@ -58,8 +62,7 @@ def attach(
         raise TypeError(f"modules is a {type(modules).__name__}: give a dict from each table's name to its module")
     tables = [(publisher.table(name), module) for name, module in modules.items()]
     embeddings = [track_embedding(table, module) for table, module in tables if not table.dense]
-    mirrored = [embedding.module for embedding in embeddings]
-    towers = [track_layers(table, module, mirrored) for table, module in tables if table.dense]
+    towers = track_towers([pair for pair in tables if pair[0].dense], embeddings, may_round=round_towers)
     mirror = OptimizerMirror(publisher, listed, embeddings, towers, options)
     mirror._start()
     return mirror

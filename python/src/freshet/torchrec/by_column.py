@@ -1,4 +1,4 @@
-"""Follows tables that are sharded by column or by grid, of which no rank has a whole row.
+"""Follows tables that are sharded by column, of which no rank has a whole row.
 
 Ranks shard such a table a second time, by row and in host memory. At the end of each block they send each other their
 columns of the rows that have changed, and each rank's mirror follows its whole rows as it would any other shard.

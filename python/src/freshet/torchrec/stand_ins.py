@@ -16,8 +16,10 @@ from torchrec.sparse.tensor_dict import maybe_td_to_kjt
 
 from freshet.reader import Reader
 from freshet.torch.operator import Source, describe, look_up
+from freshet.torch.record import Facts
 from freshet.torch.stand_ins import ConnectedModule
 from freshet.torchrec.collisions import check_known_kind
+from freshet.torchrec.tables import facts_of
 
 _PLAIN_FORWARDS = (
     torchrec.EmbeddingBagCollection.forward,
@@ -48,6 +50,10 @@ class _Collection(ConnectedModule):
 
     def extra_repr(self) -> str:
         return ", ".join(dict.fromkeys(source.table for source in self._source_of))
+
+    def _facts(self) -> list[tuple[str, Facts]]:
+        pairs = zip(self._source_of, self._config_of, strict=True)
+        return [(source.table, facts_of(config, source.id_space)) for source, config in pairs]
 
     def _key_by_raw_id(self, managers: Mapping[str, Any]) -> None:
         for index, config in enumerate(self._config_of):

@@ -13,6 +13,7 @@ from torchrec.distributed.mc_embedding_modules import BaseShardedManagedCollisio
 from torchrec.distributed.types import ShardedModule
 
 from freshet.table import Table
+from freshet.torch.record import Facts
 from freshet.torchrec.collisions import ManagedSlots
 from freshet.torchrec.kernels import Kernel, Shard, kernels_of, moved
 
@@ -64,6 +65,11 @@ class ShardedTable:
         if plan.compute_kernel not in _KERNELS:
             raise ValueError(f"table {name!r} has the kernel {plan.compute_kernel}: constrain it to one of {_KERNELS}")
 
+    def facts(self) -> Facts:
+        managers = self._managed._managed_collision_collection._managed_collision_modules if self._managed else None
+        config = self.collection._table_name_to_config[self._name]
+        return facts_of(config, managers[self._name].input_size() if managers else None)
+
     def shards(self, table: Table, rank: int, kernel_for: Callable[[Any], Kernel]) -> list[Shard]:
         """Those that this rank follows. One that has only some columns gets a table of that dimension."""
         is_copied = self._plan.sharding_type == "data_parallel"
@@ -89,6 +95,16 @@ class ShardedTable:
         """The mirror would go on reading the old kernels' weights, which never change again."""
         if list(kernels_of(self.collection)) != self._kernels:
             raise moved(self._name)
+
+
+def facts_of(config: Any, input_hash_size: int | None) -> Facts:
+    """A table of raw ids has an input_hash_size, and its number of slots means nothing to a ranker."""
+    facts: Facts = {"input_hash_size": None if input_hash_size is None else int(input_hash_size)}
+    if input_hash_size is None:
+        facts["num_embeddings"] = int(config.num_embeddings)
+    if hasattr(config, "pooling"):
+        facts["mode"] = config.pooling.name.lower()
+    return facts
 
 
 def _is_sparse(kernel: Any) -> bool:

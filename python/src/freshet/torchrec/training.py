@@ -21,6 +21,7 @@ from freshet.releases import name_in
 from freshet.sender import ExtraRows, OnPublished, Options
 from freshet.table import Table
 from freshet.torch.moments import untraced
+from freshet.torch.record import Facts
 from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
 from freshet.torch.watchdog import Watchdog
@@ -43,6 +44,9 @@ def attach(
     initial: bool = True,
     extra_rows: ExtraRows = "refuse",
     on_published: OnPublished | None = None,
+    # It halves or quarters a tower's bytes. It is off because a raw input multiplies the error of its weights. Turn it
+    # on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
+    round_towers: bool = False,
     # It lets a planner order the tables freely. It is off because a model that reads .values() would then be served
     # wrongly. Turn it on if the model reads pooled embeddings only by key. See journal/scoring-as-the-trainer.md.
     any_column_order: bool = False,
@@ -66,7 +70,9 @@ def attach(
                 "give a module for a dense table, and a TorchRec table's name for another"
             )
     if isinstance(model, DistributedModelParallel):
-        mirror: Mirror = _mirror_sharded(publisher, model, sources, options, any_column_order=any_column_order)
+        mirror: Mirror = _mirror_sharded(
+            publisher, model, sources, options, any_column_order=any_column_order, round_towers=round_towers
+        )
         mirror._start()
         _leave_tracker(model.get_delta_tracker())
         return mirror
@@ -74,7 +80,7 @@ def attach(
         raise TypeError(
             f"the model is a {type(model).__name__}: give its DistributedModelParallel, or an unsharded module"
         )
-    mirror = mirror_unsharded(publisher, model, sources, options)
+    mirror = mirror_unsharded(publisher, model, sources, options, round_towers=round_towers)
     mirror._start()
     return mirror
 
@@ -86,16 +92,19 @@ def _mirror_sharded(
     options: Options,
     *,
     any_column_order: bool,
+    round_towers: bool,
 ) -> "ShardedMirror":
     if isinstance(model._env, ShardingEnv2D):  # Each replica has a rank 0, and they would overwrite each other.
         raise ValueError(
             "the model has replicas, as in a DMPCollection: shard it with a plain DistributedModelParallel"
         )
     tables, shards, by_column, towers = [], [], [], []
+    trained_with: dict[str, Facts] = {}
     kernel_for = functools.cache(Kernel)
     for table, source in sources.items():
         if isinstance(source, str):
             tables.append(ShardedTable(model, source))
+            trained_with[table.name.partition("@")[0]] = tables[-1].facts()
             own = tables[-1].shards(table, model._env.rank, kernel_for)
             if tables[-1].is_by_column:
                 by_column.append(ColumnTable(table, own, host_group(model._env.process_group)))
@@ -106,7 +115,7 @@ def _mirror_sharded(
                 f"the module for table {table.name!r} has sharded tables inside it: give only its dense part"
             )
         elif model._env.rank == 0:
-            towers.append(track_layers(table, source))
+            towers.append(track_layers(table, source, (), trained_with.copy, may_round=round_towers))
     has_tower = any(table.dense for table in sources)  # It may read any collection.
     for _, collection in sharded_collections(model.module):
         if has_tower or any(each.collection is collection for each in tables):

@@ -9,20 +9,23 @@ from torchrec.modules.mc_embedding_modules import BaseManagedCollisionEmbeddingC
 from freshet.publisher import Publisher
 from freshet.sender import Options
 from freshet.table import Table
-from freshet.torch.sources import EmbeddingRows, Layers, track_embedding, track_layers
+from freshet.torch.sources import EmbeddingRows, track_embedding, track_towers
 from freshet.torch.training import OptimizerMirror
 from freshet.torchrec.collisions import ManagedSlots
 from freshet.torchrec.tables import find_table
 
 
 def mirror_unsharded(
-    publisher: Publisher, model: nn.Module, sources: Mapping[Table, str | nn.Module], options: Options
+    publisher: Publisher,
+    model: nn.Module,
+    sources: Mapping[Table, str | nn.Module],
+    options: Options,
+    *,
+    round_towers: bool,
 ) -> OptimizerMirror:
     embeddings = [_track(model, table, source) for table, source in sources.items() if isinstance(source, str)]
-    mirrored = [embedding.module for embedding in embeddings]
-    towers: list[Layers] = [
-        track_layers(table, source, mirrored) for table, source in sources.items() if isinstance(source, nn.Module)
-    ]
+    dense = [(table, source) for table, source in sources.items() if isinstance(source, nn.Module)]
+    towers = track_towers(dense, embeddings, may_round=round_towers)
     return OptimizerMirror(publisher, [], embeddings, towers, options)
 
 

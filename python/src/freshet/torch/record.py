@@ -1,0 +1,69 @@
+"""What a tower's trainer says of its embeddings: their sizes, and the options that change their output.
+
+The record is at the front of the tower's row of tags, in pieces as long as a tag:
+
+    _MAGIC | the row's last tag | the length of the text | the text, as JSON under zlib | zeros
+
+To a writer that knows nothing of it, these are the oldest tags. Such a writer adds a tag at the end, and so voids the
+record: weights that are imported are never judged by what an earlier trainer has said.
+"""
+
+import json
+import zlib
+from collections.abc import Mapping
+from typing import Any, TypeAlias
+
+#: By name. Two sides are compared only in those that both have. A growing table has None for num_embeddings.
+Facts: TypeAlias = dict[str, Any]
+#: By the table's name, without its release.
+Record: TypeAlias = Mapping[str, Facts]
+
+_MAGIC = b"trained\x01"
+_PIECE = len(_MAGIC)
+
+
+def options_of(embedding: Any) -> Facts:
+    """Of an nn.Embedding or nn.EmbeddingBag, or of a stand-in for one. Outside a bag, padding changes no output."""
+    facts: Facts = {"max_norm": None}
+    if embedding.max_norm is not None:
+        facts = {"max_norm": float(embedding.max_norm), "norm_type": float(embedding.norm_type)}
+    if hasattr(embedding, "include_last_offset"):
+        padding = embedding.padding_idx
+        facts |= {"mode": embedding.mode, "padding_idx": None if padding is None else int(padding)}
+    return facts
+
+
+def difference(ours: Facts, trained: Facts) -> str | None:
+    for name in sorted(ours.keys() & trained.keys()):
+        is_open = name == "num_embeddings" and None in (ours[name], trained[name])
+        pads_outside_the_table = name == "padding_idx" and (ours[name] or 0) >= 2**63
+        if ours[name] != trained[name] and not is_open and not pads_outside_the_table:
+            return f"{name}={ours[name]!r}, and its trainer {name}={trained[name]!r}"
+    return None
+
+
+def following(earlier: Record, record: Record) -> Record:
+    """A table that has had another size is a growing vocabulary, of which a ranker may know more or less."""
+    sizes = {table: facts.get("num_embeddings") for table, facts in (dict(record) | dict(earlier)).items()}
+    return {
+        table: facts if facts.get("num_embeddings") == sizes[table] else facts | {"num_embeddings": None}
+        for table, facts in record.items()
+    }
+
+
+def join(record: Record, tags: list[bytes]) -> list[bytes]:
+    if not record:
+        return tags
+    text = zlib.compress(json.dumps(record).encode())
+    pieces = [text[start : start + _PIECE].ljust(_PIECE, b"\0") for start in range(0, len(text), _PIECE)]
+    return [_MAGIC, tags[-1], len(text).to_bytes(_PIECE), *pieces, *tags]
+
+
+def split(row: list[bytes]) -> tuple[Record, list[bytes]]:
+    """Undoes join. The record is empty if the row has none, or a void one."""
+    if row[:1] != [_MAGIC]:
+        return {}, row
+    _, last_tag, length, *rest = row
+    size = int.from_bytes(length)
+    tags = rest[-(-size // _PIECE) :]
+    return json.loads(zlib.decompress(b"".join(rest)[:size])) if tags[-1:] == [last_tag] else {}, tags
