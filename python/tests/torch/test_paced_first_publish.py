@@ -57,14 +57,15 @@ def test_a_tower_does_not_wait_for_rows_that_are_paced(eventually):
         Publisher(cluster.origin_addresses, "trainer") as publisher,
         Reader(cluster.relay_addresses) as reader,
     ):
-        publisher.publish("live", [0], np.ones((1, 4), np.float32))
-        eventually(lambda: reader.lookup("live", [0]).found.all())
+        publisher.publish("live", range(16), np.ones((16, 4), np.float32))
+        eventually(lambda: reader.lookup("live", range(16)).found.all())
         mirror = freshet.torch.attach(publisher, [], modules, dense_every=0.1, on_published=note)
         try:
             eventually(lambda: mirror.published > 1)
             with mirror.step():
                 modules["tower"].reset_parameters()
             time.sleep(5)
+            assert mirror.published < 50_000, "the rows were not paced"
             if len(towers) < 2:
                 pytest.fail("the second tower was not published")
         finally:

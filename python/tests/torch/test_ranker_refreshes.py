@@ -4,6 +4,7 @@ import copy
 import os
 import signal
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -118,6 +119,32 @@ def test_a_mode_and_a_type_that_are_set_later_outlast_refreshes(reader, publish,
     trained = publish(make()).double()
     ranker.refresh()
     assert torch.equal(ranker(X.double()), trained(X.double()))
+
+
+def test_replaced_weights_are_freed_only_after_a_wait_for_their_device(reader, publish, monkeypatch):
+    """The tensors are on the CPU, and only say that they are not. python/tests/gpu has the tests on a real GPU."""
+    queued, freed_early, weights = [], [], []
+
+    class Queuing(nn.Linear):
+        def forward(self, meanwhile):
+            meanwhile()
+            queued.append(id(self.weight))
+            weights.append(weakref.ref(self.weight, lambda _, key=queued[-1]: freed_early.append(key in queued)))
+
+    def replace():
+        publish(nn.Linear(4, 1))
+        with monkeypatch.context() as patch:
+            patch.setattr(torch.Tensor, "is_cuda", True)
+            patch.setattr(torch.cuda, "synchronize", lambda _: queued.clear())
+            ranker.refresh()
+
+    publish(nn.Linear(4, 1))
+    model = Queuing(4, 1)
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model}, every=3600)
+    for meanwhile in (lambda: None), replace:
+        ranker(meanwhile)
+        replace()
+    assert freed_early == [False, False]
 
 
 class ByName(nn.Sequential):
