@@ -10,6 +10,7 @@ from torch import nn
 import freshet.torch
 from freshet import Publisher, Reader
 from freshet.local import Cluster
+from freshet.origin import OriginReader
 
 TABLES = [{"name": "live", "format": "fp32", "dimension": 4}, {"name": "second", "format": "fp32", "dimension": 64}]
 
@@ -41,32 +42,25 @@ def test_a_first_publish_that_takes_longer_than_the_bound_fails_no_lookup(eventu
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the mirror's one thread waits inside its round")
-def test_a_tower_does_not_wait_for_rows_that_are_paced(eventually):
-    modules, towers = {"second": nn.Embedding(50_000, 64), "tower": nn.Linear(4, 1)}, []  # over 100 s of the link
-    tables = [*TABLES, {"name": "tower", "format": "fp32", "dense": True}]
+def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, eventually, monkeypatch):
+    modules, towers, reserve = {"items": nn.Embedding(10_000, 8), "tower": nn.Linear(4, 1)}, [], OriginReader.reserve
+
+    def grant_ten_rows_a_second(origin, request):
+        answer = reserve(origin, request)
+        answer.rows = min(answer.rows, 1)
+        answer.retry_after.FromMilliseconds(100)
+        return answer
 
     def note(batch, _):
         towers.extend([batch] * batch.table.dense)
 
-    with (
-        Cluster(
-            tables,
-            settings={"staleness": {"target": "7s", "bound": "10s"}, "partitions": 6, "groups": 3},
-            budget="1Mbps",
-        ) as cluster,
-        Publisher(cluster.origin_addresses, "trainer") as publisher,
-        Reader(cluster.relay_addresses) as reader,
-    ):
-        publisher.publish("live", range(16), np.ones((16, 4), np.float32))
-        eventually(lambda: reader.lookup("live", range(16)).found.all())
-        mirror = freshet.torch.attach(publisher, [], modules, dense_every=0.1, on_published=note)
-        try:
-            eventually(lambda: mirror.published > 1)
-            with mirror.step():
-                modules["tower"].reset_parameters()
-            time.sleep(5)
-            assert mirror.published < 50_000, "the rows were not paced"
-            if len(towers) < 2:
-                pytest.fail("the second tower was not published")
-        finally:
-            mirror._stop(10)
+    monkeypatch.setattr(OriginReader, "reserve", grant_ten_rows_a_second)
+    with freshet.torch.attach(publisher, [], modules, dense_every=0.1, on_published=note) as mirror:
+        eventually(lambda: mirror.published > 1)
+        with mirror.step():
+            modules["tower"].reset_parameters()
+        so_far = mirror.published
+        eventually(lambda: mirror.published > so_far + 30)
+        if len(towers) < 2:
+            pytest.fail("the second tower was not published")
+        monkeypatch.undo()
