@@ -1,9 +1,11 @@
 """One of two ranks. Each sharded collection either gives its stand-in's output, in order, or is refused by attach."""
 
+import contextlib
 import datetime
 import sys
 import time
 from dataclasses import dataclass
+from pathlib import Path
 
 import pytest
 import torch
@@ -145,11 +147,29 @@ def make_groups_after_one_replica_has_attached():
     dist.barrier(dist.new_group(backend="gloo", timeout=datetime.timedelta(seconds=30)))
 
 
+def flush_alone(folder, origins):
+    """Rank 1 leaves a file if rank 0's flush is still waiting long after its timeout, and then joins it."""
+    trained, tables = shard(Case(("column", "column"))), {name: name for name in NAMES}
+    with (
+        freshet.Publisher(origins, f"rank-{dist.get_rank()}") as publisher,
+        freshet.torchrec.attach(publisher, trained, tables, extra_rows="delete") as mirror,
+    ):
+        if dist.get_rank() == 1:
+            time.sleep(5)
+            if not (folder / "flushed").exists():
+                (folder / "hung").touch()
+        with contextlib.suppress(TimeoutError):
+            mirror.flush(timeout=1)
+        (folder / "flushed").touch()
+
+
 def main(rank, topic, folder, relay, *origins):
     dist.init_process_group("gloo", init_method=f"file://{folder}/store", rank=int(rank), world_size=2)
     torch.manual_seed(0)
     if topic == "replicas":
         make_groups_after_one_replica_has_attached()
+    elif topic == "alone":
+        flush_alone(Path(folder), origins)
     else:
         with freshet.Publisher(origins, f"rank-{rank}") as publisher, freshet.Reader(relay, timeout=60) as reader:
             for case in CASES[topic]:
