@@ -7,6 +7,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,14 +59,15 @@ func (c cluster) rewriteLayers(layers, layerBytes, times, atOnce int) {
 
 func TestRegionsThatAreAwayDoNotFillTheOriginsDisks(t *testing.T) {
 	const layers, layerBytes = 200, 1 << 20
-	c := startOnSmallDisks(t, layers*layerBytes, "asia", "europe")
+	c := startOnSmallDisks(t, layers*layerBytes, "africa", "america", "asia", "europe")
 	for _, relays := range c.Relays { // so that each region has bases of its own
 		c.rewriteLayers(layers, layerBytes, 1, 2)
+		time.Sleep(3 * time.Second) // for them to cross
 		for _, relay := range relays {
 			relay.Kill()
 		}
 	}
-	c.rewriteLayers(layers, layerBytes, 6, 2)
+	c.rewriteLayers(layers, layerBytes, 4, 2)
 }
 
 func TestABurstOfLayersDoesNotFillTheOriginsDisks(t *testing.T) {
