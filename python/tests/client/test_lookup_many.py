@@ -1,6 +1,7 @@
 """One lookup of many tables, from a thread and from asyncio."""
 
 import asyncio
+from concurrent.futures import Future
 
 import numpy as np
 import pytest
@@ -54,7 +55,7 @@ def test_each_shard_gets_one_call(cluster, eventually, monkeypatch):
 def test_a_lookup_leaves_the_event_loop_running_and_can_be_cancelled(reader, monkeypatch):
     async def main():
         calls = []
-        monkeypatch.setattr(Node, "lookup", lambda *_: calls.append(asyncio.Future()) or calls[-1])  # never answered
+        monkeypatch.setattr(Node, "lookup", lambda *_: calls.append(Future()) or calls[-1])  # never answered
         task = asyncio.create_task(reader.lookup_async("users", [1]))
         while len(calls) < 2:  # The second is the hedge.
             await asyncio.sleep(0.01)
