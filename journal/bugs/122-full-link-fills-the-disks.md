@@ -6,7 +6,7 @@
 
 **Fix.** Backlogs get half of the room that is free beyond what the node must keep, measured as they are written, and stop there. A snapshot is held to the same share. A failed checkpoint says how much room is missing.
 
-**Test.** `TestRegionsThatAreAwayDoNotFillTheOriginsDisks`.
+**Test.** None yet fails without the fix. `TestRegionsThatAreAwayDoNotFillTheOriginsDisks` also passes on `172943cd`, with two regions or four. It publishes dense layers, and the finder's script publishes rows. That script passes now.
 
 **Cost.** A node that starts from such a checkpoint, and leads, sends whole the rows that were left out. The format is the same.
 
