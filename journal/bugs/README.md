@@ -88,6 +88,26 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md)
 - 111: [A rollback stays "done" after an override has lost part of it](111-rollback-stays-done-after-an-override.md)
 - 114: [A rollback on a closed origin never ends](114-rollback-on-a-closed-origin.md)
+- 121: [An empty origin node passed `/readyz`](121-ready-without-rows.md)
+- 122: [A full link filled every origin disk](122-full-link-fills-the-disks.md)
+- 123: [A burst of dense layers filled the origin's disks](123-burst-fills-the-disks.md)
+- 124: [A cold start went on beside emptied relays](124-empty-relays-as-witnesses.md)
+- 125: [A cold start waited for good for a relay that was running](125-cold-start-waits-for-a-removed-relay.md)
+- 126: [A relay with a read-only or hung disk kept a cold start waiting](126-stuck-disk-holds-a-cold-start.md)
+- 127: [A killed trainer's request landed over its successor's rows](127-killed-trainer-lands-late.md)
+- 128: [After `resume` on old disks, a host goes backward](128-resume-lets-a-host-go-backward.md)
+- 129: [Publishes went on beside a host that was known to be ahead](129-publishes-beside-a-host-that-is-ahead.md)
+- 130: [An origin node that is frozen with its clock breaks the bound](130-frozen-origin-node.md)
+- 131: [A running machine that is rolled back loses publishes unseen](131-rolled-back-while-running.md)
+- 132: [`replace` gave seats to a node that was down, and hung](132-seats-for-a-node-that-is-down.md)
+- 133: [`verify` may never end](133-verify-never-ends.md)
+- 134: [A group can wait again after a good `resume`](134-waits-again-after-a-resume.md)
+- 135: [A thousand trainers that open together can unseat the origin's leaders](135-many-openings.md)
+- 136: [`drain` stranded a shard whose relays did not know the new nodes](136-drain-strands-a-shard.md)
+- 137: [A group on two voters raised no warning](137-two-voters-no-warning.md)
+- 138: [After a crash, the log grew to 3.5 times the checkpoints](138-log-grows-after-a-crash.md)
+- 139: [`after` passed a sequence that was never published](139-after-passes-an-unpublished-sequence.md)
+- 140: [Members did not compare their expiry clocks or their record of changes](140-state-that-is-not-compared.md)
 - 161: [A burst of deletes, or one large one, leaves a silent gap in every node's history](161-deletes-leave-a-gap-in-the-history.md)
 - 162: [A rollback evicts the history that it reads, and stops half done for good](162-rollback-evicts-its-own-history.md)
 - 163: [Drained nodes delete the history that a rollback is reading](163-drained-nodes-delete-a-rollbacks-history.md)
@@ -97,6 +117,38 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 167: [A rollback on a full link takes the region past the bound](167-rollback-on-a-full-link.md)
 - 168: [A rollback waits for a region that is cut off, while healthy ones serve the bad rows](168-rollback-waits-for-a-cut-off-region.md)
 - 169: [After `history` is shortened, or a clock has been ahead, a good rollback is refused](169-good-rollback-is-refused.md)
+- 170: [A table can grow 390,000 times with no warning](170-gradual-growth-raises-no-warning.md)
+- 171: [Publishes in flight pass `max_move`](171-publishes-in-flight-pass-max-move.md)
+- 181: [On a GPU, a Ranker on its own stream scores with freed memory](181-ranker-reads-freed-gpu-memory.md)
+- 182: [A Ranker moves to a release with other sizes or tables](182-ranker-moves-to-other-sizes.md)
+- 183: [A Ranker scores one release's rows with another's tower](183-ranker-mixes-two-releases.md)
+- 184: [A Ranker points another model's stand-in at its own table](184-ranker-redirects-another-models-table.md)
+- 185: [What a call leaves in the model outlives each refresh](185-calls-outlive-refreshes.md)
+- 186: [A stand-in with other options than the trainer's scores wrongly](186-stand-in-with-other-options.md)
+- 187: [A sharded EmbeddingCollection has another order than its stand-in](187-sequence-features-in-another-order.md)
+- 188: [A mean-pooled table that is sharded by row pools otherwise than its stand-in](188-mean-of-row-sharded-table.md)
+- 189: [With raw ids, the stand-in applies weights that the trainer ignores](189-weighted-raw-ids.md)
+- 190: [A mirror follows an embedding that the model has replaced](190-replaced-embedding.md)
+- 191: [Under autocast, load_dense leaves the old tower scoring](191-load-under-autocast.md)
+- 192: [Trained parameters that no table carries are served untrained](192-parameter-outside-towers.md)
+- 193: [A tower with a raw input in a lossy table scores far off](193-lossy-tower-scores-far-off.md)
+- 194: [With an exported model, both arms of an A/B test serve one release](194-exported-arms.md)
+- 195: [A Ranker keeps a tower that it reaches by a computed name or a later global](195-tower-reached-by-a-global.md)
+- 196: [A sharded mirror of only a tower neither publishes nor raises](196-tower-only-mirror.md)
+- 197: [One fused optimizer moves rows that no block publishes](197-fused-moving-average.md)
+- 198: [A nested backward pass has a half-updated tower published](198-nested-backward-pass.md)
+- 199: [A mirror publishes perturbed weights](199-perturbed-weights.md)
+- 200: [A flush succeeds while rows have expired, and a new mirror brings them back](200-expiry-and-the-mirror.md)
+- 201: [Sharding by grid is accepted untested, a loaded export keeps old towers, and an error in atexit keeps status 0](201-grid-export-and-atexit.md)
+- 202: [While hosts are silent, a Ranker's calls wait out each other's timeouts](202-calls-queue-behind-timeouts.md)
+- 203: [Lookups of raw ids raise IndexError](203-raw-id-index-error.md)
+- 204: [With Inductor's freezing, a Ranker fails from its ninth tower on](204-frozen-compile.md)
+- 205: [After a switch to other shapes, a Ranker's copies and pickles raise](205-copies-after-a-switch.md)
+- 206: [Attaching on one replica hangs the trainer's next new_group](206-attach-hangs-new-group.md)
+- 207: [With PyTorch 2.4 or 2.5, the check for FSDP raises AttributeError](207-old-pytorch.md)
+- 208: [A resumed mirror publishes no training while its differing rows are paced](208-resumed-mirror-holds-back-training.md)
+- 209: [A causal mask is refused without its name, and two kinds of sound export are refused](209-unclear-refusals.md)
+- 210: [The last step stays unpublished while a trainer evaluates, and edits through .data wait for the sweep](210-last-step-waits.md)
 - 231: [A Python publish that Ctrl-C had ended landed over later rows](231-interrupted-publish.md)
 - 232: [One lookup that repeated a layer's id stalled a shard](232-repeated-layer.md)
 - 233: [Interrupted lookups hung a Python reader for good](233-interrupted-lookups.md)
@@ -113,16 +165,40 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 244: [With hundreds of tables, an unknown one gave `INTERNAL`](244-unknown-table-among-hundreds.md)
 - 245: [With subnormals flushed, Python called a finite row NaN](245-flushed-subnormals.md)
 - 251: [Relays of regions that are frozen together have hosts serve past the bound](251-regions-frozen-together.md)
+- 252: [A host that is paused or restarted does not catch up, though its network has room](252-paused-host-never-catches-up.md)
+- 253: [Three relays on a shard flood each other with raw rows](253-three-relays-flood-each-other.md)
 - 254: [A paced load runs unpaced when a relay is replaced, and the region refuses](254-paced-load-runs-free-in-a-gap.md)
+- 255: [A relay with little CPU to spare falls behind, and stays there](255-relay-short-of-cpu-stays-behind.md)
+- 256: [`publish(..., bulk=True)` is not paced, and nor is a salvage](256-bulk-publish-is-not-paced.md)
 - 257: [The pacer gives each region the whole of `egress`](257-pacer-gives-each-region-the-egress.md)
+- 258: [One model's layer, or its use of the origin's CPU, starves another model](258-one-model-starves-another.md)
+- 259: [In a mesh, a model with a short bound stays on a slow link](259-short-bound-stays-on-a-slow-link.md)
+- 260: [A busy layer keeps a host's rows past the bound](260-busy-layer-starves-a-host.md)
+- 261: [Healthy hosts of a mesh refuse](261-healthy-hosts-of-a-mesh-refuse.md)
+- 262: [With a narrow way back, a region refuses after faults until the writes stop](262-narrow-way-back.md)
+- 263: [A mesh with large layers refuses after faults until the writes stop](263-mesh-with-large-layers.md)
+- 264: [A mesh refuses while a region changes its relays](264-mesh-refuses-during-a-change-of-relays.md)
+- 265: [Short of `feeds.memory`, restarting both relays makes hosts refuse](265-restarts-short-of-feeds-memory.md)
+- 266: [Hosts refuse just after a cut of 8 minutes](266-refusals-just-after-a-cut.md)
+- 267: [On busy cores sound nodes are found sick in turn, and some sick ones never are](267-verdicts-of-sickness.md)
+- 268: [Hosts refuse for a freeze that never was](268-freeze-that-never-was.md)
+- 269: [`shared-egress-storm`, `long-cut` and `restart-behind-relay` miss their limits, and `cost` goes stale for 10 s](269-lab-scenarios-miss-their-limits.md)
+- 270: [A relay whose disk hangs does not take up a new model](270-hung-disk-and-a-new-model.md)
 - 271: [`--share` is ignored under `bound: off`](271-share-with-no-bound.md)
+- 272: [`change-relays` once did not finish its change](272-change-of-relays-did-not-finish.md)
+- 273: [After flipped bits a node or region stayed mute](273-mute-after-flipped-bits.md)
+- 274: [Hosts are stranded when their relays' addresses change, and status cannot name them](274-hosts-stranded-by-new-addresses.md)
+- 275: [A node's replies to refused callers are charged to no budget](275-replies-to-refused-callers.md)
 - 301: [A test failed on any machine that had been up for under 15 minutes](301-a-machine-that-has-just-booted.md)
 - 302: [Three of the tests that CI skips failed](302-heavy-tests-that-failed.md)
 - 303: [Some tests were deleted, or never run by CI](303-tests-that-ci-did-not-run.md)
 - 304: ["Void" discarded failures, and some tests got easier conditions after they failed](304-failures-that-were-discarded.md)
 - 305: [The documents contradicted each other in 19 places](305-documents-that-contradict.md)
+- 403: [A drop during a checkpoint stopped a relay's log for up to three targets](403-drop-stops-a-relays-log.md)
+- 412: [One drop stopped each relay's log for up to a minute](412-one-drop-stops-the-logs.md)
 - 416: [After a limit on threads, a Python reader never refreshed again](416-reader-after-a-thread-limit.md)
 - 417: [A Python submit that raised part way landed over later rows](417-submit-that-raises-part-way.md)
+- 418: [The repeat of a publish that had landed was refused as invalid](418-repeat-is-called-unpublished.md)
 - 419: [After a limit on threads, a Python publisher never published again](419-publisher-after-a-thread-limit.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
