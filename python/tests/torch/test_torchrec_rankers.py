@@ -6,6 +6,7 @@ import sys
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 import torchrec
 from safetensors.torch import save_file
 from torch import nn
@@ -135,6 +136,36 @@ def test_raw_ids_are_found_when_only_one_table_must_be_asked_again(publisher, re
         assert [each[:, 0].tolist() for each in rows] == [[1, 2], [1, 2]]
 
     eventually(check)
+
+
+class OtherScoresError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OtherScoresError, reason="a checkpoint does not record the order of columns")
+def test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alike(
+    cluster, reader, eventually, tmp_path
+):
+    trained, tables = shard(Model(NAMES, "by position"))
+    dcp.save(trained.state_dict(), checkpoint_id=tmp_path / "saved")
+    if subprocess.run(["freshet", "import", tmp_path / "saved", "--config", cluster.config]).returncode:
+        return
+    ranker = Model(NAMES, "by position")
+    bags = ranker.sparse.embedding_bags
+    for name in NAMES:
+        bags[name] = freshet.torch.stand_in(reader, name, bags[name])
+    batch = torchrec.KeyedJaggedTensor(NAMES, torch.randint(50, (24,)), lengths=torch.full((12,), 2))
+
+    def has_arrived():
+        freshet.torch.load_dense(reader, "tower", ranker.tower)
+        ours, theirs = ranker.sparse(batch), trained.module.sparse(batch)
+        same_rows = all(torch.allclose(ours[name], theirs[name], atol=1e-6) for name in NAMES)
+        return same_rows and torch.equal(ranker.tower.weight, tables["tower"].weight)
+
+    with torch.no_grad():
+        eventually(has_arrived)
+        if not torch.allclose(ranker(batch), trained(batch), atol=1e-6):
+            raise OtherScoresError
 
 
 def test_managed_collisions_are_imported_under_their_raw_ids(cluster, reader, eventually, tmp_path):
