@@ -14,3 +14,5 @@ At an override a group notes its last version. After a table's last salvaged row
 
 A salvage may be imported before the override, and then takes versions above the lost ones. So those do not count as the log's.
 A release that is live nowhere goes back to loading unasked only once its salvage has been imported. Otherwise a `reopen` that came too early would discard a standby release that the regions still have.
+
+**What is left,** by reading: after `freshet resume` on a backup, a publish takes the log past the lost completion, and `reopen` then takes the log for proof. Marking a completion that only the regions knew of would close that.

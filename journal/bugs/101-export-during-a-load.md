@@ -8,9 +8,9 @@
 
 **Cause.** An export did not say whether a release was whole, and its import deletes all rows that it lacks.
 
-**Fix.** Each file records its release's state, by the word of group 0's leader before any row is read, and by the completion's version for `--at`. It is in each file, and not in the manifest, since a resumed export keeps files from before the completion. An import refuses files of a loading release if that is complete now. Files that record nothing may delete from it only with `--others delete` (`snapshot/whole.go`). In a new cluster, files from the middle of an import leave that import unfinished.
+**Fix.** Each file records its release's state, by the word of group 0's leader before any row is read, and by the completion's version for `--at`. It is in each file, and not in the manifest, since a resumed export keeps files from before the completion. An import refuses files of a loading release if that is complete now. Files that record nothing may delete from it only with `--others delete` (`snapshot/whole.go`).
 
-**Test.** `TestAnExportFromDuringALoadDoesNotCutTheReleaseBack`, `TestAnExportFromDuringAnImportLeavesThatImportUnfinished`.
+**Test.** `TestAnExportFromDuringALoadDoesNotCutTheReleaseBack`.
 
 **Cost.** Two optional fields in each file. An older export needs a flag if it would delete from a created release.
 

@@ -6,7 +6,6 @@ package ledger
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -68,18 +67,17 @@ func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, err
 	writers := guessedWriters{map[string]uint64{}, map[guessedEpoch]uint64{}, map[guessedPublish]bool{}}
 	g := &guesser{l, now, orphan.Whole, writers, l.node.Catalog(), map[string]Stop{}}
 	for entry, err := range unmerged(orphan.Entries) {
-		if err == nil {
-			err = g.take(entry)
-		}
 		if err != nil {
 			return from, err
 		}
+		g.take(entry)
 	}
 	return from, nil
 }
 
-// take lists every kind that Apply does, and fails for any other, which might change rows. A malformed entry changed none.
-func (g *guesser) take(entry []byte) error {
+// take lists every kind by which Apply changes or refuses rows. An entry that is malformed or of an unknown kind changed none,
+// since the folder's format keeps a later version's log out.
+func (g *guesser) take(entry []byte) {
 	switch kind, body := entry[0], entry[1:]; kind {
 	case kindPublish, kindOpen, kindDrop, kindExpire:
 		if p, err := parsePublish(body); err == nil {
@@ -101,13 +99,7 @@ func (g *guesser) take(entry []byte) error {
 		for _, logged := range CatalogsIn([][]byte{entry}) {
 			g.known = g.known.Merge(logged)
 		}
-	case kindNotes, kindBeginDigest, kindStepDigest, kindGrids, kindRetryQuery, kindExpiryClock, kindRollback, kindTerm, kindOverride,
-		kindWitness, kindRegister, kindKey, kindSalvage, kindReopen, kindRetiredSources, kindRetiredForgotten:
-		// These change no row's value.
-	default:
-		return fmt.Errorf("the log has an entry of kind %d: read it with the version of Freshet that wrote it", kind)
 	}
-	return nil
 }
 
 // takeRestore passes over an entry that another of its rollback, or a later Stop, has superseded.

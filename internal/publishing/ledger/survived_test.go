@@ -78,12 +78,6 @@ func TestAGuessFollowsARollback(t *testing.T) {
 	guessed.expectRows(table, 10, 0, 12)
 }
 
-func TestAGuessRefusesAnUnknownKindOfEntry(t *testing.T) {
-	if _, err := guessFrom(t, []byte{255}); err == nil {
-		t.Error("the entry was passed over")
-	}
-}
-
 // An override gives every row one version. If the group had been written to since the fork, a merge then leaves out a row
 // that only the salvaged history changed, and taking all would overwrite the group's newer one.
 func TestAMergeTakesARowThatOnlyTheSalvagedHistoryChanged(t *testing.T) {

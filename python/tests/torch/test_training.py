@@ -278,7 +278,9 @@ def test_a_saved_state_dict_is_imported_as_it_is_and_served(cluster, reader, eve
     state = {name: tensor.half() if "bias" in name else tensor for name, tensor in model.state_dict().items()}
     model.load_state_dict(state)
     save_file(state, tmp_path / "model.safetensors")
-    subprocess.run(["freshet", "import", "--config", cluster.config, tmp_path / "model.safetensors"], check=True)
+    subprocess.run(
+        ["freshet", "import", "--new-layout", "--config", cluster.config, tmp_path / "model.safetensors"], check=True
+    )
     ranker = Model(freshet.torch.Embedding(reader, "users"), freshet.torch.EmbeddingBag(reader, "items"))
     ranker.tower.extend(nn.Linear(1, 1) for _ in range(9))
     users, items = torch.arange(ROWS), torch.randint(ROWS, (ROWS, 5))
