@@ -28,6 +28,7 @@ func TestAnExportFromDuringALoadDoesNotCutTheReleaseBack(t *testing.T) {
 	c.mustCommand("export", during)
 	loading := c.awaitRestorePoint()
 	c.mustCommand("import", c.checkpointOf(2, 200, 8), "--release", "v2")
+	c.checkCommandRefused("lacks 100 rows of items@v2", "import", during)
 	c.switchTo("v2", 2)
 	c.mustCommand("export", ofThatTime, "--at", loading)
 	c.mustCommand("export", after)

@@ -99,3 +99,19 @@ func TestNoRestorePointLiesInsideARescue(t *testing.T) {
 	c.mustCommand("rollback", "--to", reopened)
 	c.awaitItemsOnEveryHost("items", 2)
 }
+
+func TestReopenGoesByTheLastCompletionAndSparesRetiredTables(t *testing.T) {
+	c := startForRankers(t)
+	c.fillRelease("v2", 2)
+	c.switchTo("v2", 2)
+	backups := c.backUpOrigin()
+	c.mustCommand("import", c.checkpointOf(2, 200, 8), "--release", "v2")
+	c.mustCommand("release", "complete", "v2")
+	c.expectNothingToRepair() // by its end, the relays have had the completion
+	c.retire("tower", true)
+	c.restoreAndOverride(backups)
+	c.checkCommandRefused("release v2 is complete, but", "reopen")
+	c.mustCommand("import", c.salvageQuarantined(c.Relays["europe"]...))
+	c.mustCommand("reopen")
+	c.expectOriginRows("items@v2", 200)
+}

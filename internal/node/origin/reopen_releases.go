@@ -33,15 +33,16 @@ func (o *origin) releasesToVoid(number int, force bool) (void []string, _ error)
 	for _, name := range known.ReleaseNames() {
 		release, isLive := known.Releases[name], len(known.LiveIn(name)) > 0
 		versions := release.Versions
-		if len(versions) > 0 && len(release.Latest) > 0 && !isLive {
+		if len(versions) > 0 && len(release.Latest) > 0 {
 			versions = release.Latest
 		}
 		if release.State != catalog.Complete || number >= len(versions) {
 			continue
 		}
 		for _, table := range fullNames(known, name) {
+			settings, _ := o.watcher.Current().RecordedTable(known, table) // one that is unknown is not retired
 			switch survival := o.ledgers[number].SurvivalOf(known.Tables[table], versions[number]); {
-			case survival == ledger.Whole:
+			case survival == ledger.Whole, settings.Retired: // a retired table takes no salvage
 			case force, survival == ledger.PartlySalvaged && !isLive:
 				void = append(void, name)
 			default:

@@ -3,7 +3,7 @@ package snapshot
 // An export that ran while a release was loading has only a part of it. Going back to that export would delete the rest, though
 // the release may be live by then. So each file records the state of its release, and an import holds it against the present one.
 //
-// Invariant: unless the operator says so, an import deletes from a complete release only by files that have all of it.
+// Invariant: unless the operator says so, an import deletes from a created release only by files that have all of it.
 
 import (
 	"context"
@@ -67,8 +67,8 @@ func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids
 	for _, c := range present.completions {
 		loading, unproved := files.partsOf(c)
 		switch {
-		case !c.Complete || c.Release == c.Model || m.Others == Keep: // a model's first release is never loading
-		case loading:
+		case c.Release == c.Model || m.Others == Keep: // a model's first release is never loading
+		case loading && c.Complete:
 			return fmt.Errorf("the export was made while release %s was loading, so it has only a part of it, and that release is complete now: "+
 				"go back to a later export%s", c.Release, files.remedyWithout(c.Release))
 		case m.Others == Auto:
