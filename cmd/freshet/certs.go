@@ -76,7 +76,9 @@ func (c *certsCommand) Run() error {
 func (c *certsCommand) identities(cluster *config.Config) ([]trust.Identity, error) {
 	var identities []trust.Identity
 	add := func(role trust.Role, site, name string) {
-		identities = append(identities, trust.Identity{Cluster: cluster.Cluster, Role: role, Site: site, Name: name})
+		if identity := (trust.Identity{Cluster: cluster.Cluster, Role: role, Site: site, Name: name}); !slices.Contains(identities, identity) {
+			identities = append(identities, identity)
+		}
 	}
 	for _, node := range cluster.Origin.Nodes {
 		add(trust.Origin, cluster.Origin.Site, node.Name)
@@ -86,6 +88,13 @@ func (c *certsCommand) identities(cluster *config.Config) ([]trust.Identity, err
 			add(trust.Relay, region.Name, node.Name)
 		}
 		add(trust.Host, region.Name, "")
+		single, err := trust.SingleHosts(string(c.Out), region.Name)
+		if err != nil {
+			return nil, fmt.Errorf("--out: %w", err)
+		}
+		for _, name := range single {
+			add(trust.Host, region.Name, name)
+		}
 	}
 	for _, host := range c.Host {
 		region, name, _ := strings.Cut(host, "/")

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -79,6 +80,20 @@ func Folder(root string, i Identity) string {
 		return filepath.Join(root, string(i.Role), i.Site)
 	}
 	return filepath.Join(root, string(i.Role), i.Site+"@"+i.Name)
+}
+
+// SingleHosts returns the names of a region's hosts that have a folder of their own in a tree.
+func SingleHosts(root, region string) (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(root, string(Host)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if name, found := strings.CutPrefix(entry.Name(), region+"@"); found && entry.IsDir() {
+			names = append(names, name)
+		}
+	}
+	return names, err
 }
 
 // Issue sees that an identity has credentials that last for keep or longer. If
