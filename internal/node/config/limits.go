@@ -68,7 +68,7 @@ func (t Table) ExpiryPolicy() expiry.Policy {
 
 // parseGuard keeps to limits whose squares fit a float32.
 func parseGuard(text string) (float64, error) {
-	if text == "off" {
+	if strings.EqualFold(text, "off") {
 		return 0, nil
 	}
 	limit, isNumber := parseNumberOrPower(text)

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -43,8 +41,8 @@ func Load(path string) (*Config, error) {
 
 // Parse checks a configuration. Its error names the line, the field and the fix.
 func Parse(text []byte) (*Config, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
+	document, err := onlyDocument(text)
+	if err != nil {
 		return nil, err
 	}
 	var mistake error

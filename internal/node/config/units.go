@@ -48,6 +48,9 @@ func parseBound(text string) (time.Duration, error) {
 }
 
 func parseSize(text string) (int64, error) {
+	if strings.Contains(text, ",") { // the library would drop it, and take 1,5GB for 15 GB
+		return 0, fmt.Errorf("%q has a comma, which could mean two things: write it like 1.5GB or 1500MB", text)
+	}
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size == 0 || size > math.MaxInt64 {
 		return 0, fmt.Errorf("%q is not a size: write it like 512MiB or 16GB", text)
