@@ -45,16 +45,17 @@ func (o *origin) Explain(ctx context.Context, request *freshetv1.ExplainRequest)
 	}
 	answers := inquiry.End()
 	answers[o.self.Name] = inquiry.Own
+	target := cluster.RecordedModel(o.replica.Catalog(), o.modelOf(table.Name)).Staleness.Target
 	response := &freshetv1.ExplainResponse{Partition: uint32(p), Origin: holding(o.self.Name, inquiry.Own)}
 	for _, region := range cluster.Regions {
-		response.Regions = append(response.Regions, explainRegion(cluster, region, p, inquiry.Own, answers))
+		response.Regions = append(response.Regions, explainRegion(cluster, region, p, target, inquiry.Own, answers))
 	}
 	return response, nil
 }
 
 // explainRegion takes what a region holds only from its own relays. A sender
 // believes in rows that are still in flight, or were lost when the link was cut.
-func explainRegion(cluster *config.Config, region config.Region, p partition.ID, origin *wire.Answer, answers map[string]*wire.Answer) *freshetv1.RegionHolding {
+func explainRegion(cluster *config.Config, region config.Region, p partition.ID, target time.Duration, origin *wire.Answer, answers map[string]*wire.Answer) *freshetv1.RegionHolding {
 	told := &freshetv1.RegionHolding{Region: region.Name}
 	// Each age is a time for which the region has lacked the row at most, so the least is the best.
 	var ages []int64
@@ -80,7 +81,7 @@ func explainRegion(cluster *config.Config, region config.Region, p partition.ID,
 	}
 	ages = slices.DeleteFunc(ages, func(age int64) bool { return age < 0 })
 	if len(ages) > 0 {
-		told.DueIn = durationpb.New(cluster.Staleness.Target - time.Duration(slices.Min(ages))*time.Millisecond)
+		told.DueIn = durationpb.New(target - time.Duration(slices.Min(ages))*time.Millisecond)
 	}
 	return told
 }

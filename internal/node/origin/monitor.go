@@ -28,8 +28,7 @@ func (o *origin) newMonitor(listener *port.Port, others *siblings) *status.Origi
 	bulk.monitor = monitor
 	o.bulk = bulk
 	freshetv1.RegisterBulkServiceServer(listener.GRPC, bulk)
-	limits := o.watcher.Current().Staleness
-	listener.Metrics.MustRegister(append(node.Gauges(limits.Target, limits.Bound, o.ready), monitor.Gauges()...)...)
+	listener.Metrics.MustRegister(append(node.Gauges(o.ready), monitor.Gauges()...)...)
 	listener.Metrics.MustRegister(status.TableCollector{Tables: tables.report})
 	return monitor
 }

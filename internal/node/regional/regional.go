@@ -142,7 +142,7 @@ func (n *Node) Monitor(trouble func() error) status.Node {
 			return errors.Join(n.troubleWithLostRows(), n.Cache.Trouble(), trouble(), n.options.Port.Trouble())
 		},
 	}
-	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Replica.Options().Target, n.options.Replica.Options().Bound, n.options.Port.Ready)...)
+	n.options.Port.Metrics.MustRegister(node.Gauges(n.options.Port.Ready)...)
 	return node
 }
 

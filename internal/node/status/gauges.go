@@ -2,7 +2,6 @@ package status
 
 import (
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -27,13 +26,13 @@ func oneIf(condition bool) float64 {
 }
 
 // Gauges returns what a node of any role shows of its health.
-func (n Node) Gauges(target, bound time.Duration, ready func() error) []prometheus.Collector {
+func (n Node) Gauges(ready func() error) []prometheus.Collector {
 	return []prometheus.Collector{
 		gaugeOf("ready", "1 if the node is ready. If not, /readyz says why.", nil, func() float64 { return oneIf(ready() == nil) }),
-		gaugeOf("trouble", "1 if the node cannot write its disk, cannot follow its configuration, or has lately evicted a client.", nil, func() float64 { return oneIf(n.Trouble() != nil) }),
+		gaugeOf("trouble", "1 if the node has something that an operator should put right. Status quotes it.", nil, func() float64 { return oneIf(n.trouble() != "") }),
 		gaugeOf("sick_nodes", "How many nodes this one knows to be sick. Status names them.", nil, func() float64 { return float64(len(n.sicknesses())) }),
-		gaugeOf("staleness_target_seconds", "Rows are scheduled to arrive within this.", nil, target.Seconds),
-		gaugeOf("staleness_bound_seconds", "Hosts refuse rather than serve older rows; 0 if they never do.", nil, bound.Seconds),
+		gaugeOf("staleness_target_seconds", "Rows are scheduled to arrive within this.", nil, func() float64 { return n.Replica.Target(partition.BaseModel).Seconds() }),
+		gaugeOf("staleness_bound_seconds", "Hosts refuse rather than serve older rows; 0 if they never do.", nil, func() float64 { return n.Replica.Bound(partition.BaseModel).Seconds() }),
 	}
 }
 
@@ -44,36 +43,49 @@ func WrongFolderGauge(wrong func() bool) prometheus.Collector {
 }
 
 // Gauges returns whether the origin node's folder is wrong and, for each region, how many of its relays it hears.
-func (o *Origin) Gauges() (gauges []prometheus.Collector) {
+func (o *Origin) Gauges() []prometheus.Collector {
 	behind := func(g *report.Group) bool { return len(g.RelaysAhead) > 0 }
-	gauges = append(gauges, WrongFolderGauge(func() bool {
+	return []prometheus.Collector{relaysHeard{o}, WrongFolderGauge(func() bool {
 		return o.node.Exchange.Cluster.Trouble() != nil || slices.ContainsFunc(o.options.Groups(), behind)
-	}))
-	for i, region := range o.options.Config().Regions {
-		gauges = append(gauges, gaugeOf("relays_heard", "The region's relays whose reports reach this node.",
-			prometheus.Labels{"region": region.Name}, func() float64 {
-				current, _ := o.relays.reports(clock.Now())
-				return float64(len(relaysAmong(current, o.options.Config().Regions[i])))
-			}))
-	}
-	return gauges
+	})}
 }
 
-// Gauge returns the count of the relay's partitions whose rows cannot be looked up. A partition that none
+var relaysHeardMetric = metric("relays_heard", "The region's relays whose reports reach this node.", "region")
+
+// relaysHeard goes through the regions at each scrape, since they come and go while a node runs.
+type relaysHeard struct{ origin *Origin }
+
+func (relaysHeard) Describe(to chan<- *prometheus.Desc) { to <- relaysHeardMetric }
+
+func (h relaysHeard) Collect(to chan<- prometheus.Metric) {
+	current, _ := h.origin.relays.reports(clock.Now())
+	for _, region := range h.origin.options.Config().Regions {
+		to <- prometheus.MustNewConstMetric(relaysHeardMetric, prometheus.GaugeValue, float64(len(relaysAmong(current, region))), region.Name)
+	}
+}
+
+// Gauge returns the count of the relay's partitions in which some model's rows cannot be looked up. A partition that none
 // of its own hosts serves may be served by another relay, so it then asks for all the hosts of the region.
 func (r *Relay) Gauge(regionsHosts func() []*freshetv1.Host) prometheus.Collector {
-	return gaugeOf("partitions_unserved", "Partitions of this relay that no ready host holds.", nil, func() float64 {
+	return gaugeOf("partitions_unserved", "Partitions of this relay that no ready host holds, for some model.", nil, func() float64 {
 		own := r.unserved.Load()
 		if own == nil || len(*own) == 0 {
 			return 0
 		}
-		unserved := slices.Clone(*own)
-		for _, host := range regionsHosts() {
-			if host.Ready && host.ShardIndex < host.ShardCount {
-				first, end := partition.Shard{Index: int(host.ShardIndex), Count: int(host.ShardCount)}.Span(r.partitions)
-				unserved = slices.DeleteFunc(unserved, func(p partition.ID) bool { return first <= p && p < end })
+		hosts, unserved := regionsHosts(), map[partition.ID]bool{}
+		for _, held := range *own {
+			if !slices.ContainsFunc(hosts, func(host *freshetv1.Host) bool { return r.isServedBy(host, held) }) {
+				unserved[held.Partition] = true
 			}
 		}
 		return float64(len(unserved))
 	})
+}
+
+func (r *Relay) isServedBy(host *freshetv1.Host, held partition.CopyID) bool {
+	if !host.Ready || host.ShardIndex >= host.ShardCount || slices.Contains(host.UnreadyModels, held.Model.String()) {
+		return false
+	}
+	first, end := partition.Shard{Index: int(host.ShardIndex), Count: int(host.ShardCount)}.Span(r.partitions)
+	return first <= held.Partition && held.Partition < end
 }

@@ -193,7 +193,9 @@ func (m *merger) addRegion(configured config.Region) {
 	if region.RelaysUp > 0 {
 		m.warnOfAge(region, unfed)
 		m.warnOfBacklog(region)
-		m.warnOfHosts(region, held.unserved(), hosts)
+		unheard := m.unheard(configured, held)
+		m.warnOfUnheard(region, unheard)
+		m.warnOfHosts(region, held.unserved()-unheard, hosts)
 	}
 }
 

@@ -126,7 +126,7 @@ func addModels(status *freshetv1.StatusResponse, cluster *config.Config, recorde
 }
 
 func concernsOneModel(w *freshetv1.Warning) bool {
-	return slices.Contains([]string{ageUnknown.code, targetMissed.code, boundNear.code, boundPassed.code, rowsUnserved.code}, w.Code)
+	return slices.Contains([]string{regionSilent.code, ageUnknown.code, targetMissed.code, boundAhead.code, boundNear.code, boundPassed.code, rowsUnserved.code}, w.Code)
 }
 
 // subjectText names what a warning is about, as in "europe, model ads".

@@ -20,8 +20,8 @@ type Relay struct {
 	serving    *Serving
 	links      linkTrends
 	audits     auditLog
-	// unserved lists the partitions of the relay that none of its own hosts serves.
-	unserved atomic.Pointer[[]partition.ID]
+	// unserved lists the copies of the relay that none of its own hosts serves.
+	unserved atomic.Pointer[[]partition.CopyID]
 
 	mu    sync.Mutex // guards hosts
 	hosts knownHosts
@@ -78,17 +78,17 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name), Keeping: r.hosts.keeping()}
 	said.Eras = r.hosts.lowerEras(now, erasOf(state.Copies), groupsOf(state.Copies))
 	unserved := r.describeCopies(now, partition.BaseModel, state.Copies, said)
-	r.unserved.Store(&unserved)
 	said.Models = map[string]*report.Relay{}
 	for _, model := range modelsAmong(state.Copies)[1:] {
 		said.Models[model.String()] = &report.Relay{}
-		r.describeCopies(now, model, state.Copies, said.Models[model.String()])
+		unserved = append(unserved, r.describeCopies(now, model, state.Copies, said.Models[model.String()])...)
 	}
+	r.unserved.Store(&unserved)
 	return said
 }
 
-// describeCopies adds those of one model to a report. It returns the partitions that none of the relay's hosts serves.
-func (r *Relay) describeCopies(now time.Duration, model partition.Model, all []replica.CopyStatus, said *report.Relay) (unserved []partition.ID) {
+// describeCopies adds those of one model to a report. It returns the copies that none of the relay's hosts serves.
+func (r *Relay) describeCopies(now time.Duration, model partition.Model, all []replica.CopyStatus, said *report.Relay) (unserved []partition.CopyID) {
 	served := r.hosts.served(now, r.partitions, model)
 	for _, held := range copiesOf(model, all) {
 		said.Partitions = append(said.Partitions, uint32(held.ID.Partition))
@@ -97,7 +97,7 @@ func (r *Relay) describeCopies(now time.Duration, model partition.Model, all []r
 		said.Ready = append(said.Ready, held.NotReady == nil)
 		said.Served = append(said.Served, served[held.ID.Partition])
 		if !served[held.ID.Partition] {
-			unserved = append(unserved, held.ID.Partition)
+			unserved = append(unserved, held.ID)
 		}
 	}
 	return unserved

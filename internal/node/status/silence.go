@@ -10,6 +10,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -116,4 +117,24 @@ func (m *merger) silence(region config.Region) *freshetv1.Silence {
 		return nil
 	}
 	return &freshetv1.Silence{Duration: durationpb.New(time.Duration(slices.Min(ago)) * ageUnit), WorstAge: held.age()}
+}
+
+var shardSilent = problem{"shard_silent", critical}
+
+// unheard counts the partitions of which no relay reports. Their hosts may well be answering: only a relay could tell.
+func (m *merger) unheard(region config.Region, held holdings) (count int) {
+	reports := func(relay string) bool { return m.relays[relay] != nil }
+	for _, p := range partition.All(len(held)) {
+		if !held[p].served && !slices.ContainsFunc(m.cluster.RelaysOf(region, p).Names(), reports) {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *merger) warnOfUnheard(region *freshetv1.RegionStatus, unheard int) {
+	if unheard > 0 {
+		m.warn(shardSilent, region.Name, "no relay is reporting for %d of the %d partitions, so it is not known whether lookups of their rows succeed. "+
+			"Start those relays, or check their link: without new rows, hosts answer only until the bound", unheard, m.cluster.Partitions)
+	}
 }

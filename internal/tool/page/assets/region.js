@@ -31,6 +31,7 @@ function condition(region, warnings, { target, bound }) {
   const has = (code) => warnings.some((warning) => warning.subject === region.name && warning.code === code);
   if (!region.relaysUp) return ["critical", "silent"];
   if (has("rows_unserved")) return ["critical", "refusing lookups"];
+  if (has("shard_silent")) return ["critical", "partly silent"];
   if (!region.frontierAge) return [bound ? "critical" : "warning", "no proof yet"];
   if (has("bound_passed")) return ["critical", "past the bound"];
   if (has("bound_near")) return ["critical", "near the bound"];
