@@ -14,7 +14,27 @@ import (
 // reservedShare of a machine's or a container's memory does not count as spare.
 const reservedShare = 0.1
 
-var containerLimit = sync.OnceValues(memlimit.FromCgroup)
+// limitLasts is how long a container's limit is believed. It can change under a running process, but finding it means parsing every mount.
+const limitLasts = 5 * time.Second
+
+// cachedLimit is a container's memory limit, as last read.
+type cachedLimit struct {
+	read    func() (uint64, error)
+	bytes   uint64
+	err     error
+	expires time.Duration
+}
+
+func (l *cachedLimit) at(now time.Duration) (uint64, error) {
+	if now >= l.expires {
+		l.bytes, l.err = l.read()
+		l.expires = now + limitLasts
+	}
+	return l.bytes, l.err
+}
+
+// containerLimit is guarded by lastReading.
+var containerLimit = cachedLimit{read: memlimit.FromCgroup}
 
 // lastReading is shared by the callers of one tick, since a reading takes an idle node as long as the rest of that tick.
 var lastReading struct {
@@ -47,7 +67,7 @@ func readSpareBytes() (bytes float64, known bool) {
 		return 0, false
 	}
 	bytes = float64(*machine.MemAvailableBytes) - reservedShare*float64(*machine.MemTotalBytes)
-	if limit, err := containerLimit(); err == nil {
+	if limit, err := containerLimit.at(clock.Now()); err == nil {
 		self, err := proc.Self()
 		if err != nil {
 			return 0, false
