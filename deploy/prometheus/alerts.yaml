@@ -76,11 +76,12 @@ groups:
           summary: "{{ $labels.instance }} does not hear {{ $value }} of the regions that other origin nodes hear."
           runbook: docs/runbook.md#freshetorigincutoff
 
-      # The second part is for an origin that is wholly down, and so exports nothing.
+      # The second part is for an origin that is wholly down, and so exports nothing. The third is for one whose targets have gone too.
       - alert: FreshetNoLeader
         expr: |
           count by (site) (max by (site, group) (freshet_group_leading) == 0)
           or max by (site) (up{job="freshet-origin"}) == 0
+          or (max by (site) (max_over_time(up{job="freshet-origin"}[1d])) unless max by (site) (up{job="freshet-origin"}))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -150,7 +151,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "In {{ $labels.site }}, {{ $value }} of the nodes cannot write their disk, cannot follow their configuration, or are evicting a client."
+          summary: "In {{ $labels.site }}, {{ $value }} of the nodes have something to put right. Status quotes them."
           runbook: docs/runbook.md#freshetnodetrouble
 
       - alert: FreshetPublishRefused

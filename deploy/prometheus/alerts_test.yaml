@@ -240,7 +240,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: eu, job: freshet-host}
             exp_annotations:
-              summary: "In eu, 1 of the nodes cannot write their disk, cannot follow their configuration, or are evicting a client."
+              summary: "In eu, 1 of the nodes have something to put right. Status quotes them."
               runbook: docs/runbook.md#freshetnodetrouble
       - {alertname: FreshetRowsMended, eval_time: 1m}
       - alertname: FreshetRowsMended
@@ -352,3 +352,17 @@ tests:
             exp_annotations:
               summary: "A certificate in eu expires in 13d 23h 0m 0s."
               runbook: docs/runbook.md#freshetcertificateexpiring
+
+  - name: an origin whose targets vanish has no leader
+    interval: 1m
+    input_series:
+      - {series: 'up{job="freshet-origin", site="training", instance="o1"}', values: 1 1 stale}
+    alert_rule_test:
+      - {alertname: FreshetNoLeader, eval_time: 1m}
+      - alertname: FreshetNoLeader
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: training}
+            exp_annotations:
+              summary: "A Raft group has no leader. Its rows cannot be published, and every region is ageing."
+              runbook: docs/runbook.md#freshetnoleader

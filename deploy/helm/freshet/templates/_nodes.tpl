@@ -17,6 +17,10 @@ kind: PodDisruptionBudget
 metadata: {name: {{ quote .name }}, labels: {{ $selector }}}
 spec:
   maxUnavailable: 1
+  {{- if not $isListed }}
+  # A host that is not ready answers no lookup. An origin node or relay that is not ready may still vote, or feed hosts.
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  {{- end }}
   selector: {matchLabels: {{ $selector }}}
 ---
 apiVersion: apps/v1
@@ -27,8 +31,8 @@ spec:
   replicas: {{ .count }}
   ordinals: {start: {{ .start }}}
   podManagementPolicy: Parallel
-  # Readers take a few seconds to learn that a node is back, before the next one goes.
-  minReadySeconds: 15
+  # A rolling update heeds no disruption budget, and would stop a second pod while one of a lower number is down.
+  updateStrategy: {type: OnDelete}
   selector: {matchLabels: {{ $selector }}}
   template:
     metadata: {labels: {{ $selector }}}

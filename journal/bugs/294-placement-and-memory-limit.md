@@ -1,0 +1,13 @@
+# A shard's copies may share a place, and a changed memory limit went unseen
+
+**Fixed in part.**
+
+**Found by** a model that read the chart against the source of Kubernetes.
+
+**How it showed.** By reading only.
+
+**Cause.** No label has the shard of a host. The limit was read once.
+
+**Fix.** The hard limit is read again every 5 seconds. `memory.high` is still not read, and placement is unchanged.
+
+**Tests.** `TestAChangedMemoryLimitIsSeen`. `TestTheSchedulerCanTellWhichHostsHoldTheSameShard` is expected to fail.

@@ -1,0 +1,1 @@
+../../knownbug/knownbug.go
