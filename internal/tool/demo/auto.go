@@ -6,15 +6,17 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 )
 
 // The switch for auto edits the configuration file, as an operator would, and leaves the user's own edits alone.
-var precisionField = regexp.MustCompile(`\bprecision: *([^\s,}]+)`)
+// So this matches only the line that [settings] writes.
+var precisionField = regexp.MustCompile(`(?m)^  - \{name: ` + table + `,[^}]*\bprecision: *([^\s,}]+)`)
 
 // autoView is the switch, and what it changes.
 type autoView struct {
 	On bool `json:"on"`
-	// Staleness is the mean, in seconds, that each region's reader measured in its last second. It is nil if no host answered.
+	// Staleness is the mean, in seconds, that each region's reader measured in its last second. It is nil if some row was refused.
 	Staleness map[string]*float64 `json:"staleness"`
 }
 
@@ -24,7 +26,7 @@ func (d *demo) showAuto(w http.ResponseWriter, _ *http.Request) {
 	view := autoView{On: field != nil && string(field[1]) == "auto", Staleness: map[string]*float64{}}
 	for region, reader := range d.readers {
 		view.Staleness[region] = nil
-		if latest, _ := reader.read(); latest.Rows > 0 || latest.Refused == 0 {
+		if latest, _ := reader.read(); latest.Refused == 0 {
 			seconds := latest.meanStaleness().Seconds()
 			view.Staleness[region] = &seconds
 		}
@@ -46,10 +48,11 @@ func editPrecision(path, precision string) error {
 	if err != nil {
 		return err
 	}
-	if !precisionField.Match(text) {
-		return fmt.Errorf("no table has a precision: write `precision: %s` into %s", precision, path)
+	at := precisionField.FindSubmatchIndex(text)
+	if at == nil {
+		return fmt.Errorf("the line of table %s has been rewritten: give it `precision: %s` yourself, in %s", table, precision, path)
 	}
-	if err := os.WriteFile(path+".new", precisionField.ReplaceAll(text, []byte("precision: "+precision)), 0o600); err != nil {
+	if err := os.WriteFile(path+".new", slices.Concat(text[:at[2]], []byte(precision), text[at[3]:]), 0o600); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)

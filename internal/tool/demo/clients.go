@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/larkfeed/freshet/client"
@@ -37,16 +38,26 @@ func (t *tally) add(other tally) {
 func (t tally) meanStaleness() time.Duration { return t.Stale / time.Duration(max(t.Rows, 1)) }
 
 // Train is the demo's trainer process. It publishes each step when it is due.
+// A rollback or a promotion stops a publisher for good, so after any failure it takes a new one, as a restarted trainer would.
 func Train(ctx context.Context, origins []string, start time.Time, output io.Writer) error {
 	publisher, err := client.NewPublisher(ctx, origins, writer)
 	if err != nil {
 		return err
 	}
-	defer publisher.Close()
+	defer func() { publisher.Close() }()
 	model := newModel()
-	return repeat(ctx, start, stepEvery, output, func(step int) (tally, error) {
-		rows, err := model.publish(ctx, publisher, step)
-		return tally{Rows: rows}, err
+	return repeat(ctx, start, stepEvery, output, func(step int) tally {
+		for {
+			rows, err := model.publish(ctx, publisher, step)
+			if err == nil || !clock.Sleep(ctx, time.Second) {
+				return tally{Rows: rows}
+			}
+			slog.Warn("trying again with a new publisher", "step", step, "error", err)
+			if next, err := client.NewPublisher(ctx, origins, writer); err == nil {
+				publisher.Close()
+				publisher = next
+			}
+		}
 	})
 }
 
@@ -57,17 +68,17 @@ func Read(ctx context.Context, relays []string, start time.Time, output io.Write
 		return err
 	}
 	defer reader.Close()
-	return repeat(ctx, start, lookupEvery, output, func(int) (tally, error) {
+	return repeat(ctx, start, lookupEvery, output, func(int) tally {
 		ids := make([]uint64, lookupRows)
 		for i := range ids {
 			ids[i] = popularRow()
 		}
 		asked := time.Since(start)
-		rows, err := reader.Lookup(ctx, table, ids)
+		rows, _ := reader.Lookup(ctx, table, ids)
 		if rows == nil {
-			return tally{}, err
+			return tally{Refused: len(ids)}
 		}
-		return judge(rows, asked), nil
+		return judge(rows, asked)
 	})
 }
 
@@ -84,18 +95,14 @@ func judge(rows *client.Rows, elapsed time.Duration) (t tally) {
 }
 
 // repeat calls work for turn 1, 2 and so on, each at its time, and prints each second's tally.
-func repeat(ctx context.Context, start time.Time, every time.Duration, output io.Writer, work func(turn int) (tally, error)) error {
+func repeat(ctx context.Context, start time.Time, every time.Duration, output io.Writer, work func(turn int) tally) error {
 	var second tally
 	for turn := 1; ; turn++ {
 		due := time.Duration(turn) * every
 		if !clock.Sleep(ctx, time.Until(start.Add(due))) {
 			return nil
 		}
-		done, err := work(turn)
-		if err != nil {
-			return err
-		}
-		second.add(done)
+		second.add(work(turn))
 		if due%time.Second == 0 {
 			if err := json.NewEncoder(output).Encode(second); err != nil {
 				return err

@@ -4,7 +4,6 @@
 package demo
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +57,9 @@ type demo struct {
 	switches []*powerSwitch
 	cluster  *local.Cluster
 
+	// firstExit is the error of the first process that stopped by itself.
+	firstExit error
+
 	pageURL string
 	start   time.Time
 	trainer *meter
@@ -65,7 +67,7 @@ type demo struct {
 }
 
 // Run runs the demo, prints a summary and removes all that it made. It fails
-// if a process stops by itself, or if some region sees none of the trainer's rows.
+// if some region sees none of the trainer's rows or, once a Duration is over, if a process has stopped by itself.
 func Run(ctx context.Context, options Options) error {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", options.Port))
 	if err != nil {
@@ -181,21 +183,34 @@ func (d *demo) watch(ctx context.Context, listener net.Listener) error {
 		case err := <-served:
 			return err
 		case <-over:
-			return d.tend()
+			d.tend()
+			return d.firstExit
 		case <-redraw:
-			if err := cmp.Or(d.tend(), d.printView(ctx)); err != nil {
+			d.tend()
+			if err := d.printView(ctx); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-// tend passes on edits of the configuration, and fails if a process has stopped by itself.
-func (d *demo) tend() error {
+// tend passes on edits of the configuration, and turns off the switch of each node that has stopped by itself.
+func (d *demo) tend() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_ = d.cluster.SpreadConfig() // an editor may be replacing the file just now
-	return d.cluster.Err()
+	if d.firstExit == nil {
+		d.firstExit = d.cluster.Err()
+	}
+	for _, s := range d.switches {
+		if s.node == nil {
+			continue
+		}
+		if err := s.node.Err(); err != nil {
+			s.node.Kill()
+			s.On, s.lastWords = false, strings.TrimSpace(s.node.Log(1))
+		}
+	}
 }
 
 func (d *demo) checkFlow() error {

@@ -25,12 +25,15 @@ type powerSwitch struct {
 	Link bool   `json:"link"`
 	On   bool   `json:"on"`
 	set  func(on bool) error
+	node *local.Process // nil for a link
+	// lastWords ends the log of a node that has stopped by itself.
+	lastWords string
 }
 
 func newSwitches(cluster *local.Cluster) (all []*powerSwitch) {
 	add := func(site string, nodes []*local.Process) {
 		for _, node := range nodes {
-			all = append(all, &powerSwitch{Name: node.Name, Site: site, On: true, set: func(on bool) error {
+			all = append(all, &powerSwitch{Name: node.Name, Site: site, On: true, node: node, set: func(on bool) error {
 				if on {
 					return node.Start()
 				}
@@ -85,7 +88,7 @@ func (d *demo) flip(w http.ResponseWriter, name string, on bool) {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		s.On = on
+		s.On, s.lastWords = on, ""
 	}
 }
 

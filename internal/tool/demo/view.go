@@ -85,11 +85,22 @@ func (d *demo) printView(ctx context.Context) error {
 		status.PrintReleases(&view, cluster)
 		status.PrintWarnings(&view, cluster.Warnings)
 	}
+	d.printStopped(&view)
 	if d.Terminal {
 		fmt.Fprintf(&view, hints, d.cluster.ConfigPath, table, d.cluster.Relays[regions[0].name][0].Address, d.pageURL)
 	}
 	_, err = io.WriteString(d.Output, view.String())
 	return err
+}
+
+func (d *demo) printStopped(view io.Writer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.switches {
+		if s.lastWords != "" {
+			fmt.Fprintf(view, "%s stopped by itself. Put this right, and switch it on again: %s\n", s.Name, s.lastWords)
+		}
+	}
 }
 
 const hints = `
@@ -113,13 +124,15 @@ func (d *demo) printRegions(view io.Writer, cluster *freshetv1.StatusResponse) {
 	defer columns.Flush()
 	fmt.Fprintln(columns, "REGION\tREADY\tSTALENESS\tFRONTIER\tBACKLOG\tBUDGET\tUSE")
 	for _, region := range cluster.Regions {
-		read, _ := d.readers[region.Name].read()
-		ready, stale := fmt.Sprintf("%d/%d", region.HostsReady, region.Hosts), fmt.Sprintf("%.2fs", read.meanStaleness().Seconds())
+		ready, stale := fmt.Sprintf("%d/%d", region.HostsReady, region.Hosts), "-"
 		if region.RelaysUp == 0 {
 			ready = "silent"
 		}
-		if read.Rows == 0 && read.Refused > 0 {
+		if reader := d.readers[region.Name]; reader != nil { // a region that the user has added has none
 			stale = "refused"
+			if read, _ := reader.read(); read.Refused == 0 {
+				stale = fmt.Sprintf("%.2fs", read.meanStaleness().Seconds())
+			}
 		}
 		fmt.Fprintf(columns, "%s\t%s\t%s\t%s\t%s", region.Name, ready, stale, status.Age(region.FrontierAge), humanize.Comma(int64(region.BacklogRows)))
 		for _, link := range cluster.Links {
