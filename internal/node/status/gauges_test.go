@@ -126,7 +126,8 @@ func TestANodesGaugesFollowItsBoundAndItsTrouble(t *testing.T) {
 	if _, err := authority.Issue(holder, 0, time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	node := Node{Replica: replica.New(replica.Options{Target: time.Second, Bound: time.Hour}, replica.Hooks{}), Exchange: &link.Exchange{}, Trouble: func() error { return nil }}
+	node := Node{Replica: replica.New(replica.Options{Target: time.Second, Bound: time.Hour}, replica.Hooks{}), Trouble: func() error { return nil }}
+	node.Exchange = link.NewExchange(node.Replica, node.Self, partition.Shape{}, nil)
 	if node.Exchange.Credentials, err = trust.Load(trust.Folder(root, holder)); err != nil {
 		t.Fatal(err)
 	}
