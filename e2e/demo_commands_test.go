@@ -41,7 +41,7 @@ func TestTheDemoOutlivesAnOperatorsCommandsAndSlips(t *testing.T) {
 	page := see(`^The status page is at (\S+)`)[1]
 	see("the trainer publishes")
 	for _, command := range [][]string{
-		{"release", "create", "v2"}, {"release", "complete", "v2", "--force"}, {"release", "promote", "v2"},
+		{"release", "create", "v2"}, {"release", "complete", "v2", "--force"}, {"release", "promote", "v2", "--when-ready"},
 	} {
 		if said, err := exec.CommandContext(ctx, binary, append(command, "--config", file)...).CombinedOutput(); err != nil {
 			t.Fatalf("%v: %v: %s", command, err, said)
