@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Pacing bulk work](pacing-bulk-work.md)
 - [Rolling back](rolling-back.md)
 - [Releases](releases.md)
+- [Proving a release again after an override](proving-releases-after-an-override.md)
 - [What the fixes cost on the hot paths](what-correctness-costs.md)
 - [Several models](several-models.md)
 - [Guards](guards.md)

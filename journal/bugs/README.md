@@ -86,8 +86,22 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 81: [A region with narrow rows took over 40 minutes to recover from a cut of 30](81-narrow-rows-recover-slowly.md)
 - 82: [With a narrow way back, a region took minutes to catch up](82-narrow-way-back.md)
 - 83: [With large dense layers, a region refuses though its link has room](83-large-layers.md)
+- 101: [Going back to an export from during a load deletes most of the live release](101-export-during-a-load.md)
+- 102: [An import into a release takes another release's table](102-import-takes-another-releases-table.md)
+- 103: [Salvaging one model with an export deletes another model's rows](103-salvage-deletes-another-model.md)
+- 104: [One model's salvage puts the next one's in doubt](104-second-models-salvage-in-doubt.md)
+- 105: [After a brief error, an export passes an old snapshot off as new](105-old-export-passes-for-new.md)
+- 106: [A rollback to a minute inside a rescue serves the backup](106-rollback-into-a-rescue.md)
+- 107: [After a rescue, a release that had only partly crossed goes live](107-part-of-a-release-goes-live.md)
+- 108: [`reopen` serves half a release, from a backup of the middle of its load](108-reopen-serves-half-a-release.md)
+- 110: [A rescue brings back the rows of a release's emptied table](110-rescue-brings-back-an-emptied-table.md)
 - 111: [A rollback stays "done" after an override has lost part of it](111-rollback-stays-done-after-an-override.md)
+- 112: [A salvage of a log with no checkpoint undoes a rollback](112-guess-undoes-a-rollback.md)
+- 113: [Some salvages have no right `--doubtful`, and two can be imported in the wrong order](113-no-right-choice-for-a-salvage.md)
 - 114: [A rollback on a closed origin never ends](114-rollback-on-a-closed-origin.md)
+- 115: [A rescue brings back a retired release, which crosses unpaced](115-rescue-brings-back-a-retired-release.md)
+- 116: [On a full link, the upgrade's steps stop a region's lookups](116-upgrade-on-a-full-link.md)
+- 117: [A model that was removed blocks every `reopen`](117-removed-model-blocks-reopen.md)
 - 121: [An empty origin node passed `/readyz`](121-ready-without-rows.md)
 - 122: [A full link filled every origin disk](122-full-link-fills-the-disks.md)
 - 123: [A burst of dense layers filled the origin's disks](123-burst-fills-the-disks.md)
@@ -149,6 +163,17 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 208: [A resumed mirror publishes no training while its differing rows are paced](208-resumed-mirror-holds-back-training.md)
 - 209: [A causal mask is refused without its name, and two kinds of sound export are refused](209-unclear-refusals.md)
 - 210: [The last step stays unpublished while a trainer evaluates, and edits through .data wait for the sweep](210-last-step-waits.md)
+- 211: [A folder with parts of two saves is imported as a mix](211-import-mixes-two-saves.md)
+- 212: [One file hides the rest of a folder's checkpoint](212-one-file-hides-a-checkpoint.md)
+- 213: [A tied table inside another module is left out](213-nested-tied-table-left-out.md)
+- 214: [Managed collisions that were resumed on fewer ranks get the wrong shared rows](214-resharded-slots.md)
+- 215: [A chunk whose own CRC fails is published](215-damaged-chunk-published.md)
+- 216: [Half a download is published, if it is named by its index or file](216-half-a-download.md)
+- 217: [A checkpoint with moved columns, or without a table or a tie, is imported with exit 0](217-checkpoint-lacks-what-rankers-need.md)
+- 218: [An import replaces the live tower with one that no ranker can load](218-import-replaces-the-tower.md)
+- 219: [A damaged `.metadata` crashes or hangs the import](219-damaged-metadata.md)
+- 220: [One cut download ends an import from S3 halfway](220-cut-download.md)
+- 221: [From S3, an import keeps memory, ignores Ctrl-C and misses the region, and `salvage` reads no export](221-s3-memory-interrupts-and-regions.md)
 - 231: [A Python publish that Ctrl-C had ended landed over later rows](231-interrupted-publish.md)
 - 232: [One lookup that repeated a layer's id stalled a shard](232-repeated-layer.md)
 - 233: [Interrupted lookups hung a Python reader for good](233-interrupted-lookups.md)
@@ -189,17 +214,41 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 273: [After flipped bits a node or region stayed mute](273-mute-after-flipped-bits.md)
 - 274: [Hosts are stranded when their relays' addresses change, and status cannot name them](274-hosts-stranded-by-new-addresses.md)
 - 275: [A node's replies to refused callers are charged to no budget](275-replies-to-refused-callers.md)
+- 281: [The trainers' Secret held another model's certificate](281-trainers-secret.md)
+- 282: [Changing the regions broke the metrics of the origin](282-gauges-of-regions.md)
+- 283: [Under the chart, a pod can read its neighbours' keys](283-pods-share-keys.md)
+- 284: [Parts of a configuration were misread in silence](284-configuration-misread.md)
+- 285: [Hosts that die with their relay vanish from status](285-hosts-vanish-with-their-relay.md)
+- 286: [Status said that lookups fail when only reports had stopped](286-silent-shard.md)
+- 287: [`FreshetRowsUnserved` missed one model of two](287-unserved-model.md)
+- 288: [Status and `explain` gave every model the base model's times](288-times-of-the-base-model.md)
+- 289: [A lowered bound raised no `FreshetBoundNear`](289-gauge-of-the-bound.md)
+- 290: [`FreshetNodeTrouble` missed causes that its runbook lists](290-gauge-of-trouble.md)
+- 291: [No alert began when the origin's pods vanished](291-vanished-targets.md)
+- 292: [Renewal passed over certificates made with `--host`](292-renewal-of-single-hosts.md)
+- 293: [The chart's rolling update could take a second node down](293-rolling-updates.md)
+- 294: [A shard's copies may share a place, and a changed memory limit went unseen](294-placement-and-memory-limit.md)
+- 295: [A promotion, a rollback or a slip in the file ended the demo](295-demo-ends.md)
 - 301: [A test failed on any machine that had been up for under 15 minutes](301-a-machine-that-has-just-booted.md)
 - 302: [Three of the tests that CI skips failed](302-heavy-tests-that-failed.md)
 - 303: [Some tests were deleted, or never run by CI](303-tests-that-ci-did-not-run.md)
 - 304: ["Void" discarded failures, and some tests got easier conditions after they failed](304-failures-that-were-discarded.md)
 - 305: [The documents contradicted each other in 19 places](305-documents-that-contradict.md)
 - 403: [A drop during a checkpoint stopped a relay's log for up to three targets](403-drop-stops-a-relays-log.md)
+- 405: [`import EXPORT --model ads` gives ads the rows of base](405-import-model-takes-base.md)
+- 406: [A restored release joins the wrong model](406-restored-release-joins-another-model.md)
+- 407: [An export's release is converted to another format in silence](407-import-converts-a-release.md)
+- 409: [A guard stops an import halfway](409-guard-stops-an-import.md)
 - 412: [One drop stopped each relay's log for up to a minute](412-one-drop-stops-the-logs.md)
+- 413: [`import --layout` is refused with `--release`](413-layout-flag-in-a-release.md)
+- 414: [Retiring base blocks `export --at`](414-retired-base-blocks-export-at.md)
 - 416: [After a limit on threads, a Python reader never refreshed again](416-reader-after-a-thread-limit.md)
 - 417: [A Python submit that raised part way landed over later rows](417-submit-that-raises-part-way.md)
 - 418: [The repeat of a publish that had landed was refused as invalid](418-repeat-is-called-unpublished.md)
 - 419: [After a limit on threads, a Python publisher never published again](419-publisher-after-a-thread-limit.md)
+- 421: [An export from during a load cuts back a release that is loaded and not yet completed](421-export-guts-a-loaded-release.md)
+- 423: [`reopen` holds a live release only to its first completion](423-reopen-forgets-a-second-completion.md)
+- 424: [A retired table of the live release blocks `reopen`](424-retired-table-blocks-reopen.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
