@@ -137,7 +137,7 @@ func (r *run) sweepHost(n *node) {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 		defer cancel()
-		request := &freshetv1.LookupRequest{Table: r.model.tables[table].name, Ids: r.model.ids(rows)}
+		request := &freshetv1.LookupRequest{Table: r.withRelease(r.model.tables[table].name), Ids: r.model.ids(rows)}
 		sent := r.now()
 		response, err := freshetv1.NewLookupServiceClient(l).Lookup(ctx, request)
 		got := r.now()
@@ -229,7 +229,7 @@ func (r *run) scanHost(n *node) {
 		}
 		ctx, cancel := context.WithTimeout(r.ctx, 3*time.Second)
 		a := Answer{Kind: scan, Host: n.host, Table: random.IntN(ballastTable), Sent: r.now()}
-		request := &freshetv1.ScanRequest{Table: r.model.tables[a.Table].name, PageSize: 500}
+		request := &freshetv1.ScanRequest{Table: r.withRelease(r.model.tables[a.Table].name), PageSize: 500}
 		for {
 			page, err := freshetv1.NewLookupServiceClient(l).Scan(ctx, request)
 			if err != nil {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -72,6 +73,14 @@ func (r *run) switchReleases(random *rand.Rand, meanwhile func()) {
 		}
 		return ""
 	})
+}
+
+// withRelease returns the name by which a host gives a table's rows, whichever release is live. An earlier program may not know "@base".
+func (r *run) withRelease(table string) string {
+	if r.layout.earlier || strings.Contains(table, "@") {
+		return table
+	}
+	return table + "@" + baseRelease
 }
 
 // fillRelease publishes a paced load to a release. It has every id of the model, with new values.

@@ -120,6 +120,7 @@ func (h *Host) LookupMany(ctx context.Context, queries []Query) ([]*Rows, error)
 	if err != nil || len(all) == 0 {
 		return all, err
 	}
+	all.noteWhereBaseIsMeant(queries, false)
 	positions := all.positions()
 	call := beginCall(ctx, h.direct, h.connection, h.view.Load().region, all.question(positions))
 	if call.sendInline() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
@@ -117,6 +118,7 @@ func (p *Publisher) prepare(ctx context.Context, b Batch) (batch.Batch, Grid, er
 // grid believes the leader of group 0, and falls back on the description for a table that
 // was added too lately for that node to have listed it. An invalid grid is taken for exact.
 func (o *Origin) grid(table string) Grid {
+	table = catalog.Recorded(table)
 	told, isListed := o.leaders.Grid(table)
 	if !isListed {
 		for _, described := range o.description.Load().Tables {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
@@ -67,7 +68,7 @@ func (b Batch) Summed() Batch {
 }
 
 func (b Batch) checksum() uint64 {
-	return batch.Batch{IDs: b.IDs, Values: b.Values, Deletes: b.Deletes}.ToRows(b.Table).Checksum
+	return batch.Batch{IDs: b.IDs, Values: b.Values, Deletes: b.Deletes}.ToRows(catalog.Recorded(b.Table)).Checksum
 }
 
 // Publisher is a trainer's connection to the origin. It is safe for concurrent use.
@@ -147,7 +148,11 @@ func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
 	pieces := whole.Split(p.origin.shape, batch.PartRows(whole.Table))
 	receipt := &Receipt{rows: whole.Len(), bytes: len(whole.Values), grid: used, pieces: pieces}
 	for _, piece := range pieces {
-		receipt.parts = append(receipt.parts, &part{ctx: ctx, rows: piece.ToRows(b.Table), done: make(chan struct{})})
+		rows := piece.ToRows(catalog.Recorded(b.Table))
+		if rows.Table != b.Table {
+			rows.NamesRelease = new(true)
+		}
+		receipt.parts = append(receipt.parts, &part{ctx: ctx, rows: rows, done: make(chan struct{})})
 		if !piece.Matches(whole) {
 			return nil, errOwnCopyDamaged
 		}

@@ -157,6 +157,7 @@ func (r *Reader) LookupMany(ctx context.Context, queries []Query) ([]*Rows, erro
 		r.doubtRoutes()
 		return nil, err
 	}
+	all.noteWhereBaseIsMeant(queries, !r.presumed || view.releases.confirmed)
 	l := newLookup(view, &r.hedgeDelay, all)
 	err = l.run(ctx)
 	// An overloaded host is no news of the routes, and its relays need no more callers.

@@ -18,7 +18,7 @@ const refreshBeforeSwitch = 2 * time.Second
 // hostsAskedForReleases is how many ready hosts a reader asks which release is live, while no relay can tell.
 const hostsAskedForReleases = 8
 
-var errLiveUnknown = errors.New("cannot tell which release is live: no relay has caught up with the origin since it started, and no host is ready: see `freshet status`")
+var errLiveUnknown = errors.New("cannot tell which release is live: none has been chosen for the region, or no relay is in touch with the origin and no host is ready: see `freshet status`")
 
 // Release returns the name of the release that the table belongs to. That of the configuration's tables is "base".
 func (t Table) Release() string { return catalog.ReleaseOf(t.Name) }
@@ -51,6 +51,13 @@ func (r *Reader) findTable(view *routes, name string) (Table, error) {
 		return Table{}, err
 	}
 	return findTable(view.tables, name)
+}
+
+// noteWhereBaseIsMeant leaves out the tables that are base's only by default. A host then refuses them if another release is live.
+func (all results) noteWhereBaseIsMeant(queries []Query, releaseIsChosen bool) {
+	for i, rows := range all {
+		rows.meansBase = !catalog.NamesRelease(rows.Table.Name) && (releaseIsChosen || catalog.NamesRelease(queries[i].Table))
+	}
 }
 
 // releases is the newest that a reader has heard of them. The zero value is a cluster that has only its base release.

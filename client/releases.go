@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
+
+// dropsAtOnce is how many calls a retirement has in flight.
+const dropsAtOnce = 512
 
 // These calls are for operators; see docs/releases.md. Each may be made again after any failure. [Status] lists the releases.
 
@@ -39,10 +43,14 @@ func (o *Origin) RetireRelease(ctx context.Context, request *freshetv1.RetireRel
 	if err != nil {
 		return err
 	}
+	// Each drop ends the sessions that feed the model's live release too, so they must come close together.
+	drops, dropping := errgroup.WithContext(ctx)
+	drops.SetLimit(max(dropsAtOnce/o.shape.Groups, 1))
 	for _, table := range retiring.Tables {
-		if err := o.dropInEveryGroup(ctx, table); err != nil {
-			return fmt.Errorf("release %s has ended, but still holds rows: retire it again: %w", request.Name, err)
-		}
+		drops.Go(func() error { return o.dropInEveryGroup(dropping, table) })
+	}
+	if err := drops.Wait(); err != nil {
+		return fmt.Errorf("release %s has ended, but still holds rows: retire it again: %w", request.Name, err)
 	}
 	_, err = callReleases(ctx, o, freshetv1.ReleaseServiceClient.RetireRelease, &freshetv1.RetireReleaseRequest{Name: request.Name, Dropped: true})
 	return err

@@ -148,6 +148,7 @@ func (all results) question(positions []int) question {
 	asked := 0
 	for part := range all.byQuery(positions) {
 		q.Tables = append(q.Tables, part.rows.Table.Name)
+		q.MeansBase = q.MeansBase || part.rows.meansBase
 		q.Counts = append(q.Counts, uint32(len(part.positions)))
 		q.widths = append(q.widths, part.rows.Table.Width())
 		for _, position := range part.positions {

@@ -25,6 +25,8 @@ type Rows struct {
 	Hosts []string
 
 	layers [][]byte
+	// meansBase says that the table is of the release base, and that the caller has chosen that one.
+	meansBase bool
 }
 
 // allocate makes the columns, with no row answered.

@@ -7,12 +7,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
 // HasTTL reports whether a table's rows expire, as last heard. A caller must then publish a row that it wants kept, even if its bytes have not changed.
 func (o *Origin) HasTTL(table string) bool {
-	told, _ := o.leaders.Grid(table)
+	told, _ := o.leaders.Grid(catalog.Recorded(table))
 	return told.GetHasTtl()
 }
 

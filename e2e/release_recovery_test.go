@@ -135,6 +135,21 @@ func TestARestoreFromBeforeAReleaseLosesNeitherItNorTheSwitch(t *testing.T) {
 
 // `freshet reopen` cannot refuse on behalf of a region that is away.
 func TestARegionThatReturnsAfterAReopenServesNoEmptyRelease(t *testing.T) {
+	checkLateRegionServesNoEmptyRelease(t, func(c cluster) { c.startAll(c.Relays["europe"]...) })
+}
+
+func TestARegionThatReturnsDuringAColdStartServesNoEmptyRelease(t *testing.T) {
+	checkLateRegionServesNoEmptyRelease(t, func(c cluster) {
+		c.stopAll(c.Origins...)
+		c.startAll(c.Origins...)
+		c.awaitStatus("has not heard from europe-relay-1, europe-relay-2")
+		c.startAll(c.Relays["europe"][0])
+		time.Sleep(4 * time.Second) // in which it hands its catalog back
+		c.startAll(c.Relays["europe"][1])
+	})
+}
+
+func checkLateRegionServesNoEmptyRelease(t *testing.T, comeBack func(cluster)) {
 	c := startForRankers(t)
 	relays := c.Relays["europe"]
 	backups := c.backUpOrigin()
@@ -147,7 +162,7 @@ func TestARegionThatReturnsAfterAReopenServesNoEmptyRelease(t *testing.T) {
 	c.awaitStatus("has not heard from europe-relay-1, europe-relay-2")
 	c.overrideWithoutReopening()
 	c.mustCommand("reopen")
-	c.startAll(relays...)
+	comeBack(c)
 	c.await(func() error {
 		rows, err := reader.Live().Lookup(c.ctx, "items", []uint64{1})
 		if err == nil && !rows.Found[0] {

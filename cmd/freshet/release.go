@@ -159,11 +159,12 @@ type releasePromoteCommand struct {
 	releaseFlags
 	Region    []string `placeholder:"NAME" help:"Only in this region."`
 	WhenReady bool     `help:"Have each region that is not ready switch by itself once it is."`
+	Force     bool     `help:"Go on even if a region has rankers that name no release. Their lookups then fail."`
 }
 
 func (c *releasePromoteCommand) Run(ctx context.Context) error {
 	return c.withOrigin(ctx, func(ctx context.Context, origin *client.Origin) error {
-		promoted, err := origin.PromoteRelease(ctx, &freshetv1.PromoteReleaseRequest{Name: c.Name, Regions: c.Region, WhenReady: c.WhenReady})
+		promoted, err := origin.PromoteRelease(ctx, &freshetv1.PromoteReleaseRequest{Name: c.Name, Regions: c.Region, WhenReady: c.WhenReady, Force: c.Force})
 		if err != nil {
 			return err
 		}

@@ -147,7 +147,7 @@ func (s *stage) connectHost(ctx context.Context, node *cluster.Node) error {
 		return traffic.DialHost(ctx, node.Machine.Address, from, s.cluster.As.Reader)
 	})
 	if err == nil {
-		s.traffic.AddHost(node.Site, node.Name, host)
+		s.traffic.AddHost(node.Site, node.Name, traffic.Release(baseRelease).Host(host))
 		s.second.addHost(node.Site, node.Name, host)
 	}
 	return err

@@ -212,7 +212,9 @@ type LookupManyRequest struct {
 	// Little-endian 64-bit ids: the first table's, then the second's, and so on. The limits are those of LookupRequest.
 	Ids []byte `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`
 	// As in LookupRequest.
-	CallerTimeUs  int64 `protobuf:"fixed64,4,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
+	CallerTimeUs int64 `protobuf:"fixed64,4,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
+	// Has "items" stand for "items@base". Without it, a name that has no release fails with FAILED_PRECONDITION where base is not live.
+	MeansBase     bool `protobuf:"varint,5,opt,name=means_base,json=meansBase,proto3" json:"means_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,13 @@ func (x *LookupManyRequest) GetCallerTimeUs() int64 {
 		return x.CallerTimeUs
 	}
 	return 0
+}
+
+func (x *LookupManyRequest) GetMeansBase() bool {
+	if x != nil {
+		return x.MeansBase
+	}
+	return false
 }
 
 // LookupManyResponse has an entry for each id, in the order asked. Its fields mean what LookupResponse's do.
@@ -677,12 +686,14 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"{\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\x9a\x01\n" +
 	"\x11LookupManyRequest\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x10\n" +
 	"\x03ids\x18\x03 \x01(\fR\x03ids\x12$\n" +
-	"\x0ecaller_time_us\x18\x04 \x01(\x10R\fcallerTimeUs\"\xf6\x01\n" +
+	"\x0ecaller_time_us\x18\x04 \x01(\x10R\fcallerTimeUs\x12\x1d\n" +
+	"\n" +
+	"means_base\x18\x05 \x01(\bR\tmeansBase\"\xf6\x01\n" +
 	"\x12LookupManyResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\fR\bversions\x12\x14\n" +

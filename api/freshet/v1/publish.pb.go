@@ -216,7 +216,10 @@ type Rows struct {
 	// Says that BulkService.Reserve has granted the rows. A release that is live in no region takes no other writes.
 	Paced bool `protobuf:"varint,8,opt,name=paced,proto3" json:"paced,omitempty"`
 	// Marks a rollback to values that were published before, which the table's max_norm and max_move do not apply to.
-	Rollback      bool `protobuf:"varint,70,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Rollback bool `protobuf:"varint,70,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	// Whether the caller has chosen the table's release. If unset, "items@v2" has and "items" has not, so set it to mean "items@base".
+	// A release that is live in no region takes no writes or deletes that did not choose it.
+	NamesRelease  *bool `protobuf:"varint,80,opt,name=names_release,json=namesRelease,proto3,oneof" json:"names_release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +313,13 @@ func (x *Rows) GetPaced() bool {
 func (x *Rows) GetRollback() bool {
 	if x != nil {
 		return x.Rollback
+	}
+	return false
+}
+
+func (x *Rows) GetNamesRelease() bool {
+	if x != nil && x.NamesRelease != nil {
+		return *x.NamesRelease
 	}
 	return false
 }
@@ -1264,7 +1274,7 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xe2\x01\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x9e\x02\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12\x16\n" +
@@ -1276,7 +1286,9 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x04bulk\x18\x06 \x01(\bR\x04bulk\x12\x1a\n" +
 	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12\x14\n" +
 	"\x05paced\x18\b \x01(\bR\x05paced\x12\x1a\n" +
-	"\brollback\x18F \x01(\bR\brollback\"\x93\x01\n" +
+	"\brollback\x18F \x01(\bR\brollback\x12(\n" +
+	"\rnames_release\x18P \x01(\bH\x00R\fnamesRelease\x88\x01\x01B\x10\n" +
+	"\x0e_names_release\"\x93\x01\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x122\n" +
@@ -1451,6 +1463,7 @@ func file_freshet_v1_publish_proto_init() {
 		return
 	}
 	file_freshet_v1_directory_proto_init()
+	file_freshet_v1_publish_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

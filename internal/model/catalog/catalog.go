@@ -33,6 +33,8 @@ const MaxTables = 10_000
 type Catalog struct {
 	// Tables has the identity of each name, which includes its shape.
 	Tables map[string]row.Table
+	// Forgotten counts the tables of retired releases that have made room for others.
+	Forgotten int `json:",omitzero"`
 	// Revision rises with each change.
 	Revision uint64
 	// Lineage names the newest catalogs that this one descends from, in order, and then itself.

@@ -167,7 +167,7 @@ func (e Edit) update(name string, release Release) {
 func (e Edit) callOffSwitchesTo(name string) {
 	for key, present := range e.draft.Switches {
 		if present.Next == name {
-			e.draft.Switches[key] = Switch{Live: present.Live, Revision: e.revision}
+			e.draft.Switches[key] = Switch{Live: present.Live, Revision: present.Revision, NextRevision: e.revision}
 		}
 	}
 }
@@ -196,10 +196,12 @@ func (e Edit) Promote(name, region string, ready, orLater bool) error {
 	default:
 		return fmt.Errorf("release %s is not ready in %s: see `freshet release list`, and wait, add --when-ready, or choose regions with --region", name, region)
 	}
-	if wanted != present {
+	if wanted.Live != present.Live {
 		wanted.Revision = e.revision
-		e.draft.Switches[key] = wanted
+	} else if wanted.Next != present.Next {
+		wanted.NextRevision = e.revision
 	}
+	e.draft.Switches[key] = wanted
 	return nil
 }
 

@@ -23,6 +23,8 @@ func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 	for name, theirs := range lost.Releases {
 		ours, recorded := c.Releases[name]
 		switch {
+		case c.hasNamesakeOf(lost, name):
+			continue
 		case !poll.RescueOver: // `freshet reopen` will hold the record against the rows
 		case theirs.completedSince(ours) && ours.State == Complete:
 			continue
@@ -36,14 +38,37 @@ func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 			c.Releases[name] = theirs
 		}
 	}
-	ended := func(s Switch) bool { return c.Releases[s.Live].State.Ended() }
-	for region, theirs := range lost.Switches {
-		ours, recorded := c.Switches[region]
-		theirsIsBetter := theirs.Revision > ours.Revision && !ended(theirs)
-		if !recorded || ended(ours) || theirsIsBetter {
-			c.Switches[region] = theirs
+	for key, theirs := range lost.Switches {
+		if c.hasNamesakeOf(lost, theirs.Next) {
+			theirs.Next = ""
 		}
+		if ours, recorded := c.Switches[key]; recorded {
+			theirs = c.mergeSwitches(ours, theirs)
+		}
+		c.Switches[key] = theirs
 	}
+}
+
+// hasNamesakeOf reports whether the origin, unaware of a lost release, has given its name to another.
+func (c *Catalog) hasNamesakeOf(lost *Catalog, name string) bool {
+	ours, recorded := c.Releases[name]
+	return recorded && !c.IsFirstRelease(name) && ours.Created != lost.Releases[name].Created
+}
+
+// mergeSwitches takes the later choice of the live release, and the later one of the next.
+func (c *Catalog) mergeSwitches(ours, theirs Switch) Switch {
+	ended := func(name string) bool { return c.Releases[name].State.Ended() }
+	merged := ours
+	if ours.Live == "" || ended(ours.Live) || theirs.Revision > ours.Revision && !ended(theirs.Live) {
+		merged.Live, merged.Revision = theirs.Live, theirs.Revision
+	}
+	if max(theirs.Revision, theirs.NextRevision) > max(ours.Revision, ours.NextRevision) {
+		merged.Next, merged.NextRevision = theirs.Next, theirs.NextRevision
+	}
+	if merged.Next == merged.Live || ended(merged.Next) {
+		merged.Next = ""
+	}
+	return merged
 }
 
 // supersedes reports whether r is a later record of a release than the other. Nothing undoes a retirement.

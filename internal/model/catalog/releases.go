@@ -81,8 +81,9 @@ type Switch struct {
 	Live string
 	// Next, if set, is to become live once the region has all of it.
 	Next string `json:",omitzero"`
-	// Revision is the one that last changed either.
-	Revision uint64 `json:",omitzero"`
+	// Revision is the one that last changed Live, and NextRevision the one that last changed only Next.
+	Revision     uint64 `json:",omitzero"`
+	NextRevision uint64 `json:",omitzero"`
 }
 
 // SplitName takes a table's full name apart.

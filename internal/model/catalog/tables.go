@@ -9,6 +9,9 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
+// maxTablesEver includes those that were forgotten. Every copy keeps each table's drop, and lists them all in a session's first frame.
+const maxTablesEver = 40_000
+
 // Collision is the error for two tables that have one identity. That holds only 44 bits of the name's hash.
 func Collision(name, other string) error {
 	return fmt.Errorf("tables %q and %q would share their rows, since their names have the same hash: rename one", name, other)
@@ -29,6 +32,9 @@ func (c *Catalog) addTable(name string, id row.Table) error {
 	if err := c.CheckUnused(name, id); err != nil {
 		return err
 	}
+	if len(c.Tables)+c.Forgotten >= maxTablesEver {
+		return fmt.Errorf("a cluster can have had at most %d tables, in all its releases: move to a new one with `freshet export`", maxTablesEver)
+	}
 	if len(c.Tables) >= MaxTables && !c.forgetOldestRetired() {
 		return fmt.Errorf("a cluster can have at most %d tables, in all its releases: retire a release", MaxTables)
 	}
@@ -44,6 +50,7 @@ func (c *Catalog) forgetOldestRetired() bool {
 	}
 	for _, release := range c.ReleaseNames() {
 		if c.Releases[release].State == Retired && hasTables[release] && !c.IsFirstRelease(release) {
+			c.Forgotten += len(c.TablesOf(release))
 			maps.DeleteFunc(c.Tables, func(name string, _ row.Table) bool { return ReleaseOf(name) == release })
 			return true
 		}

@@ -84,7 +84,7 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 		return nil, s.Refuse(err)
 	}
 	response.GoodFor = callClock.goodFor(b.expiry)
-	if err := held.checkNotRetired(request.Tables...); err != nil {
+	if err := held.checkStillServed(request.MeansBase || len(request.Ids) == 0, request.Tables...); err != nil {
 		return nil, err
 	}
 	b.count(request.Counts, response.Found)
@@ -113,10 +113,10 @@ func checkColumns(request *freshetv1.LookupManyRequest) error {
 func (s *Service) fill(b *batch, request *freshetv1.LookupManyRequest) error {
 	for t, name := range request.Tables {
 		held, table, err := s.find(b.clock, name)
-		if err != nil {
+		if held == nil {
 			return err
 		}
-		if err := b.setModel(held.modelOf(name), request.Tables[:t+1]); err != nil {
+		if err := cmp.Or(b.setModel(held.modelOf(name), request.Tables[:t+1]), err); err != nil {
 			return err
 		}
 		count := int(request.Counts[t])
@@ -157,7 +157,7 @@ func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table,
 	if err := held.Node.Cluster.Trouble(); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
-	known := held.Node.Replica.Catalog()
+	known, name := held.Node.Replica.Catalog(), catalog.Recorded(name)
 	if table, recorded := known.Table(name); recorded {
 		return held, table, s.checkArrived(held, known, name)
 	}

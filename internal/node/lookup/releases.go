@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -49,24 +50,37 @@ func (s *Service) checkArrived(held *shardRows, known *catalog.Catalog, table st
 	return nil
 }
 
-// checkNotRetired returns a gRPC error if a table may have been dropped with its release. Call it after
+// checkStillServed returns a gRPC error if a table may have been dropped with its release. Call it after
 // reading rows: a node learns of the retirement before it drops any, so rows that pass were read before that.
-func (held *shardRows) checkNotRetired(tables ...string) error {
+// Unless the caller means base, it also refuses a name that has no release, once the region has left base.
+func (held *shardRows) checkStillServed(meansBase bool, tables ...string) error {
 	known := held.Node.Replica.Catalog()
 	if !known.HasReleases() {
 		return nil
 	}
 	checked := ""
-	for _, table := range tables {
+	for i, table := range tables {
 		name := catalog.ReleaseOf(table)
-		if name == checked {
+		asked := name
+		if !meansBase && !catalog.NamesRelease(table) {
+			asked = replica.UnnamedRelease
+		}
+		if i > 0 && asked == checked {
 			continue
 		}
 		if known.StateOfTable(table).Ended() {
 			return errRetired(name)
 		}
-		held.Node.Replica.NoteReleaseRead(clock.Now(), name)
-		checked = name
+		now := clock.Now()
+		if asked == replica.UnnamedRelease {
+			if live := known.SwitchOf(partition.BaseModel, held.region).Live; live != catalog.BaseRelease {
+				return status.Errorf(codes.FailedPrecondition, "table: %q names no release, and %s is live here: "+
+					"ask for %[1]s@%[2]s or %[1]s@base, or make a new reader with a current Freshet library", table, live)
+			}
+			held.Node.Replica.NoteReleaseRead(now, asked)
+		}
+		held.Node.Replica.NoteReleaseRead(now, name)
+		checked = asked
 	}
 	return nil
 }

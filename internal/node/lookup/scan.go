@@ -92,7 +92,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		}
 	})
 	if err == nil {
-		err = held.checkNotRetired(request.Table)
+		err = held.checkStillServed(false, request.Table)
 	}
 	if err == nil && layers != nil {
 		page.Values, err = joinLayers(ctx, layers)

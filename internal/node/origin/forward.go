@@ -109,7 +109,9 @@ func joinAnswers(whole batch.Batch, parts []batch.Part, answers []*freshetv1.Pub
 // sumParts gives each part a checksum of its own, and only then checks the one that the whole came with.
 func sumParts(received *freshetv1.Rows, whole batch.Batch, parts []batch.Part) (rows []*freshetv1.Rows, intact bool) {
 	for _, part := range parts {
-		rows = append(rows, part.ToRows(received.Table))
+		summed := part.ToRows(received.Table)
+		summed.NamesRelease = received.NamesRelease
+		rows = append(rows, summed)
 		if !part.Matches(whole) {
 			return nil, false
 		}

@@ -290,7 +290,7 @@ func (o *origin) checkWritable(ctx context.Context, rows *freshetv1.Rows) error 
 	if err != nil {
 		return err
 	}
-	if err := o.checkRelease(table.Name, rows.Paced || len(rows.Ids) == 0); err != nil {
+	if err := o.checkRelease(rows); err != nil {
 		return err
 	}
 	if table.Retired {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -153,7 +154,7 @@ func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1
 	}
 	poll, _ := s.origin.poll(ctx, s.others, true)
 	_, err = s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
-		if release, _ := known.Release(request.Name); release.State == catalog.Loading && !request.Force {
+		if release, _ := known.Release(request.Name); release.State == catalog.Loading && len(release.Loads) == 0 && !request.Force {
 			for _, name := range fullNames(known, request.Name) {
 				if !slices.Contains(poll.Held, known.Tables[name]) {
 					return fmt.Errorf("table %s has no rows: publish them first, or add --force if it is meant to be empty", name)
@@ -191,7 +192,7 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
 		regions := request.Regions
 		if len(regions) == 0 {
-			regions = s.origin.watcher.Current().RegionNames()
+			regions = s.regions(known, request.Name)
 		}
 		for _, region := range regions {
 			if err := edit.Promote(request.Name, region, isReady(state, known, request.Name, region), request.WhenReady); err != nil {
@@ -215,7 +216,7 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 		return nil, err
 	}
 	response := &freshetv1.PromoteReleaseResponse{}
-	for _, region := range s.origin.watcher.Current().RegionNames() {
+	for _, region := range s.regions(recorded, request.Name) {
 		present := recorded.SwitchOf(recorded.ModelOfRelease(request.Name), region)
 		if present.Live == request.Name {
 			response.LiveIn = append(response.LiveIn, region)
@@ -224,6 +225,17 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 		}
 	}
 	return response, nil
+}
+
+// regions lists those of this node's file, and any other that serves a release's model: the file may be stale.
+func (s *releaseService) regions(known *catalog.Catalog, release string) []string {
+	regions := s.origin.watcher.Current().RegionNames()
+	for _, region := range known.Regions() {
+		if !slices.Contains(regions, region) && known.CheckChosen(region, known.ModelOfRelease(release)) == nil {
+			regions = append(regions, region)
+		}
+	}
+	return regions
 }
 
 // checkNotRolledBackInPart refuses a release that has some rows of one time and some of another.
@@ -314,6 +326,10 @@ func (s *releaseService) record(ctx context.Context, change func(known *catalog.
 		if err := o.groups.barrier(ctx, 0); err != nil {
 			return nil, asStatus(err)
 		}
+		// A change to a backup's catalog would reach the regions, and through them the true origin.
+		if err := o.checkNotBehind(0); err != nil {
+			return nil, err
+		}
 		known := o.ledgers[0].Catalog()
 		if known == nil {
 			return nil, errNoCatalog
@@ -346,15 +362,23 @@ func (s *releaseService) awaitAllLogged(ctx context.Context, revision uint64) er
 
 // checkRelease refuses rows for a release that has ended, and ordinary writes to one that is live nowhere.
 // Nothing would pace those, so they could push the live release past the bound. The PyTorch mirror looks for the words "live in no region".
-func (o *origin) checkRelease(name string, pacedOrEmpty bool) error {
+func (o *origin) checkRelease(rows *freshetv1.Rows) error {
 	known := o.replica.Catalog()
 	if !known.HasReleases() {
 		return nil
 	}
+	name, isNamed := rows.Table, catalog.NamesRelease(rows.Table)
+	if rows.NamesRelease != nil {
+		isNamed = *rows.NamesRelease
+	}
 	switch state := known.StateOfTable(name); {
 	case state.Ended():
 		return fmt.Errorf("table: %q is of release %s, which was retired: publish to the live release, as in TABLE@RELEASE", name, catalog.ReleaseOf(name))
-	case !pacedOrEmpty && !known.IsLive(catalog.ReleaseOf(name)):
+	case known.IsLive(catalog.ReleaseOf(name)):
+	case !isNamed && len(rows.Ids)+len(rows.Deletes) > 0:
+		return fmt.Errorf("table: %q was given no release, and so is of %s, which is live in no region: name the release, "+
+			"as in Publisher(release=...) or %s; the rows of one that is not live must be paced", name, catalog.ReleaseOf(name), strings.Join(known.Namesakes(name), " or "))
+	case !rows.Paced && len(rows.Ids) > 0:
 		return fmt.Errorf("table: %q is of release %s, which is live in no region, so its rows must be paced: "+
 			"use `freshet import`, a PyTorch mirror or Origin.BeginLoad, or stop this trainer", name, catalog.ReleaseOf(name))
 	}

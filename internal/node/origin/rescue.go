@@ -38,7 +38,7 @@ func (o *origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 
 func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequest) (batch.Batch, error) {
 	// Lost rows never wait for room, whichever release they belong to.
-	rows := &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes, Paced: true}
+	rows := &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes, Paced: true, NamesRelease: new(true)}
 	b, err := o.batch(ctx, rows)
 	if err == nil {
 		err = o.checkWritable(ctx, rows)

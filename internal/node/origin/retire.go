@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -37,7 +38,7 @@ func (s *releaseService) RetireRelease(ctx context.Context, request *freshetv1.R
 				edit.Touch()
 				return nil
 			default:
-				if err := checkUnread(state, request.Name, asked.Revision); err != nil {
+				if err := checkUnread(state, request.Name, s.regions(known, request.Name), asked.Revision); err != nil {
 					return err
 				}
 			}
@@ -81,8 +82,9 @@ func (s *releaseService) statusSince(ctx context.Context, release string, revisi
 	}
 }
 
-func checkUnread(state *freshetv1.StatusResponse, release string, revision uint64) error {
-	for _, there := range regionsOf(state, release) {
+func checkUnread(state *freshetv1.StatusResponse, release string, regions []string, revision uint64) error {
+	for _, region := range regions {
+		there := cmp.Or(regionOf(state, release, region), &freshetv1.RegionRelease{Region: region, Silent: true})
 		if there.Read {
 			return fmt.Errorf("rankers in %s have read release %s in the last ten seconds: move them to the live release, or add --force to fail their lookups", there.Region, release)
 		}

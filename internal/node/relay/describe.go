@@ -18,7 +18,9 @@ import (
 // Describe tells hosts and clients the shape of the cluster.
 func (r *relay) Describe(ctx context.Context, request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
 	asHost := r.lookups != nil && calledAsHost(ctx)
-	description, err := r.describeCluster(request)
+	// A ready host vouches for as long as it serves, so that rankers can start while the region is cut off.
+	vouches := asHost && r.node.CatalogConfirmed() || r.node.CatalogIsRecent()
+	description, err := r.describeCluster(request, vouches)
 	switch {
 	case err != nil && asHost:
 		return nil, r.lookups.Refuse(err)
@@ -36,12 +38,12 @@ func (r *relay) Describe(ctx context.Context, request *freshetv1.DescribeRequest
 	return description, nil
 }
 
-func (r *relay) describeCluster(request *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+func (r *relay) describeCluster(request *freshetv1.DescribeRequest, vouchesForReleases bool) (*freshetv1.DescribeResponse, error) {
 	description := r.watcher.Current().DescribeRelay(r.self.Name, r.region)
 	if r.node.Cluster.Affiliation().Standing == clusterid.Foreign {
 		return nil, fmt.Errorf("%s is not ready: %w", r.self.Name, r.node.Cluster.Trouble())
 	}
-	description.ReleasesUnconfirmed = !r.node.CatalogConfirmed()
+	description.ReleasesUnconfirmed = !vouchesForReleases
 	if !config.Overlay(description, r.node.Replica.Catalog(), request) {
 		return nil, errNoCatalog
 	}

@@ -11,6 +11,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
@@ -349,6 +350,7 @@ func (m *importer) publish(ctx context.Context, rows client.Batch) error {
 	if !clock.Sleep(ctx, m.pause(8*count+len(rows.Values))) {
 		return ctx.Err()
 	}
+	rows.Table = catalog.Explicit(rows.Table)
 	rows.Rollback = m.rollback
 	_, err := callWithTimeout(ctx, m.publisher.Publish, rows)
 	return err

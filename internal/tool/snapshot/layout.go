@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
@@ -185,7 +186,9 @@ func (m *importer) tryToChangeLists(ctx context.Context, missing func() ([]clien
 
 func publishInOrder(ctx context.Context, publisher *client.Publisher, rows []client.Batch) (err error) {
 	for i := 0; i < len(rows) && err == nil; i++ {
-		_, err = callWithTimeout(ctx, publisher.Publish, rows[i])
+		named := rows[i]
+		named.Table = catalog.Explicit(named.Table)
+		_, err = callWithTimeout(ctx, publisher.Publish, named)
 	}
 	return err
 }

@@ -93,7 +93,10 @@ class Batch:
         packed, start = [], 0
         for group, rows in parts:
             slices = {name: column[start : start + len(rows)].data.cast("B") for name, column in columns.items()}
-            packed.append((group, rows, PackedRows.of(self.table.name, bulk=self.bulk, paced=self.paced, **slices)))
+            part = PackedRows.of(
+                self.table.name, bulk=self.bulk, paced=self.paced, names_release=not self.table.by_default, **slices
+            )
+            packed.append((group, rows, part))
             start += len(rows)
         if self.parities is None or not np.array_equal(self.parities.take(order), _parities(ids, values)):
             raise FreshetError(

@@ -130,7 +130,8 @@ class Discovery:
         while routes.releases.in_doubt():
             if time.monotonic() > deadline:
                 raise FreshetError(
-                    "cannot tell which release is live: no relay has caught up with the origin since it started, "
+                    "cannot tell which release is live: none has been chosen for the region, "
+                    "or no relay is in touch with the origin "
                     "and no host is ready: see `freshet status`"
                 )
             time.sleep(_RELEASES_REST)

@@ -56,9 +56,16 @@ class PackedRows:
         importance: Piece = b"",
         bulk: bool = False,
         paced: bool = False,
+        names_release: bool | None = None,
     ) -> Self:
         """Each column is given as flat, little-endian bytes, which must not change afterwards."""
-        head = Rows(table=table, bulk=bulk, paced=paced, checksum=checksum(table, ids, values, deletes))
+        head = Rows(
+            table=table,
+            bulk=bulk,
+            paced=paced,
+            names_release=names_release,
+            checksum=checksum(table, ids, values, deletes),
+        )
         pieces: list[Piece] = [head.SerializeToString()]
         for number, column in (
             (Rows.IDS_FIELD_NUMBER, ids),

@@ -5,6 +5,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from typing import Self, TypeVar
 
 import numpy as np
@@ -74,6 +75,9 @@ class Publisher:
         self._pin = ClusterPin()
         description = self._describe(shuffled(list_addresses(origins)), head_start=_NEXT_NODE_AFTER)
         self._pin.id = description.cluster_id
+        self._model, self._names_release = model, bool(release)
+        # A mirror that began on a live release goes on training that one after a switch.
+        self._began_live = all(each.live_in for each in description.releases if each.name == self.release)
         self._leaders = Leaders(list_addresses(origins), self._credentials, self._pin)
         self._router = Router(self._leaders, description.groups)
         self._lanes = self._router.lanes
@@ -114,10 +118,17 @@ class Publisher:
     def table(self, name: str) -> Table:
         """Describes a table. It asks again about a name that it does not know, since tables can be added."""
         self._owner.check("Publisher")
-        name = name_in(self.release, name)
-        if name not in self._tables:
-            self._describe(self._leaders.addresses(), wanted=name)
-        return find_table(self._tables, name)
+        full_name = name_in(self.release, name)
+        if full_name not in self._tables:
+            self._describe(self._leaders.addresses(), wanted=full_name)
+        table = find_table(self._tables, full_name)
+        if self._names_release or "@" in name:
+            return table
+        if self._model and (owner := self._models.get(self._model, self._model)) != self._model:
+            raise ValueError(
+                f"there is no model {self._model!r}, only a release of model {owner}: see `freshet status`"
+            )
+        return table._as_default
 
     def grid(self, table: str) -> Grid:
         """The grid to which a batch of the table would be rounded now."""
@@ -180,6 +191,8 @@ class Publisher:
         """Queues a batch, and calls finish. An exception at any line of either comes only once nothing can land."""
         self._owner.check("Publisher")
         deadline = self._deadline()
+        if batch.paced and batch.table.by_default and self._began_live:
+            batch = replace(batch, table=replace(batch.table, by_default=False))
         receipt = Receipt(batch, deadline)
 
         def push_parts() -> None:
@@ -226,7 +239,9 @@ class Publisher:
 
     def _open_another(self, writer: str) -> "Publisher":
         """Its timeout is never None, since closing this publisher does not end its calls."""
-        return Publisher(self._leaders.addresses(), writer, tls=self._tls, timeout=self.timeout or 60)
+        another = Publisher(self._leaders.addresses(), writer, tls=self._tls, timeout=self.timeout or 60)
+        another._began_live = self._began_live
+        return another
 
     def withdraw(self, withdrawn: threading.Event, timeout: float) -> bool:
         """Sets the event of some batches, and reports whether within the timeout none of their rows can land any more.
@@ -284,8 +299,9 @@ class Publisher:
                         raise TimeoutError(str(error)) from None
                     time.sleep(backoff.redial_pause(time.monotonic()))
                 else:
-                    # Tables are only ever added.
-                    description = max(answers, key=lambda answer: (suffices(answer), len(answer.tables)))
+                    # Until there are releases, tables are only ever added.
+                    description = max(answers, key=lambda one: (suffices(one), one.releases_revision, len(one.tables)))
+                    self._models = {each.name: each.model or BASE for each in description.releases}
                     self._described_grids = {table.name: Grid.told(table.grid) for table in description.tables}
                     self._tables = tables_of(description)
                     return description

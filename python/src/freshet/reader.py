@@ -135,7 +135,8 @@ class Reader:
             if self._is_presumed:
                 routes.releases.check_presumed(self._release)
             routes.releases.check(release_of(name))
-            return find_table(routes.tables, name)
+            table = find_table(routes.tables, name)
+            return table._as_default if self._is_presumed and not routes.releases.confirmed else table
         except (ValueError, FreshetError):
             self._doubt.set()
             raise

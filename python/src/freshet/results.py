@@ -97,6 +97,7 @@ class Results:
             tables=[table.name for table, count in zip(self._tables, counts, strict=True) if count],
             counts=[count for count in counts if count],
             ids=self.ids[positions].tobytes(),
+            means_base=any(table._means_base for table in self._tables),
         )
 
     def take(

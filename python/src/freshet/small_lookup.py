@@ -85,12 +85,14 @@ class SmallLookup:
     def _send(self) -> bool:
         """Returns whether every row has been asked for."""
         shares = self._share_out()
+        means_base = any(table._means_base for table, _ in self._asked)
         for share in shares:
             share.question = LookupManyRequest(
                 tables=share.counts.keys(),
                 counts=share.counts.values(),
                 ids=struct.pack(f"<{len(share.ids)}Q", *share.ids),
                 caller_time_us=time.time_ns() // 1000,
+                means_base=means_base,
             )
             call = share.host.direct.start(share.question) if share.host.direct else None
             if call is None:

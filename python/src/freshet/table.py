@@ -3,7 +3,7 @@
 import enum
 import functools
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import xxhash
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from freshet.arrays import Ids
 from freshet.formats import Format
-from freshet.releases import release_of
+from freshet.releases import BASE, release_of
 from freshet.v1.directory_pb2 import DescribeResponse
 
 MAX_LAYER_BYTES = 64 << 20
@@ -40,6 +40,8 @@ class Table:
     retired: bool = False
     #: Whether publishers round the table's rows, as last heard. Publisher.grid says to what.
     precision: Precision = field(default=Precision.EXACT, compare=False)
+    #: Whether the release is only the default, which nobody chose. The cluster then refuses it unless it is live.
+    by_default: bool = field(default=False, compare=False, repr=False)
 
     @property
     def release(self) -> str:
@@ -49,6 +51,14 @@ class Table:
     @property
     def dense(self) -> bool:
         return self.dimension == 0
+
+    @functools.cached_property
+    def _means_base(self) -> bool:
+        return self.release == BASE and not self.by_default
+
+    @functools.cached_property
+    def _as_default(self) -> "Table":
+        return replace(self, by_default=True)
 
     @functools.cached_property
     def width(self) -> int:

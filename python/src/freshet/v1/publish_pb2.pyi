@@ -34,7 +34,7 @@ class Stamp(_message.Message):
     def __init__(self, writer: _Optional[str] = ..., epoch: _Optional[int] = ..., sequence: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class Rows(_message.Message):
-    __slots__ = ("table", "ids", "values", "deletes", "importance", "bulk", "checksum", "paced", "rollback")
+    __slots__ = ("table", "ids", "values", "deletes", "importance", "bulk", "checksum", "paced", "rollback", "names_release")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
@@ -44,6 +44,7 @@ class Rows(_message.Message):
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     PACED_FIELD_NUMBER: _ClassVar[int]
     ROLLBACK_FIELD_NUMBER: _ClassVar[int]
+    NAMES_RELEASE_FIELD_NUMBER: _ClassVar[int]
     table: str
     ids: _containers.RepeatedScalarFieldContainer[int]
     values: bytes
@@ -53,7 +54,8 @@ class Rows(_message.Message):
     checksum: int
     paced: bool
     rollback: bool
-    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ..., paced: bool = ..., rollback: bool = ...) -> None: ...
+    names_release: bool
+    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ..., paced: bool = ..., rollback: bool = ..., names_release: bool = ...) -> None: ...
 
 class PublishRequest(_message.Message):
     __slots__ = ("rows", "stamp", "expires")

@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
+)
+
+func TestANewRegionInheritsOnlyWhatAllPresentRegionsServe(t *testing.T) {
+	canary := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	canary = edited(t, canary, func(e Edit) error { return e.Promote("v2", "asia", true, false) })
+	files := filesOfTwoRegions()
+	files.Files[0].Relays["us"] = placement.List{{Name: "u"}}
+	c := canary.Amend(files)
+	if c.CheckChosen("us", partition.BaseModel) == nil || c.Amend(files) != c {
+		t.Errorf("beside a canary: %v", c.Switches)
+	}
+	chosen := edited(t, c, func(e Edit) error { return e.Promote(BaseRelease, "us", true, false) })
+	if chosen.Amend(files).Switches["us"].Live != BaseRelease {
+		t.Errorf("after a promotion: %v", chosen.Switches)
+	}
+	delete(files.Files[0].Relays, "asia")
+	for _, before := range []*Catalog{canary, c} {
+		if after := before.Amend(files); after.Switches["us"].Live != BaseRelease || after.IsLive("v2") {
+			t.Errorf("once the canary's region is removed: %v", after.Switches)
+		}
+	}
+}
+
+func TestOneFileRemovesNoRegion(t *testing.T) {
+	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	files := Poll{Nodes: 3}
+	for range files.Nodes {
+		files.Files = append(files.Files, filesOfTwoRegions().Files[0])
+	}
+	delete(files.Files[0].Relays, "asia")
+	if after := c.Amend(files); after != c {
+		t.Errorf("the switches are %v", after.Switches)
+	}
+}
+
+func TestASwitchForLaterDoesNotOutdateALostOne(t *testing.T) {
+	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	lost := edited(t, backup, func(e Edit) error { return e.Promote("v2", "asia", true, false) })
+	c := edited(t, backup, func(e Edit) error { return e.Create(partition.BaseModel, "v3", narrowItems, 0) })
+	c = edited(t, c, func(e Edit) error { return e.Promote("v3", "asia", false, true) })
+	files := filesOfTwoRegions()
+	files.Lost = []*Catalog{lost}
+	if got := c.Amend(files).Switches["asia"]; got.Live != "v2" || got.Next != "v3" {
+		t.Errorf("asia has %+v", got)
+	}
+}
+
+func TestAReleaseTakesNothingFromALostNamesake(t *testing.T) {
+	backup := (*Catalog)(nil).Amend(filesOfTwoRegions())
+	completed := withCompleteV2(t, backup)
+	retired := edited(t, completed, func(e Edit) error { return e.Retire("v2") })
+	c, err := backup.Edit(100, func(e Edit) error { return e.Create(partition.BaseModel, "v2", narrowItems, 0) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, lost := range []*Catalog{completed, retired} {
+		files := filesOfTwoRegions()
+		files.Lost = []*Catalog{lost}
+		if got := c.Amend(files).Releases["v2"]; got.State != Loading {
+			t.Errorf("it has become %+v", got)
+		}
+	}
+}
