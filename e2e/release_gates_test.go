@@ -120,6 +120,7 @@ func TestARetirementSeesALookupFromJustBeforeIt(t *testing.T) {
 func TestEveryOriginNodeTellsOfATTLThatOnlyItsFileLacks(t *testing.T) {
 	c := start(t, withUserLimits("ttl: 2m"))
 	c.restartEdited(c.Origins[:1], "ttl: 2m", "ttl: off")
+	c.awaitReadyz(c.Origins[0])
 	c.awaitEachLeadsItsOwnGroup()
 	origin := c.origin()
 	c.await(func() error {

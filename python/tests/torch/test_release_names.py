@@ -41,7 +41,7 @@ def test_after_a_switch_a_new_trainer_must_name_its_release(eventually):
                     new.delete("items", [0])
                 new.delete("items@base", [4])
             eventually(lambda: reader.lookup("items", range(5)).found.tolist() == [True] * 4 + [False])
-            eventually(lambda: (reader.lookup("items", range(4)).weights == 1).all())
+            eventually(lambda: (reader.lookup("items", range(4)).weights() == 1).all())
 
         with (
             Publisher(cluster.origin_addresses, "other", model="v2") as other,
