@@ -65,6 +65,10 @@ func TestAfterASwitchANameMustSayItsRelease(t *testing.T) {
 	c.mustCommand("import", c.checkpointOf(3, 100, 4), "--release", "base")
 
 	c.retire("items", true)
+	exported, err := c.origin().ConfirmedTables(c.ctx)
+	if !strings.Contains(fmt.Sprint(exported), "items@v2") {
+		t.Errorf("an export would lack a retired table that is still served: %v, %v", exported, err)
+	}
 	c.checkCommandRefused("items@base or items@v2", "drop", "items", "--accept-data-loss")
 	c.mustCommand("drop", "items@v2", "--accept-data-loss")
 	c.mustCommand("drop", "items@base", "--accept-data-loss")

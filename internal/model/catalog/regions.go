@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -37,7 +38,10 @@ func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 				if own.Live != "" {
 					removed = append(removed, own)
 				}
-				own = Switch{Revision: own.Revision}
+				own = Switch{Was: cmp.Or(own.Live, own.Was), Revision: own.Revision}
+			case own.Live == "" && c.Releases[own.Was].State == Complete:
+				own.Live, own.Was = own.Was, ""
+				present = append(present, own)
 			case own.Live != "":
 				present = append(present, own)
 			case own.Next == "":

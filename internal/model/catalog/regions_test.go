@@ -68,3 +68,13 @@ func TestAReleaseTakesNothingFromALostNamesake(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionThatIsPutBackServesWhatItServed(t *testing.T) {
+	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	c = edited(t, c, func(e Edit) error { return e.Promote("v2", "europe", true, false) })
+	files := filesOfTwoRegions()
+	delete(files.Files[0].Relays, "asia")
+	if got := c.Amend(files).Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != BaseRelease {
+		t.Errorf("asia has %+v", got)
+	}
+}

@@ -79,6 +79,8 @@ func (r Release) ReadyAt(group int, frontier row.Version) bool {
 type Switch struct {
 	// Live is empty in a region that was removed, or for which none has been chosen yet. See regions.go.
 	Live string
+	// Was has the release that a removed region served. If the region is put back, it serves that again.
+	Was string `json:",omitzero"`
 	// Next, if set, is to become live once the region has all of it.
 	Next string `json:",omitzero"`
 	// Revision is the one that last changed Live, and NextRevision the one that last changed only Next.

@@ -33,7 +33,8 @@ func (o *origin) ListTables(ctx context.Context, _ *freshetv1.ListTablesRequest)
 	description, err := o.Describe(ctx, &freshetv1.DescribeRequest{})
 	// An export with the tables of retired releases could not be imported into a new cluster.
 	tables := slices.DeleteFunc(description.GetTables(), func(table *freshetv1.Table) bool {
-		return table.Retired && !o.replica.Catalog().IsFirstRelease(catalog.ReleaseOf(table.Name))
+		known := o.replica.Catalog()
+		return known.StateOfTable(table.Name).Ended() && !known.IsFirstRelease(catalog.ReleaseOf(table.Name))
 	})
 	return &freshetv1.ListTablesResponse{Tables: tables, Completions: o.completions(), Guards: o.describeGuards()}, err
 }
