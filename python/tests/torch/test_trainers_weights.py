@@ -23,10 +23,6 @@ class WrongWeightsError(Exception):
     """Only this counts as an expected failure."""
 
 
-def known_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason=reason)
-
-
 @pytest.fixture(scope="module")
 def cluster():
     rows = {"format": "fp32", "dimension": 8}
@@ -88,7 +84,18 @@ def test_a_nested_backward_pass_is_no_safe_moment(publisher, copied, checkpointe
 
 
 @pytest.mark.parametrize("name", ["items", "tower"])
-@pytest.mark.parametrize("steps", [2, pytest.param(0, marks=known_bug("the mirror has not seen the model yet"))])
+@pytest.mark.parametrize(
+    "steps",
+    [
+        2,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=WrongWeightsError, reason="the mirror has not seen the model yet"
+            ),
+        ),
+    ],
+)
 def test_a_module_that_the_model_has_replaced_raises(publisher, name, steps):
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=0.1)
@@ -106,7 +113,11 @@ def test_a_module_that_the_model_has_replaced_raises(publisher, name, steps):
         train()
 
 
-@known_bug("a forward pass is taken to show the weights that the last update ended with")
+@pytest.mark.xfail(
+    strict=True,
+    raises=WrongWeightsError,
+    reason="a forward pass is taken to show the weights that the last update ended with",
+)
 def test_perturbed_weights_are_not_published(publisher, copied):
     model = Model()
     optimizer, had, weight = optim.SGD(model.parameters(), lr=0.1), {bytes_of(model.tower)}, model.tower[0].weight
@@ -122,7 +133,9 @@ def test_perturbed_weights_are_not_published(publisher, copied):
         raise WrongWeightsError
 
 
-@known_bug("an evaluation may run on other weights, so it is no safe moment")
+@pytest.mark.xfail(
+    strict=True, raises=WrongWeightsError, reason="an evaluation may run on other weights, so it is no safe moment"
+)
 def test_the_last_step_is_published_while_the_trainer_evaluates(publisher, reader):
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=0.1)
@@ -132,7 +145,11 @@ def test_the_last_step_is_published_while_the_trainer_evaluates(publisher, reade
             expect_served(reader, model.items, lambda: model.eval()(IDS))
 
 
-@known_bug("the sweep has a fixed pace, whatever the size of the table and the staleness bound")
+@pytest.mark.xfail(
+    strict=True,
+    raises=WrongWeightsError,
+    reason="the sweep has a fixed pace, whatever the size of the table and the staleness bound",
+)
 def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period(publisher, reader, monkeypatch):
     monkeypatch.setattr("freshet.mirror._SWEEP_PERIOD", 1)
     monkeypatch.setattr("freshet.mirror._SWEEP_RATE", 20 * 8 / 3600)  # as for 15 billion weights
@@ -143,7 +160,7 @@ def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period
         expect_served(reader, model.items, lambda: step(model, optimizer, IDS[:1]))
 
 
-@known_bug("a mirror does not hear that a row has expired")
+@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="a mirror does not hear that a row has expired")
 def test_a_flush_and_a_new_mirror_agree_on_expired_rows(publisher, reader, eventually):
     modules = {"expiring": nn.Embedding(20, 8)}
 
@@ -160,7 +177,7 @@ def test_a_flush_and_a_new_mirror_agree_on_expired_rows(publisher, reader, event
         raise WrongWeightsError
 
 
-@known_bug("Python ignores what an atexit function raises")
+@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="Python ignores what an atexit function raises")
 def test_a_close_that_fails_in_atexit_fails_the_program(cluster, publisher):
     program = f"""
 import atexit, torch, freshet.torch
