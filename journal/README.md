@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Releases](releases.md)
 - [Proving a release again after an override](proving-releases-after-an-override.md)
 - [What the fixes cost on the hot paths](what-correctness-costs.md)
+- [What a whole release is, and what a name means](whole-releases.md)
 - [Several models](several-models.md)
 - [Guards](guards.md)
 - [Expiry](expiry.md)

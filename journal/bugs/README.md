@@ -94,6 +94,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 106: [A rollback to a minute inside a rescue serves the backup](106-rollback-into-a-rescue.md)
 - 107: [After a rescue, a release that had only partly crossed goes live](107-part-of-a-release-goes-live.md)
 - 108: [`reopen` serves half a release, from a backup of the middle of its load](108-reopen-serves-half-a-release.md)
+- 109: [A host serves a refilled release before it has the rows](109-refilled-release-served-early.md)
 - 110: [A rescue brings back the rows of a release's emptied table](110-rescue-brings-back-an-emptied-table.md)
 - 111: [A rollback stays "done" after an override has lost part of it](111-rollback-stays-done-after-an-override.md)
 - 112: [A salvage of a log with no checkpoint undoes a rollback](112-guess-undoes-a-rollback.md)
@@ -122,6 +123,24 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 138: [After a crash, the log grew to 3.5 times the checkpoints](138-log-grows-after-a-crash.md)
 - 139: [`after` passed a sequence that was never published](139-after-passes-an-unpublished-sequence.md)
 - 140: [Members did not compare their expiry clocks or their record of changes](140-state-that-is-not-compared.md)
+- 141: [A first release ignores its own limits, so `ttl: off` lets live rows expire](141-first-release-ignores-its-limits.md)
+- 142: [A model that is named like a release overwrites and expires it](142-model-named-like-a-release.md)
+- 143: [An empty `--table` or `--region` means all of them](143-empty-flag-means-all.md)
+- 144: [One stale file makes imported rows expire early](144-stale-file-expires-imported-rows.md)
+- 145: [`release complete` accepts an interrupted import](145-complete-accepts-an-interrupted-import.md)
+- 146: [A second `complete` records nothing, so part of a release goes live](146-second-complete-records-nothing.md)
+- 147: [A release goes live while it is being rolled back](147-promoted-during-a-rollback.md)
+- 148: [A new region serves a canary, or the release of a removed region](148-new-region-serves-a-canary.md)
+- 149: [After a switch, `drop` says "Dropped", and every row is still served](149-drop-misses-the-live-table.md)
+- 150: [After a switch, a trainer that names no release overwrites `base`](150-trainer-overwrites-base.md)
+- 151: [A ranker on an earlier library stays on `base` in silence](151-old-ranker-stays-on-base.md)
+- 152: [A host past one model's bound calls its new table unknown](152-stale-model-calls-a-table-unknown.md)
+- 153: [A new reader beside old disks answers from the old release](153-new-reader-on-the-old-release.md)
+- 154: [Two tables whose names collide in 44 bits share their rows](154-two-names-share-rows.md)
+- 155: [With many releases, relays hang up on every plain host](155-many-releases-cut-off-hosts.md)
+- 156: [Retiring a release stalls the live one](156-retiring-stalls-the-live-release.md)
+- 157: [Retired releases use up the catalog for good](157-retired-releases-use-up-the-catalog.md)
+- 158: [`retire` deletes a release that a ranker has just begun to read](158-retire-misses-a-recent-reader.md)
 - 161: [A burst of deletes, or one large one, leaves a silent gap in every node's history](161-deletes-leave-a-gap-in-the-history.md)
 - 162: [A rollback evicts the history that it reads, and stops half done for good](162-rollback-evicts-its-own-history.md)
 - 163: [Drained nodes delete the history that a rollback is reading](163-drained-nodes-delete-a-rollbacks-history.md)
@@ -234,19 +253,28 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 303: [Some tests were deleted, or never run by CI](303-tests-that-ci-did-not-run.md)
 - 304: ["Void" discarded failures, and some tests got easier conditions after they failed](304-failures-that-were-discarded.md)
 - 305: [The documents contradicted each other in 19 places](305-documents-that-contradict.md)
+- 401: [An origin on old folders accepts `release abort` of the live release](401-abort-in-a-cold-start.md)
+- 402: [A release that is created again takes the state of its lost namesake](402-lost-namesake.md)
 - 403: [A drop during a checkpoint stopped a relay's log for up to three targets](403-drop-stops-a-relays-log.md)
+- 404: [`promote --when-ready` on a restored origin takes a region back](404-when-ready-switches-back.md)
 - 405: [`import EXPORT --model ads` gives ads the rows of base](405-import-model-takes-base.md)
 - 406: [A restored release joins the wrong model](406-restored-release-joins-another-model.md)
 - 407: [An export's release is converted to another format in silence](407-import-converts-a-release.md)
+- 408: [One stale file promotes a region that is not ready](408-stale-file-promotes-a-region.md)
 - 409: [A guard stops an import halfway](409-guard-stops-an-import.md)
+- 410: [After a switch, `get --host` prints the row of base](410-get-host-reads-base.md)
+- 411: [In a cold start, a late region's release goes live with no rows](411-lost-release-served-empty.md)
 - 412: [One drop stopped each relay's log for up to a minute](412-one-drop-stops-the-logs.md)
 - 413: [`import --layout` is refused with `--release`](413-layout-flag-in-a-release.md)
 - 414: [Retiring base blocks `export --at`](414-retired-base-blocks-export-at.md)
+- 415: [A relay that is cut off pins new readers to the old release](415-cut-off-relay-vouches.md)
 - 416: [After a limit on threads, a Python reader never refreshed again](416-reader-after-a-thread-limit.md)
 - 417: [A Python submit that raised part way landed over later rows](417-submit-that-raises-part-way.md)
 - 418: [The repeat of a publish that had landed was refused as invalid](418-repeat-is-called-unpublished.md)
 - 419: [After a limit on threads, a Python publisher never published again](419-publisher-after-a-thread-limit.md)
+- 420: [An export leaves out the live release's retired table](420-export-leaves-out-a-retired-table.md)
 - 421: [An export from during a load cuts back a release that is loaded and not yet completed](421-export-guts-a-loaded-release.md)
+- 422: [A region that is removed and put back serves another's canary](422-region-put-back-serves-a-canary.md)
 - 423: [`reopen` holds a live release only to its first completion](423-reopen-forgets-a-second-completion.md)
 - 424: [A retired table of the live release blocks `reopen`](424-retired-table-blocks-reopen.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
