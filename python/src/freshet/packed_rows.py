@@ -56,7 +56,7 @@ class PackedRows:
         importance: Piece = b"",
         bulk: bool = False,
         paced: bool = False,
-        names_release: bool | None = None,
+        names_release: bool = False,
     ) -> Self:
         """Each column is given as flat, little-endian bytes, which must not change afterwards."""
         head = Rows(
