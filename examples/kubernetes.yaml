@@ -1,5 +1,5 @@
 # A training site and two regions, each a Kubernetes cluster with a DNS domain of its own. See docs/kubernetes.md.
-# A node's name is its pod's, and its address is POD.STATEFULSET.NAMESPACE.svc.DOMAIN.
+# A node is called SERVICE-NUMBER, and its address is NODE.SERVICE.NAMESPACE.svc.DOMAIN.
 cluster: ranking
 
 tables:

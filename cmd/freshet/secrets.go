@@ -16,8 +16,8 @@ import (
 	"github.com/larkfeed/freshet/internal/node/config"
 )
 
-// writeSecrets gives each role that a site needs, and each model's trainers, one Kubernetes Secret, as deploy/helm expects.
-// A listed node's files have its name before theirs, as in origin-0.tls.key.
+// writeSecrets gives each identity that a site needs a Kubernetes Secret of its own, as deploy/helm expects.
+// The chart's hosts share their region's, so those that have certificates of their own are left out.
 func writeSecrets(w io.Writer, root string, cluster *config.Config, site string, identities []trust.Identity) error {
 	clients := []trust.Role{trust.Monitor, trust.Reader}
 	if site == cluster.Origin.Site {
@@ -30,21 +30,17 @@ func writeSecrets(w io.Writer, root string, cluster *config.Config, site string,
 		if identity.Site != site && !slices.Contains(clients, identity.Role) {
 			continue
 		}
-		name := secretName(identity)
-		if secrets[name] == nil {
-			secrets[name] = map[string]string{}
+		if identity.Role == trust.Host && identity.Name != "" {
+			continue
 		}
+		name := secretName(identity)
+		secrets[name] = map[string]string{}
 		for _, file := range []string{"ca.crt", "tls.crt", "tls.key"} {
 			contents, err := os.ReadFile(filepath.Join(trust.Folder(root, identity), file))
 			if err != nil {
 				return err
 			}
-			switch {
-			case identity.Name == "":
-				secrets[name][file] = string(contents)
-			case identity.Role == trust.Origin, identity.Role == trust.Relay:
-				secrets[name][identity.Name+"."+file] = string(contents)
-			}
+			secrets[name][file] = string(contents)
 		}
 	}
 	encoder := yaml.NewEncoder(w)
@@ -57,17 +53,24 @@ func writeSecrets(w io.Writer, root string, cluster *config.Config, site string,
 	return encoder.Close()
 }
 
-// secretName is freshet-ROLE, or freshet-trainer-MODEL. Kubernetes takes fewer names than Freshet does.
-// So one that had to be changed ends in a digest of the model's, which keeps "ads_2" apart from "ads-2".
+// secretName is freshet-node-NAME, freshet-trainer-MODEL, or else freshet-ROLE.
 func secretName(identity trust.Identity) string {
-	name := "freshet-" + string(identity.Role)
-	if identity.Model == "" {
-		return name
+	switch {
+	case identity.Name != "":
+		return "freshet-node-" + kubernetesName(identity.Name)
+	case identity.Model != "":
+		return "freshet-trainer-" + kubernetesName(identity.Model)
 	}
-	model := strings.ReplaceAll(identity.Model, "_", "-")
-	if model != identity.Model || strings.HasSuffix(model, "-") {
-		digest := sha256.Sum256([]byte(identity.Model))
-		model += fmt.Sprintf("-%x", digest[:4])
+	return "freshet-" + string(identity.Role)
+}
+
+// kubernetesName returns a name that Kubernetes takes. One that had to be changed
+// ends in a digest of the original, which keeps "ads_2" apart from "ads-2".
+func kubernetesName(original string) string {
+	name := strings.NewReplacer("_", "-", ".", "-").Replace(strings.ToLower(original))
+	if name != original || strings.HasSuffix(name, "-") {
+		digest := sha256.Sum256([]byte(original))
+		name += fmt.Sprintf("-%x", digest[:4])
 	}
-	return name + "-" + model
+	return name
 }

@@ -1,6 +1,6 @@
 # The chart's rolling update could take a second node down
 
-**Fixed in part.**
+**Fixed.**
 
 **Found by** a model that read the chart against the source of Kubernetes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A rolling update heeds no disruption budget, and a StatefulSet has one range of ordinals.
 
-**Fix.** The sets are `OnDelete`, so the operator now restarts pods. Unready hosts may be evicted. A node in the middle of a set still cannot be unlisted: that needs a set for each node.
+**Fix.** The sets are `OnDelete`, so the operator now restarts pods. Unready hosts may be evicted. Each listed node has [a set of its own](../a-set-for-each-node.md), which Helm never deletes, so any can be unlisted and runs until its successor is ready.
 
-**Tests.** `TestAnUpgradeStopsNoNodeAndAMissingPodRaisesAnAlert`. `TestANodeInTheMiddleOfASiteCanBeReplaced` is expected to fail.
+**Tests.** `TestAnUpgradeStopsNoNodeAndAMissingPodRaisesAnAlert`, `TestANodeInTheMiddleOfASiteCanBeReplaced`.

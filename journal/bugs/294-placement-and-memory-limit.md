@@ -8,6 +8,6 @@
 
 **Cause.** No label has the shard of a host. The limit was read once.
 
-**Fix.** The hard limit is read again every 5 seconds. `memory.high` is still not read, and placement is unchanged.
+**Fix.** The hard limit is read again every 5 seconds. Each shard has [a set of its own](../a-set-for-each-node.md), whose pods may not all share a place. `memory.high` is still not read.
 
-**Tests.** `TestAChangedMemoryLimitIsSeen`. `TestTheSchedulerCanTellWhichHostsHoldTheSameShard` is expected to fail.
+**Tests.** `TestAChangedMemoryLimitIsSeen`, `TestTheSchedulerCanTellWhichHostsHoldTheSameShard`.

@@ -50,13 +50,17 @@ func newCluster(t *testing.T) *cluster {
 		for _, deployment := range all[*apps.Deployment](objects) {
 			c.pods[deployment.Name] = newPod(t, image, deployment.Name, deployment.Spec.Template.Spec, objects)
 		}
+		for _, set := range all[*apps.ReplicaSet](objects) {
+			spec := set.Spec.Template.Spec
+			c.pods[set.Name] = newPod(t, image, set.Name+"-x7k2p", spec, objects)
+			if named[*core.Service](t, objects, spec.Subdomain).Spec.PublishNotReadyAddresses {
+				c.pods[set.Name].dnsName = fmt.Sprintf("%s.%s.freshet.svc.%s.example", spec.Hostname, spec.Subdomain, site)
+			}
+		}
 		for _, set := range all[*apps.StatefulSet](objects) {
 			for i := range *set.Spec.Replicas {
-				name := fmt.Sprint(set.Name, "-", set.Spec.Ordinals.Start+i)
+				name := fmt.Sprint(set.Name, "-", i)
 				c.pods[name] = newPod(t, image, name, set.Spec.Template.Spec, objects)
-				if named[*core.Service](t, objects, set.Spec.ServiceName).Spec.PublishNotReadyAddresses {
-					c.pods[name].dnsName = fmt.Sprintf("%s.%s.freshet.svc.%s.example", name, set.Spec.ServiceName, site)
-				}
 			}
 		}
 	}
@@ -143,15 +147,15 @@ func TestTheRenderedPodsMakeAClusterThatOutlivesTheirAddresses(t *testing.T) {
 
 	c.schedule("origin")
 	c.schedule("relay")
-	c.schedule("europe-host-1")
+	c.schedule("europe-host-1-of-2-0")
 	c.serves("shops")
 	c.await(func() error {
 		hosts, _ := console.command("freshet", "hosts", "--relay", c.pods["europe-relay-0"].dnsName+":7400").CombinedOutput()
 		for line := range strings.Lines(string(hosts)) {
-			if strings.Contains(line, c.pods["europe-host-1"].address+":") && strings.Contains(line, "1/2") {
+			if strings.Contains(line, c.pods["europe-host-1-of-2-0"].address+":") && strings.Contains(line, "1/2") {
 				return nil
 			}
 		}
-		return fmt.Errorf("europe-host-1 is not listed with its new address and its shard:\n%s", hosts)
+		return fmt.Errorf("europe-host-1-of-2-0 is not listed with its new address and its shard:\n%s", hosts)
 	})
 }

@@ -54,14 +54,14 @@ func settings(config, site string) []string {
 }
 
 // install returns what docs/kubernetes.md has a user apply in one site. A field that Kubernetes does not know is an error.
-func install(t *testing.T, config, certs, site string) (objects []runtime.Object) {
+func install(t *testing.T, config, certs, site string, flags ...string) (objects []runtime.Object) {
 	scheme := runtime.NewScheme()
 	kinds := runtime.NewSchemeBuilder(core.AddToScheme, apps.AddToScheme, policy.AddToScheme, monitoring.AddToScheme)
 	must(t, kinds.AddToScheme(scheme))
 	decoder := serializer.NewCodecFactory(scheme, serializer.EnableStrict).UniversalDeserializer()
 
 	secrets := output(t, tool("freshet", "certs", "--config", config, "--out", certs, "--secrets", site))
-	rendered := output(t, tool("helm", append([]string{"template", "freshet", chart}, settings(config, site)...)...))
+	rendered := output(t, tool("helm", slices.Concat([]string{"template", "freshet", chart}, settings(config, site), flags)...))
 	for document := range strings.SplitSeq(secrets+rendered, "\n---\n") {
 		object, _, err := decoder.Decode([]byte(document), nil, nil)
 		if err != nil {
@@ -96,16 +96,16 @@ func named[T interface {
 
 func TestEachSitePassesTheLinterAndHasOnlyItsOwnCredentials(t *testing.T) {
 	for site, want := range map[string][]string{
-		"training": {"freshet-monitor", "freshet-operator", "freshet-origin", "freshet-trainer"},
-		"europe":   {"freshet-host", "freshet-monitor", "freshet-reader", "freshet-relay"},
+		"training": {"freshet-monitor", "freshet-node-origin-0", "freshet-node-origin-1", "freshet-node-origin-2", "freshet-operator", "freshet-trainer"},
+		"europe":   {"freshet-host", "freshet-monitor", "freshet-node-europe-relay-0", "freshet-node-europe-relay-1", "freshet-reader"},
 	} {
 		output(t, tool("helm", append([]string{"lint", "--strict", chart}, settings(example, site)...)...))
 		objects := install(t, example, t.TempDir(), site)
 		var secrets []string
 		for _, secret := range all[*core.Secret](objects) {
 			secrets = append(secrets, secret.Name)
-			if secret.StringData["asia-relay-0.tls.key"] != "" {
-				t.Errorf("%s has a key of another region", site)
+			if len(secret.StringData) != 3 {
+				t.Errorf("in %s, %s has more than one key and its certificates", site, secret.Name)
 			}
 		}
 		if !slices.Equal(secrets, want) {
@@ -122,7 +122,7 @@ func TestMistakesAreRefusedWithTheirRemedy(t *testing.T) {
 		{flag: "site=mars", want: "one of asia, europe, training"},
 		{flag: "image=", want: "--set image="},
 		{flag: "hosts.replicas=3", want: "replicas"},
-		{old: "name: europe-relay-1,", new: "name: europe-relay-2,", want: "must be called europe-relay-1"},
+		{old: "name: europe-relay-1,", new: "name: other-relay-1,", want: "must be called europe-relay-1"},
 		{old: "europe-relay.freshet.svc", new: "europe-relay.ranking.svc", want: "install with -n ranking"},
 		{old: "networks: [10.1.0.0/16]", want: "list the pods' range"},
 		{old: "tables:", new: "tables: [", want: "freshet check"},

@@ -2,5 +2,5 @@ apiVersion: v2
 name: freshet
 description: One site of a Freshet cluster, which is either the training site or a region.
 version: 0.1.0
-# For a StatefulSet whose ordinals do not start at 0.
+# For a disruption budget that lets unready hosts go.
 kubeVersion: ">=1.31.0-0"

@@ -10,7 +10,7 @@ site: ""
 image: ""
 imagePullSecrets: []
 
-# The Secrets from `freshet certs --secrets SITE` are called freshet-origin, freshet-relay and so on.
+# The Secrets from `freshet certs --secrets SITE` are called freshet-node-NAME, freshet-host and so on.
 
 origin:
   # The training site's origin nodes. docs/sizing.md gives their memory and disks.
@@ -28,7 +28,7 @@ relays:
   tolerations: []
 
 hosts:
-  # A region's plain hosts. Host number n holds shard n modulo shards.
+  # A region's plain hosts. Each shard has a StatefulSet of that many copies.
   shards: 1
   copies: 0
   resources: {}
@@ -37,7 +37,7 @@ hosts:
   nodeSelector: {}
   tolerations: []
 
-# No two origin nodes, and no two relays, share a value of this label. Hosts avoid it where they can.
+# No two origin nodes, and no two relays, share a value of this label. Nor do all the hosts of a shard.
 failureDomain: kubernetes.io/hostname
 
 # These need the Prometheus Operator.

@@ -153,6 +153,21 @@ func TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay(t *testing.T) {
 	f.restored(f.backUp()).expectHalted(time.Hour, true)
 }
 
+func TestNoNumberOfRelaysHaltsAGroupInServiceWithoutASeal(t *testing.T) {
+	f := newSealingLeader(t)
+	f.apply(Stamp{}, 0, nil)
+	forged := f.seal(wire.Claim_KIND_SEALED)
+	forged.Version++
+	for _, relay := range []string{"first", "second", "third"} {
+		f.hearOfSeals(time.Second, relay, forged)
+	}
+	f.expectHalted(time.Minute, false)
+	if ahead := f.Refusals().Ahead(time.Minute); len(ahead) != 3 {
+		t.Errorf("the relays that say they are ahead are %v, want all three", ahead)
+	}
+	f.restored(f.backUp()).expectHalted(time.Hour, false)
+}
+
 func TestHearsayHaltsABackupFromBeforeThereWereSeals(t *testing.T) {
 	f, version := newLeader(t)
 	f.OfferKey(lineage.Key{2})

@@ -20,6 +20,9 @@ import (
 // no publish, since the operator may yet go back to the newer folders, and vouches for no copy at all. That takes
 // one good seal (see seal.go), or two witnesses of which neither can be repeating a lie. A host is a witness only with a good seal.
 //
+// The word of two is for a group that has just started, perhaps on a backup, beside folders from before there were seals. Once it is
+// in service again, and has published, only a seal halts it. Otherwise the keys of any two relays could stop every trainer at any time.
+//
 // Marks follow rows by about a second, so a relay may be ahead by its rows alone. If their term is unknown
 // here, it is a witness too. If not, one flipped bit could explain that, and nothing is recorded. But
 // while two relays hold such rows of a term that has ended, publishes are refused all the same, unless that is hearsay.
@@ -38,7 +41,7 @@ var ErrBehind = errors.New("the origin is behind its regions")
 type Witness struct {
 	Relay, Region string
 	Claim         history.Claim
-	// Proved says that it has shown a good seal, and Hearsay that it may have no more than another relay's word.
+	// Proved says that it has shown a good seal, and Hearsay that it may have no more than a relay's word, where a seal is needed.
 	Proved, Hearsay bool `json:",omitempty"`
 }
 
@@ -126,8 +129,9 @@ func (l *Refusals) witnessOf(t exporter.Testimony) Witness {
 	if t.Kind == wire.Claim_KIND_HOSTS {
 		t.Relay = HostOf + t.Relay
 	}
-	proved := l.isSealed(t)
-	return Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim, Proved: proved, Hearsay: t.Hearsay && !proved && len(l.keys) > 0}
+	inService := l.past.live && l.start.state == Witnessed
+	proved, needsSeal := l.isSealed(t), len(l.keys) > 0 && (t.Hearsay || inService)
+	return Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim, Proved: proved, Hearsay: needsSeal && !proved}
 }
 
 // witnesses returns a list of its own.

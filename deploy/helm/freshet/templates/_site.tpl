@@ -1,6 +1,6 @@
 {{/*
-What the configuration says of this site's listed nodes, as YAML: their role, and the name, first
-ordinal, size and port of their StatefulSet. A pod's name is its node's, so origin-1 to origin-3 make a set called origin.
+What the configuration says of this site's listed nodes, as YAML: their role, names, addresses and port,
+and the name of their Service. That of origin-1 and origin-3 is called origin.
 */}}
 {{- define "freshet.site" -}}
 {{- $config := .Values.config | required "config is missing: add --set-file config=freshet.yaml" | fromYaml -}}
@@ -11,20 +11,24 @@ ordinal, size and port of their StatefulSet. A pod's name is its node's, so orig
 {{- if not $site.networks }}{{ fail (printf "site %s has no networks, so its nodes would refuse most pods: list the pods' range in the configuration" .Values.site) }}{{ end -}}
 {{- $first := first $site.nodes -}}
 {{- $name := regexReplaceAll "-[0-9]+$" $first.name "" -}}
-{{- $start := regexFind "[0-9]+$" $first.name | atoi -}}
 {{- $port := regexFind "[0-9]+$" $first.address -}}
 {{- $addresses := list -}}
+{{- $nodes := list -}}
 {{- range $i, $node := $site.nodes -}}
-  {{- $pod := printf "%s-%d" $name (add $start $i) | lower | replace "_" "-" | replace "." "-" -}}
-  {{- if ne $node.name $pod }}{{ fail (printf "node %s must be called %s: a site's nodes are the pods of one StatefulSet, in order" $node.name $pod) }}{{ end -}}
+  {{- $pod := printf "%s-%s" $name (regexFind "[0-9]+$" $node.name | default (toString $i)) | lower | replace "_" "-" | replace "." "-" -}}
+  {{- if ne $node.name $pod }}{{ fail (printf "node %s must be called %s: a site's nodes have the name of their Service, and a number" $node.name $pod) }}{{ end -}}
   {{- if not (hasSuffix (print ":" $port) $node.address) }}{{ fail (printf "node %s must use port %s, as %s does" $node.name $port $first.name) }}{{ end -}}
   {{- $namespace := regexFind (printf "^%s[.]%s[.][^.]+[.]svc[.:]" $pod $name) $node.address | splitList "." | rest | rest | first -}}
   {{- if and $namespace (ne $namespace $.Release.Namespace) -}}
     {{- fail (printf "the address of node %s names no pod in namespace %s: correct it, or install with -n %s" $node.name $.Release.Namespace $namespace) -}}
   {{- end -}}
   {{- $addresses = append $addresses $node.address -}}
+  {{- $nodes = append $nodes $node.name -}}
 {{- end -}}
-{{- dict "role" $site.role "name" $name "start" $start "count" (len $site.nodes) "port" $port "addresses" $addresses | toYaml -}}
+{{- if lookup "apps/v1" "StatefulSet" .Release.Namespace $name -}}
+  {{- fail (printf "this would delete the StatefulSet %s, and stop all its pods at once: follow \"From a StatefulSet for each role\" in docs/kubernetes.md" $name) -}}
+{{- end -}}
+{{- dict "role" $site.role "name" $name "nodes" $nodes "port" $port "addresses" $addresses | toYaml -}}
 {{- end -}}
 
 {{/* Takes the root and a role. */}}

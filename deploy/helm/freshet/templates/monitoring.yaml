@@ -1,6 +1,6 @@
 {{- if .Values.monitoring.enabled -}}
 {{- $site := include "freshet.site" . | fromYaml -}}
-{{- $expected := dict $site.role $site.count -}}
+{{- $expected := dict $site.role (len $site.nodes) -}}
 {{- if eq $site.role "relay" }}{{ $_ := set $expected "host" (mul .Values.hosts.shards .Values.hosts.copies) }}{{ end -}}
 apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule
@@ -41,4 +41,5 @@ spec:
         - {targetLabel: job, sourceLabels: [__meta_kubernetes_pod_label_app_kubernetes_io_component], replacement: freshet-$1}
         - {targetLabel: site, replacement: {{ quote .Values.site }}}
         - {targetLabel: instance, sourceLabels: [__meta_kubernetes_pod_name]}
+        - {targetLabel: instance, sourceLabels: [__meta_kubernetes_pod_label_freshet_node], regex: (.+)}
 {{- end }}

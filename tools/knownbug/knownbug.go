@@ -1,1 +1,0 @@
-../../knownbug/knownbug.go
