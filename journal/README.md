@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Guards](guards.md)
 - [Expiry](expiry.md)
 - [Running on Kubernetes](running-on-kubernetes.md)
+- [A set for each node](a-set-for-each-node.md)
 - [Warning before the bound, and of a dead rank](warning-before-the-bound.md)
 - [Files where users keep them](files-where-users-keep-them.md)
 - [The rebuilt region against its targets](the-region-against-its-targets.md)

@@ -235,7 +235,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 275: [A node's replies to refused callers are charged to no budget](275-replies-to-refused-callers.md)
 - 281: [The trainers' Secret held another model's certificate](281-trainers-secret.md)
 - 282: [Changing the regions broke the metrics of the origin](282-gauges-of-regions.md)
-- 283: [Under the chart, a pod can read its neighbours' keys](283-pods-share-keys.md)
+- 283: [Under the chart, a pod could read its neighbours' keys](283-pods-share-keys.md)
 - 284: [Parts of a configuration were misread in silence](284-configuration-misread.md)
 - 285: [Hosts that die with their relay vanish from status](285-hosts-vanish-with-their-relay.md)
 - 286: [Status said that lookups fail when only reports had stopped](286-silent-shard.md)
