@@ -8,6 +8,16 @@
 
 **Test.** `TestAStalledRequestDoesNotLandOverASuccessorWithAnotherName`. It also showed that the Go client's shared stream dropped the new field.
 
-**Cost.** When a new writer has published 16,384 rows to a group, all requests from before its opening are sent again.
+That rule has since been [widened](425-killed-trainer-lands-over-an-import.md).
 
-**Open.** A writer that was open before the request was sent is not protected: `TestAStalledRequestDoesNotLandOverAWriterThatWasOpenAlready`. Refusing whenever any other writer has touched a row was considered and not built: a trainer on a slow path that shares a hot row would never land a batch. Plain `Publish` has no such field.
+## A writer that was open already
+
+**Fix.** The leader also refuses a request that any other writer has overtaken on one of its rows (`overtaking.go`). That alone starves a slow trainer which shares a hot row with a fast one. So a writer that sends again after a refusal is racing, and is excused while its requests take their usual time. A stall is refused even then. Only the second refusal of one sequence teaches the leader that a path is slow, so a stall that a trainer survives does not widen its allowance.
+
+**Tests.** `TestAStalledRequestDoesNotLandOverAWriterThatWasOpenAlready`, and those of `overtaking_test.go`.
+
+**Cost.** A writer that begins to race sends one request twice to each group, or three times on a slow path, and again after each stall. In a busy group, writers of one table count as racing even if they share no row. The leader keeps the ids of 8,192 rows for each group, and compares only if another writer came between. A late request no longer takes the others of its entry with it.
+
+**Considered.** An index of every row's last write costs a cache miss a row, under the node's lock. A check against the rows' versions as the entry is applied is exact, but costs every member a lookup a row, and starves alike.
+
+**Open.** A racing trainer that is killed can land within its allowance: `TestATrainerThatIsKilledInARaceLandsOverNoLaterRow`. Its request looks just like a live one's, which must land in the end. Closing that needs either the fast writer to wait a round trip of the slow one for each shared row, or an overtaken row to be acknowledged and never published. Plain `Publish` does not say when it was sent, so only its expiry holds it.

@@ -468,8 +468,8 @@ type PublishToGroupRequest struct {
 	// Otherwise it fails with ABORTED, and the trailer freshet-clock has the clock's id, a space, and its milliseconds.
 	// So once the time has passed, the request can never land over a publish that begins afterwards.
 	Expires *ClockReading `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
-	// How long before `expires` the request was sent, or 0 if that is not known. The request then also fails as expired if a writer
-	// that was opened since may have published one of its rows. So a killed trainer's last requests cannot land over its successor's rows.
+	// How long before `expires` the request was sent, or 0 if that is not known. The request can then also fail as expired if another
+	// writer has since been opened, or may have published one of its rows. That keeps a killed trainer's last requests off its successor's rows; see docs/api.md.
 	LifetimeMs uint64 `protobuf:"varint,7,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// On a stream's first request: if the node does not lead the group but reaches
 	// its leader, it passes the whole stream on. See WatchLeadersResponse.reached.

@@ -9,16 +9,21 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/history"
 )
 
 // maxMore is how many further requests one message may hold. An empty one takes 3 bytes on the wire, and 150 once decoded.
 const maxMore = 65_536
 
-var moreField = new(freshetv1.PublishToGroupRequest).ProtoReflect().Descriptor().Fields().ByName("more").Number()
+var (
+	moreField  = new(freshetv1.PublishToGroupRequest).ProtoReflect().Descriptor().Fields().ByName("more")
+	termsField = new(freshetv1.RescueRequest).ProtoReflect().Descriptor().Fields().ByName("terms")
+)
 
-// codec is Protocol Buffers, except that it counts the requests of a message before it decodes them.
+// codec is Protocol Buffers, except that it counts the messages inside a large one before it decodes them.
 type codec struct{ encoding.CodecV2 }
 
 func withCodec() grpc.ServerOption {
@@ -26,30 +31,39 @@ func withCodec() grpc.ServerOption {
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
-	request, isPublish := message.(*freshetv1.PublishToGroupRequest)
-	if !isPublish {
+	var field protoreflect.FieldDescriptor
+	var most int
+	switch message.(type) {
+	case *freshetv1.PublishToGroupRequest:
+		field, most = moreField, maxMore
+	case *freshetv1.RescueRequest:
+		field, most = termsField, history.MaxTerms
+	default:
 		return c.CodecV2.Unmarshal(data, message)
 	}
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
-	if takeMore(whole.ReadOnlyData(), maxMore) < 0 {
-		return fmt.Errorf("more: a message may have at most %d: send the rest in another", maxMore)
+	if takeEach(field, whole.ReadOnlyData(), most) < 0 {
+		return fmt.Errorf("%s: a message may have at most %d: send fewer", field.Name(), most)
 	}
-	return proto.Unmarshal(whole.ReadOnlyData(), request)
+	return proto.Unmarshal(whole.ReadOnlyData(), message.(proto.Message))
 }
 
-// takeMore takes one from allowed for each request in an encoded request's `more`, at any depth, and returns what is left.
+// takeEach takes one from allowed for each value of a field in an encoded message, at any depth, and returns what is left.
 // It stops below zero, and at malformed bytes, which decoding then refuses.
-func takeMore(encoded []byte, allowed int) int {
+func takeEach(field protoreflect.FieldDescriptor, encoded []byte, allowed int) int {
 	for len(encoded) > 0 && allowed >= 0 {
 		number, kind, size := protowire.ConsumeField(encoded)
 		if size < 0 {
 			break
 		}
-		if number == moreField && kind == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(encoded)
-			inner, _ := protowire.ConsumeBytes(encoded[tagSize:])
-			allowed = takeMore(inner, allowed-1)
+		if number == field.Number() && kind == protowire.BytesType {
+			allowed--
+			if field.Message() == field.ContainingMessage() {
+				_, _, tagSize := protowire.ConsumeTag(encoded)
+				inner, _ := protowire.ConsumeBytes(encoded[tagSize:])
+				allowed = takeEach(field, inner, allowed)
+			}
 		}
 		encoded = encoded[size:]
 	}

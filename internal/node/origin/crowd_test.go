@@ -71,11 +71,11 @@ func TestAMergedEntryKeepsItsPartsExpiriesAndChecksums(t *testing.T) {
 	if len(taken) != 2 || len(refusals) != 1 || !errors.Is(refusals[0], errExpired) {
 		t.Fatalf("took %d, and refused with %v", len(taken), refusals)
 	}
-	if _, expires, err := merge(taken); err != nil || expires.Milliseconds != 5000 {
-		t.Errorf("the entry expires at %v (%v)", expires, err)
+	if _, err := merge(taken); err != nil {
+		t.Error(err)
 	}
 	taken[1].entry[group.ChecksumBytes+1] ^= 1
-	if _, _, err := merge(taken); !errors.Is(err, batch.ErrDamaged) {
+	if _, err := merge(taken); !errors.Is(err, batch.ErrDamaged) {
 		t.Errorf("a flipped bit gave %v", err)
 	}
 }

@@ -109,9 +109,11 @@ func (o *origin) propose(ctx context.Context, number int, entry []byte, done fun
 	if err != nil {
 		return err
 	}
-	err = o.proposeIf(ctx, func(time.Duration) error { return nil }, number, entry, func(version uint64, err error) {
-		release()
-		done(version, err)
+	err = o.whileBusy(ctx, func(node *group.Node, now time.Duration) error {
+		return node.Propose(now, number, entry, func(version uint64, err error) {
+			release()
+			done(version, err)
+		})
 	})
 	if err != nil {
 		release()
@@ -119,15 +121,10 @@ func (o *origin) propose(ctx context.Context, number int, entry []byte, done fun
 	return err
 }
 
-// proposeIf is propose for an entry that has been admitted, and must pass a check at the moment that it joins the log.
-func (o *origin) proposeIf(ctx context.Context, check func(now time.Duration) error, number int, entry []byte, done func(version uint64, err error)) (err error) {
+// whileBusy calls propose under the groups' lock, and again for a while if it finds its group busy.
+func (o *origin) whileBusy(ctx context.Context, propose func(node *group.Node, now time.Duration) error) (err error) {
 	for waited := time.Duration(0); ; waited += busyPause {
-		o.groups.do(func(node *group.Node, now time.Duration) {
-			err = check(now)
-			if err == nil {
-				err = node.Propose(now, number, entry, done)
-			}
-		})
+		o.groups.do(func(node *group.Node, now time.Duration) { err = propose(node, now) })
 		if !errors.Is(err, group.ErrBusy) || waited >= busyTimeout || ctx.Err() != nil {
 			return err
 		}

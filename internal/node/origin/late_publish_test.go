@@ -93,6 +93,7 @@ func TestAPublishThatWasGivenUpOnDoesNotLandLate(t *testing.T) {
 				t.Fatal(err)
 			}
 			late := <-held
+			late.LifetimeMs = 0 // or the other cases' writers would overtake it, and its expiry would not be what keeps it out
 			switch ending {
 			case "cancel":
 				cancel()

@@ -35,6 +35,13 @@ type proposal struct {
 	done    func(ledger.Outcome)
 }
 
+// mergedEntry is some proposals of one group, and the entry that has them all.
+type mergedEntry struct {
+	group     int
+	proposals []proposal
+	entry     []byte
+}
+
 // mergeQueue holds one group's proposals in the order of their arrival.
 type mergeQueue struct {
 	mu      sync.Mutex
@@ -111,7 +118,7 @@ func (o *origin) proposeAlone(ctx context.Context, p proposal) error {
 	if err != nil {
 		return err
 	}
-	err = o.proposeTogether(ctx, []proposal{p}, release)
+	err = o.proposeTogether(ctx, &mergedEntry{group: p.group, proposals: []proposal{p}, entry: p.entry}, release)
 	if err != nil {
 		release()
 	}
@@ -134,16 +141,42 @@ func (o *origin) proposeMerged(ctx context.Context, p proposal) error {
 	return nil
 }
 
-// proposeTogether puts proposals of one group into one entry. Unless it fails, each is done once, and then answered is called.
-func (o *origin) proposeTogether(ctx context.Context, proposals []proposal, answered func()) error {
-	entry, expires, err := merge(proposals)
-	if err != nil {
+// proposeTogether is proposeInTime with patience for a group that is busy.
+func (o *origin) proposeTogether(ctx context.Context, e *mergedEntry, answered func()) error {
+	o.rescuing[e.group].RLock()
+	defer o.rescuing[e.group].RUnlock()
+	return o.whileBusy(ctx, func(node *group.Node, now time.Duration) error { return o.proposeInTime(node, now, e, answered) })
+}
+
+// proposeInTime runs under the lock with which entries join the log. It refuses the proposals that are late, and takes them out of e.
+// Unless it fails, each of the others is done once, and then answered is called.
+func (o *origin) proposeInTime(node *group.Node, now time.Duration, e *mergedEntry, answered func()) (err error) {
+	defer func() { o.overtakings[e.group].settle(err == nil) }()
+	merged := len(e.proposals)
+	for i := 0; i < len(e.proposals); {
+		switch err := o.checkInTime(now, e.proposals[i]); {
+		case err == nil:
+			i++
+		case len(e.proposals) == 1:
+			return err
+		default:
+			e.proposals[i].done(ledger.Outcome{Err: err})
+			e.proposals = slices.Delete(e.proposals, i, i+1)
+		}
+	}
+	if len(e.proposals) < merged {
+		if e.entry, err = merge(e.proposals); err != nil {
+			return err
+		}
+	}
+	return node.Propose(now, e.group, e.entry, o.answerEach(e.proposals, answered))
+}
+
+func (o *origin) checkInTime(now time.Duration, p proposal) error {
+	if err := checkExpiry(p.expires, now); err != nil {
 		return err
 	}
-	number := proposals[0].group
-	o.rescuing[number].RLock()
-	defer o.rescuing[number].RUnlock()
-	return o.proposeIf(ctx, func(now time.Duration) error { return o.checkInTime(now, expires, proposals) }, number, entry, o.answerEach(proposals, answered))
+	return o.overtakings[p.group].admit(now, p.request)
 }
 
 // answerEach returns the function that takes the result of the proposals' entry.
@@ -164,18 +197,14 @@ func (o *origin) answerEach(proposals []proposal, answered func()) func(uint64, 
 	}
 }
 
-// merge returns one entry for all the proposals, which expires with the first of them.
-// It makes the new checksum before it lets go of theirs.
-func merge(proposals []proposal) (entry []byte, expires *freshetv1.ClockReading, err error) {
+// merge returns one entry for all the proposals. It makes the new checksum before it lets go of theirs.
+func merge(proposals []proposal) (entry []byte, err error) {
 	if len(proposals) == 1 {
-		return proposals[0].entry, proposals[0].expires, nil
+		return proposals[0].entry, nil
 	}
 	parts := make([][]byte, len(proposals))
 	for i, p := range proposals {
 		parts[i] = p.entry[group.ChecksumBytes:]
-		if p.expires != nil && (expires == nil || p.expires.Milliseconds < expires.Milliseconds) {
-			expires = p.expires
-		}
 	}
 	entry = ledger.MergedEntry(group.ChecksumBytes, parts)
 	group.PutChecksum(entry)
@@ -184,7 +213,7 @@ func merge(proposals []proposal) (entry []byte, expires *freshetv1.ClockReading,
 		return intact && bytes.Equal(part, original)
 	}
 	if !slices.EqualFunc(ledger.Parts(entry[group.ChecksumBytes:]), proposals, isCopyOf) {
-		return nil, nil, batch.ErrDamaged
+		return nil, batch.ErrDamaged
 	}
-	return entry, expires, nil
+	return entry, nil
 }

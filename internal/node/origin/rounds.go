@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
@@ -43,10 +42,7 @@ func (r *rounds) pause(number int, until time.Duration) (resume func()) {
 
 // roundEntry is one group's part in a round.
 type roundEntry struct {
-	group     int
-	proposals []proposal
-	entry     []byte
-	expires   *freshetv1.ClockReading
+	mergedEntry
 	// endGathering is called once the entry has been answered or refused.
 	endGathering func()
 	err          error
@@ -73,8 +69,8 @@ func (r *rounds) take() (round []*roundEntry) {
 		if len(proposals) == 0 {
 			continue
 		}
-		e := &roundEntry{group: number, proposals: proposals, endGathering: func() {}}
-		e.entry, e.expires, e.err = merge(proposals)
+		e := &roundEntry{mergedEntry: mergedEntry{group: number, proposals: proposals}, endGathering: func() {}}
+		e.entry, e.err = merge(proposals)
 		if !isFull {
 			e.endGathering = r.pause(number, now+longestGathering)
 		}
@@ -109,16 +105,13 @@ func (o *origin) proposeAtOnce(node *group.Node, now time.Duration, e *roundEntr
 		return group.ErrBusy
 	}
 	defer o.rescuing[e.group].RUnlock()
-	if err := o.checkInTime(now, e.expires, e.proposals); err != nil {
-		return err
-	}
-	return node.Propose(now, e.group, e.entry, o.answerEach(e.proposals, e.endGathering))
+	return o.proposeInTime(node, now, &e.mergedEntry, e.endGathering)
 }
 
 // proposePatiently waits for a busy group, beside the rounds. The group's queue is paused meanwhile, which keeps the order.
 func (o *origin) proposePatiently(e *roundEntry, resume func()) {
 	defer resume()
-	err := o.proposeTogether(context.Background(), e.proposals, func() {})
+	err := o.proposeTogether(context.Background(), &e.mergedEntry, func() {})
 	if err != nil {
 		refuse(e.proposals, err)
 	}

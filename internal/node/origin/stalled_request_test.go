@@ -11,7 +11,6 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAStalledRequestDoesNotLandOverASuccessorWithAnotherName(t *testing.T) {
@@ -19,9 +18,6 @@ func TestAStalledRequestDoesNotLandOverASuccessorWithAnotherName(t *testing.T) {
 }
 
 func TestAStalledRequestDoesNotLandOverAWriterThatWasOpenAlready(t *testing.T) {
-	if knownbug.StillFails(t, "the stalled request got <nil>") {
-		return
-	}
 	overtakeAStalledRequest(t, true)
 }
 
@@ -60,31 +56,4 @@ func overtakeAStalledRequest(t *testing.T, openEarly bool) {
 	if err := deliver(t, publishService(t, address), late); status.Code(err) != codes.Aborted {
 		t.Errorf("the stalled request got %v", err)
 	}
-}
-
-func TestASuccessorShutsOutOnlyEarlierRequestsForItsRows(t *testing.T) {
-	var s succession
-	check := func(writer string, sent time.Duration, ids []uint64, want error) {
-		t.Helper()
-		request := &freshetv1.PublishToGroupRequest{Stamp: &freshetv1.Stamp{Writer: writer}, Expires: readingAt(sent + time.Minute), LifetimeMs: 60_000}
-		if ids != nil {
-			request.Rows = &freshetv1.Rows{Table: "items", Deletes: ids}
-		}
-		if err := s.admit(sent, request); err != want {
-			t.Errorf("got %v, not %v", err, want)
-		}
-	}
-	s.followTerm(time.Second, 1)
-	check("new", 5*time.Second, nil, nil)
-	check("new", 6*time.Second, []uint64{1}, nil)
-	check("old", 4*time.Second, []uint64{2, 1}, errTakenOver)
-	check("old", 4*time.Second, []uint64{2}, nil)
-	check("old", 7*time.Second, []uint64{1}, nil)
-
-	check("new", 8*time.Second, make([]uint64, mostRowsTaken), nil)
-	check("old", 4*time.Second, []uint64{2}, errTakenOver)
-	check("old", 7*time.Second, []uint64{2}, nil)
-
-	s.followTerm(9*time.Second, 3)
-	check("old", 8*time.Second, []uint64{2}, errTakenOver)
 }

@@ -1,0 +1,13 @@
+# A killed trainer's request landed over an import
+
+**Fixed in part.** Found by a model that tested the fix of [127](127-killed-trainer-lands-late.md). After a stall of 1.2 s, 600 of 1,200 imported rows had the dead trainer's value.
+
+**Cause.** A later writer protected only the rows that it published. An import skips those that it finds equal.
+
+**Fix.** An opening overtakes every request that was sent before it, whatever its rows. The leader's record of the rows of new writers is gone.
+
+**Test.** `TestAnOpeningShutsOutEarlierRequestsAndStarvesNobody`. It replaces `TestASuccessorShutsOutOnlyEarlierRequestsForItsRows`, which demanded the bug.
+
+**Cost.** An opening has the requests that are on their way sent again, at most once in 30 s for a writer whose requests take their usual time.
+
+**Open.** As in 127: a trainer that another opening has refused in the last 30 s is racing, and can land within its allowance.
