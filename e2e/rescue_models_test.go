@@ -41,6 +41,7 @@ func TestARescueOfTwoModelsKeepsEachApart(t *testing.T) {
 	c.mustCommand("import", c.checkpointOf(3, 100, 4), "--release", "ads-v2")
 	c.awaitItemsOnEveryHost("items", 2)
 	c.awaitItemsOnEveryHost("items@ads-v2", 3)
+	c.awaitStatus(`ads-v2 +complete +ready`) // rows arrive before the frontier that proves them to be all
 	c.restoreAndOverride(backups)
 
 	folders := []string{export}
