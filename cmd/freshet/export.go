@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/tool/paths"
 	"github.com/larkfeed/freshet/internal/tool/snapshot"
 )
@@ -68,11 +69,11 @@ func (c *exportCommand) Run(ctx context.Context) error {
 }
 
 func (c *snapshotFlags) fileBytes() (int64, error) {
-	size, err := humanize.ParseBytes(c.FileSize)
+	size, err := config.ParseSize(c.FileSize)
 	if err != nil {
-		return 0, fmt.Errorf("--file-size: %q is not a size: write one such as 256MiB", c.FileSize)
+		return 0, fmt.Errorf("--file-size: %w", err)
 	}
-	return int64(size), nil
+	return size, nil
 }
 
 // write makes the snapshot, and prints what is in it.

@@ -104,8 +104,11 @@ func (c *planCommand) machine() (*plan.Machine, error) {
 	if c.Memory == "" && c.Cores == 0 {
 		return nil, nil
 	}
-	memory, err := humanize.ParseBytes(c.Memory)
-	if err != nil || memory < humanize.GByte {
+	memory, err := config.ParseSize(c.Memory)
+	if err != nil {
+		return nil, fmt.Errorf("--memory: %w", err)
+	}
+	if memory < humanize.GByte {
 		return nil, fmt.Errorf("--memory: %q is not a size of 1GB or more: write it like 768GB", c.Memory)
 	}
 	if c.Cores < 1 || c.Regions < 1 {
@@ -167,9 +170,9 @@ func (c *planCommand) printRounding(w io.Writer, model plan.Model, inbound float
 }
 
 func (c *planCommand) model() (plan.Model, error) {
-	size, err := humanize.ParseBytes(c.Size)
+	size, err := config.ParseSize(c.Size)
 	if err != nil {
-		return plan.Model{}, fmt.Errorf("--size: %q is not a size: write it like 20GB or 3TB", c.Size)
+		return plan.Model{}, fmt.Errorf("--size: %w", err)
 	}
 	format, err := row.ParseFormat(c.Format)
 	if err != nil {

@@ -277,6 +277,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 422: [A region that is removed and put back serves another's canary](422-region-put-back-serves-a-canary.md)
 - 423: [`reopen` holds a live release only to its first completion](423-reopen-forgets-a-second-completion.md)
 - 424: [A retired table of the live release blocks `reopen`](424-retired-table-blocks-reopen.md)
+- 453: [A flag's size with a comma was read as ten times as much](453-comma-in-a-flags-size.md)
+- 454: [A test of rescues raced with the frontier](454-rescue-test-races-with-the-frontier.md)
 - 425: [A killed trainer's request landed over an import](425-killed-trainer-lands-over-an-import.md)
 - 426: [One rescue of empty terms took 3.2 GB](426-rescue-with-many-terms.md)
 - 439: [Writers that kept opening starved a slow trainer](439-openings-starve-a-slow-trainer.md)

@@ -123,7 +123,7 @@ func parseFeedMemory(text string) (int64, error) {
 	if text == "proportional" {
 		return feed.Proportional, nil
 	}
-	return parseSize(text)
+	return ParseSize(text)
 }
 
 func parseTopK(f field) priority.Rounds {

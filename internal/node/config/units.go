@@ -47,7 +47,8 @@ func parseBound(text string) (time.Duration, error) {
 	return parseDuration(text)
 }
 
-func parseSize(text string) (int64, error) {
+// ParseSize reads a positive number of bytes with a unit, in a file or a flag.
+func ParseSize(text string) (int64, error) {
 	if strings.Contains(text, ",") { // the library would drop it, and take 1,5GB for 15 GB
 		return 0, fmt.Errorf("%q has a comma, which could mean two things: write it like 1.5GB or 1500MB", text)
 	}
