@@ -57,7 +57,7 @@ var (
 	// clockless are the costly packages whose tests read no clock. One that does must not be in the spare lane.
 	clockless = []string{"./internal/feeding/...", "./internal/publishing/group", "./internal/publishing/ledger"}
 	// withAssembly are the packages that have a portable twin for their assembly.
-	withAssembly = []string{"./internal/feeding/coding/...", "./internal/model/grid", "./internal/model/weight"}
+	withAssembly = []string{"./internal/feeding/coding/...", "./internal/model/grid", "./internal/model/weight", "./internal/storage/store"}
 
 	// isolated matches the end-to-end tests that need their cores to themselves. Each says why.
 	isolated = regexp.MustCompile(`^Test(KeyUpdatesFromAStolenHostFolder|DamagedDisksAreRefilled|AFullLinkFavours|ASiblingFillsALink|TwoRelaysStillFillTheLink)`)
