@@ -105,7 +105,7 @@ type LookupResponse struct {
 	// The host's region. Take no answer from another than you expect: a host that
 	// was moved there on an empty folder may serve older rows than it did.
 	Region string `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
-	// Guards the answer in the buffers that TLS does not cover, or is 0 for none. If it does not match, ask again.
+	// Guards the answer in the buffers that TLS does not cover. If it is missing or does not match, ask again.
 	// It is the 64-bit XXH3 of these little-endian 64-bit words:
 	//
 	//	the XXH3 of the request's table

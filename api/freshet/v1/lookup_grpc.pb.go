@@ -31,10 +31,10 @@ const (
 // LookupService is how hosts serve rows. Each call answers whole or not at all:
 //
 //	UNAVAILABLE with a NotReady detail  the host cannot prove that it is fresh
-//	RESOURCE_EXHAUSTED                  the host is overloaded: ask another of the shard
+//	RESOURCE_EXHAUSTED                  the request is over 580 KiB, or the host is overloaded: ask another of the shard
 //	FAILED_PRECONDITION                 a row lies outside the host's shard
 //	NOT_FOUND                           the table is unknown
-//	INVALID_ARGUMENT                    the request is malformed or too large
+//	INVALID_ARGUMENT                    the request is malformed, or asks for too many rows
 type LookupServiceClient interface {
 	// Lookup returns the host's current state of each row asked for.
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
@@ -90,10 +90,10 @@ func (c *lookupServiceClient) Scan(ctx context.Context, in *ScanRequest, opts ..
 // LookupService is how hosts serve rows. Each call answers whole or not at all:
 //
 //	UNAVAILABLE with a NotReady detail  the host cannot prove that it is fresh
-//	RESOURCE_EXHAUSTED                  the host is overloaded: ask another of the shard
+//	RESOURCE_EXHAUSTED                  the request is over 580 KiB, or the host is overloaded: ask another of the shard
 //	FAILED_PRECONDITION                 a row lies outside the host's shard
 //	NOT_FOUND                           the table is unknown
-//	INVALID_ARGUMENT                    the request is malformed or too large
+//	INVALID_ARGUMENT                    the request is malformed, or asks for too many rows
 type LookupServiceServer interface {
 	// Lookup returns the host's current state of each row asked for.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)

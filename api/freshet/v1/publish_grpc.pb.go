@@ -33,7 +33,8 @@ const (
 //
 // PublishService takes rows from trainers. Every origin node serves it.
 //
-// A request that breaks a rule fails with INVALID_ARGUMENT and changes nothing.
+// A request that breaks a rule fails with INVALID_ARGUMENT and changes nothing,
+// except that a guard refuses only the rows of the Raft groups that have a bad one.
 // A writer that has been replaced gets FAILED_PRECONDITION. An overloaded node
 // answers slowly, and then with RESOURCE_EXHAUSTED. After that, UNAVAILABLE or a
 // timeout the rows may or may not be published: send the same rows and stamp again.
@@ -161,7 +162,8 @@ func (c *publishServiceClient) Read(ctx context.Context, in *ReadRequest, opts .
 //
 // PublishService takes rows from trainers. Every origin node serves it.
 //
-// A request that breaks a rule fails with INVALID_ARGUMENT and changes nothing.
+// A request that breaks a rule fails with INVALID_ARGUMENT and changes nothing,
+// except that a guard refuses only the rows of the Raft groups that have a bad one.
 // A writer that has been replaced gets FAILED_PRECONDITION. An overloaded node
 // answers slowly, and then with RESOURCE_EXHAUSTED. After that, UNAVAILABLE or a
 // timeout the rows may or may not be published: send the same rows and stamp again.
