@@ -300,7 +300,7 @@ func hostError(connection *grpc.ClientConn, err error) error {
 	}
 	for _, detail := range status.Convert(err).Details() {
 		if refusal, ok := detail.(*freshetv1.NotReady); ok {
-			return &NotReadyError{Host: printable(refusal.Host), Reason: printable(refusal.Reason), Age: refusal.Age.AsDuration(), ready: refusal.ReadyPartitions}
+			return &NotReadyError{Host: printable(refusal.Host), Reason: printable(refusal.Reason), Age: refusal.Age.AsDuration(), ready: refusal.AllReadyPartitions()}
 		}
 	}
 	return fmt.Errorf("host %s: %w", addressOf(connection), err)

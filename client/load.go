@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
 
 const (
@@ -66,6 +67,11 @@ func (l *Load) PacedBy() string { return *l.pacedBy.Load() }
 // Publish each part at once. The parts are marked as Bulk and Paced, and share b's memory. A batch of no rows is one part.
 func (l *Load) Parts(ctx context.Context, b Batch) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
+		// The origin sees one part at a time, so it could not refuse an id that is in two.
+		if err := (batch.Batch{IDs: b.IDs, Deletes: b.Deletes}).CheckDistinct(); err != nil {
+			yield(Batch{}, err)
+			return
+		}
 		for done := 0; ; {
 			part, err := l.nextPart(ctx, b, done)
 			done += len(part.IDs) + len(part.Deletes)

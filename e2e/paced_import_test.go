@@ -85,6 +85,13 @@ func TestAnImportWaitsNeitherInAnEmptyClusterNorForARegionPastTheBound(t *testin
 	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "first"})
 	c.must(err)
 	publisher := c.publisher("trainer")
+	twice := bulk(0, 2)
+	twice.Deletes = twice.IDs[:1]
+	for _, err := range load.Parts(c.ctx, twice) {
+		if err == nil {
+			t.Fatal("a batch that writes and deletes one id was cut into parts that would each be published")
+		}
+	}
 	for part, err := range load.Parts(c.ctx, bulk(0, rows)) {
 		c.must(err)
 		if len(part.IDs) != rows {

@@ -598,9 +598,12 @@ type NotReady struct {
 	// How far behind the partition may be. Zero if the host cannot tell.
 	Age *durationpb.Duration `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
 	// The partitions that the host could answer for. Ask it again for the rows of those.
+	// Only the first 1,024 are listed, so that the error fits in 8 KiB of trailers.
 	ReadyPartitions []uint32 `protobuf:"varint,5,rep,packed,name=ready_partitions,json=readyPartitions,proto3" json:"ready_partitions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Any others, as a bitmap: partition p is bit p % 8, counted from the lowest, of byte p / 8.
+	MoreReadyPartitions []byte `protobuf:"bytes,6,opt,name=more_ready_partitions,json=moreReadyPartitions,proto3" json:"more_ready_partitions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NotReady) Reset() {
@@ -668,6 +671,13 @@ func (x *NotReady) GetReadyPartitions() []uint32 {
 	return nil
 }
 
+func (x *NotReady) GetMoreReadyPartitions() []byte {
+	if x != nil {
+		return x.MoreReadyPartitions
+	}
+	return nil
+}
+
 var File_freshet_v1_lookup_proto protoreflect.FileDescriptor
 
 const file_freshet_v1_lookup_proto_rawDesc = "" +
@@ -719,13 +729,14 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x05 \x01(\fR\rnextPageToken\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xac\x01\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xe0\x01\n" +
 	"\bNotReady\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12+\n" +
 	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12)\n" +
-	"\x10ready_partitions\x18\x05 \x03(\rR\x0freadyPartitions2\xd8\x01\n" +
+	"\x10ready_partitions\x18\x05 \x03(\rR\x0freadyPartitions\x122\n" +
+	"\x15more_ready_partitions\x18\x06 \x01(\fR\x13moreReadyPartitions2\xd8\x01\n" +
 	"\rLookupService\x12?\n" +
 	"\x06Lookup\x12\x19.freshet.v1.LookupRequest\x1a\x1a.freshet.v1.LookupResponse\x12K\n" +
 	"\n" +

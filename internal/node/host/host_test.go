@@ -230,7 +230,7 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 		_, err := service.LookupMany(t.Context(), &freshetv1.LookupManyRequest{Tables: tables, Counts: counts, Ids: make([]byte, idBytes)})
 		return err
 	}
-	startOfPartition0 := make([]byte, 12)
+	startOfPartition0 := make([]byte, 16)
 	_, badToken := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", PageToken: startOfPartition0})
 	_, badPart := service.Scan(t.Context(), &freshetv1.ScanRequest{Table: "items", Part: 2, Parts: 2})
 	for _, test := range []struct {

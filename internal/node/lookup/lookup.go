@@ -191,6 +191,7 @@ func (s *Service) Refuse(reason error) error {
 }
 
 func notReadyError(detail *freshetv1.NotReady) error {
+	detail.Shorten()
 	plain := status.Newf(codes.Unavailable, "host %s is not ready: %s", detail.Host, detail.Reason)
 	detailed, err := plain.WithDetails(detail)
 	if err != nil {

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -20,8 +21,8 @@ const (
 	// pageBytes is the size of a page if the caller leaves it to the host.
 	// A page is read under one lock, which delays the partition's feeds.
 	pageBytes = 1 << 20
-	// tokenBytes is the size of a page token: a partition, then a key in it.
-	tokenBytes = 4 + 8
+	// tokenBytes is the size of a page token: a partition, a key in it, and the shard's first and last partitions.
+	tokenBytes = 4 + 8 + 2 + 2
 )
 
 // cursor is where a scan goes on.
@@ -30,18 +31,26 @@ type cursor struct {
 	key       row.Key
 }
 
-func (c cursor) token() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(c.partition)), uint64(c.key))
+// token names the shard too. A host that has restarted with another would otherwise end the scan early, with no error.
+func (c cursor) token(holds []partition.ID) []byte {
+	token := binary.BigEndian.AppendUint32(nil, uint32(c.partition))
+	token = binary.BigEndian.AppendUint64(token, uint64(c.key))
+	token = binary.BigEndian.AppendUint16(token, uint16(holds[0]))
+	return binary.BigEndian.AppendUint16(token, uint16(holds[len(holds)-1]))
 }
 
 func parseCursor(token []byte, holds []partition.ID) (cursor, error) {
 	if len(token) == 0 {
 		return cursor{partition: holds[0]}, nil
 	}
-	if len(token) != tokenBytes || !slices.Contains(holds, partition.ID(binary.BigEndian.Uint32(token))) {
-		return cursor{}, status.Error(codes.InvalidArgument, "page_token: not one of this shard's: pass the last next_page_token, or none to begin")
+	if len(token) == tokenBytes {
+		at := cursor{partition.ID(binary.BigEndian.Uint32(token)), row.Key(binary.BigEndian.Uint64(token[4:]))}
+		if slices.Contains(holds, at.partition) && bytes.Equal(token, at.token(holds)) {
+			return at, nil
+		}
 	}
-	return cursor{partition.ID(binary.BigEndian.Uint32(token)), row.Key(binary.BigEndian.Uint64(token[4:]))}, nil
+	return cursor{}, status.Error(codes.InvalidArgument,
+		"page_token: not one of this shard's: pass the last next_page_token, or begin again if the host's shard has changed")
 }
 
 // Scan answers with one page of one partition.
@@ -101,9 +110,9 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	case err != nil:
 		return nil, s.Refuse(err)
 	case more:
-		page.NextPageToken = cursor{at.partition, next}.token()
+		page.NextPageToken = cursor{at.partition, next}.token(held.holds)
 	case slices.Contains(held.holds, at.partition+1):
-		page.NextPageToken = cursor{partition: at.partition + 1}.token()
+		page.NextPageToken = cursor{partition: at.partition + 1}.token(held.holds)
 	}
 	page.GoodFor = callClock.goodFor(expiry)
 	page.Checksum = sum.OfScan(request, page)

@@ -8,10 +8,11 @@ import (
 )
 
 func FuzzParseCursor(f *testing.F) {
-	f.Add(cursor{1, 2}.token())
+	holds := []partition.ID{1, 2}
+	f.Add(cursor{1, 2}.token(holds))
 	f.Fuzz(func(t *testing.T, token []byte) {
-		at, err := parseCursor(token, []partition.ID{1, 2})
-		if err == nil && len(token) > 0 && !bytes.Equal(at.token(), token) {
+		at, err := parseCursor(token, holds)
+		if err == nil && len(token) > 0 && !bytes.Equal(at.token(holds), token) {
 			t.Fatalf("%x was read as %+v", token, at)
 		}
 	})

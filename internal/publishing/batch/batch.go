@@ -71,7 +71,7 @@ func (b Batch) CheckSize() error {
 
 // Check returns the first reason why b cannot be published, whatever its size.
 func (b Batch) Check() error {
-	for _, check := range []func() error{b.checkLengths, b.checkImportance, b.checkWeights, b.checkDistinct} {
+	for _, check := range []func() error{b.checkLengths, b.checkImportance, b.checkWeights, b.CheckDistinct} {
 		if err := check(); err != nil {
 			return err
 		}
@@ -124,12 +124,12 @@ func (b Batch) checkWeights() error {
 	return err
 }
 
-// distinctSeed is secret, so that nobody can choose ids that collide in checkDistinct. No answer depends on it.
+// distinctSeed is secret, so that nobody can choose ids that collide in CheckDistinct. No answer depends on it.
 var distinctSeed = maphash.MakeSeed()
 
-// checkDistinct uses an open-addressed set of row numbers, because a Go map
+// CheckDistinct refuses an id that appears twice. It uses an open-addressed set of row numbers, because a Go map
 // would cost more than all the other checks together.
-func (b Batch) checkDistinct() error {
+func (b Batch) CheckDistinct() error {
 	size := bits.Len(uint(2 * b.Len()))
 	seen := make([]uint32, 1<<size)
 	for i := range b.Len() {

@@ -45,6 +45,9 @@ class ThreadInbox:
     def put(self, call: Call) -> None:
         self._items.put(call)
 
+    def forget(self, call: Call) -> None:
+        self._direct = [other for other in self._direct if other is not call]
+
     def forget_calls(self) -> None:
         self._direct.clear()
 
@@ -82,6 +85,10 @@ class LoopInbox:
     def put(self, call: Call) -> None:
         self._items.put(call)
         self._arrived.set()
+
+    def forget(self, call: Call) -> None:
+        if isinstance(call, DirectCall) and call in self._direct:
+            self._unwatch(call)
 
     def forget_calls(self) -> None:
         for call in list(self._direct):

@@ -3,7 +3,8 @@
 import math
 import random
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 import grpc
@@ -63,6 +64,7 @@ class _Request:
     sent: float = field(default_factory=time.monotonic)
     sent_by_wall: float = field(default_factory=time.time)  # the monotonic clock stops while a machine is suspended
     question: LookupManyRequest = field(init=False)  # set when it is sent
+    slow_at: float = 0  # when to ask another host too, and after that when to look again for rows to renew
     hedged: bool = False  # the rows have been passed on to another host
     was_silent: bool = False  # its host was, when it was sent
     unplaced: bool = False  # there was no other host at the time
@@ -89,7 +91,9 @@ class Lookup:
         self._partitions = rows.partitions(len(routes.places))
         self._routes = routes
         self._hedge_delay = hedge_delay
-        self._heft = 1  # how many times longer than a small one this wave may take
+        self._deadline = math.inf
+        # Each set of holders goes through its waves by itself, so one that stalls costs only its own rows.
+        self._unsent: dict[tuple[Host, ...], deque[Positions]] = {}
         self._waiting: dict[Call, _Request] = {}
         self._finished = inbox or ThreadInbox()
         self._unreachable: set[Host] = set()
@@ -155,27 +159,60 @@ class Lookup:
                     self._send(_Request(held, request.holders, request.asked[-1:], apart=request.apart))
 
     async def _run_waves(self, positions: Positions, deadline: float, *, apart: bool = False) -> None:
-        for wave in self._rows.waves(positions):
-            try:
-                self._start(wave, apart)
-                self._rows.touch_pages()  # while the hosts work
-                await self._wait(deadline)
-            except TimeoutError as error:
-                self.failures.append(error)
-                return
-            finally:
-                self._end()
+        self._deadline = deadline
+        try:
+            self._start(positions, apart)
+            self._rows.touch_pages()  # while the hosts work
+            await self._wait(apart)
+        except TimeoutError as error:
+            self.failures.append(error)
+        finally:
+            self._end()
 
-    def _start(self, wave: Positions, apart: bool) -> None:
-        self._heft = 100 if self._rows.is_layer(wave) else 1 + len(wave) // 4096
+    def _start(self, positions: Positions, apart: bool) -> None:
         for request in self._waiting.values():  # which were taken over
-            wave = np.setdiff1d(wave, request.positions, assume_unique=True)
-        for place, positions in split(self._routes.places[self._partitions[wave]]):
-            holders = self._routes.holders[place]
-            if not holders:
+            positions = np.setdiff1d(positions, request.positions, assume_unique=True)
+            request.slow_at = request.sent + self._patience(request)
+        self._unsent = {}
+        for place, share in split(self._routes.places[self._partitions[positions]]):
+            if holders := self._routes.holders[place]:
+                self._unsent.setdefault(holders, deque()).extend(self._rows.waves(positions[share]))
+                self._send_wave(holders, apart)
+            else:
                 self.failures.append(FreshetError("no relay knows a host that holds them: start one for each shard"))
-            for share in self._by_partition(wave[positions]) if apart else [wave[positions]]:
-                self._ask(share, holders, (), apart)
+
+    def _send_wave(self, holders: tuple[Host, ...], apart: bool) -> None:
+        wave = self._unsent[holders].popleft()
+        if not self._unsent[holders]:
+            del self._unsent[holders]
+        for share in self._by_partition(wave) if apart else [wave]:
+            self._ask(share, holders, (), apart)
+
+    def _send_due_waves(self, apart: bool) -> None:
+        """Sends the next wave to each set of holders that has answered or failed its last."""
+        for holders in list(self._unsent):
+            while holders in self._unsent and not any(r.holders == holders for r in self._awaited()):
+                self._cancel_overtaken()
+                self._send_wave(holders, apart)
+
+    def _awaited(self) -> Iterator[_Request]:
+        """No lookup waits only to renew a row."""
+        return (request for request in self._waiting.values() if not self._rows.answered[request.positions].all())
+
+    def _cancel_overtaken(self) -> None:
+        for call, request in list(self._waiting.items()):
+            if self._answered(request):
+                self._finished.forget(call)
+                sheltered(call.cancel)
+                del self._waiting[call]
+
+    def _heft(self, request: _Request) -> int:
+        """How many times longer than a small one it may take."""
+        rows = len(request.positions)
+        return 100 if rows and self._rows.is_layer(request.positions) else 1 + rows // 4096
+
+    def _patience(self, request: _Request) -> float:
+        return self._hedge_delay.wait(self._heft(request), self._deadline - request.sent)
 
     def _by_partition(self, positions: Positions) -> list[Positions]:
         """An answer lasts only as long as its stalest partition, which must not take the others with it again."""
@@ -196,23 +233,27 @@ class Lookup:
         while self._redialled:
             self._redialled.pop().close()
 
-    async def _wait(self, deadline: float) -> None:
-        hedge_delay = self._hedge_delay.wait(self._heft, deadline - time.monotonic())
-        slow = max((request.sent for request in self._waiting.values()), default=0) + hedge_delay
-        # No lookup waits only to renew a row.
-        while not all(self._rows.answered[request.positions].all() for request in self._waiting.values()):
-            call = await self._finished.get(max(min(slow, deadline) - time.monotonic(), 0))
-            if call in self._waiting:  # Any other is of an earlier wave.
+    async def _wait(self, apart: bool) -> None:
+        self._send_due_waves(apart)
+        while any(self._awaited()):
+            until = min(self._deadline, *(request.slow_at for request in self._waiting.values()))
+            call = await self._finished.get(max(until - time.monotonic(), 0))
+            if call in self._waiting:  # Any other was cancelled.
                 self._finish(call)
             elif call is None:
-                if time.monotonic() >= deadline:
-                    raise TimeoutError("the hosts did not answer in time")
-                for request in list(self._waiting.values()):
-                    if not request.hedged:
-                        request.asked[-1].refusal = Refusal(time.monotonic(), [], silent=True)
-                    self._pass_on(request)
-                self._renew()
-                slow = time.monotonic() + hedge_delay
+                self._hedge()
+            self._send_due_waves(apart)
+
+    def _hedge(self) -> None:
+        now = time.monotonic()
+        if now >= self._deadline:
+            raise TimeoutError("the hosts did not answer in time")
+        for request in [request for request in self._waiting.values() if request.slow_at <= now]:
+            if not request.hedged:
+                request.asked[-1].refusal = Refusal(now, [], silent=True)
+            request.slow_at = now + self._patience(request)
+            self._pass_on(request)
+        self._renew()
 
     def _ask(self, positions: Positions, holders: tuple[Host, ...], before: tuple[Host, ...], apart: bool) -> bool:
         """Returns whether there was a host to ask."""
@@ -241,6 +282,7 @@ class Lookup:
     def _send(self, request: _Request, *, by_grpc: bool = False) -> None:
         *before, host = request.asked
         request.was_silent = host.is_silent()
+        request.slow_at = request.sent + self._patience(request)
         if host.avoid_until:
             host.avoid_until = time.monotonic() + _AVOID_FOR
         node = host.node
@@ -314,12 +356,13 @@ class Lookup:
         except _CallError as error:
             refusal = error.refusal
             dead = not refusal and error.code == grpc.StatusCode.UNAVAILABLE
-            host.refusal = Refusal(time.monotonic(), list(refusal.ready_partitions) if refusal else [], dead)
+            ready = _ready_partitions(refusal) if refusal else []
+            host.refusal = Refusal(time.monotonic(), ready, dead)
             if dead and not request.was_silent:
                 self._found_dead.add(host)
             if refusal:
                 self.failures.append(NotReadyError(refusal.host, refusal.reason, refusal.age.ToMicroseconds() / 1e6))
-                self._ask_again_for_what_is_ready(request, list(refusal.ready_partitions))
+                self._ask_again_for_what_is_ready(request, ready)
             else:
                 self.failures.append(FreshetError(f"host {host.node.address}: {error}"))
             if not refusal and error.code in (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.CANCELLED):
@@ -331,7 +374,7 @@ class Lookup:
                 call.recycle()
             elif host.direct:
                 host.direct.grow(request.question.tables[0])
-            self._hedge_delay.learn(time.monotonic() - request.sent, self._heft)
+            self._hedge_delay.learn(time.monotonic() - request.sent, self._heft(request))
             if not request.hedged:
                 host.avoid_until = 0
             return
@@ -364,6 +407,11 @@ class Lookup:
 
     def _answered(self, request: _Request) -> bool:
         return not self._wanted[request.positions].any()
+
+
+def _ready_partitions(refusal: NotReady) -> list[int]:
+    more = np.unpackbits(np.frombuffer(refusal.more_ready_partitions, np.uint8), bitorder="little")
+    return [*refusal.ready_partitions, *np.flatnonzero(more).tolist()]
 
 
 def _late(host: str) -> NotReadyError:

@@ -20,14 +20,13 @@ def test_a_lookup_of_a_layer_leaves_a_stalled_host_in_time():
         assert reader.lookup("tower", [0]).answered.all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first wave of a lookup uses up its whole timeout")
 def test_a_stalled_shard_costs_a_lookup_only_its_own_rows():
     with Cluster(TABLES, shards=2) as cluster, Reader(cluster.relay_addresses, timeout=3) as reader:
 
         def shard_of(table, ids):
             return reader.table(table).partitions(np.asarray(ids, np.uint64), 24) // 12
 
-        stalled, ids = int(shard_of("tower", [0])[0]), np.arange(1000)
+        stalled, ids = int(shard_of("tower", [0])[0]), np.arange(150_000)
         cluster.hosts[stalled].running.send_signal(signal.SIGSTOP)
         os.waitpid(cluster.hosts[stalled].running.pid, os.WUNTRACED)
         with pytest.raises(UnansweredError) as raised:

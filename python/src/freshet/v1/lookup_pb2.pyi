@@ -110,15 +110,17 @@ class ScanResponse(_message.Message):
     def __init__(self, ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., lengths: _Optional[_Iterable[int]] = ..., next_page_token: _Optional[bytes] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class NotReady(_message.Message):
-    __slots__ = ("host", "partition", "reason", "age", "ready_partitions")
+    __slots__ = ("host", "partition", "reason", "age", "ready_partitions", "more_ready_partitions")
     HOST_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     AGE_FIELD_NUMBER: _ClassVar[int]
     READY_PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+    MORE_READY_PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     host: str
     partition: int
     reason: str
     age: _duration_pb2.Duration
     ready_partitions: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, host: _Optional[str] = ..., partition: _Optional[int] = ..., reason: _Optional[str] = ..., age: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., ready_partitions: _Optional[_Iterable[int]] = ...) -> None: ...
+    more_ready_partitions: bytes
+    def __init__(self, host: _Optional[str] = ..., partition: _Optional[int] = ..., reason: _Optional[str] = ..., age: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., ready_partitions: _Optional[_Iterable[int]] = ..., more_ready_partitions: _Optional[bytes] = ...) -> None: ...
