@@ -11,7 +11,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // As docs/relays.md says. Its sibling confirms the move, so the relay need not wait out the bound.
@@ -65,14 +64,13 @@ func TestARelayThatTheOriginHasAtAnotherAddressIsNotReady(t *testing.T) {
 
 // As docs/relays.md says. The new relay's name sorts before the kept one, so it is the one that dials.
 func TestAShardThatHasLostBothRelaysAndTheirAddressesNeedNotWaitOutTheBound(t *testing.T) {
-	moveBothRelays(t)
+	start(t, smallest()).moveBothRelays()
 }
 
 func TestAHostWhoseRelaysHaveAllMovedIsFedOrNamedByStatus(t *testing.T) {
-	if knownbug.StillFails(t, "is neither fed nor named") {
-		return
-	}
-	c := moveBothRelays(t)
+	c := start(t, smallest())
+	c.awaitHostRemembered()
+	c.moveBothRelays()
 	time.Sleep(10 * time.Second)
 	host := c.Hosts[0].Name
 	if status := c.status(); status.Regions[0].HostsReady < 3 && !strings.Contains(fmt.Sprint(status.Warnings), host) {
@@ -80,8 +78,7 @@ func TestAHostWhoseRelaysHaveAllMovedIsFedOrNamedByStatus(t *testing.T) {
 	}
 }
 
-func moveBothRelays(t *testing.T) cluster {
-	c := start(t, smallest())
+func (c cluster) moveBothRelays() {
 	trainer := newTrainer(c.publisher("trainer"))
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	c.awaitEqual(trainer)
@@ -103,7 +100,7 @@ func moveBothRelays(t *testing.T) cluster {
 	c.must(c.RemoveRelays()) // which only writes the file
 	c.must(c.Certify())
 	c.restartOn(nil, added)
-	own := filepath.Join(t.TempDir(), "own.yaml")
+	own := filepath.Join(c.t.TempDir(), "own.yaml")
 	c.writeEdited(own, kept.Address, dead)
 	kept.SetFlag("--config", own)
 	kept.SetFlag("--listen", kept.Address)
@@ -116,7 +113,6 @@ func moveBothRelays(t *testing.T) cluster {
 	c.awaitReadyz(kept)
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 	c.awaitEqualOn(trainer, []*local.Process{kept, added})
-	return c
 }
 
 // The old process is turned away by every peer, and pays for its calls from a floor, which is 0.5% of this budget.

@@ -109,7 +109,7 @@ func Run(ctx context.Context, options Options) error {
 	r.others = newOtherHosts(options.Security.Credentials)
 	defer r.others.close()
 	options.Log.Info("started", "region", r.region, "address", listener.Address(), "serves", r.self.Serves)
-	return errors.Join(r.serve(ctx, listener, options.Log), r.node.Close())
+	return errors.Join(r.serve(ctx, listener, folder, options.Log), r.node.Close())
 }
 
 // addresses returns those of the origin nodes and the relays in the relay's file.
@@ -139,7 +139,7 @@ func (r *relay) listen(options Options) (*port.Port, error) {
 }
 
 // serve runs the relay until stop ends. One that serves then keeps its feeds and lookups going until it has drained.
-func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logger) error {
+func (r *relay) serve(stop context.Context, listener *port.Port, folder disk.FS, log *slog.Logger) error {
 	cluster := r.watcher.Current()
 	r.sites = sites.NewMap(r.region)
 	r.apply(cluster)
@@ -168,6 +168,7 @@ func (r *relay) serve(stop context.Context, listener *port.Port, log *slog.Logge
 	tasks.Go(func() error { watchProcess(ctx, r.node.Replica.Node); return nil })
 	go r.disk.run(ctx)
 	tasks.Go(func() error { r.monitor.Run(ctx); return nil })
+	tasks.Go(func() error { r.monitor.RememberHosts(ctx, disk.WhileSigned(folder)); return nil })
 	tasks.Go(func() error { headroom.WatchSpare(ctx, r.node.Replica.SetSpareMemory); return nil })
 	tasks.Go(func() error { headroom.Limit(ctx, garbageBytes); return nil })
 	select {

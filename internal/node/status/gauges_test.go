@@ -18,7 +18,6 @@ import (
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // scrape returns a collector's gauges by their labels' values.
@@ -103,9 +102,6 @@ func (s *scene) hearOnly(relay string, said *report.Relay) {
 }
 
 func TestHostsThatAreLostWithTheirRelayAreMissed(t *testing.T) {
-	if knownbug.StillFails(t, "status has 2 of 2 hosts ready") {
-		return
-	}
 	s, survivor := newScene(4), newTestRelay("r2")
 	survivor.observe(0, s.state())
 	delete(s.hosts, "h2")
@@ -114,6 +110,16 @@ func TestHostsThatAreLostWithTheirRelayAreMissed(t *testing.T) {
 	s.hearOnly("r2", survivor.observe(time.Minute, s.state()))
 	if region := merge(testConfig(t), s.origins).Regions[0]; region.HostsReady != 2 || region.Hosts != 4 {
 		t.Errorf("status has %d of %d hosts ready, want 2 of 4", region.HostsReady, region.Hosts)
+	}
+}
+
+func TestAHostThatOnlyOneRelayMissesIsNotLost(t *testing.T) {
+	s, other := newScene(4), newTestRelay("r2")
+	other.observe(0, s.state())
+	s.hearOnly("r2", other.observe(time.Minute, newScene(0).state()))
+	s.relays = []string{"r1"}
+	if region := s.status(t).Regions[0]; region.RelaysUp != 2 || region.HostsReady != 4 || region.Hosts != 4 {
+		t.Errorf("status has %d of %d hosts ready behind %d relays, want 4 of 4 behind 2", region.HostsReady, region.Hosts, region.RelaysUp)
 	}
 }
 

@@ -34,6 +34,10 @@ type member struct {
 
 func (m *member) lost(now time.Duration) bool { return now-m.heard > staleReport }
 
+func (m *member) shard() partition.Shard {
+	return partition.Shard{Index: int(m.report.ShardIndex), Count: int(m.report.ShardCount)}
+}
+
 // hearAll takes the reports of the hosts that are connected to a relay. Hosts choose their own names, so none may replace
 // another's report, or the relay's. Of several under one name the first keeps it, and the rest are listed only while they are connected.
 func (r knownHosts) hearAll(now time.Duration, relay string, peers []replica.PeerStatus) {
@@ -133,7 +137,7 @@ func (r knownHosts) served(now time.Duration, partitions int, model partition.Mo
 	shards := map[partition.Shard]bool{}
 	for _, m := range r {
 		if !m.lost(now) && serves(m.report, model) {
-			shards[partition.Shard{Index: int(m.report.ShardIndex), Count: int(m.report.ShardCount)}] = true
+			shards[m.shard()] = true
 		}
 	}
 	served := make([]bool, partitions)

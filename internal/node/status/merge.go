@@ -180,6 +180,11 @@ func (m *merger) addRegion(configured config.Region) {
 		addUnready(region, relay.Hosts)
 		held.add(relay, 0)
 	}
+	if missed := m.missedHosts(configured); missed.Count > hosts.Lost.Count {
+		missed.Count -= hosts.Lost.Count
+		addTrouble(hosts.Lost, missed)
+		addUnready(region, &report.HostCounts{Lost: missed})
+	}
 	region.HostsReady, region.Hosts = hosts.Ready, hosts.Ready+notReady(hosts).Count+hosts.Lost.Count
 	region.FrontierAge, region.Rows = held.age(), held.rows()
 	if region.RelaysUp == 0 {

@@ -23,8 +23,11 @@ type Relay struct {
 	// unserved lists the copies of the relay that none of its own hosts serves.
 	unserved atomic.Pointer[[]partition.CopyID]
 
-	mu    sync.Mutex // guards hosts
+	mu    sync.Mutex // guards what follows
 	hosts knownHosts
+	// recalled is the roster of the relay's last run.
+	recalled   roster
+	recalledAt time.Duration
 }
 
 // Serving is what a relay that answers lookups has in common with a host.
@@ -78,6 +81,7 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name), Keeping: r.hosts.keeping()}
 	said.Eras = r.hosts.lowerEras(now, erasOf(state.Copies), groupsOf(state.Copies))
 	unserved := r.describeCopies(now, partition.BaseModel, state.Copies, said)
+	said.Census = r.census(now, said.Partitions)
 	said.Models = map[string]*report.Relay{}
 	for _, model := range modelsAmong(state.Copies)[1:] {
 		said.Models[model.String()] = &report.Relay{}

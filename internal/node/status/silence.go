@@ -29,6 +29,10 @@ type heard struct {
 	// Reports arrived without a break from first to last.
 	first, last time.Duration
 	connected   bool
+	incarnation uint64
+	// former is the census of the relay's last run, which ended at formerAt.
+	former   map[uint32]*report.Census
+	formerAt time.Duration
 }
 
 func (h *hearing) hear(now time.Duration, peers []replica.PeerStatus) {
@@ -46,8 +50,13 @@ func (h *hearing) hear(now time.Duration, peers []replica.PeerStatus) {
 			continue
 		}
 		latest := heard{report: peer.Report, first: now - peer.ReportAge, last: now - peer.ReportAge, connected: true}
-		if old := h.relays[peer.Name]; old.connected {
+		old := h.relays[peer.Name]
+		if old.connected {
 			latest.first = min(old.first, latest.last)
+		}
+		latest.incarnation, latest.former, latest.formerAt = peer.Incarnation, old.former, old.formerAt
+		if last := new(report.Relay); old.incarnation != peer.Incarnation && proto.Unmarshal(old.report, last) == nil && len(last.Census) > 0 {
+			latest.former, latest.formerAt = last.Census, old.last
 		}
 		next[peer.Name] = latest
 	}
@@ -64,6 +73,10 @@ func (h *hearing) reports(now time.Duration) (current, silent []*report.Relay) {
 			continue
 		}
 		said.HeardAgo, said.HeardFor = inAgeUnits(max(0, now-relay.last)), inAgeUnits(relay.last-relay.first)
+		said.FormerCensus = nil
+		if now-relay.formerAt <= rememberLost && relay.last-relay.first >= staleReport { // its hosts have had time to call
+			said.FormerCensus = relay.former
+		}
 		if relay.connected {
 			current = append(current, said)
 		} else {

@@ -64,25 +64,31 @@ class Answer:
             waiter.put(None)
 
     def result(self, timeout: float | None = None) -> PublishToGroupResponse:
-        outcome = self._wait(timeout)
+        outcome = self.wait(timeout) or self.overdue()
         if isinstance(outcome, Exception):
-            time.sleep(max(self._held_until - time.monotonic(), 0))
             raise outcome
         return outcome
 
     def exception(self, timeout: float | None = None) -> Exception | None:
-        outcome = self._wait(timeout)
+        outcome = self._await_outcome(timeout)
+        if outcome is None:
+            raise self.overdue()
         return outcome if isinstance(outcome, Exception) else None
 
-    def _wait(self, timeout: float | None) -> PublishToGroupResponse | Exception:
+    def wait(self, timeout: float | None) -> PublishToGroupResponse | Exception | None:
+        """Takes as long as result, but raises nothing of its own. So whatever it raises is an interrupt."""
+        outcome = self._await_outcome(timeout)
+        if isinstance(outcome, Exception):
+            time.sleep(max(self._held_until - time.monotonic(), 0))
+        return outcome
+
+    def _await_outcome(self, timeout: float | None) -> PublishToGroupResponse | Exception | None:
         if self._outcome is None:
             waiter: queue.SimpleQueue[None] = queue.SimpleQueue()
             self._waiters.append(waiter)
             if self._outcome is None:  # Whoever sets it from now on finds the waiter.
                 with contextlib.suppress(queue.Empty):
                     waiter.get(timeout=timeout)
-        if self._outcome is None:
-            raise self.overdue()
         return self._outcome
 
 

@@ -29,7 +29,7 @@ from freshet.packed_rows import PackedRows
 from freshet.receipt import Receipt
 from freshet.releases import BASE, name_in
 from freshet.router import Router
-from freshet.shelter import sheltered
+from freshet.shelter import OrderedShelter, sheltered
 from freshet.table import Table, find_table, tables_of
 from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupResponse, Stamp
@@ -69,6 +69,7 @@ class Publisher:
         #: The release whose tables a name such as "items" stands for.
         self.release = release or model or BASE
         self._owner = Owner()
+        self._shelter = OrderedShelter()
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._tls, self._credentials = tls, Credentials(tls)
@@ -200,7 +201,7 @@ class Publisher:
                 receipt._push(self._lanes[group], Part(self._stamp, packed, deadline, batch.withdrawn), rows)
 
         try:
-            sheltered(push_parts)
+            self._shelter.run(push_parts)
             return finish(receipt)
         except BaseException:
             receipt._give_up()

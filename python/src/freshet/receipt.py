@@ -9,7 +9,6 @@ from freshet.answers import acknowledgement_intact
 from freshet.arrays import Positions
 from freshet.batch import Batch
 from freshet.errors import FreshetError
-from freshet.interrupts import raised_by_a_handler
 from freshet.lane import Lane, Part, seconds_until
 from freshet.owner import Owner
 from freshet.shelter import sheltered
@@ -40,8 +39,10 @@ class Receipt:
         self._owner.check("Receipt")
         try:
             # If one part has failed, the others may still be on their way. As a rule only the last needs waiting for.
-            for _, part, _ in reversed(self._parts):
-                _await_outcome(part, self._deadline)
+            for lane, part, _ in reversed(self._parts):
+                part.answer.wait(seconds_until(self._deadline))
+                if part.withdrawn and part.withdrawn.is_set():  # Such a part fails at once, and is cancelled later.
+                    lane.settle(part.withdrawn, time.monotonic())
         except BaseException:
             self._give_up()
             raise
@@ -70,7 +71,9 @@ class Receipt:
         while True:
             try:
                 return sheltered(self._expire)
-            except BaseException:  # _expire raises nothing itself.
+            except (MemoryError, RecursionError):  # Another try would fare no better.
+                raise
+            except BaseException:  # _expire raises nothing else itself.
                 continue
 
     def _expire(self) -> None:
@@ -81,13 +84,4 @@ class Receipt:
             part.deadline = self._deadline
             lane.drop_withdrawn()  # It takes the lane's lock, so expired_at is final afterwards.
         for _, part, _ in parts:
-            _await_outcome(part, part.expired_at)
-
-
-def _await_outcome(part: Part, deadline: float) -> None:
-    """Raises none of the part's own errors, but does raise a signal handler's, even if that is a TimeoutError."""
-    try:
-        part.answer.result(seconds_until(deadline))
-    except (FreshetError, TimeoutError) as error:
-        if raised_by_a_handler(error):
-            raise
+            part.answer.wait(seconds_until(part.expired_at))

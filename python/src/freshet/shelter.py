@@ -10,6 +10,7 @@ import os
 import queue
 import sys
 import threading
+from collections import deque
 from collections.abc import Callable
 from typing import TypeAlias, TypeVar
 
@@ -24,7 +25,7 @@ if hasattr(os, "register_at_fork"):
 
 def sheltered(work: Callable[[], _T]) -> _T:
     """Returns or raises what work does. If the wait is interrupted, work still runs to its end."""
-    if threading.get_ident() != threading.main_thread().ident or sys.is_finalizing():
+    if not _on_main_thread() or sys.is_finalizing():
         return work()
     try:
         jobs = _take_thread()
@@ -37,6 +38,40 @@ def sheltered(work: Callable[[], _T]) -> _T:
     if failure is not None:
         raise failure
     return results.pop()
+
+
+class OrderedShelter:
+    """Like sheltered, but a handler's work begins only once the work that it interrupted has ended."""
+
+    def __init__(self) -> None:
+        self._jobs: deque[Callable[[], None]] = deque()
+        self._running = threading.RLock()
+
+    def run(self, work: Callable[[], None]) -> None:
+        if not _on_main_thread():
+            work()
+            return
+        failures: list[Exception] = []
+
+        def job() -> None:
+            try:
+                work()
+            except Exception as error:  # It is for this caller, whichever thread has run the job.
+                failures.append(error)
+
+        self._jobs.append(job)
+        sheltered(self._run_jobs)
+        if failures:
+            raise failures.pop()
+
+    def _run_jobs(self) -> None:
+        with self._running:
+            while self._jobs:
+                self._jobs.popleft()()
+
+
+def _on_main_thread() -> bool:
+    return threading.get_ident() == threading.main_thread().ident
 
 
 def _take_thread() -> _Jobs:

@@ -1,20 +1,23 @@
 """Real signals, whose handlers raise or use a client."""
 
 import contextlib
+import math
 import queue
 import random
 import signal
 import sys
 import threading
 import time
+from unittest.mock import Mock
 
 import grpc
 import numpy as np
 import pytest
 
 import freshet.lane
-from freshet import Publisher, Reader
+from freshet import Batch, FencedError, Publisher, Reader, Receipt
 from freshet.direct import Pool
+from freshet.lane import Part
 from freshet.node import Node
 
 
@@ -127,3 +130,40 @@ def test_a_reader_answers_after_lookups_that_were_interrupted_at_random(cluster,
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, before)
+
+
+def test_a_handlers_publish_follows_the_batch_that_it_interrupted(publisher, monkeypatch):
+    ids, dimension = np.arange(100), publisher.table("users").dimension
+    earlier, pack, final = publisher.round("users", ids, np.ones((100, dimension))), Batch.pack, []
+
+    def pack_slowly(batch, *arguments):
+        if batch is earlier:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR2)
+            time.sleep(0.5)
+        return pack(batch, *arguments)
+
+    monkeypatch.setattr(Batch, "pack", pack_slowly)
+    before = signal.signal(signal.SIGUSR2, lambda *_: final.append(publisher.delete("users", ids)))
+    try:
+        versions = publisher.submit_batch(earlier).wait()
+    finally:
+        signal.signal(signal.SIGUSR2, before)
+    assert (versions < final[0]).all()
+
+
+def test_a_refusal_that_a_handler_has_met_is_raised_again_by_the_next_wait():
+    part, receipt, raised = Part(None, None, math.inf), Receipt(Mock(ids=[]), math.inf), []
+    receipt._push(Mock(), part, np.arange(0))
+    part.answer.set_exception(FencedError("replaced"))
+    with pytest.raises(FencedError), signalled(receipt.wait, 0.01):
+        time.sleep(30)
+
+    def wait_again():
+        with pytest.raises(FencedError):
+            receipt.wait()
+        raised.append(True)
+
+    waiter = threading.Thread(target=wait_again, daemon=True)
+    waiter.start()
+    waiter.join(10)
+    assert raised

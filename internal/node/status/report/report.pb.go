@@ -2044,12 +2044,16 @@ type Relay struct {
 	Region string      `protobuf:"bytes,77,opt,name=region,proto3" json:"region,omitempty"`
 	Audits *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
 	Hosts  *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// Of all its plain hosts, whichever relay counts them, by the first partition of their shard.
+	Census map[uint32]*Census `protobuf:"bytes,13,rep,name=census,proto3" json:"census,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The hosts and relays that it has lately turned away for having another cluster id.
 	Foreign *Trouble `protobuf:"bytes,40,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	// Added by the origin node: how many tenths of a second ago the report arrived.
 	HeardAgo int32 `protobuf:"zigzag32,8,opt,name=heard_ago,json=heardAgo,proto3" json:"heard_ago,omitempty"`
 	// And for how long before that its reports had been arriving without a break.
-	HeardFor      int32 `protobuf:"zigzag32,9,opt,name=heard_for,json=heardFor,proto3" json:"heard_for,omitempty"`
+	HeardFor int32 `protobuf:"zigzag32,9,opt,name=heard_for,json=heardFor,proto3" json:"heard_for,omitempty"`
+	// And the census of its last run, if that ended lately. It may have lost its folder since.
+	FormerCensus  map[uint32]*Census `protobuf:"bytes,14,rep,name=former_census,json=formerCensus,proto3" json:"former_census,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2196,6 +2200,13 @@ func (x *Relay) GetHosts() *HostCounts {
 	return nil
 }
 
+func (x *Relay) GetCensus() map[uint32]*Census {
+	if x != nil {
+		return x.Census
+	}
+	return nil
+}
+
 func (x *Relay) GetForeign() *Trouble {
 	if x != nil {
 		return x.Foreign
@@ -2215,6 +2226,13 @@ func (x *Relay) GetHeardFor() int32 {
 		return x.HeardFor
 	}
 	return 0
+}
+
+func (x *Relay) GetFormerCensus() map[uint32]*Census {
+	if x != nil {
+		return x.FormerCensus
+	}
+	return nil
 }
 
 // HostCounts sums up hosts. Each is counted by one of its relays only.
@@ -2296,6 +2314,68 @@ func (x *HostCounts) GetAudits() *Audits {
 	return nil
 }
 
+// Census counts the hosts that report to a relay, and those that lately did.
+type Census struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Heard  uint32                 `protobuf:"varint,1,opt,name=heard,proto3" json:"heard,omitempty"`
+	Missed uint32                 `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
+	// One that is missed, or else one that is heard.
+	Example       string `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_report_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_report_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_report_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Census) GetHeard() uint32 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *Census) GetMissed() uint32 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
+func (x *Census) GetExample() string {
+	if x != nil {
+		return x.Example
+	}
+	return ""
+}
+
 // Audits sums up the audits of some copies.
 type Audits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2309,7 +2389,7 @@ type Audits struct {
 
 func (x *Audits) Reset() {
 	*x = Audits{}
-	mi := &file_report_proto_msgTypes[27]
+	mi := &file_report_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2401,7 @@ func (x *Audits) String() string {
 func (*Audits) ProtoMessage() {}
 
 func (x *Audits) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[27]
+	mi := &file_report_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2414,7 @@ func (x *Audits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audits.ProtoReflect.Descriptor instead.
 func (*Audits) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{27}
+	return file_report_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Audits) GetAge() int32 {
@@ -2364,7 +2444,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_report_proto_msgTypes[28]
+	mi := &file_report_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2456,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[28]
+	mi := &file_report_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2469,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{28}
+	return file_report_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Trouble) GetCount() uint32 {
@@ -2438,7 +2518,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_report_proto_msgTypes[29]
+	mi := &file_report_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2530,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[29]
+	mi := &file_report_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2543,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{29}
+	return file_report_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Host) GetShardIndex() uint32 {
@@ -2569,7 +2649,7 @@ type Releases struct {
 
 func (x *Releases) Reset() {
 	*x = Releases{}
-	mi := &file_report_proto_msgTypes[30]
+	mi := &file_report_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2661,7 @@ func (x *Releases) String() string {
 func (*Releases) ProtoMessage() {}
 
 func (x *Releases) ProtoReflect() protoreflect.Message {
-	mi := &file_report_proto_msgTypes[30]
+	mi := &file_report_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2674,7 @@ func (x *Releases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Releases.ProtoReflect.Descriptor instead.
 func (*Releases) Descriptor() ([]byte, []int) {
-	return file_report_proto_rawDescGZIP(), []int{30}
+	return file_report_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Releases) GetHeld() []string {
@@ -2807,7 +2887,7 @@ const file_report_proto_rawDesc = "" +
 	"\x06models\x18x \x03(\v2#.freshet.report.v1.Link.ModelsEntryR\x06models\x1aR\n" +
 	"\vModelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xca\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\x8b\t\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -2827,20 +2907,32 @@ const file_report_proto_rawDesc = "" +
 	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x12\x16\n" +
 	"\x06region\x18M \x01(\tR\x06region\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
-	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x124\n" +
+	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x12<\n" +
+	"\x06census\x18\r \x03(\v2$.freshet.report.v1.Relay.CensusEntryR\x06census\x124\n" +
 	"\aforeign\x18( \x01(\v2\x1a.freshet.report.v1.TroubleR\aforeign\x12\x1b\n" +
 	"\theard_ago\x18\b \x01(\x11R\bheardAgo\x12\x1b\n" +
-	"\theard_for\x18\t \x01(\x11R\bheardFor\x1aS\n" +
+	"\theard_for\x18\t \x01(\x11R\bheardFor\x12O\n" +
+	"\rformer_census\x18\x0e \x03(\v2*.freshet.report.v1.Relay.FormerCensusEntryR\fformerCensus\x1aS\n" +
 	"\vModelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.freshet.report.v1.RelayR\x05value:\x028\x01\"\xf6\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.freshet.report.v1.RelayR\x05value:\x028\x01\x1aT\n" +
+	"\vCensusEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.freshet.report.v1.CensusR\x05value:\x028\x01\x1aZ\n" +
+	"\x11FormerCensusEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.freshet.report.v1.CensusR\x05value:\x028\x01\"\xf6\x01\n" +
 	"\n" +
 	"HostCounts\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\rR\x05ready\x127\n" +
 	"\tnot_ready\x18\x02 \x03(\v2\x1a.freshet.report.v1.TroubleR\bnotReady\x12.\n" +
 	"\x04lost\x18\x03 \x01(\v2\x1a.freshet.report.v1.TroubleR\x04lost\x126\n" +
 	"\btroubled\x18\x04 \x01(\v2\x1a.freshet.report.v1.TroubleR\btroubled\x121\n" +
-	"\x06audits\x18\x05 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\"E\n" +
+	"\x06audits\x18\x05 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\"P\n" +
+	"\x06Census\x12\x14\n" +
+	"\x05heard\x18\x01 \x01(\rR\x05heard\x12\x16\n" +
+	"\x06missed\x18\x02 \x01(\rR\x06missed\x12\x18\n" +
+	"\aexample\x18\x03 \x01(\tR\aexample\"E\n" +
 	"\x06Audits\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x11R\x03age\x12#\n" +
 	"\rrows_repaired\x18\x02 \x01(\x04R\frowsRepairedJ\x04\b\x03\x10\x04\"i\n" +
@@ -2897,7 +2989,7 @@ func file_report_proto_rawDescGZIP() []byte {
 }
 
 var file_report_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_report_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_report_proto_goTypes = []any{
 	(Keeping)(0),             // 0: freshet.report.v1.Keeping
 	(*CatalogRequest)(nil),   // 1: freshet.report.v1.CatalogRequest
@@ -2927,18 +3019,21 @@ var file_report_proto_goTypes = []any{
 	(*Link)(nil),             // 25: freshet.report.v1.Link
 	(*Relay)(nil),            // 26: freshet.report.v1.Relay
 	(*HostCounts)(nil),       // 27: freshet.report.v1.HostCounts
-	(*Audits)(nil),           // 28: freshet.report.v1.Audits
-	(*Trouble)(nil),          // 29: freshet.report.v1.Trouble
-	(*Host)(nil),             // 30: freshet.report.v1.Host
-	(*Releases)(nil),         // 31: freshet.report.v1.Releases
-	nil,                      // 32: freshet.report.v1.Activity.PublishedAgoEntry
-	nil,                      // 33: freshet.report.v1.Activity.LookupsEntry
-	nil,                      // 34: freshet.report.v1.TrainingResponse.TablesEntry
-	nil,                      // 35: freshet.report.v1.Link.ModelsEntry
-	nil,                      // 36: freshet.report.v1.Relay.ModelsEntry
-	(*v1.LoadStatus)(nil),    // 37: freshet.v1.LoadStatus
-	(*v1.WriterStatus)(nil),  // 38: freshet.v1.WriterStatus
-	(v1.UnreadyCause)(0),     // 39: freshet.v1.UnreadyCause
+	(*Census)(nil),           // 28: freshet.report.v1.Census
+	(*Audits)(nil),           // 29: freshet.report.v1.Audits
+	(*Trouble)(nil),          // 30: freshet.report.v1.Trouble
+	(*Host)(nil),             // 31: freshet.report.v1.Host
+	(*Releases)(nil),         // 32: freshet.report.v1.Releases
+	nil,                      // 33: freshet.report.v1.Activity.PublishedAgoEntry
+	nil,                      // 34: freshet.report.v1.Activity.LookupsEntry
+	nil,                      // 35: freshet.report.v1.TrainingResponse.TablesEntry
+	nil,                      // 36: freshet.report.v1.Link.ModelsEntry
+	nil,                      // 37: freshet.report.v1.Relay.ModelsEntry
+	nil,                      // 38: freshet.report.v1.Relay.CensusEntry
+	nil,                      // 39: freshet.report.v1.Relay.FormerCensusEntry
+	(*v1.LoadStatus)(nil),    // 40: freshet.v1.LoadStatus
+	(*v1.WriterStatus)(nil),  // 41: freshet.v1.WriterStatus
+	(v1.UnreadyCause)(0),     // 42: freshet.v1.UnreadyCause
 }
 var file_report_proto_depIdxs = []int32{
 	3,  // 0: freshet.report.v1.CatalogResponse.logged:type_name -> freshet.report.v1.LoggedCatalog
@@ -2948,63 +3043,67 @@ var file_report_proto_depIdxs = []int32{
 	26, // 4: freshet.report.v1.ReportResponse.silent_relays:type_name -> freshet.report.v1.Relay
 	20, // 5: freshet.report.v1.ReportResponse.enrolment:type_name -> freshet.report.v1.Enrolment
 	12, // 6: freshet.report.v1.ReportResponse.tables:type_name -> freshet.report.v1.Table
-	37, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
-	31, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
-	38, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
+	40, // 7: freshet.report.v1.ReportResponse.loads:type_name -> freshet.v1.LoadStatus
+	32, // 8: freshet.report.v1.ReportResponse.releases:type_name -> freshet.report.v1.Releases
+	41, // 9: freshet.report.v1.ReportResponse.writers:type_name -> freshet.v1.WriterStatus
 	8,  // 10: freshet.report.v1.ReportResponse.activity:type_name -> freshet.report.v1.Activity
 	9,  // 11: freshet.report.v1.Activity.sizes:type_name -> freshet.report.v1.TableSize
 	10, // 12: freshet.report.v1.Activity.published:type_name -> freshet.report.v1.TableTotal
 	10, // 13: freshet.report.v1.Activity.sent:type_name -> freshet.report.v1.TableTotal
 	10, // 14: freshet.report.v1.Activity.staleness:type_name -> freshet.report.v1.TableTotal
-	32, // 15: freshet.report.v1.Activity.published_ago:type_name -> freshet.report.v1.Activity.PublishedAgoEntry
-	33, // 16: freshet.report.v1.Activity.lookups:type_name -> freshet.report.v1.Activity.LookupsEntry
+	33, // 15: freshet.report.v1.Activity.published_ago:type_name -> freshet.report.v1.Activity.PublishedAgoEntry
+	34, // 16: freshet.report.v1.Activity.lookups:type_name -> freshet.report.v1.Activity.LookupsEntry
 	10, // 17: freshet.report.v1.Lookups.tables:type_name -> freshet.report.v1.TableTotal
 	18, // 18: freshet.report.v1.Table.rounding:type_name -> freshet.report.v1.Rounding
 	17, // 19: freshet.report.v1.Table.guards:type_name -> freshet.report.v1.Guards
 	13, // 20: freshet.report.v1.Table.expiry:type_name -> freshet.report.v1.Expiry
-	34, // 21: freshet.report.v1.TrainingResponse.tables:type_name -> freshet.report.v1.TrainingResponse.TablesEntry
+	35, // 21: freshet.report.v1.TrainingResponse.tables:type_name -> freshet.report.v1.TrainingResponse.TablesEntry
 	19, // 22: freshet.report.v1.Rounding.stored:type_name -> freshet.report.v1.ErrorSums
 	19, // 23: freshet.report.v1.Rounding.looked_up:type_name -> freshet.report.v1.ErrorSums
 	21, // 24: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
 	25, // 25: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
 	24, // 26: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	35, // 27: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
+	36, // 27: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
 	23, // 28: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	36, // 29: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
+	37, // 29: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
 	0,  // 30: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	31, // 31: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	32, // 31: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
 	11, // 32: freshet.report.v1.Relay.lookups:type_name -> freshet.report.v1.Lookups
 	10, // 33: freshet.report.v1.Relay.sent:type_name -> freshet.report.v1.TableTotal
-	28, // 34: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	29, // 34: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
 	27, // 35: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	29, // 36: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	29, // 37: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	29, // 38: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	29, // 39: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	28, // 40: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	39, // 41: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	28, // 42: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	39, // 43: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 44: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	31, // 45: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	11, // 46: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
-	11, // 47: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
-	16, // 48: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
-	25, // 49: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
-	26, // 50: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
-	6,  // 51: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 52: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 53: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	14, // 54: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
-	7,  // 55: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 56: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 57: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	15, // 58: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
-	55, // [55:59] is the sub-list for method output_type
-	51, // [51:55] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	38, // 36: freshet.report.v1.Relay.census:type_name -> freshet.report.v1.Relay.CensusEntry
+	30, // 37: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	39, // 38: freshet.report.v1.Relay.former_census:type_name -> freshet.report.v1.Relay.FormerCensusEntry
+	30, // 39: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	30, // 40: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	30, // 41: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	29, // 42: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	42, // 43: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	29, // 44: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	42, // 45: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 46: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	32, // 47: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	11, // 48: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
+	11, // 49: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
+	16, // 50: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
+	25, // 51: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
+	26, // 52: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
+	28, // 53: freshet.report.v1.Relay.CensusEntry.value:type_name -> freshet.report.v1.Census
+	28, // 54: freshet.report.v1.Relay.FormerCensusEntry.value:type_name -> freshet.report.v1.Census
+	6,  // 55: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 56: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 57: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	14, // 58: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
+	7,  // 59: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 60: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 61: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	15, // 62: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
+	59, // [59:63] is the sub-list for method output_type
+	55, // [55:59] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
@@ -3014,14 +3113,14 @@ func file_report_proto_init() {
 	}
 	file_report_proto_msgTypes[15].OneofWrappers = []any{}
 	file_report_proto_msgTypes[16].OneofWrappers = []any{}
-	file_report_proto_msgTypes[30].OneofWrappers = []any{}
+	file_report_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_report_proto_rawDesc), len(file_report_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
