@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // As docs/relays.md says. Its sibling confirms the move, so the relay need not wait out the bound.
@@ -75,6 +76,18 @@ func TestAHostWhoseRelaysHaveAllMovedIsFedOrNamedByStatus(t *testing.T) {
 	host := c.Hosts[0].Name
 	if status := c.status(); status.Regions[0].HostsReady < 3 && !strings.Contains(fmt.Sprint(status.Warnings), host) {
 		t.Errorf("%s is neither fed nor named", host)
+	}
+}
+
+func TestAHostWhoseRelaysHaveAllMovedIsFed(t *testing.T) {
+	if knownbug.StillFails(t, "is stranded") {
+		return
+	}
+	c := start(t, smallest())
+	c.moveBothRelays()
+	time.Sleep(10 * time.Second)
+	if c.status().Regions[0].HostsReady < 3 {
+		t.Errorf("%s is stranded", c.Hosts[0].Name)
 	}
 }
 

@@ -1,13 +1,15 @@
-# Hosts are stranded when their relays' addresses change, and status cannot name them
+# Hosts are stranded when their relays' addresses change
 
-**Open.**
+**Fixed in part.** Status now names such a host. It is still not fed.
 
 **Found by** a model that read the documents for faults stated as limits.
 
-**How it showed.** After both relays move, the host is neither fed nor named in any warning.
+**How it showed.** After both relays moved, on empty folders, the host was neither fed nor named in any warning.
 
-**Cause.** A host hears of relays only from addresses that it knows, and only relays know of hosts.
+**Cause.** A host hears of relays only from addresses that it knows, and only relays knew of hosts.
 
-**What was tried, and what is left.** Nothing was built. The origin would have to record the hosts. A DNS name in `--relay` avoids it.
+**Fix.** The origin nodes keep the [census](285-hosts-vanish-with-their-relay.md) of a relay's last run for 10 minutes, by the relay's name.
 
-**Test.** `TestAHostWhoseRelaysHaveAllMovedIsFedOrNamedByStatus` is expected to fail.
+**What is left.** To feed the host, the origin would have to record hosts' addresses, and new relays call them. That was not tried. A DNS name in `--relay` avoids it.
+
+**Tests.** `TestAHostWhoseRelaysHaveAllMovedIsFedOrNamedByStatus`. It now waits until the relays have heard of the host before it kills them. `TestAHostWhoseRelaysHaveAllMovedIsFed` is expected to fail.

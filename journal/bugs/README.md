@@ -203,7 +203,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 238: [A forked child with a thread hung in `Reader(...)`](238-forked-child-with-a-thread.md)
 - 239: [One large Go lookup overloaded idle hosts](239-large-go-lookup.md)
 - 240: [A lookup with a layer never left a stalled host](240-layer-on-a-stalled-host.md)
-- 241: [Python's partial answer lacks the rows of healthy hosts](241-first-wave-takes-the-timeout.md)
+- 241: [Python's partial answer lacked the rows of healthy hosts](241-first-wave-takes-the-timeout.md)
 - 242: [A large Go lookup failed if it also named a small layer](242-layer-beside-a-full-call.md)
 - 243: [One batch for another model failed the good batches beside it](243-one-refused-batch.md)
 - 244: [With hundreds of tables, an unknown one gave `INTERNAL`](244-unknown-table-among-hundreds.md)
@@ -231,13 +231,13 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 271: [`--share` is ignored under `bound: off`](271-share-with-no-bound.md)
 - 272: [`change-relays` once did not finish its change](272-change-of-relays-did-not-finish.md)
 - 273: [After flipped bits a node or region stayed mute](273-mute-after-flipped-bits.md)
-- 274: [Hosts are stranded when their relays' addresses change, and status cannot name them](274-hosts-stranded-by-new-addresses.md)
+- 274: [Hosts are stranded when their relays' addresses change](274-hosts-stranded-by-new-addresses.md)
 - 275: [A node's replies to refused callers are charged to no budget](275-replies-to-refused-callers.md)
 - 281: [The trainers' Secret held another model's certificate](281-trainers-secret.md)
 - 282: [Changing the regions broke the metrics of the origin](282-gauges-of-regions.md)
 - 283: [Under the chart, a pod could read its neighbours' keys](283-pods-share-keys.md)
 - 284: [Parts of a configuration were misread in silence](284-configuration-misread.md)
-- 285: [Hosts that die with their relay vanish from status](285-hosts-vanish-with-their-relay.md)
+- 285: [Hosts that died with their relay vanished from status](285-hosts-vanish-with-their-relay.md)
 - 286: [Status said that lookups fail when only reports had stopped](286-silent-shard.md)
 - 287: [`FreshetRowsUnserved` missed one model of two](287-unserved-model.md)
 - 288: [Status and `explain` gave every model the base model's times](288-times-of-the-base-model.md)
@@ -281,7 +281,13 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 454: [A test of rescues raced with the frontier](454-rescue-test-races-with-the-frontier.md)
 - 425: [A killed trainer's request landed over an import](425-killed-trainer-lands-over-an-import.md)
 - 426: [One rescue of empty terms took 3.2 GB](426-rescue-with-many-terms.md)
+- 433: [A Python trainer could spin for ever on a refused batch](433-stored-refusal-passes-for-an-interrupt.md)
 - 439: [Writers that kept opening starved a slow trainer](439-openings-starve-a-slow-trainer.md)
+- 440: [A signal handler's publish was overwritten by the batch that it interrupted](440-handlers-publish-overwritten.md)
+- 455: [A scan ended short after its host restarted with a smaller shard](455-scan-ends-short.md)
+- 456: [`Load.Parts` took a batch with an id twice](456-load-with-an-id-twice.md)
+- 457: [A withdrawn Python batch's wait raised while it could still land](457-withdrawn-batch-raises-early.md)
+- 458: [A host's refusal could outgrow gRPC's trailers](458-refusal-outgrows-trailers.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
