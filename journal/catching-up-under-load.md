@@ -34,6 +34,8 @@ Each missed row goes raw once, and no block adds to the backlog. At first the ba
 So a long backlog forwards only while its connection favours it. If the log overflows all the same, the unsent bases go back to the backlog with their own floors.
 One floor for a whole block would have been simpler, but would have spread the oldest floor to every hot row.
 
+Later the second option was built too, without the missing rows, for a session whose bases are late: [bug 252](bugs/252-paused-host-never-catches-up.md).
+
 A turn also sends a few of the oldest rows while blocks are waiting. Otherwise a receiver with less room than the blocks take would never see its frontier move.
 
 ## What each part gained

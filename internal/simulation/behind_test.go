@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -53,6 +55,48 @@ func TestAHostThatTakesLongToCatchUpKeepsToOneRelay(t *testing.T) {
 	})
 }
 
+// blockRate trains for a while, and returns the bytes a second of the blocks that cross to the east.
+func (w *world) blockRate(train func()) float64 {
+	imported := func() int { return w.rowBytesTo["east-relay-0"] + w.rowBytesTo["east-relay-1"] }
+	before := imported()
+	w.run(target, train)
+	return float64(imported()-before) / target.Seconds()
+}
+
+// It has missed every row, and its network has the fifth to spare that docs/sizing.md asks for. The log holds a few seconds of blocks.
+func TestAPausedHostCatchesUpWithAFifthMoreRoomThanTheBlocksTake(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6)
+	w.options.Delta, w.options.FeedMemory, w.auditEvery = true, 1<<30, 0
+	w.rate, w.localRate = math.Inf(1), math.Inf(1)
+	for _, n := range w.nodes {
+		w.stop(n)
+	}
+	for _, n := range w.withRole(replica.Origin) {
+		w.start(n)
+	}
+	w.options.FeedMemory = 1 << 20
+	host := w.named("east-host-0")
+	for _, n := range []*node{w.named("east-relay-0"), w.named("east-relay-1"), host} {
+		w.start(n)
+	}
+	train, _ := w.smallSteps(4000)
+	w.run(time.Second)
+	w.run(3*target, train)
+	blocks := w.blockRate(train)
+	w.stop(w.named("east-relay-1"))
+	w.run(2*bound, train)
+
+	host.sickness.rate, host.paused = 1.2*blocks+framesRate, true
+	w.run(target, train)
+	host.paused = false
+	w.run(20*bound, train)
+	w.run(bound, train, func() { w.expectReady(host) })
+}
+
+// framesRate is about what the frames' headers take, in bytes a second.
+const framesRate = 2000
+
 func TestThreeRelaysSendEachOtherNoRawRows(t *testing.T) {
 	t.Parallel()
 	w := newForwardingWorld(t, 6)
@@ -65,21 +109,18 @@ func TestThreeRelaysSendEachOtherNoRawRows(t *testing.T) {
 
 // The host's network has room for the coded blocks and a third more. The layer needs a twentieth of it to meet the target.
 func TestALayerThatIsPublishedAtEveryStepLeavesAHostItsRows(t *testing.T) {
-	if knownbug.StillFails(t, "with no fault, and room on the link, east-host-0 refused") {
-		return
-	}
+	t.Parallel()
 	w := newForwardingWorld(t, 6)
 	layer := w.rows[len(w.rows)-1]
 	layer.weights, layer.deletes = make([]float32, 1000), 0
 	trainRows, _ := w.smallSteps(4000)
 	w.run(5*target, trainRows)
-	before := w.rowBytesTo["east-relay-0"] + w.rowBytesTo["east-relay-1"]
-	w.run(target, trainRows)
-	blocks := float64(w.rowBytesTo["east-relay-0"]+w.rowBytesTo["east-relay-1"]-before) / target.Seconds()
+	blocks := w.blockRate(trainRows)
 	w.stop(w.named("east-relay-1"))
 	w.run(2*bound, trainRows)
-	w.localRate = blocks*4/3 + 2000 // which is for the frames' headers
+	// Like a real one, the relay is not told what the network carries.
 	host := w.named("east-host-0")
+	host.sickness.rate = blocks*4/3 + framesRate
 	w.run(2*bound, trainRows, func() { w.expectReady(host) })
 	w.expectNoRefusalBesideALayer(8*bound, func() {
 		trainRows()

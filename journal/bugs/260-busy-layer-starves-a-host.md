@@ -1,13 +1,17 @@
 # A busy layer keeps a host's rows past the bound
 
-**Open.**
+**Fixed.**
 
 **Found by** a model that tested feeds.
 
 **How it showed.** With a layer of 200 kB four times a second, the host got 55 to 115 s stale while its relays were at 1 s.
 
-**Cause.** On a connection with no budget, layers get half of the bytes. The rows then fall off the block log, and go raw.
+**Cause.** On a connection with no budget, layers got half of the bytes. The rows then fell off the block log, and went raw.
+The layer also kept its connection full, so it took half of the host's network from the other relay, and had its own relay found stuck.
 
-**What was tried, and what is left.** Nothing was built. Waiting blocks should go first, and a layer that was lately sent should get only what its deadline needs.
+**Fix.** Forwarded blocks go first, and leave layers a sixteenth. A session that took over 250 ms to send a layer [rests](../../internal/feeding/feed/layer_rest.go) for seven times as long, unless the bound needs the next.
+Layers are no backlog of rows. With only the first of these, the tester's script still reached 112 s. With all, it reached 37 s under a bound of 45, and nothing was refused.
 
-**Test.** `TestALayerThatIsPublishedAtEveryStepLeavesAHostItsRows` is expected to fail.
+**Test.** `TestALayerThatIsPublishedAtEveryStepLeavesAHostItsRows`. It used to tell the relay what the network carries, as a budget does. It now limits the host's card, and tells nobody.
+
+**Cost.** A layer that is slow to send and often published reaches hosts later, by a quarter of the target at most.

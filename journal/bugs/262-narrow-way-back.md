@@ -1,13 +1,16 @@
 # With a narrow way back, a region refuses after faults until the writes stop
 
-**Open.**
+**Fixed in part.** The false verdict that was made to repeat is gone. The seed fails only at times, and has not been played often enough to show that it was the only cause.
 
 **Found by** a model that read the journal for known faults.
 
-**How it showed.** The audit's `lopsided --seed 6602045` hung after ten verdicts on sound relays. It fails only at times.
+**How it showed.** The audit's `lopsided --seed 6602045` hung after ten verdicts on sound relays.
 
-**Cause.** A relay that reads slowly on purpose loses its excuse once any byte is sent again. Each verdict begins comparisons, which fill the way back. [More](narrow-way-back-again.md).
+**Cause.** A relay that reads slowly on purpose lost its excuse once any byte was sent again. But acknowledgements that wait for the way back make the kernel send bytes again.
+Each verdict begins comparisons, which fill the way back. [More](narrow-way-back-again.md).
 
-**What was tried, and what is left.** Only the false verdict was made to repeat, on the judge alone. The seed was not played again. Excusing more would make [sick relays](267-verdicts-of-sickness.md) harder to find.
+**Fix.** A resend ends the excuse only once echoes have stopped altogether, as on a path that loses every large packet. Heavy loss still counts by itself.
 
-**Test.** `TestARelayThatReadsSlowlyForItsWayBackIsNotFoundSickForOneResend` is expected to fail.
+**Tests.** `TestARelayThatReadsSlowlyForItsWayBackIsNotFoundSickForOneResend` and `TestAFullWayBackExcusesLateEchoesThatKeepComingThoughBytesAreSentAgain`.
+
+**Cost.** A relay that loses under 15% of its packets is [not found sick](267-verdicts-of-sickness.md) while its way back is full.

@@ -21,7 +21,7 @@ import (
 // The host is sent A at 7 and then the block, and can decode every later change to A.
 //
 // So no block adds to the backlog, each row that was missed is sent raw once, and a receiver
-// catches up if its connection has any more room than the blocks take.
+// catches up if its connection has any more room than the blocks take. If the bases come too fast for it, see recode.go.
 //
 // Invariant: a row that has left the backlog in this way holds the frontier at its floor until it is sent.
 
@@ -34,7 +34,10 @@ type blockBases struct {
 	rows   *wire.Rows
 	missed []missedRow
 	// floor is the lowest of their floors.
-	floor frontier.Floor
+	floor      frontier.Floor
+	setAsideAt time.Duration
+	// replacesBlock says that rows is no bases, but the block itself without its pending rows; see recode.go.
+	replacesBlock bool
 }
 
 // missedRow is a row of which the receiver has the changes up to floor.
@@ -49,18 +52,26 @@ func (b *blockBases) size() int64 {
 }
 
 // setBasesAside precedes the merging of a block's rows, whose likely slots are given. from is the feed, if any, whose receiver sent it.
-func (p *Partition) setBasesAside(table *rowset.Table, rows []row.Row, slots []store.Slot, from *Feed) {
+// It returns the rows that it has coded again, which must be held to their checksums once they are merged.
+func (p *Partition) setBasesAside(now time.Duration, table *rowset.Table, rows []row.Row, slots []store.Slot, from *Feed) (recoded []coding.Change) {
+	recodings := 0
 	for _, reader := range p.log.readers {
-		if reader.feed.hasPendingRows() {
-			reader.setBasesAside(table, rows, slots, reader.feed == from)
+		switch {
+		case !reader.feed.hasPendingRows():
+		case reader.feed != from && reader.basesAreLate(now) && recodings < mostRecodings:
+			recoded = append(recoded, reader.recode(now, table, rows, slots)...)
+			recodings++
+		default:
+			reader.setBasesAside(now, table, rows, slots, reader.feed == from)
 		}
 	}
+	return recoded
 }
 
 // setBasesAside does that for one session. A receiver that has sent the block itself needs none of its bases.
-func (s *Sender) setBasesAside(table *rowset.Table, rows []row.Row, slots []store.Slot, isOwnBlock bool) {
+func (s *Sender) setBasesAside(now time.Duration, table *rowset.Table, rows []row.Row, slots []store.Slot, isOwnBlock bool) {
 	f, p := s.feed, s.feed.partition
-	bases, lowest := blockBases{block: p.log.end(), table: table}, p.Rows.Frontier
+	bases, lowest := blockBases{block: p.log.end(), table: table, setAsideAt: now}, p.Rows.Frontier
 	var changes []coding.Change
 	for i, arriving := range rows {
 		if i%prefetch.Batch == 0 {
@@ -91,20 +102,38 @@ func (s *Sender) setBasesAside(table *rowset.Table, rows []row.Row, slots []stor
 	bases.floor = frontier.NewFloor(lowest)
 	bases.rows = &wire.Rows{Table: uint64(table.ID()), Block: p.log.encodeRaw(table.ID(), changes)}
 	s.checkLeaving(table.ID(), changes)
+	s.setAside(bases)
+}
+
+func (s *Sender) setAside(bases blockBases) {
 	s.bases = append(s.bases, bases)
-	p.log.baseBytes += bases.size()
+	s.feed.partition.log.baseBytes += bases.size()
 }
 
 // hasBasesToSend reports whether some bases must go ahead of the next block.
-func (s *Sender) hasBasesToSend() bool { return len(s.bases) > 0 && s.bases[0].block <= s.cursor.next }
+func (s *Sender) hasBasesToSend() bool {
+	return len(s.bases) > 0 && s.bases[0].block <= s.cursor.next && !s.bases[0].replacesBlock
+}
 
 // takeBases returns those. To the receiver they are raw rows like any others.
 func (s *Sender) takeBases() *wire.Rows {
+	s.sent++
+	return s.takeSetAside()
+}
+
+// takeBlock returns the block at the cursor, in the form that this receiver can decode. Its bases must have been taken.
+func (s *Sender) takeBlock() *wire.Rows {
+	if len(s.bases) > 0 && s.bases[0].block == s.cursor.next {
+		return s.takeSetAside()
+	}
+	return s.feed.partition.log.at(s.cursor.next).rows
+}
+
+func (s *Sender) takeSetAside() *wire.Rows {
 	first := s.bases[0]
 	s.bases[0] = blockBases{}
 	s.bases = s.bases[1:]
 	s.feed.partition.log.baseBytes -= first.size()
-	s.sent++
 	return first.rows
 }
 

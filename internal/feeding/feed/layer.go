@@ -90,6 +90,8 @@ type transfer struct {
 	row.Row
 	table  row.Table
 	offset int
+	// began is when its first piece was sent, unless it is a repair.
+	began  time.Duration
 	repair *wire.Repair
 	// checksum is taken at the start, so that the receiver notices a bit that flips here meanwhile.
 	checksum uint64
@@ -102,10 +104,10 @@ func newTransfer(table row.Table, layer row.Row, repair *wire.Repair) transfer {
 
 // HasLayer reports whether NextPiece has something to send.
 func (s *Sender) HasLayer() bool {
-	return len(s.transfers)+s.feed.order.layers.len() > 0 && !s.holdsBack() && len(s.outbox) == 0
+	return len(s.transfers)+s.feed.order.layers.len() > 0 && !s.holdsBack() && len(s.outbox) == 0 && !s.rest.lasts()
 }
 
-// LayerDemand returns what the waiting layers need of the link. All count as being as old as the oldest. HasLayer must be true.
+// LayerDemand returns what the waiting layers need of the link. All count as being as old as the oldest.
 //
 // A layer that has changed since its transfer began counts twice. When it arrives, the
 // receiver will have lacked the next version since about that beginning, and may need it at once.
@@ -150,6 +152,7 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 		ref := s.feed.backlog.At(s.feed.order.layers.first().ticket).Ref
 		s.transfers = append(s.transfers, newTransfer(partition.table(ref).ID(), partition.row(ref), nil))
 		partition.Rows.CheckLeaving(partition.table(ref), s.transfers[0].Row)
+		s.transfers[0].began = now
 		s.resume(&s.transfers[0])
 	}
 	t := &s.transfers[0]
@@ -165,6 +168,9 @@ func (s *Sender) NextPiece(now time.Duration, pace Pace) *wire.Message {
 		if slot, present := table.Find(t.Key); present {
 			s.feed.delivered(now, refOf(table, slot), scope{}.holding(t.Row))
 			s.feed.rememberLayer(refOf(table, slot), t.Row)
+		}
+		if t.repair == nil {
+			s.maybeRestAfter(now, t)
 		}
 		s.transfers[0], s.transfers = transfer{}, s.transfers[1:]
 	}

@@ -33,6 +33,8 @@ type Meter struct {
 	// confirmed: the remote has taken in all that was sent up to this time.
 	confirmed time.Duration
 	heard     time.Duration
+	// echoed is when confirmed last rose.
+	echoed time.Duration
 
 	// Rows have been waiting without a break from waitingSince until ticked.
 	waitingSince, ticked time.Duration
@@ -61,7 +63,7 @@ type Meter struct {
 
 // NewMeter returns the meter of a connection that has just opened.
 func NewMeter(now time.Duration) Meter {
-	return Meter{opened: now, confirmed: now, heard: now, waitingSince: now, ticked: now, lastSent: now}
+	return Meter{opened: now, confirmed: now, heard: now, echoed: now, waitingSince: now, ticked: now, lastSent: now}
 }
 
 // Sent counts a frame, which was made when the budget allowed the connection so many bytes a second.
@@ -127,10 +129,10 @@ func (m *Meter) Waited(now time.Duration) {
 // Heard says that a frame has come.
 func (m *Meter) Heard(now time.Duration) { m.heard = now }
 
-// Echoed says that the remote has echoed a ping that was sent at some time.
+// Echoed says that the remote has echoed a ping that was sent at some time. It follows Heard.
 func (m *Meter) Echoed(pingSent time.Duration) {
 	if pingSent > m.confirmed {
-		m.confirmed, m.resentAtEcho = pingSent, m.resent
+		m.confirmed, m.echoed, m.resentAtEcho = pingSent, m.heard, m.resent
 	}
 }
 
@@ -145,6 +147,9 @@ func (m *Meter) Read(now time.Duration) Reading {
 		Backlogged: m.ticked-m.waitingSince >= window,
 		RemoteHeld: now < m.remoteHeldUntil,
 		Resending:  m.resent > m.resentAtEcho,
+	}
+	if reading.Stalled && now-m.echoed <= longestDelay+budgetDelay {
+		reading.Queued = now - m.confirmed
 	}
 	if reading.Backlogged {
 		reading.Confirmed = m.confirmed >= m.waitingSince+window/2
@@ -170,6 +175,8 @@ type Reading struct {
 	Silent bool
 	// Stalled: what was sent a while ago has not been taken in.
 	Stalled bool
+	// Queued is how late the echoes of a stalled connection are, if they keep coming, as behind a full socket. Otherwise it is zero.
+	Queued time.Duration
 	// Backlogged: rows have been waiting for a while, without a break.
 	Backlogged bool
 	// Confirmed: some of that backlog is known to have been taken in, and not only to have been sent.
@@ -187,8 +194,10 @@ type Reading struct {
 
 // slowOnPurpose reports whether a full way back would explain a shortfall. It explains late echoes too, but not lost packets.
 // Retransmitted alone would miss a relay that gets no large packets, if its rows fit in the socket and leave no backlog.
+// A resend shows no loss while anything gets through: acknowledgements that wait for the way back make the kernel time out.
 func (r Reading) slowOnPurpose() bool {
-	return r.RemoteHeld && !r.Resending && r.Retransmitted <= HeavyLoss*r.Sent
+	losesAll := r.Resending && r.Stalled && r.Queued == 0
+	return r.RemoteHeld && !losesAll && r.Retransmitted <= HeavyLoss*r.Sent
 }
 
 // Share returns how much of what the budget allowed got through. It is 1 if no more was needed,

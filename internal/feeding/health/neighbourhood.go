@@ -12,7 +12,9 @@ import (
 // that, by comparing the complaints of two relays.
 type Neighbourhood struct {
 	symptomTimeout time.Duration
-	relays         map[string]*neighbour
+	// longestQueue is the wait in a socket that is not held against a relay whose rows do not pile up.
+	longestQueue time.Duration
+	relays       map[string]*neighbour
 	// slowdown is the node's own, if it is a relay.
 	slowdown Slowdown
 }
@@ -32,7 +34,7 @@ type neighbour struct {
 
 // NewNeighbourhood returns a view with no complaints.
 func NewNeighbourhood(target time.Duration) *Neighbourhood {
-	return &Neighbourhood{symptomTimeout: SymptomTimeout(target), relays: map[string]*neighbour{}}
+	return &Neighbourhood{symptomTimeout: SymptomTimeout(target), longestQueue: min(target/4, 20*time.Second), relays: map[string]*neighbour{}}
 }
 
 // SetSlowdown says how short of CPU the node itself is.
@@ -48,7 +50,7 @@ func (n *Neighbourhood) Observe(now time.Duration, names []string, connections [
 			relay = n.newNeighbour(connection) // one that has restarted begins with a clean record
 			n.relays[name] = relay
 		}
-		relay.observe(now, connection)
+		relay.observe(now, connection, connection != nil && n.stalled(connection))
 	}
 }
 
@@ -61,7 +63,14 @@ func (n *Neighbourhood) newNeighbour(connection *Peer) *neighbour {
 	return relay
 }
 
-func (r *neighbour) observe(now time.Duration, connection *Peer) {
+// stalled leaves out a connection that is merely full while it catches up. Its echoes wait behind all that the kernel has accepted.
+func (n *Neighbourhood) stalled(connection *Peer) bool {
+	queued := connection.Reading.Queued
+	merelyFull := queued > 0 && queued < n.longestQueue && !connection.PilingUp
+	return connection.Reading.Stalled && !merelyFull
+}
+
+func (r *neighbour) observe(now time.Duration, connection *Peer, stalled bool) {
 	switch {
 	case connection == nil:
 		r.unreachable.Observe(now, Present)
@@ -70,13 +79,13 @@ func (r *neighbour) observe(now time.Duration, connection *Peer) {
 	case connection.Report == nil:
 		r.unreachable.Observe(now, severityOf(connection.Reading.Silent))
 	default:
-		r.unreachable.Observe(now, severityOf(connection.Reading.Stalled))
+		r.unreachable.Observe(now, severityOf(stalled))
 	}
 	if connection != nil && connection.Report != nil {
 		r.slowdown = connection.Report.Process.Slowdown
 	}
 	r.slow.Observe(now, severityOf(connection != nil && connection.FallingBehind))
-	r.stuck = r.fails() && connection != nil && (connection.Reading.Stalled || connection.FallingBehind)
+	r.stuck = r.fails() && connection != nil && (stalled || connection.FallingBehind)
 }
 
 func (r *neighbour) fails() bool { return r.unreachable.Lasts() || r.slow.Lasts() }

@@ -8,9 +8,6 @@ import (
 
 // Its acknowledgements wait for the way back, so the sender's kernel times out and sends bytes again, though none were lost.
 func TestARelayThatReadsSlowlyForItsWayBackIsNotFoundSickForOneResend(t *testing.T) {
-	if knownbug.StillFails(t, `after [1-9]\d* changes, want \[\] after 0`) {
-		return
-	}
 	reading := trickle
 	reading.RemoteHeld, reading.Resending = true, true
 	c := newCourt(t)

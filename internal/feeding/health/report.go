@@ -111,6 +111,8 @@ type Peer struct {
 	// FallingBehind: the peer has rows for this node that the connection does not carry as fast as they come.
 	// That excludes a first load or a catch-up, which are slow through nobody's fault.
 	FallingBehind bool
+	// PilingUp is the same, but counts those too, unless their backlog is shrinking.
+	PilingUp bool
 }
 
 // find returns the newest connection to a node, or nil. Peers are listed newest first.

@@ -38,6 +38,8 @@ const (
 	Behind
 	// Forwarding: it has caught up, or nearly.
 	Forwarding
+	// FindingGaps: it sends only digests, and falls further behind until the last of them is answered.
+	FindingGaps
 )
 
 // SetStanding records the session's standing. Call it at the end of each turn.
@@ -60,7 +62,7 @@ func (s *Stream) wait() uint64 {
 	if !s.hadTurn {
 		return evenWait >> LateSteps
 	}
-	if s.standing == Forwarding || s.conn.favoured == s {
+	if s.standing == Forwarding || s.standing == FindingGaps || s.conn.favoured == s {
 		return favouredWait
 	}
 	return evenWait >> s.late

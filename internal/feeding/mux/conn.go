@@ -97,6 +97,7 @@ type Conn struct {
 	cutsUntil       time.Duration
 	// favoured is the one stream that is being helped to catch up, or nil; see catchup.go.
 	favoured *Stream
+	trend    backlogTrend
 	// classes has one for each model that has had a stream; see class.go.
 	classes []*class
 	// rate is the connection's share of its link at the last call of Next, which was at framedAt. weight is the last that Weight returned.

@@ -19,10 +19,14 @@ import (
 // But a change that has passed the bound already may not push others there, so then each gets a part by its need.
 //
 // Layers save up their share for a while, so that one which is published now and then goes first.
-// A connection with no budget has no known rate, and no row waits for a deadline on it. There the lanes take equal bytes.
+// A connection with no budget has no known rate, and no row waits for a deadline on it. There the lanes take equal bytes
+// of what forwarded blocks leave. Blocks that waited would fall off their log, and their rows would then take several times the room.
 
 // keptForRows is the share that layers never get. Rows' turns also carry every Progress and every comparison.
 const keptForRows = 1.0 / 16
+
+// besideBlocks is what layers may send for each byte of forwarded blocks, on a connection that those would fill.
+const besideBlocks = 1.0 / 16
 
 // muchSmaller is how many times fewer bytes let a stream's layers go ahead of an earlier deadline.
 const muchSmaller = 4
@@ -118,7 +122,7 @@ func (k *class) divide(now, target time.Duration) {
 func (k *class) hasBudget() bool { return k.rate > 0 && !math.IsInf(k.rate, 1) }
 
 // countTurn takes in a message of a turn. Pieces that went while no row was waiting run up a debt of one turn at most.
-func (k *class) countTurn(turn Turn, bytes int) {
+func (k *class) countTurn(turn Turn, bytes int, forwarded bool) {
 	if k.hasBudget() {
 		owed, most := keptForRows*float64(bytes), float64(turn.Pace.Bytes)
 		if turn.Lane == RowLane {
@@ -129,7 +133,10 @@ func (k *class) countTurn(turn Turn, bytes int) {
 	switch {
 	case turn.Lane == LayerLane:
 		k.credit.bytes = max(k.credit.bytes-float64(bytes), -float64(turn.Pace.Bytes))
-	case !k.hasBudget():
+	case k.hasBudget(): // which earns by the clock
+	case forwarded:
+		k.credit.bytes = min(k.credit.bytes+besideBlocks*float64(bytes), maxTurnBytes)
+	default:
 		k.credit.bytes = min(k.credit.bytes+float64(bytes), maxTurnBytes)
 	}
 }

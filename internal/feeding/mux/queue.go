@@ -59,6 +59,7 @@ type Stream struct {
 	late       int
 	onlyWayOut bool
 	standing   Standing
+	rowBacklog int64
 	// promisedAsOf dates the frontier in the session's last Progress, if it has sent one.
 	hasPromised  bool
 	target       time.Duration // of its model

@@ -123,7 +123,7 @@ func (n *Node) readConnections(now time.Duration, peers []*Peer) (all connection
 		each := health.Peer{
 			Name: p.Remote.Name, Site: p.Remote.Site, Incarnation: p.Remote.Incarnation,
 			Reading: gauges.Reading, Late: gauges.Late, Report: p.health.Load(),
-			FallingBehind: gauges.RemoteBacklogged && !p.catchingUp,
+			PilingUp: gauges.RemoteBacklogged, FallingBehind: gauges.RemoteBacklogged && !p.catchingUp,
 		}
 		p.catchingUp = false
 		p.unstalled = p.stalled && !gauges.Stalled

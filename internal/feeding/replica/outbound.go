@@ -304,6 +304,9 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 		out.end()
 		return messages
 	}
+	if out.Region == nil && turn.Ping != out.answered {
+		out.stream.SetRowBacklog(out.Sender.RowBacklog())
+	}
 	before := len(messages)
 	if turn.Lane == mux.RowLane {
 		if out.Sender.Walking() {
@@ -381,6 +384,8 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 
 func (out *Outbound) standing(turn mux.Turn) mux.Standing {
 	switch {
+	case out.Sender.FindingGaps():
+		return mux.FindingGaps
 	case turn.Pace.Favoured && out.Sender.CatchingUp():
 		return mux.Behind
 	case out.Sender.Forwarding():
