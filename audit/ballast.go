@@ -32,7 +32,7 @@ func (r *run) loadBallast(p *client.Publisher) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
 	for ids := range slices.Chunk(r.ballastIDs(func(int) bool { return true }), 100_000) {
-		get(p.Publish(ctx, client.Batch{Table: "ballast", IDs: ids, Weights: make([]float32, len(ids)), Bulk: true}))
+		get(p.Publish(ctx, client.Batch{Table: "ballast", IDs: ids, Weights: make([]float32, len(ids)), Bulk: true, Paced: true}))
 	}
 }
 

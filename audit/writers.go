@@ -117,7 +117,7 @@ func (r *run) opened(writer string) (epoch int) {
 
 // submit sends a change through a Publisher, and returns a function that waits for the outcome.
 func (r *run) submit(ctx context.Context, p *client.Publisher, b *Batch, c change, random *rand.Rand, bulk bool) (wait func() error) {
-	batch := client.Batch{Table: r.model.tables[c.table].name, IDs: r.model.ids(c.writes), Deletes: r.model.ids(c.deletes), Bulk: bulk}
+	batch := client.Batch{Table: r.model.tables[c.table].name, IDs: r.model.ids(c.writes), Deletes: r.model.ids(c.deletes), Bulk: bulk, Paced: bulk}
 	for _, row := range c.writes {
 		batch.Weights = append(batch.Weights, r.model.train(random, row)...)
 		if r.layout.odd {

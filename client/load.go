@@ -45,12 +45,17 @@ type LoadOptions struct {
 
 // BeginLoad announces a load. Call it before publishing anything: a load that begins in an empty cluster is not paced.
 func (o *Origin) BeginLoad(ctx context.Context, options LoadOptions) (*Load, error) {
-	l := &Load{origin: o, id: rand.Uint64(), options: options, turn: semaphore.NewWeighted(1)}
-	l.pacedBy.Store(new(string))
+	l := o.newLoad(options)
 	if _, err := l.call(ctx, &freshetv1.ReserveRequest{}); err != nil {
 		return nil, err
 	}
 	return l, nil
+}
+
+func (o *Origin) newLoad(options LoadOptions) *Load {
+	l := &Load{origin: o, id: rand.Uint64(), options: options, turn: semaphore.NewWeighted(1)}
+	l.pacedBy.Store(new(string))
+	return l
 }
 
 // End takes the load out of the cluster's status.
@@ -164,6 +169,10 @@ func (l *Load) reserve(ctx context.Context, table string, rows, rowBytes int) (i
 		}
 		if granted.Rows > 0 {
 			return min(int(granted.Rows), rows), nil
+		}
+		if granted.Stalled {
+			return 0, fmt.Errorf("region %s has had no room for twice the staleness bound, and is not catching up: "+
+				"slow the training or raise that region's budget, and load the rows again", granted.PacedBy)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -45,8 +46,8 @@ type Batch struct {
 	// table staler on average, by an amount that was not measured. Give them if the trainer has a better measure. See
 	// journal/a-cold-start.md.
 	Importance []float32
-	// Bulk marks an import or a first load, so that `precision: auto` does not
-	// take it for the pace of training, and coarsen the grid.
+	// Bulk marks an import or a first load. Its rows wait for room on the links, unless it is Paced already, so that they
+	// make no host refuse. And `precision: auto` does not take it for the pace of training, and coarsen the grid.
 	// The gain was not measured. It is off by default because auto must count ordinary training. Turn it on for any load that is not
 	// training. See journal/steering-the-grid.md.
 	Bulk bool
@@ -83,8 +84,12 @@ func (b Batch) checksum() uint64 {
 type Publisher struct {
 	origin *Origin
 	lanes  []*lane // by group
+	life   context.Context
 	stop   context.CancelFunc
 	active sync.WaitGroup
+	// load paces all Bulk batches. hasLoaded says that the origin has heard of it.
+	load      *Load
+	hasLoaded atomic.Bool
 }
 
 // NewPublisher opens a writer, given the address of one or more origin nodes.
@@ -101,7 +106,7 @@ func NewPublisher(ctx context.Context, origins []string, writer string, options 
 		return nil, errors.Join(fmt.Errorf("open writer %q: %w", writer, publishError(err)), origin.Close())
 	}
 	life, stop := context.WithCancel(context.Background())
-	p := &Publisher{origin: origin, stop: stop}
+	p := &Publisher{origin: origin, life: life, stop: stop, load: origin.newLoad(LoadOptions{Name: writer})}
 	for group := range origin.shape.Groups {
 		l := &lane{group: group, writer: writer, epoch: epoch, stampSum: batch.NewStamp(writer, epoch).Checksum, changed: make(chan struct{})}
 		p.lanes = append(p.lanes, l)
@@ -121,6 +126,9 @@ func (p *Publisher) Close() error {
 	}
 	p.stop()
 	p.active.Wait()
+	if p.hasLoaded.Load() {
+		p.load.End()
+	}
 	return p.origin.Close()
 }
 
@@ -140,7 +148,17 @@ func (p *Publisher) Publish(ctx context.Context, b Batch) (versions []uint64, er
 // error nothing has been sent. It blocks while the queue is full, which is how an
 // overloaded origin slows a trainer. The same bytes are retried, even if the grid
 // changes, until they are acknowledged or ctx ends.
+//
+// For a Bulk batch it also blocks until the regions have had room for every row, which may take
+// minutes. If that wait fails after some rows have been sent, the error is the receipt's.
 func (p *Publisher) Submit(ctx context.Context, b Batch) (*Receipt, error) {
+	if b.Bulk && !b.Paced {
+		return p.submitPaced(ctx, b)
+	}
+	return p.submit(ctx, b)
+}
+
+func (p *Publisher) submit(ctx context.Context, b Batch) (*Receipt, error) {
 	whole, used, err := p.prepare(ctx, b)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 )
@@ -14,6 +15,20 @@ type Receipt struct {
 	pieces []batch.Part
 	// parts has, for each of pieces, the request that carries it.
 	parts []*part
+	// cutShort is why the rest of a Bulk batch was never queued, or nil.
+	cutShort error
+}
+
+// add takes in the receipt of the batch's rows from first on.
+func (r *Receipt) add(some *Receipt, first int) {
+	for _, piece := range some.pieces {
+		piece.Rows = slices.Clone(piece.Rows)
+		for i := range piece.Rows {
+			piece.Rows[i] += first
+		}
+		r.pieces = append(r.pieces, piece)
+	}
+	r.parts = append(r.parts, some.parts...)
 }
 
 // Wait returns a version for each of the batch's IDs and then each of its
@@ -32,7 +47,7 @@ func (r *Receipt) Wait() (versions []uint64, err error) {
 		}
 		err = cmp.Or(err, failure)
 	}
-	return versions, err
+	return versions, cmp.Or(err, r.cutShort)
 }
 
 // Grid returns the grid to which the batch was rounded. It does not wait.

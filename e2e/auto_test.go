@@ -129,7 +129,7 @@ func TestNeitherAnImportNorACutCoarsensAuto(t *testing.T) {
 	imports := []client.Batch{randomRows("items", autoRows, 4000), randomRows("archive", 0, 4000), randomRows("items", autoRows, 4000), randomRows("archive", 0, 4000)}
 	stop := c.inBackground(func() error {
 		for _, batch := range imports {
-			batch.Bulk = true
+			batch.Bulk, batch.Paced = true, true // so that they come faster than the link carries them
 			if _, err := importer.Publish(c.ctx, batch); err != nil {
 				return err
 			}

@@ -27,9 +27,6 @@ func TestMaxMoveHoldsBetweenPublishesThatAreInFlightTogether(t *testing.T) {
 
 // The rows need about three bounds of the link.
 func TestABulkPublishFailsNoLookup(t *testing.T) {
-	if knownbug.StillFails(t, "a lookup of the live table failed") {
-		return
-	}
 	const rows = 16_000
 	plan := smallest()
 	plan.Binary, plan.Budget, plan.Settings = plainBinary, 1e6, settings+"\nstaleness: {target: 7s, bound: 10s}"

@@ -288,6 +288,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 456: [`Load.Parts` took a batch with an id twice](456-load-with-an-id-twice.md)
 - 457: [A withdrawn Python batch's wait raised while it could still land](457-withdrawn-batch-raises-early.md)
 - 458: [A host's refusal could outgrow gRPC's trailers](458-refusal-outgrows-trailers.md)
+- 459: [A load that begins while a region's relays refill runs unpaced](459-load-that-begins-in-a-gap.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -33,7 +33,8 @@ func DialPublisher(ctx context.Context, origins []string, writer string, options
 
 // PublishWeights implements Client. Freshet's client does the rounding, as it does for any trainer.
 func (p FreshetPublisher) PublishWeights(ctx context.Context, b Batch, rounded func(Rounded)) ([]uint64, error) {
-	whole := client.Batch{Table: b.Table, Bulk: b.Bulk, Weights: b.Weights, IDs: make([]uint64, 0, len(b.Changes))}
+	// The lab makes room for its loads itself.
+	whole := client.Batch{Table: b.Table, Bulk: b.Bulk, Paced: b.Bulk, Weights: b.Weights, IDs: make([]uint64, 0, len(b.Changes))}
 	written := make([]int, 0, len(b.Changes))
 	var deleted []int
 	for i, change := range b.Changes {

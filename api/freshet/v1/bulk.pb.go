@@ -139,7 +139,9 @@ type ReserveResponse struct {
 	RetryAfter *durationpb.Duration `protobuf:"bytes,2,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	PacedBy    string               `protobuf:"bytes,3,opt,name=paced_by,json=pacedBy,proto3" json:"paced_by,omitempty"`
 	// The table's release is live in some region, so its trainer need not ask again until a publish is refused.
-	Live          bool `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	Live bool `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	// The load has had no room for two bounds, and the region in paced_by is not catching up. Only an operator can change that.
+	Stalled       bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *ReserveResponse) GetPacedBy() string {
 func (x *ReserveResponse) GetLive() bool {
 	if x != nil {
 		return x.Live
+	}
+	return false
+}
+
+func (x *ReserveResponse) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
 	}
 	return false
 }
@@ -307,13 +316,14 @@ const file_freshet_v1_bulk_proto_rawDesc = "" +
 	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x14\n" +
 	"\x05table\x18\a \x01(\tR\x05table\x12\x1a\n" +
 	"\btraining\x18\b \x01(\bR\btrainingB\v\n" +
-	"\t_progress\"\x90\x01\n" +
+	"\t_progress\"\xaa\x01\n" +
 	"\x0fReserveResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12\x19\n" +
 	"\bpaced_by\x18\x03 \x01(\tR\apacedBy\x12\x12\n" +
-	"\x04live\x18\x04 \x01(\bR\x04live\"\xcc\x01\n" +
+	"\x04live\x18\x04 \x01(\bR\x04live\x12\x18\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\"\xcc\x01\n" +
 	"\n" +
 	"LoadStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -100,7 +100,7 @@ func (b *bulkService) grant(ctx context.Context, model partition.Model, wanted p
 		wanted.ClusterEmpty = len(tables) == 0
 	}
 	rows, pacedBy := pacer.Reserve(clock.Now(), wanted)
-	response := &freshetv1.ReserveResponse{Rows: uint32(rows), PacedBy: pacedBy, Live: !wanted.Standby}
+	response := &freshetv1.ReserveResponse{Rows: uint32(rows), PacedBy: pacedBy, Live: !wanted.Standby, Stalled: pacer.Stalled(wanted.Load)}
 	if rows < wanted.Rows {
 		response.RetryAfter = durationpb.New(pacer.RetryAfter())
 	}

@@ -38,11 +38,12 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 	m := newMerger(cluster, reports)
 	for _, region := range cluster.Regions {
 		heard, lastHeard := newHoldings(cluster.Partitions), newHoldings(cluster.Partitions)
-		hosts := newHostCounts()
+		hosts, hostsServe := newHostCounts(), false
 		paced := pacing.Region{Name: region.Name, CutOff: true, Unheard: true}
 		for _, node := range region.Relays {
 			if relay := m.relays[node.Name]; relay != nil {
 				paced.CutOff, paced.Unheard = false, false
+				hostsServe = hostsServe || relay.Hosts.GetReady() > 0
 				heard.add(relay, relay.HeardAgo)
 				addHostCounts(hosts, relay.Hosts)
 			} else if relay := m.silent[node.Name]; relay != nil {
@@ -58,6 +59,7 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 		bitsPerSecond := max(in.budget, in.used, 1)
 		if age < 0 || hosts.Ready+notReady(hosts).Count == 0 {
 			paced.OutOfService, paced.CompleteAt, paced.BytesPerSecond = true, now, bitsPerSecond/8
+			paced.HostsServe = hostsServe
 			regions = append(regions, paced)
 			continue
 		}

@@ -28,6 +28,7 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 	cutOff := []pacing.Region{{Name: "europe", CutOff: true, CompleteAt: now - 14*time.Minute, BytesPerSecond: 1000}}
 	longCutOff := []pacing.Region{{Name: "europe", OutOfService: true, CutOff: true, CompleteAt: now, BytesPerSecond: 1000}}
 	outOfService := []pacing.Region{{Name: "europe", OutOfService: true, CompleteAt: now, BytesPerSecond: 1000}}
+	onlyHostsServe := []pacing.Region{{Name: "europe", OutOfService: true, HostsServe: true, CompleteAt: now, BytesPerSecond: 1000}}
 	for name, test := range map[string]struct {
 		age, silence time.Duration
 		hosts        uint32
@@ -42,7 +43,7 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 		"cut off and past the bound":       {age: time.Minute, silence: 15 * time.Minute, hosts: 1, want: longCutOff},
 		"back, and catching up":            {age: 20 * time.Minute, hosts: 1, usedOfEach: 8000, want: europe(20*time.Minute, 2000)},
 		"no hosts":                         {age: time.Minute, want: outOfService},
-		"no proof of its age":              {age: -1, hosts: 1, want: outOfService},
+		"no proof of its age":              {age: -1, hosts: 1, want: onlyHostsServe},
 	} {
 		relay := &report.Relay{
 			Sender: &report.Sender{Name: "europe-1"}, Hosts: &report.HostCounts{Ready: test.hosts}, HeardAgo: inAgeUnits(test.silence),

@@ -50,3 +50,13 @@ func TestAShareHoldsWithNoBound(t *testing.T) {
 		t.Errorf("in an hour, a tenth of the link came to %.0f s of it", got)
 	}
 }
+
+// The pacer has never seen the region in service, since it looks only while a load asks.
+func TestALoadThatBeginsWhileHostsServeWithoutTheirRelaysWaits(t *testing.T) {
+	regions := func(now time.Duration) []Region {
+		return []Region{{Name: "europe", OutOfService: true, HostsServe: true, CompleteAt: now, BytesPerSecond: linkRate}}
+	}
+	if got := secondsGranted(New(), time.Hour, time.Hour+time.Minute, bound, Request{}, regions); got > 0 {
+		t.Errorf("in a minute the load got %.0f s of the link", got)
+	}
+}

@@ -28,8 +28,7 @@ type Request struct {
 	// Standby says that the rows are of a release that is live nowhere. Share, unless zero, is the most of a link that it may take.
 	Standby bool
 	Share   float64
-	// Urgent says that the rows undo bad training, whose writers are stopped. They may fill the widest window even if a region is behind,
-	// since the writers would have added more meanwhile. They may go beyond it while the backlog allows, since many are in that already.
+	// Urgent says that the rows undo bad training, whose writers are stopped. They may use up the margin for a cut; see urgentWindow.
 	Urgent bool
 	// BytesPublished, if it is known, is all that the load has published, under this leader and earlier ones.
 	BytesPublished *int
@@ -52,6 +51,7 @@ type Load struct {
 	since, next milestone
 	// waiting: its last request was not granted in full.
 	waiting bool
+	stall   stall
 }
 
 type milestone struct {
@@ -88,7 +88,7 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 		if request.Urgent {
 			regions = withoutCutOff(regions)
 		}
-		room, tightest := p.room(now, regions, request.Urgent)
+		room, tightest := p.room(now, regions, load, request.Urgent)
 		if request.Standby {
 			room, tightest = p.standbyRoom(now, regions, request, room, tightest)
 		}
@@ -99,6 +99,7 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 			load.PacedBy = tightest
 		}
 		load.waiting = rows < request.Rows
+		load.stall.observe(now, regions, rows, pacedBy)
 		if rows > 0 {
 			p.recordGrant(now, regions, float64(rows)*size)
 			p.chargeShare(now, regions, request.Share, float64(rows)*size)

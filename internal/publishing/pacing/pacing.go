@@ -29,6 +29,8 @@ type Region struct {
 	OutOfService bool
 	// CutOff: none of its relays is heard now. Unheard: nor has any origin node heard one since it started, so it may be serving.
 	CutOff, Unheard bool
+	// HostsServe: it seems OutOfService, but a relay that is heard now has ready hosts. They may be serving on rows that their relays have lost.
+	HostsServe bool
 	// CompleteAt is the time up to which the region is known to have every change. If it is OutOfService, it is the present.
 	CompleteAt time.Duration
 	// BytesPerSecond is how fast its links bring rows in.
@@ -109,6 +111,9 @@ func (p *Pacer) bridgeGap(region Region) Region {
 		p.lastInService[region.Name] = last
 	}
 	if now := region.CompleteAt; !known || region.OutOfService && now-last.CompleteAt > p.bound {
+		if region.HostsServe {
+			region.OutOfService, region.CompleteAt = false, now-Limit(p.target, p.bound) // their age is unknown, so there is no room
+		}
 		return region
 	}
 	last.CutOff = region.CutOff
@@ -143,7 +148,7 @@ func (p *Pacer) regionsInService() []Region {
 }
 
 // room returns the bytes that each of the regions can take now, and the region that can take the fewest.
-func (p *Pacer) room(now time.Duration, regions []Region, urgent bool) (bytes float64, tightest string) {
+func (p *Pacer) room(now time.Duration, regions []Region, load *Load, urgent bool) (bytes float64, tightest string) {
 	bytes = math.Inf(1)
 	if p.unbounded {
 		return bytes, ""
@@ -153,7 +158,7 @@ func (p *Pacer) room(now time.Duration, regions []Region, urgent bool) (bytes fl
 		burst := (p.bound/burstsInBound - overdrive*unpaid).Seconds() * region.BytesPerSecond
 		window := p.window(now, region)
 		if urgent {
-			window = max(p.roomBeforeLimit(now, region), p.widestWindow(region))
+			window = p.urgentWindow(now, region, load.began)
 		}
 		if free := min(window, burst); free < bytes {
 			bytes, tightest = free, region.Name
@@ -165,6 +170,19 @@ func (p *Pacer) room(now time.Duration, regions []Region, urgent bool) (bytes fl
 // window returns how many more bytes a region may have in flight.
 func (p *Pacer) window(now time.Duration, region Region) float64 {
 	return min(p.roomBeforeLimit(now, region), p.widestWindow(region))
+}
+
+// urgentWindow is window for a rollback, whose writers were stopped by the time that it began.
+//
+// A restored row that was waiting keeps its age. So until the region has all that the writers left, each
+// grant may add to its very oldest rows, and a short backlog does not show that those will cross in time.
+func (p *Pacer) urgentWindow(now time.Duration, region Region, began time.Duration) float64 {
+	slack := p.bound - (now - region.CompleteAt)
+	if region.CompleteAt >= began || region.CutOff || slack < 0 {
+		return max(p.roomBeforeLimit(now, region), p.widestWindow(region))
+	}
+	beforeBound := slack.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region.CompleteAt)
+	return min(beforeBound, p.widestWindow(region))
 }
 
 // roomBeforeLimit returns how many more bytes would cross before the region's age has reached the limit.

@@ -189,7 +189,9 @@ func TestARollbackWaitsOnlyForWhatIsInFlight(t *testing.T) {
 	granted := func(request Request) (bytes float64) {
 		p := New()
 		for now := time.Hour; now < time.Hour+3*time.Minute; now += time.Second {
-			p.Observe(target, bound, []Region{regionAt("cut off", time.Hour-11*time.Minute, linkRate)})
+			region := regionAt("cut off", time.Hour-11*time.Minute, linkRate)
+			region.CutOff = true
+			p.Observe(target, bound, []Region{region})
 			request.Rows, request.RowBytes = 1<<30, rowBytes
 			rows, _ := p.Reserve(now, request)
 			bytes += 256 * float64(rows)

@@ -4,7 +4,7 @@ import itertools
 import math
 import threading
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
 import numpy as np
@@ -68,6 +68,16 @@ class Batch:
     @classmethod
     def deleting(cls, table: Table, ids: Array) -> Self:
         return cls(table, _distinct(ids))
+
+    def some_rows(self, rows: slice) -> Self:
+        """Returns a part of the batch, which shares its memory and its parities."""
+        return replace(
+            self,
+            ids=self.ids[rows],
+            values=None if self.values is None else self.values[rows],
+            importance=None if self.importance is None else self.importance[rows],
+            parities=None if self.parities is None else self.parities[rows],
+        )
 
     def pack(self, partitions: int, groups: int) -> Iterator[tuple[int, Positions, PackedRows]]:
         """Yields each part's group and rows. Groups take turns, so that sending parts in order keeps all busy."""

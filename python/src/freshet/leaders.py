@@ -6,6 +6,7 @@ reached through another node.
 """
 
 import contextlib
+import math
 import secrets
 import threading
 import time
@@ -106,15 +107,15 @@ class Leaders:
         with self._changed:
             return group in self._detoured
 
-    def wait_for(self, group: int) -> Node | None:
-        """Returns the group's leader once it has one, or None once closed. Raises if every node refuses to say."""
+    def wait_for(self, group: int, deadline: float = math.inf) -> Node | None:
+        """Returns the group's leader once it has one, or None once closed or late. Raises if no node will say."""
         with self._changed:
-            while not self._closed.is_set():
+            while not self._closed.is_set() and (left := deadline - time.monotonic()) > 0:
                 if leader := self.leader(group):
                     return leader
                 if refusal := self.refusal():
                     raise refusal.with_traceback(None)
-                self._changed.wait()
+                self._changed.wait(min(left, threading.TIMEOUT_MAX))
         return None
 
     def refusal(self) -> grpc.RpcError | None:

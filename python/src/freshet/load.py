@@ -75,7 +75,7 @@ class Load:
             if answer.live:
                 self._live.add(batch.table.release)
             must_wait = answer.rows < request.rows
-            yield _some_rows(batch, slice(done, done + answer.rows)), must_wait
+            yield dataclasses.replace(batch.some_rows(slice(done, done + answer.rows)), bulk=True), must_wait
             done += answer.rows
             if batch.values is not None:
                 self._granted += answer.rows
@@ -95,14 +95,3 @@ class Load:
             minutes = (now - self._began) * (1 - progress) / progress / 60
             estimate = f": {progress:.0%} done, about {minutes:.0f} minutes to go"
         _log.warning("the model is being published at a pace set by %s%s", region, estimate)
-
-
-def _some_rows(batch: Batch, rows: slice) -> Batch:
-    return dataclasses.replace(
-        batch,
-        bulk=True,
-        ids=batch.ids[rows],
-        values=None if batch.values is None else batch.values[rows],
-        importance=None if batch.importance is None else batch.importance[rows],
-        parities=None if batch.parities is None else batch.parities[rows],
-    )

@@ -1,5 +1,6 @@
 """Reads what the origin has. Each answer includes every publish that was acknowledged before the call."""
 
+import math
 import time
 from collections.abc import Callable, Iterator
 from typing import TypeVar
@@ -29,11 +30,14 @@ _Answer = TypeVar("_Answer")
 class OriginReader:
     """Asks each group's leader, and retries for as long as the answer is wanted."""
 
-    def __init__(self, leaders: Leaders, partitions: int, groups: int, wanted: Callable[[], bool]) -> None:
+    def __init__(
+        self, leaders: Leaders, partitions: int, groups: int, wanted: Callable[[], bool], deadline: float = math.inf
+    ) -> None:
         self._leaders = leaders
         self._partitions = partitions
         self._groups = groups
         self._wanted = wanted
+        self._deadline = deadline
 
     def read(self, table: Table, ids: Ids) -> list[bytes]:
         """Returns each row's bytes, which are empty if the origin does not have it."""
@@ -70,7 +74,7 @@ class OriginReader:
         request: _Request,
         intact: Callable[[_Request, _Answer], bool],
     ) -> _Answer:
-        while (leader := self._leaders.wait_for(group)) and self._wanted():
+        while (leader := self._leaders.wait_for(group, self._deadline)) and self._wanted():
             try:
                 answer = call(leader, request, _TIMEOUT).result()
                 if intact(request, answer):
@@ -81,4 +85,6 @@ class OriginReader:
                 if not transient(error):
                     raise FreshetError(f"the origin refused: {explain(error)}") from None
             time.sleep(_PAUSE)
+        if time.monotonic() >= self._deadline:
+            raise TimeoutError(f"group {group} of the origin did not answer in time: see `freshet status`")
         raise FreshetError("the publisher or its mirror is closed")

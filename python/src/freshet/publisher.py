@@ -2,10 +2,12 @@
 
 import contextlib
 import math
+import secrets
 import threading
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Self, TypeVar
 
 import numpy as np
@@ -28,9 +30,11 @@ from freshet.owner import Owner
 from freshet.packed_rows import PackedRows
 from freshet.receipt import Receipt
 from freshet.releases import BASE, name_in
+from freshet.room import parts_with_room
 from freshet.router import Router
 from freshet.shelter import OrderedShelter, sheltered
 from freshet.table import Table, find_table, tables_of
+from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.directory_pb2 import DescribeResponse
 from freshet.v1.publish_pb2 import PublishToGroupResponse, Stamp
 
@@ -83,6 +87,7 @@ class Publisher:
         self._router = Router(self._leaders, description.groups)
         self._lanes = self._router.lanes
         self._partitions = description.partitions
+        self._load = secrets.randbits(64)  # by which the origin paces all bulk batches
         try:
             self._stamp = self._open(writer)
             self._lag_reporter = LagReporter(self._leaders, self._stamp)
@@ -157,6 +162,7 @@ class Publisher:
         weights has a row for each id, and no id may appear twice. A dense table takes one id, and weights of any
         shape. importance has, for each id, a hint from 0 (none) upward of how much the change matters.
         bulk marks an import or a first load, so that `precision: auto` does not take it for the pace of training.
+        The call then blocks until the regions have had room for every row, which may take far longer than the timeout.
 
         If the rows fail a check, nothing is sent. It blocks while the queue is full, which is how an overloaded origin
         slows a trainer. An interrupt gives up the batch, as in Receipt.wait.
@@ -195,17 +201,36 @@ class Publisher:
         if batch.paced and batch.table.by_default and self._began_live:
             batch = replace(batch, table=replace(batch.table, by_default=False))
         receipt = Receipt(batch, deadline)
-
-        def push_parts() -> None:
-            for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
-                receipt._push(self._lanes[group], Part(self._stamp, packed, deadline, batch.withdrawn), rows)
-
         try:
-            self._shelter.run(push_parts)
+            if batch.bulk and not batch.paced:
+                self._queue_paced(batch, receipt)
+            else:
+                self._shelter.run(partial(self._queue, batch, 0, receipt, deadline))
             return finish(receipt)
         except BaseException:
             receipt._give_up()
             raise
+
+    def _queue(self, batch: Batch, first: int, receipt: Receipt, deadline: float) -> None:
+        """Queues the receipt's rows from first on."""
+        for group, rows, packed in batch.pack(self._partitions, len(self._lanes)):
+            part = Part(self._stamp, packed, deadline, batch.withdrawn)
+            receipt._push(self._lanes[group], part, rows + first if first else rows)
+
+    def _queue_paced(self, batch: Batch, receipt: Receipt) -> None:
+        """Queues each part once the regions have room for it. The waits for room do not count against the timeout."""
+        done = 0
+        for part in parts_with_room(batch, self._reserve):
+            receipt._deadline = self._deadline()
+            self._shelter.run(partial(self._queue, part, done, receipt, receipt._deadline))
+            done += len(part.ids)
+            if done < len(batch.ids):
+                receipt._wait_for_new_parts()  # A refusal must not wait for the room that the rest would need.
+
+    def _reserve(self, request: ReserveRequest) -> ReserveResponse:
+        request.load, request.name = self._load, self._stamp.writer
+        origin = OriginReader(self._leaders, self._partitions, len(self._lanes), lambda: True, self._deadline())
+        return sheltered(partial(origin.reserve, request))
 
     def _read(self, table: Table, id: int, wanted: Callable[[], bool]) -> NDArray[np.float32] | None:
         """Returns a row as the origin has it, or None if it has none. It retries for as long as the row is wanted."""

@@ -25,6 +25,7 @@ class Receipt:
         self._rows = len(batch.ids)
         self._parts: list[tuple[Lane, Part, Positions]] = []
         self._deadline = deadline
+        self._awaited = 0
         self._is_given_up = False
         self._owner = Owner()
 
@@ -58,6 +59,12 @@ class Receipt:
             if not acknowledgement_intact(answer):  # It passed as it arrived, but may have waited long since.
                 raise FreshetError("the versions of published rows were damaged in memory: publish them again")
         return versions
+
+    def _wait_for_new_parts(self) -> None:
+        """Raises the first error of the parts that have been pushed since the last call."""
+        for _, part, _ in self._parts[self._awaited :]:
+            part.answer.result(seconds_until(self._deadline))
+        self._awaited = len(self._parts)
 
     def _push(self, lane: Lane, part: Part, rows: Positions) -> None:
         self._parts.append((lane, part, rows))

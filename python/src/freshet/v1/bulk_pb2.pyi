@@ -29,16 +29,18 @@ class ReserveRequest(_message.Message):
     def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ..., table: _Optional[str] = ..., training: bool = ...) -> None: ...
 
 class ReserveResponse(_message.Message):
-    __slots__ = ("rows", "retry_after", "paced_by", "live")
+    __slots__ = ("rows", "retry_after", "paced_by", "live", "stalled")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
     PACED_BY_FIELD_NUMBER: _ClassVar[int]
     LIVE_FIELD_NUMBER: _ClassVar[int]
+    STALLED_FIELD_NUMBER: _ClassVar[int]
     rows: int
     retry_after: _duration_pb2.Duration
     paced_by: str
     live: bool
-    def __init__(self, rows: _Optional[int] = ..., retry_after: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., live: bool = ...) -> None: ...
+    stalled: bool
+    def __init__(self, rows: _Optional[int] = ..., retry_after: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., live: bool = ..., stalled: bool = ...) -> None: ...
 
 class LoadStatus(_message.Message):
     __slots__ = ("name", "rows", "progress", "remaining", "paced_by", "first")

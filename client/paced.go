@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+// submitPaced is Submit for a Bulk batch that has no grant. It queues each part once the regions have room for it.
+func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) {
+	// All rows are checked, and put on one grid, before any is sent. The checksum covers them while they wait.
+	if b.sum == 0 {
+		b = b.Summed()
+	}
+	b, err := p.Round(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.life, cancel)()
+	// The origin forgets a load that has been silent, and takes one that begins with rows for another leader's.
+	p.hasLoaded.Store(true)
+	if _, err := p.load.call(waiting, &freshetv1.ReserveRequest{}); err != nil {
+		return nil, err
+	}
+
+	whole := &Receipt{rows: len(b.IDs) + len(b.Deletes), bytes: len(b.Values), grid: *b.RoundedTo}
+	for done := 0; done < whole.rows && err == nil; {
+		var part *Receipt
+		if part, err = p.submitPart(ctx, waiting, b, done); err != nil {
+			break
+		}
+		whole.add(part, done)
+		if done += part.rows; done < whole.rows {
+			_, err = part.Wait() // a refusal must not wait for the room that the rest would need
+		}
+	}
+	if len(whole.parts) == 0 && err != nil {
+		return nil, err
+	}
+	whole.cutShort = err
+	return whole, nil
+}
+
+func (p *Publisher) submitPart(ctx, waiting context.Context, b Batch, done int) (*Receipt, error) {
+	part, err := p.load.nextPart(waiting, b, done)
+	if err != nil {
+		return nil, err
+	}
+	part.Paced = false // a release that is live nowhere takes only the loads that are begun for it
+	return p.submit(ctx, part)
+}

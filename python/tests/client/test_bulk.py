@@ -1,0 +1,41 @@
+"""A bulk publish waits for room on the links, so that it makes no host refuse."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from freshet import Publisher, Reader
+from freshet.local import Cluster
+
+TABLES = [{"name": "live", "format": "fp32", "dimension": 4}, {"name": "backfill", "format": "fp32", "dimension": 64}]
+SETTINGS = {"staleness": {"target": "7s", "bound": "10s"}, "partitions": 6, "groups": 3}
+
+
+def test_a_bulk_publish_that_outlasts_the_bound_and_the_timeout_fails_no_lookup(eventually):
+    ids, few = np.arange(7000), np.arange(16)
+    weights = np.random.default_rng(1).standard_normal((len(ids), 64), np.float32)  # over 12 seconds of the link
+    with (
+        Cluster(TABLES, settings=SETTINGS, budget="1Mbps") as cluster,
+        Publisher(cluster.origin_addresses, "trainer") as publisher,
+        Reader(cluster.relay_addresses) as reader,
+        ThreadPoolExecutor() as threads,
+    ):
+        publisher.publish("live", few, np.ones((16, 4), np.float32))
+        eventually(lambda: reader.lookup("live", few).found.all())
+        publisher.timeout = 8
+        loading = threads.submit(publisher.publish, "backfill", ids, weights, bulk=True)
+        while not (loading.done() and reader.lookup("backfill", ids).found.all()):
+            assert reader.lookup("live", few).found.all()
+            assert not loading.done() or loading.exception() is None
+            time.sleep(0.2)
+        served = reader.lookup("backfill", ids)
+        assert np.array_equal(served.weights(), weights)
+        assert np.array_equal(served.versions, loading.result())
+
+        for node in cluster.origins:
+            node.kill()
+        publisher.timeout = 1
+        with pytest.raises(TimeoutError):
+            publisher.publish("backfill", ids, weights, bulk=True)
