@@ -16,7 +16,8 @@ import (
 )
 
 // Rescue offers salvaged rows to the origin, which publishes those that it has provably lost, and those that the request chooses.
-// The rows may be of any groups: the request's own is ignored. One with no rows goes to every group. It is safe to repeat.
+// The rows may be of any groups: the request's own is ignored. One with no rows goes to every group,
+// unless it has a frontier, which is its own group's. It is safe to repeat.
 // If the request has a checksum, each part is held to it before it is sent.
 func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (*freshetv1.RescueResponse, error) {
 	table, err := o.table(ctx, request.Table)
@@ -32,7 +33,9 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 	}
 	total := &freshetv1.RescueResponse{}
 	parts := rows.Split(o.shape, batch.PartRows(rows.Table))
-	if rows.Len() == 0 {
+	if request.Frontier != nil && rows.Len() == 0 {
+		parts = []batch.Part{{Group: int(request.Group)}}
+	} else if rows.Len() == 0 {
 		parts = make([]batch.Part, o.shape.Groups)
 		for group := range parts {
 			parts[group].Group = group
@@ -43,7 +46,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
 			Terms: request.Terms, Highest: request.Highest, Doubtful: request.Doubtful, DryRun: request.DryRun,
 			SalvageId: request.SalvageId, Guessed: request.Guessed, Restamped: request.Restamped, DeleteUnknown: request.DeleteUnknown,
-			Frontiers: request.Frontiers,
+			Frontier: request.Frontier,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])

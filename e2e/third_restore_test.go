@@ -88,8 +88,7 @@ func TestAnOlderTombstoneHidesNoDeleteThatALostOriginKnewOfOnlyFromAnImport(t *t
 	older, newer := salvage(host.Data), salvage(early, exported)
 
 	restore()
-	c.mustCommand("import", newer)
-	c.mustCommand("redelete", newer)
+	c.mustCommand("import", newer) // a redelete would renew those tombstones
 	second := salvage(slices.Collect(maps.Values(c.moveAway(c.Origins...)))...)
 
 	restore()

@@ -8,13 +8,15 @@ import (
 
 // doubtfulFlag is the operator's choice for salvaged rows that the origin cannot prove newer than its own.
 type doubtfulFlag struct {
-	Doubtful string `enum:"ask,keep,merge,take" default:"ask" help:"For a salvage, if the origin has been used since it lost those rows: keep the origin's, take the salvaged ones, or merge, which takes only those that the origin has not changed. Ask keeps them, and fails."`
+	Doubtful string `enum:"ask,keep,merge,rebase,take" default:"ask" help:"For a salvage, if the origin has been used since it lost those rows: keep the origin's, take the salvaged ones, merge, which takes only those that the origin has not changed, or rebase, which takes all but those that a trainer has written since. Ask keeps them, and fails."`
 }
 
 func (f doubtfulFlag) choice() freshetv1.RescueRequest_Doubtful {
 	switch f.Doubtful {
 	case "merge":
 		return freshetv1.RescueRequest_DOUBTFUL_MERGE
+	case "rebase":
+		return freshetv1.RescueRequest_DOUBTFUL_REBASE
 	case "take":
 		return freshetv1.RescueRequest_DOUBTFUL_TAKE
 	}
@@ -27,7 +29,8 @@ func (f doubtfulFlag) demandChoice(doubtful, conflicting int) error {
 		return nil
 	}
 	return fmt.Errorf("%d rows were left as the origin has them, because it cannot prove that the salvage is newer. It may have changed %d of them itself. "+
-		"Run this again with --doubtful merge to take only the others, which is right if a trainer has run since; "+
-		"with --doubtful take to take them all, which is right if none has; or with --doubtful keep to take none, as after a rollback. "+
+		"Run this again with --doubtful take to take them all, which is right if no trainer has run since. If one has, give --doubtful rebase to take all "+
+		"but those that it has written since the origin was restored or overridden, which is right if the regions served these rows until then, "+
+		"or --doubtful merge to take only those that the origin has not changed. Give --doubtful keep to take none, as after a rollback. "+
 		"If another salvage or an export has been imported, first salvage all their folders together", doubtful, conflicting)
 }

@@ -32,6 +32,8 @@ const (
 	RescueRequest_DOUBTFUL_MERGE RescueRequest_Doubtful = 1
 	// All.
 	RescueRequest_DOUBTFUL_TAKE RescueRequest_Doubtful = 2
+	// All but those that a writer has changed since the group was restarted or overridden, and those that another salvage has outdated.
+	RescueRequest_DOUBTFUL_REBASE RescueRequest_Doubtful = 3
 )
 
 // Enum value maps for RescueRequest_Doubtful.
@@ -40,11 +42,13 @@ var (
 		0: "DOUBTFUL_UNSPECIFIED",
 		1: "DOUBTFUL_MERGE",
 		2: "DOUBTFUL_TAKE",
+		3: "DOUBTFUL_REBASE",
 	}
 	RescueRequest_Doubtful_value = map[string]int32{
 		"DOUBTFUL_UNSPECIFIED": 0,
 		"DOUBTFUL_MERGE":       1,
 		"DOUBTFUL_TAKE":        2,
+		"DOUBTFUL_REBASE":      3,
 	}
 )
 
@@ -709,10 +713,10 @@ type RescueRequest struct {
 	DeleteUnknown bool `protobuf:"varint,21,opt,name=delete_unknown,json=deleteUnknown,proto3" json:"delete_unknown,omitempty"`
 	// Only count.
 	DryRun bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Set in a request that follows all of the table's rows: for each group, the version up to which the salvage had every change.
-	Frontiers []uint64 `protobuf:"fixed64,22,rep,packed,name=frontiers,proto3" json:"frontiers,omitempty"`
+	// Set in a request that follows all of the table's rows: the version up to which the salvage had every change of the group's.
+	Frontier *uint64 `protobuf:"fixed64,22,opt,name=frontier,proto3,oneof" json:"frontier,omitempty"`
 	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
-	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown, and then frontiers.
+	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown, and then any frontier.
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
 	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -847,11 +851,11 @@ func (x *RescueRequest) GetDryRun() bool {
 	return false
 }
 
-func (x *RescueRequest) GetFrontiers() []uint64 {
-	if x != nil {
-		return x.Frontiers
+func (x *RescueRequest) GetFrontier() uint64 {
+	if x != nil && x.Frontier != nil {
+		return *x.Frontier
 	}
-	return nil
+	return 0
 }
 
 func (x *RescueRequest) GetChecksum() uint64 {
@@ -1452,7 +1456,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"$\n" +
 	"\x0eExpireResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\x9b\x05\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xc0\x05\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1469,16 +1473,18 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\trestamped\x18\x11 \x01(\x06R\trestamped\x12>\n" +
 	"\bdoubtful\x18\x14 \x01(\x0e2\".freshet.v1.RescueRequest.DoubtfulR\bdoubtful\x12%\n" +
 	"\x0edelete_unknown\x18\x15 \x01(\bR\rdeleteUnknown\x12\x17\n" +
-	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1c\n" +
-	"\tfrontiers\x18\x16 \x03(\x06R\tfrontiers\x12\x1a\n" +
+	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1f\n" +
+	"\bfrontier\x18\x16 \x01(\x06H\x00R\bfrontier\x88\x01\x01\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x1a,\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x06R\x05after\"K\n" +
+	"\x05after\x18\x02 \x01(\x06R\x05after\"`\n" +
 	"\bDoubtful\x12\x18\n" +
 	"\x14DOUBTFUL_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDOUBTFUL_MERGE\x10\x01\x12\x11\n" +
-	"\rDOUBTFUL_TAKE\x10\x02J\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\xf6\x01\n" +
+	"\rDOUBTFUL_TAKE\x10\x02\x12\x13\n" +
+	"\x0fDOUBTFUL_REBASE\x10\x03B\v\n" +
+	"\t_frontierJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\xf6\x01\n" +
 	"\x0eRescueResponse\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\x04R\tunchanged\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x14\n" +
@@ -1604,6 +1610,7 @@ func file_freshet_v1_table_proto_init() {
 		return
 	}
 	file_freshet_v1_directory_proto_init()
+	file_freshet_v1_table_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -84,8 +84,8 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	// Once this entry has been applied, so have all the publishes that were proposed before the lock.
 	view := o.ledgers[number].View()
 	announcement := ledger.SalvageEntry(time.Now(), request.SalvageId)
-	if number < len(request.Frontiers) {
-		announcement = ledger.SalvagedEntry(time.Now(), request.SalvageId, salvaged.Table, row.Version(request.Frontiers[number]))
+	if request.Frontier != nil {
+		announcement = ledger.SalvagedEntry(time.Now(), salvageOf(request), salvaged.Table, row.Version(request.GetFrontier()))
 	}
 	judgedAt, err := o.proposeAndWait(ctx, number, announcement)
 	if err != nil {
@@ -105,13 +105,12 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	return response, err
 }
 
-// positionOf returns how far the salvaged copies had got, and by which history.
-func positionOf(request *freshetv1.RescueRequest) history.Position {
+func salvageOf(request *freshetv1.RescueRequest) ledger.Salvage {
 	from := history.Position{History: history.History{Restamped: row.Version(request.Restamped)}, Highest: row.Version(request.Highest)}
 	for _, term := range request.Terms[max(0, len(request.Terms)-history.MaxTerms):] {
 		from.Terms = append(from.Terms, history.Term{ID: term.Id, After: row.Version(term.After)})
 	}
-	return from
+	return ledger.Salvage{ID: request.SalvageId, Position: from, Guessed: request.Guessed}
 }
 
 // checksumRescue adds a checksum to the entry that publishes the lost rows, and then follows them back to the request's checksum.
@@ -129,25 +128,29 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 		rows[i] = row.Row{Key: salvaged.Table.Key(salvaged.ID(i)), Version: row.Version(request.Versions[i]), Value: salvaged.Value(i)}
 	}
 	lost := batch.Batch{Table: salvaged.Table}
-	judgements, ok := view.Judge(salvaged.Table, rows, ledger.Salvage{ID: request.SalvageId, Position: positionOf(request), Guessed: request.Guessed})
+	judgements, ok := view.Judge(salvaged.Table, rows, salvageOf(request))
 	if !ok {
 		return nil, lost, group.ErrNotLeader
 	}
-	takesAll := request.Doubtful == freshetv1.RescueRequest_DOUBTFUL_TAKE
-	merges := takesAll || request.Doubtful == freshetv1.RescueRequest_DOUBTFUL_MERGE
 	response := &freshetv1.RescueResponse{}
 	for i, judged := range judgements {
+		chosen := isChosen(judged, request)
 		switch {
 		case judged.Relation == ledger.Same:
 			response.Unchanged++
+		case rows[i].Deleted() && !judged.Exists:
+			response.Unchanged++
+			if chosen {
+				lost.Deletes = append(lost.Deletes, salvaged.ID(i))
+			}
 		case judged.Relation == ledger.Superseded:
 			response.Superseded++
-		case judged.Relation == ledger.Conflicting && !takesAll:
+		case judged.Relation == ledger.Conflicting && !chosen:
 			response.Doubtful++
 			response.Conflicting++
-		case judged.Relation == ledger.Mergeable && !merges:
+		case judged.Relation == ledger.Mergeable && !chosen:
 			response.Doubtful++
-		case judged.Relation == ledger.Unknown && !request.DeleteUnknown:
+		case judged.Relation == ledger.Unknown && !chosen:
 			response.Unknown++
 		case rows[i].Deleted():
 			response.Deleted++
@@ -163,6 +166,23 @@ func chooseLost(view ledger.View, request *freshetv1.RescueRequest, salvaged bat
 		}
 	}
 	return response, lost, nil
+}
+
+// isChosen reports whether a request has a row published.
+func isChosen(judged ledger.Judgement, request *freshetv1.RescueRequest) bool {
+	takes := request.Doubtful == freshetv1.RescueRequest_DOUBTFUL_TAKE
+	rebases := request.Doubtful == freshetv1.RescueRequest_DOUBTFUL_REBASE
+	switch judged.Relation {
+	case ledger.Lost:
+		return true
+	case ledger.Mergeable:
+		return takes || rebases || request.Doubtful == freshetv1.RescueRequest_DOUBTFUL_MERGE
+	case ledger.Conflicting:
+		return takes || rebases && !judged.Stands
+	case ledger.Unknown:
+		return request.DeleteUnknown
+	}
+	return false
 }
 
 // proposeAndWait returns the version that an entry was given.

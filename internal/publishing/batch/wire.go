@@ -52,7 +52,10 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 			words[7+i] = 1
 		}
 	}
-	return hashWords(append(words, r.Frontiers...))
+	if r.Frontier != nil {
+		words = append(words, r.GetFrontier())
+	}
+	return hashWords(words)
 }
 
 // RescueIntact reports whether a rescue passes its checksum, or has none.

@@ -16,6 +16,7 @@ type changes struct {
 	ReopenedAt row.Version `json:",omitempty"`
 	Use        use         `json:",omitzero"`
 	Survived   survived    `json:",omitzero"`
+	Salvages   salvages    `json:",omitzero"`
 }
 
 // use says when the group was last used: when a writer was opened or published, a table was dropped, or a salvage was loaded.
@@ -49,6 +50,9 @@ func changesOf(saved *summary) changes {
 	if saved.Changes != nil {
 		c = *saved.Changes
 	}
+	if !saved.RecordsSalvages {
+		c.Salvages = salvages{UnknownUpTo: last, DeletedByOthers: c.Deleted}
+	}
 	if c.Use == (use{}) {
 		c.Use.ByOthers = c.Written
 		c.Use.ByOtherSalvages = c.Written
@@ -66,6 +70,12 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 	if len(p.writer) > 0 || hasRows && !ofLastSalvage {
 		c.Use.ByOthers = version
 	}
+	if hasRows && p.rescue {
+		c.Salvages = c.Salvages.afterRescue(c.Written, version)
+	}
+	if p.Deletes > 0 && !p.rescue {
+		c.Salvages.DeletedByOthers = version
+	}
 	if hasRows {
 		c.Written = version
 	}
@@ -78,6 +88,7 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 func (c changes) afterDrop(version row.Version) changes {
 	c.Written = version
 	c.Deleted = version
+	c.Salvages.DeletedByOthers = version
 	c.Use.ByOthers = version
 	return c
 }

@@ -55,6 +55,8 @@ type summary struct {
 	Changes   *changes
 	Rollbacks *rollbacks `json:",omitempty"`
 	Dating    *dating    `json:",omitempty"`
+	// RecordsSalvages is false in images from before Changes had those.
+	RecordsSalvages bool
 }
 
 func (s *summary) lineageSum() history.Sum {
@@ -67,6 +69,7 @@ func (l *Ledger) Freeze() group.Image {
 	frozen.ForgottenEpoch = l.writers.forgottenEpoch
 	frozen.Models = l.models[1:]
 	frozen.Changes = new(l.changes)
+	frozen.RecordsSalvages = true
 	frozen.Rollbacks = l.rollbacks.Load()
 	frozen.Dating = l.dating.Load()
 	frozen.ExpiryClocks = l.clocks.save()

@@ -18,6 +18,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/history"
@@ -27,7 +28,8 @@ import (
 )
 
 const (
-	// kindSalvage is followed by 8 bytes each: the wall clock in seconds, and Salvage.ID. After a table's last rows, it also has that table and a frontier.
+	// kindSalvage is followed by 8 bytes each: the wall clock in seconds, and Salvage.ID. After a table's last rows, it also has
+	// that table, a frontier, and the salvage's position: its highest version, and each term's id and after.
 	kindSalvage = 70
 	// Stored logs may have these two kinds, which held hints for merging. They changed no row and took no version.
 	kindRetiredSources, kindRetiredForgotten = 42, 43
@@ -47,7 +49,8 @@ type Salvage struct {
 type Relation int
 
 const (
-	// Same: the group has those very bytes.
+	// Same: the group has those very bytes. The lost delete of a row that it has never had is not Same:
+	// it should leave a tombstone, or an older salvage would bring the row back.
 	Same Relation = iota
 	// Lost: the salvaged state is from after the fork, and nobody has used the group since.
 	Lost
@@ -66,6 +69,9 @@ const (
 type Judgement struct {
 	Relation Relation
 	Exists   bool
+	// Stands says of a Conflicting row that the group's state is likely the newer. A writer may have changed it
+	// since the group was restarted or overridden, or another salvage has had the salvaged state and gone on.
+	Stands bool
 }
 
 // errOvertaken has the caller judge again.
@@ -78,22 +84,37 @@ func SalvageEntry(wall time.Time, id uint64) []byte {
 }
 
 // SalvagedEntry is SalvageEntry for a salvage all of whose rows of a table have been judged. It had every change up to frontier.
-func SalvagedEntry(wall time.Time, id uint64, table row.Table, frontier row.Version) []byte {
-	entry := binary.LittleEndian.AppendUint64(SalvageEntry(wall, id), uint64(table))
-	return binary.LittleEndian.AppendUint64(entry, uint64(frontier))
+func SalvagedEntry(wall time.Time, from Salvage, table row.Table, frontier row.Version) []byte {
+	words := []uint64{uint64(table), uint64(frontier), uint64(from.Position.Highest)}
+	terms := from.Position.Terms
+	for _, term := range terms[max(0, len(terms)-mostSalvagedTerms):] {
+		words = append(words, term.ID, uint64(term.After))
+	}
+	entry, _ := binary.Append(SalvageEntry(wall, from.ID), binary.LittleEndian, words) // words have a fixed size
+	return entry
 }
 
 func (l *Ledger) applySalvage(now time.Duration, body []byte) (uint64, error) {
-	if len(body) != 16 && len(body) != 32 {
+	words := make([]uint64, len(body)/8)
+	_, _ = binary.Decode(body, binary.LittleEndian, words) // it is long enough
+	followsTable := len(words) >= 5 && len(words)%2 == 1
+	if len(body)%8 != 0 || len(words) != 2 && !followsTable {
 		return 0, errMalformed
 	}
-	version := l.version.Next(time.Unix(int64(binary.LittleEndian.Uint64(body)), 0))
+	version := l.version.Next(time.Unix(int64(words[0]), 0))
 	if !l.issue(version) {
 		return 0, group.ErrNotLeader
 	}
-	c := l.changes.afterSalvage(version, binary.LittleEndian.Uint64(body[8:]))
-	if len(body) == 32 {
-		c.Survived = c.Survived.afterSalvage(row.Table(binary.LittleEndian.Uint64(body[16:])), row.Version(binary.LittleEndian.Uint64(body[24:])))
+	from := Salvage{ID: words[1]}
+	c := l.changes.afterSalvage(version, from.ID)
+	if followsTable {
+		table, frontier := row.Table(words[2]), row.Version(words[3])
+		from.Position.Highest = row.Version(words[4])
+		for term := range slices.Chunk(words[5:], 2) {
+			from.Position.Terms = append(from.Position.Terms, history.Term{ID: term[0], After: row.Version(term[1])})
+		}
+		c.Survived = c.Survived.afterSalvage(table, frontier)
+		c.Salvages = c.Salvages.afterImport(from, table, frontier)
 	}
 	l.setChanges(c)
 	for _, held := range l.copies {
@@ -118,7 +139,7 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from Salvage) ([]Judgem
 	l.swapping.RLock()
 	defer l.swapping.RUnlock()
 	judgements := make([]Judgement, len(salvaged))
-	forks := map[int]row.Version{}
+	partings := map[int]parting{}
 	for n, r := range salvaged {
 		i, ok := l.copyOfRow(table, r.Key)
 		if !ok || v.incarnation != l.incarnation {
@@ -127,10 +148,11 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from Salvage) ([]Judgem
 		held := l.copies[i]
 		held.RLock()
 		rows := held.Partition.Rows
-		if _, known := forks[i]; !known {
-			forks[i] = history.LastShared(from.Position, rows.History.At(rows.Frontier))
+		c := l.currentChanges()
+		if _, known := partings[i]; !known {
+			partings[i] = c.partingFrom(from, rows.History.At(rows.Frontier), table)
 		}
-		judgements[n] = l.currentChanges().judge(rows, table, r, from, forks[i])
+		judgements[n] = c.judge(c.lastChange(rows, rows.Existing(table), r.Key), r, partings[i])
 		held.RUnlock()
 		if held.Damaged() {
 			return nil, false
@@ -139,21 +161,55 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from Salvage) ([]Judgem
 	return judgements, true
 }
 
-func (c changes) judge(rows *rowset.Set, table row.Table, salvaged row.Row, from Salvage, fork row.Version) Judgement {
-	value, changedBy := c.lastChange(rows, rows.Existing(table), salvaged.Key)
-	judgement := Judgement{Exists: value != nil}
+// parting says where a salvage's history and the group's went separate ways, for one table.
+type parting struct {
+	from Salvage
+	fork row.Version
+	// interrupted is the group's last version before its first restart or override since the fork. What it wrote
+	// between the two is the end of a log that the salvaged history went on without, as a deposed leader's is.
+	interrupted row.Version
+	// covered is from salvages.coveredByOthers.
+	covered row.Version
+}
+
+func (c changes) partingFrom(from Salvage, ours history.Position, table row.Table) parting {
+	fork := history.LastShared(from.Position, ours)
+	p := parting{from: from, fork: fork, interrupted: fork, covered: c.Salvages.coveredByOthers(from, table)}
+	for i, term := range ours.Terms {
+		last := ours.Highest
+		if i+1 < len(ours.Terms) {
+			last = ours.Terms[i+1].After
+		}
+		isOverride := last.Era() > term.After.Era()
+		if fork != 0 && term.After >= fork && (isOverride || followsRestart(term)) {
+			p.interrupted = term.After
+			break
+		}
+	}
+	return p
+}
+
+func (c changes) judge(ours lastChange, salvaged row.Row, p parting) Judgement {
+	from, fork := p.from, p.fork
+	judgement := Judgement{Exists: ours.value != nil}
+	changed := ours.atMost > fork
 	beforeFork := salvaged.Version <= fork || isOnlyRestamped(salvaged, from.Position, fork)
-	fromOtherSalvage := changedBy > fork && c.Use.lastSalvageOtherThan(from.ID) > fork // or from a trainer: a row does not say
+	maybeSalvaged := c.Salvages.took(ours.atMost) || ours.atMost <= c.Salvages.UnknownUpTo
+	fromOtherSalvage := changed && maybeSalvaged && c.Use.lastSalvageOtherThan(from.ID) > fork
 	whollyShared := fork != 0 && fork == from.Position.Highest
+	needsTombstone := salvaged.Deleted() && !beforeFork && !changed
+	// The other salvage's deletes may not have been made yet, so a row from before the fork outdates no delete.
+	outdated := salvaged.Version <= p.covered && ours.byWriter <= fork && !needsTombstone
 	switch {
-	case bytes.Equal(value, salvaged.Value):
+	case bytes.Equal(ours.value, salvaged.Value) && !needsTombstone:
 		judgement.Relation = Same
 	case beforeFork && salvaged.Deleted() && fromOtherSalvage && !whollyShared:
 		judgement.Relation = Unknown
 	case beforeFork:
 		judgement.Relation = Superseded
-	case changedBy > fork:
+	case changed, outdated:
 		judgement.Relation = Conflicting
+		judgement.Stands = outdated || ours.byWriter > p.interrupted
 	case from.Guessed, c.Use.lastOtherThan(from.ID) > fork:
 		judgement.Relation = Mergeable
 	default:
@@ -172,24 +228,37 @@ func isOnlyRestamped(salvaged row.Row, from history.Position, fork row.Version) 
 	return term != history.Term{} && term.After <= fork
 }
 
-// lastChange returns a row's value, and a version after which it has been neither written nor deleted.
-// That is the row's own, unless an override has raised it or its tombstone is gone. Then it is the last of any row's that it could be.
-func (c changes) lastChange(rows *rowset.Set, table *rowset.Table, key row.Key) (value []byte, atMost row.Version) {
+// lastChange is a row's value, and when it got that.
+type lastChange struct {
+	value []byte
+	// atMost is a version after which the row has been neither written nor deleted. It is the row's own, unless its
+	// tombstone is gone, or an older image has kept only an override's version. Then it is the last of any row's that it could be.
+	atMost row.Version
+	// byWriter is the same for changes that were no salvage's. It is zero if a salvage made the last.
+	byWriter row.Version
+}
+
+func (c changes) lastChange(rows *rowset.Set, table *rowset.Table, key row.Key) lastChange {
 	forgotten := min(rows.Horizon, c.Deleted) // the last delete that may have left no tombstone
 	if rows.Horizon == rows.Restamped {
 		forgotten = min(rows.Horizon, c.DeletedBeforeOverride)
 	}
-	if table == nil {
-		return nil, forgotten
-	}
-	slot, present := table.Find(key)
-	if !present {
+	if table != nil {
+		if slot, present := table.Find(key); present {
+			return c.lastChangeOf(rows.Read(table, slot), table.Written(slot), rows.Restamped)
+		}
 		rows.Get(table, key) // which notices a row that a flipped bit has hidden
-		return nil, max(forgotten, table.Dropped)
+		forgotten = max(forgotten, table.Dropped)
 	}
-	stored := rows.Read(table, slot)
-	if !stored.Deleted() && stored.Version == rows.Restamped {
-		return stored.Value, c.WrittenBeforeOverride
+	return lastChange{atMost: forgotten, byWriter: min(forgotten, c.Salvages.DeletedByOthers)}
+}
+
+func (c changes) lastChangeOf(stored row.Row, written, restamped row.Version) lastChange {
+	switch {
+	case !stored.Deleted() && written == restamped:
+		return lastChange{stored.Value, c.WrittenBeforeOverride, c.WrittenBeforeOverride}
+	case c.Salvages.took(written):
+		return lastChange{value: stored.Value, atMost: written}
 	}
-	return stored.Value, stored.Version
+	return lastChange{stored.Value, written, written}
 }

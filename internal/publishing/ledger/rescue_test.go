@@ -277,7 +277,7 @@ func TestAnExportsRowOverwritesNothingThatTheGroupWroteLater(t *testing.T) {
 	}
 }
 
-// The salvage lacks a row that the group has added since the fork.
+// The salvage lacks a row that a salvage has added since the fork.
 func TestALackedRowIsUnknownOnlyAfterAnotherSalvage(t *testing.T) {
 	const this, another = 11, 12
 	for name, c := range map[string]struct {
@@ -303,7 +303,8 @@ func TestALackedRowIsUnknownOnlyAfterAnotherSalvage(t *testing.T) {
 				lost.Highest = f.version
 			}
 			f.mustApply(TermEntry(5), nil)
-			f.mustApply(changeOfRow(noon, 1, 1))
+			entry, err := changeOfRow(noon, 1, 1)
+			f.mustApply(AsRescue(entry, f.version), err)
 			for _, id := range c.since {
 				f.mustApply(SalvageEntry(noon, id), nil)
 			}

@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestOnlyTheLogOrASalvageProvesACompletion(t *testing.T) {
@@ -31,9 +29,9 @@ func TestOnlyTheLogOrASalvageProvesACompletion(t *testing.T) {
 		expect(logged, Whole)
 		expect(lost, Unsalvaged)
 	}
-	f.mustApply(SalvagedEntry(later, 11, table, lost-1), nil)
+	f.mustApply(SalvagedEntry(later, Salvage{ID: 11}, table, lost-1), nil)
 	expect(lost, PartlySalvaged)
-	f.mustApply(SalvagedEntry(later, 12, table, lost), nil)
+	f.mustApply(SalvagedEntry(later, Salvage{ID: 12}, table, lost), nil)
 	expect(lost, Whole)
 }
 
@@ -76,23 +74,4 @@ func TestAGuessFollowsARollback(t *testing.T) {
 		t.Fatal(err)
 	}
 	guessed.expectRows(table, 10, 0, 12)
-}
-
-// An override gives every row one version. If the group had been written to since the fork, a merge then leaves out a row
-// that only the salvaged history changed, and taking all would overwrite the group's newer one.
-func TestAMergeTakesARowThatOnlyTheSalvagedHistoryChanged(t *testing.T) {
-	if knownbug.StillFails(t, "a merge leaves the row out") {
-		return
-	}
-	f := newFixture(t)
-	f.mustApply(TermEntry(3), nil)
-	fork := f.mustApply(changeOfRow(noon, 1, 1))
-	salvaged := row.Row{Key: table.Key(1), Version: fork.Next(noon.Add(time.Minute)), Value: []byte{9, 0, 0, 0}}
-	lost := history.Position{History: f.history, Highest: salvaged.Version}
-	f.mustApply(TermEntry(5), nil)
-	f.mustApply(changeOfRow(noon.Add(time.Hour), 2, 1))
-	f.mustApply(OverrideEntry(noon.Add(time.Hour), 7, 0), nil)
-	if got, _ := f.View().Judge(table, []row.Row{salvaged}, Salvage{ID: 1, Position: lost}); got[0].Relation != Mergeable {
-		t.Error("a merge leaves the row out")
-	}
 }

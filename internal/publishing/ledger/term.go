@@ -27,6 +27,8 @@ func TermID(random uint64, afterRestart bool) uint64 {
 	return random | 1
 }
 
+func followsRestart(term history.Term) bool { return term.ID&1 == 0 }
+
 // IsAfterRestart is group.Options.IsAfterRestart.
 func IsAfterRestart(entry []byte) bool {
 	return entry[0] == kindOverride || entry[0] == kindTerm && len(entry) > 1 && entry[1]&1 == 0

@@ -282,7 +282,11 @@ func (r redeleter) offerAbsent(ctx context.Context, pick func() (earliest, lates
 	if len(earliest) == 0 {
 		return nil
 	}
-	counting := r.request(latest, freshetv1.RescueRequest_DOUBTFUL_TAKE)
+	boldest := freshetv1.RescueRequest_DOUBTFUL_TAKE
+	if r.Doubtful == freshetv1.RescueRequest_DOUBTFUL_REBASE {
+		boldest = r.Doubtful // a trainer's rows stand
+	}
+	counting := r.request(latest, boldest)
 	counting.DryRun = true
 	batch.SumRescue(counting)
 	atMost, err := r.send(ctx, counting, latest)
@@ -293,7 +297,7 @@ func (r redeleter) offerAbsent(ctx context.Context, pick func() (earliest, lates
 	var request *freshetv1.RescueRequest
 	var pickedAgain []Tombstone
 	if r.DeleteUnknown {
-		request = r.request(latest, freshetv1.RescueRequest_DOUBTFUL_TAKE)
+		request = r.request(latest, boldest)
 		_, pickedAgain = pick()
 	} else {
 		request = r.request(earliest, min(r.Doubtful, freshetv1.RescueRequest_DOUBTFUL_MERGE))

@@ -16,7 +16,6 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/machine/clock"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -151,29 +150,35 @@ func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
 	return err
 }
 
-// reportFrontiers follows a salvage's rows. It tells each group how far they went, so that `freshet reopen` can tell whether a release is whole.
-// A table whose rows are left in doubt, with no choice made, has not been imported.
+// reportFrontiers follows a salvage's rows. It tells each group how far they went, so that `freshet reopen` can tell whether a release is whole,
+// and an older salvage is known for one. A table whose rows are left in doubt, with no choice made, has not been imported.
 func (m *importer) reportFrontiers(ctx context.Context, files *contents) error {
 	if m.DryRun || !files.salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
 		return nil
 	}
 	for i, table := range files.tables {
 		undecided := m.outcomes[i].Doubtful > 0 && m.Doubtful == freshetv1.RescueRequest_DOUBTFUL_UNSPECIFIED
-		if table.Retired || undecided || table.Release() == catalog.BaseRelease {
+		if table.Retired || undecided {
 			continue
 		}
-		request := &freshetv1.RescueRequest{Table: table.Name, SalvageId: m.salvageID, Frontiers: slices.Repeat([]uint64{math.MaxUint64}, m.Origin.Groups())}
+		requests := map[int]*freshetv1.RescueRequest{} // by group, for its partition that is furthest behind
 		for p := range files.salvage.Partitions {
 			frontier, err := m.frontierOf(files.salvage, slice{table, p})
 			if err != nil {
 				return err
 			}
 			group := partition.ID(p).Group(m.Origin.Groups())
-			request.Frontiers[group] = min(request.Frontiers[group], frontier)
+			if requests[group] == nil || frontier < requests[group].GetFrontier() {
+				requests[group] = m.newRescue(files.salvage, slice{table, p})
+				requests[group].Group = uint32(group)
+				requests[group].Frontier = &frontier
+			}
 		}
-		batch.SumRescue(request)
-		if _, err := callWithTimeout(ctx, m.Origin.Rescue, request); err != nil {
-			return err
+		for _, request := range requests {
+			batch.SumRescue(request)
+			if _, err := callWithTimeout(ctx, m.Origin.Rescue, request); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -116,15 +116,17 @@ class ExpireResponse(_message.Message):
     def __init__(self, rows: _Optional[int] = ...) -> None: ...
 
 class RescueRequest(_message.Message):
-    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "frontiers", "checksum")
+    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "frontier", "checksum")
     class Doubtful(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         DOUBTFUL_UNSPECIFIED: _ClassVar[RescueRequest.Doubtful]
         DOUBTFUL_MERGE: _ClassVar[RescueRequest.Doubtful]
         DOUBTFUL_TAKE: _ClassVar[RescueRequest.Doubtful]
+        DOUBTFUL_REBASE: _ClassVar[RescueRequest.Doubtful]
     DOUBTFUL_UNSPECIFIED: RescueRequest.Doubtful
     DOUBTFUL_MERGE: RescueRequest.Doubtful
     DOUBTFUL_TAKE: RescueRequest.Doubtful
+    DOUBTFUL_REBASE: RescueRequest.Doubtful
     class Term(_message.Message):
         __slots__ = ("id", "after")
         ID_FIELD_NUMBER: _ClassVar[int]
@@ -146,7 +148,7 @@ class RescueRequest(_message.Message):
     DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
     DELETE_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
-    FRONTIERS_FIELD_NUMBER: _ClassVar[int]
+    FRONTIER_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     table: str
     group: int
@@ -162,9 +164,9 @@ class RescueRequest(_message.Message):
     doubtful: RescueRequest.Doubtful
     delete_unknown: bool
     dry_run: bool
-    frontiers: _containers.RepeatedScalarFieldContainer[int]
+    frontier: int
     checksum: int
-    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., frontiers: _Optional[_Iterable[int]] = ..., checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., frontier: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class RescueResponse(_message.Message):
     __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting", "unknown")

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+// forked is a group that had rows 1 and 2 at noon. A lost history went on from there, in a term of its own.
+type forked struct {
+	fixture
+	fork row.Version
+	lost history.History
+}
+
+var afterTheLoss = noon.Add(time.Hour)
+
+func newForked(t *testing.T) forked {
+	f := newFixture(t)
+	f.mustApply(TermEntry(3), nil)
+	f.mustApply(changeOfRow(noon, 1, 1))
+	fork := f.mustApply(changeOfRow(noon, 2, 1))
+	return forked{f, fork, f.history.Begin(history.Term{ID: 5, After: fork})}
+}
+
+// lostAt returns a version of the lost history, so many minutes after noon.
+func (f forked) lostAt(minute int) row.Version {
+	return f.fork.Next(noon.Add(time.Duration(minute) * time.Minute))
+}
+
+func (f forked) salvageUpTo(minute int) Salvage {
+	return Salvage{ID: uint64(minute), Position: f.lost.At(f.lostAt(minute))}
+}
+
+func (f forked) rescue(from Salvage, id uint64, value byte) {
+	entry, err := changeOfRow(afterTheLoss, id, value)
+	f.mustApply(AsRescue(entry, f.mustApply(SalvageEntry(afterTheLoss, from.ID), nil)), err)
+}
+
+func (f forked) reload() {
+	var image bytes.Buffer
+	if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// writtenAt returns a row that the lost history wrote.
+func (f forked) writtenAt(id uint64, minute int) row.Row {
+	return row.Row{Key: table.Key(id), Version: f.lostAt(minute), Value: []byte{99, 0, 0, 0}}
+}
+
+func (f forked) expectJudged(salvaged row.Row, from Salvage, want Relation, stands bool) {
+	f.t.Helper()
+	f.reload()
+	if got, ok := f.View().Judge(table, []row.Row{salvaged}, from); !ok || got[0].Relation != want || got[0].Stands != stands {
+		f.t.Errorf("row %d is judged %+v, want %v and %t", table.ID(salvaged.Key), got, want, stands)
+	}
+}
+
+func TestAMergeTakesARowThatOnlyTheSalvagedHistoryChanged(t *testing.T) {
+	f := newForked(t)
+	for id := range uint64(2) {
+		f.mustApply(changeOfRow(afterTheLoss, 2, 2))
+		raised := f.mustApply(OverrideEntry(afterTheLoss, 7+id, 0), nil)
+		f.expectJudged(f.writtenAt(1, 1), f.salvageUpTo(1), Mergeable, false)
+		f.expect(1, uint64(raised))
+	}
+}
+
+func TestOnlyWhatAWriterChangedSinceARestartOrOverrideStands(t *testing.T) {
+	for name, interruption := range map[string][]byte{"override": OverrideEntry(afterTheLoss, 7, 0), "restart": TermEntry(TermID(8, true))} {
+		t.Run(name, func(t *testing.T) {
+			const inTheTail, salvaged, trained, deleted = 1, 2, 3, 4
+			f := newForked(t)
+			f.mustApply(changeOfRow(noon, inTheTail, 2))
+			f.mustApply(interruption, nil)
+			f.rescue(f.salvageUpTo(1), salvaged, 2)
+			f.mustApply(changeOfRow(afterTheLoss, trained, 2))
+			f.mustApply(changeOfRow(afterTheLoss, deleted, 0))
+			f.rescue(f.salvageUpTo(1), 5, 2)
+			f.mustApply(OverrideEntry(afterTheLoss, 9, 0), nil)
+			for id, stands := range map[uint64]bool{inTheTail: false, salvaged: false, trained: true, deleted: true} {
+				f.expectJudged(f.writtenAt(id, 2), f.salvageUpTo(2), Conflicting, stands)
+			}
+		})
+	}
+}
+
+func TestANewerSalvageOutdatesOnlyItsOwnHistoryUpToItsFrontier(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(SalvagedEntry(afterTheLoss, f.salvageUpTo(9), table, f.lostAt(5)), nil)
+	f.expectJudged(f.writtenAt(3, 5), f.salvageUpTo(6), Conflicting, true)
+	f.expectJudged(f.writtenAt(3, 6), f.salvageUpTo(6), Mergeable, false)
+	f.expectJudged(f.writtenAt(3, 5), f.salvageUpTo(9), Lost, false)
+	f.lost = f.history.At(f.fork).Begin(history.Term{ID: 11, After: f.fork})
+	f.expectJudged(f.writtenAt(3, 5), f.salvageUpTo(6), Mergeable, false)
+}
+
+func TestTheLostDeleteOfARowThatTheGroupNeverHadIsMadeOnce(t *testing.T) {
+	f := newForked(t)
+	deleted := row.Row{Key: table.Key(3), Version: f.lostAt(2)}
+	f.expectJudged(deleted, f.salvageUpTo(2), Lost, false)
+	f.rescue(f.salvageUpTo(2), 3, 0)
+	f.expectJudged(deleted, f.salvageUpTo(2), Same, false)
+	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Conflicting, false)
+}
+
+func TestATrainersNewRowIsNotTakenForAnotherSalvages(t *testing.T) {
+	f := newForked(t)
+	f.rescue(f.salvageUpTo(1), 3, 2)
+	f.mustApply(changeOfRow(afterTheLoss, 4, 2))
+	f.rescue(f.salvageUpTo(1), 5, 2)
+	for id, want := range map[uint64]Relation{3: Unknown, 4: Superseded, 5: Unknown} {
+		f.expectJudged(row.Row{Key: table.Key(id)}, f.salvageUpTo(2), want, false)
+	}
+}
+
+func TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother(t *testing.T) {
+	if knownbug.StillFails(t, "row 3 is judged") {
+		return
+	}
+	f := newForked(t)
+	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
+	f.mustApply(changeOfRow(afterTheLoss, 1, 0))
+	for _, held := range f.copies {
+		held.Partition.DropTombstones(held.Partition.Rows.Table(table), row.Range{}, f.version)
+		held.Partition.Rows.RaiseHorizon(f.version) // as deletes in the other partitions would
+	}
+	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
+}
