@@ -107,6 +107,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.TableService/ListTables", "trainer operator"},
 			{origin, "v1.TableService/Drop", "operator"},
 			{origin, "v1.TableService/Expire", "operator"},
+			{origin, "report.v1.TimeService/ReadTime", "origin"},
 			{origin, "report.v1.TrainingService/Training", "origin"},
 			{origin, "v1.TableService/Rescue", "operator"},
 			{origin, "v1.TableService/Reopen", "operator"},

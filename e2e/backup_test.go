@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/tool/local"
-	movable "github.com/larkfeed/freshet/lab/binary"
 )
 
 func TestAnOriginFromAnOldBackupWaitsForTheOperatorsWord(t *testing.T) {
@@ -106,14 +105,15 @@ func hundredUsers(first uint64) (ids []uint64) {
 // The lost versions come from a clock that ran ahead, and the restored origin then issues versions on both sides of them.
 func TestALossIsSeenWhateverTheClockSaid(t *testing.T) {
 	plan := smallest()
-	var clock movable.Clock
-	plan.Binary, clock = withOriginClock(t)
+	var clock originClocks
+	plan.Binary, clock = withOriginClocks(t)
 	plan.Cuttable = true
 	c := start(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
 	backups := c.moveAway(c.Origins...)
 	c.restartOn(backups, c.Origins...)
 	c.must(clock.Set(time.Hour))
+	time.Sleep(clocksCompared)
 	c.publishUsers(trainer, 1, hundredUsers(1000), nil)
 	c.awaitEqual(trainer)
 
@@ -124,6 +124,7 @@ func TestALossIsSeenWhateverTheClockSaid(t *testing.T) {
 	restarted := newTrainer(c.publisher("restarted"))
 	c.publishUsers(restarted, 2, hundredUsers(2000), nil)
 	c.must(clock.Set(2 * time.Hour))
+	time.Sleep(clocksCompared)
 	c.publishUsers(restarted, 3, hundredUsers(2000), nil)
 	c.SetCut("europe", c.Origins, false)
 	c.awaitStatus(`europe-relay-\d: holds publishes that the origin has lost, in groups 0, 1, 2`)
@@ -133,8 +134,8 @@ func TestALossIsSeenWhateverTheClockSaid(t *testing.T) {
 // The first override is lost with the restore, so the second would begin the same era, at a lower version.
 func TestAnOverrideGetsAboveAnEarlierOneThatWasLost(t *testing.T) {
 	plan := smallest()
-	var clock movable.Clock
-	plan.Binary, clock = withOriginClock(t)
+	var clock originClocks
+	plan.Binary, clock = withOriginClocks(t)
 	c := start(t, plan)
 	host := c.Hosts[0]
 	witness := forwardWitness{c, slices.Concat(hundredUsers(0), hundredUsers(1000)), map[*local.Process][]uint64{}}

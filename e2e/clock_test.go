@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,24 +12,40 @@ import (
 	movable "github.com/larkfeed/freshet/lab/binary"
 )
 
-// withOriginClock returns a freshet command whose origin nodes obey a clock that the test can step.
-func withOriginClock(t *testing.T) (program string, clock movable.Clock) {
+// originClocks has a wall clock for each origin node, which a test can step.
+type originClocks []movable.Clock
+
+func (clocks originClocks) Set(offset time.Duration) (err error) {
+	for _, clock := range clocks {
+		err = errors.Join(err, clock.Set(offset))
+	}
+	return err
+}
+
+// withOriginClocks returns a freshet command whose three origin nodes obey those.
+func withOriginClocks(t *testing.T) (program string, clocks originClocks) {
 	t.Helper()
 	folder := t.TempDir()
 	built, err := movable.Build(t.Context(), movable.Freshet, folder, true)
 	if err != nil {
 		t.Fatal(err)
 	}
-	program, clock = filepath.Join(folder, "freshet.sh"), movable.Clock(filepath.Join(folder, "clock"))
-	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1\" = origin ]; then export '%s'; fi\nexec '%s' \"$@\"\n", clock.Environment(), built)
-	if err := os.WriteFile(program, []byte(script), 0o700); err != nil {
+	script := "#!/bin/sh\n"
+	for _, name := range []string{"origin-1", "origin-2", "origin-3"} {
+		clock := movable.Clock(filepath.Join(folder, name))
+		clocks = append(clocks, clock)
+		script += fmt.Sprintf("case \"$*\" in origin*%s*) export '%s';; esac\n", name, clock.Environment())
+	}
+	script += fmt.Sprintf("exec '%s' \"$@\"\n", built)
+	program = filepath.Join(folder, "freshet.sh")
+	if err := errors.Join(os.WriteFile(program, []byte(script), 0o700), clocks.Set(0)); err != nil {
 		t.Fatal(err)
 	}
-	if err := clock.Set(0); err != nil {
-		t.Fatal(err)
-	}
-	return program, clock
+	return program, clocks
 }
+
+// clocksCompared is ample for every origin node to have seen a step.
+const clocksCompared = 3 * time.Second
 
 // A row's deadline decides whether it arrives within the bound. A leader that has restarted did not
 // see its waiting rows being published, and must not judge their age by versions, which follow the wall clock.
@@ -42,8 +59,8 @@ func TestARestartedLeaderKeepsDeadlinesAfterItsClockWasStepped(t *testing.T) {
 	)
 	plan := smallest()
 	plan.Settings += fmt.Sprintf("\nfeeds: {policy: oldest-first}\nstaleness: {target: %s, bound: off}", target)
-	var clock movable.Clock
-	plan.Binary, clock = withOriginClock(t)
+	var clock originClocks
+	plan.Binary, clock = withOriginClocks(t)
 	c := start(t, plan)
 	trainer := newTrainer(c.publisher("trainer"))
 	publish := func(first, count int) (acknowledged time.Time) {
@@ -60,6 +77,7 @@ func TestARestartedLeaderKeepsDeadlinesAfterItsClockWasStepped(t *testing.T) {
 	backlogPublished := publish(0, backlogRows)
 	time.Sleep(pause)
 	c.must(clock.Set(time.Hour))
+	time.Sleep(clocksCompared)
 	publish(backlogRows, 100) // every group's versions jump by an hour
 	c.must(clock.Set(0))
 	time.Sleep(time.Second)

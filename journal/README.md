@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A copy is named by release and partition](a-copys-id.md)
 - [Pacing bulk work](pacing-bulk-work.md)
 - [Rolling back](rolling-back.md)
+- [Origin nodes agree on the time](agreed-time.md)
 - [Releases](releases.md)
 - [Proving a release again after an override](proving-releases-after-an-override.md)
 - [What the fixes cost on the hot paths](what-correctness-costs.md)

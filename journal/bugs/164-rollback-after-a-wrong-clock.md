@@ -1,14 +1,19 @@
 # After a wrong clock, a rollback or `export --at` takes the wrong minute, and succeeds
 
-**Open.**
+**Fixed.**
 
 **Found by** models that read the design, the documents and the journal.
 
-**How it showed.** In the ledger's own rig, a leader is 5 minutes slow from 12:00 to 12:15. A rollback to 12:08 keeps the writes up to 12:12. It has not been played on real processes.
+**How it showed.** A leader is 5 minutes slow from 12:00 to 12:15. A rollback to 12:08 kept the writes up to 12:12.
 
-**Cause.** A restore point is a version, and versions are dated by one leader's wall clock. `dating` marks only the moment at which versions stalled.
+**Cause.** A restore point is a version, and each leader dated versions by its own wall clock.
 
-**What was tried, and what is left.** We worked through a rule on the log alone, and did not build it: the step forward that ends the error looks just like 5 idle minutes. Taking the first such gap is unsound, and taking all voids the history after every pause.
-A fix needs evidence from outside the log: each leader logs the steps of its wall clock against its boot clock, or group 0 numbers restore points that most nodes' clocks agree on. Only the second could also keep a batch whole.
+**Fix.** All leaders go by [an agreed time](../agreed-time.md), which follows most origin nodes' clocks. If that is stepped, the times that it misdated are refused.
 
-**Test.** `TestARollbackToWhenAClockWasSlowIsExactOrRefused` is expected to fail.
+**Tests.** `TestARollbackToWhenALeadersClockWasWrongIsExact` and `TestAfterAllClocksWereWrongOnlyTheTimesBeforeAreRestored` on real processes, and those of `agreedtime`.
+They replace an expected failure in the ledger's rig, which asked of the log what no log can show.
+
+**Cost.** Each origin node calls each other twice a second, and once more before its first Raft message. A publish reads the boot clock where it read the wall clock.
+
+**Limits.** Clocks that are mostly wrong together, and are set right while the origin is down, leave no trace unless versions stall: that looks like a longer outage.
+A batch that crosses the minute is still undone in part, since at that moment the origin did have only a part of it.

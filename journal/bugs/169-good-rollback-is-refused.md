@@ -8,7 +8,9 @@
 
 **Cause.** The time was rounded by the present setting, and older blocks serve only their own period.
 
-**Fix.** A point that the history lacks falls back to its whole minute, which the command prints. The refusal after a clock was ahead has the cause of [the wrong minute](164-rollback-after-a-wrong-clock.md), and is open. So are the bad rows that wait for their deadlines, which nobody has traced, and which have no expected failure.
+**Fix.** A point that the history lacks falls back to its whole minute, which the command prints. One clock that is ahead [no longer dates any version](164-rollback-after-a-wrong-clock.md). After most were ahead together, the times before can be restored, and their history is kept meanwhile.
+
+**Left.** In that last case the times after the error are refused, until the one that the clocks showed: all those changes fall in one period of the undo log. `TestATimeAfterClocksThatWereAheadIsFit` is expected to fail. Nobody has traced the bad rows that wait for their deadlines, and they have no expected failure.
 
 **Test.** `TestARollbackFindsARestorePointOfTheLongerHistoryThatWasKept`.
 

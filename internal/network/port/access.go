@@ -83,6 +83,7 @@ var access = map[string]roles{
 
 	"/freshet.report.v1.CatalogService/Catalog":   origins,
 	"/freshet.report.v1.TrainingService/Training": origins,
+	"/freshet.report.v1.TimeService/ReadTime":     origins,
 	"/freshet.report.v1.PoolService/Borrow":       origins,
 
 	"/freshet.report.v1.ReportService/Report": origins,

@@ -29,8 +29,7 @@ func (o *origin) openHistory(folder disk.FS) (err error) {
 	if err != nil {
 		return err
 	}
-	o.history.SetLength(o.watcher.Current().Origin.History)
-	o.history.Maintain(time.Now(), spareDiskBytes)
+	o.trimHistory(spareDiskBytes)
 	for number, l := range o.ledgers {
 		l.SetUndoLog(o.history.Log(number))
 	}
@@ -46,9 +45,14 @@ func (o *origin) maintainHistory(ctx context.Context) {
 			held = o.bytesHeld()
 			measuredAt = now
 		}
-		o.history.SetLength(o.watcher.Current().Origin.History)
-		o.history.Maintain(time.Now(), 2*held+spareDiskBytes)
+		o.trimHistory(2*held + spareDiskBytes)
 	}
+}
+
+func (o *origin) trimHistory(reserve int64) {
+	length := o.watcher.Current().Origin.History
+	o.history.SetLength(length)
+	o.history.Maintain(o.time.earliest(length), reserve)
 }
 
 func (o *origin) bytesHeld() (bytes int64) {

@@ -50,6 +50,9 @@ func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.Re
 		if err != nil {
 			return nil, asStatus(err)
 		}
+		if err := o.time.checkRestorePoint(request.To.AsTime()); err != nil {
+			return nil, err
+		}
 		whole, err := view.Query(query.Point, through, query.Tables)
 		if err != nil {
 			return nil, asStatus(err)

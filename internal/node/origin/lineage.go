@@ -112,7 +112,8 @@ func termEntry(afterRestart bool) []byte {
 func (o *origin) overrideEntry(group int) []byte {
 	l, term := o.ledgers[group], ledger.TermID(rand.Uint64(), true)
 	l.Refusals().ExpectOverride(term)
-	entry := ledger.OverrideEntry(time.Now(), term, l.Refusals().LostEra())
+	o.time.goOnAlone()
+	entry := ledger.OverrideEntry(o.time.now(), term, l.Refusals().LostEra())
 	if o.regionsMayBeAhead(group) {
 		return ledger.Closing(entry)
 	}

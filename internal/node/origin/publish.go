@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"time"
 
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -217,7 +216,7 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 		return nil, err
 	}
 	if request.Rows == nil {
-		entry, err := ledger.OpenEntry(time.Now(), stampOf(request))
+		entry, err := ledger.OpenEntry(o.time.now(), stampOf(request))
 		if err != nil {
 			return nil, err
 		}
@@ -233,7 +232,7 @@ func (o *origin) entry(ctx context.Context, request *freshetv1.PublishToGroupReq
 	if err := o.awaitLogged(ctx, int(request.Group), request.Rows.Table); err != nil {
 		return nil, asStatus(err)
 	}
-	data, err := ledger.PublishEntryAfter(group.ChecksumBytes, time.Now(), stampOf(request), b, o.shape, int(request.Group))
+	data, err := ledger.PublishEntryAfter(group.ChecksumBytes, o.time.now(), stampOf(request), b, o.shape, int(request.Group))
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -73,7 +72,7 @@ func (o *origin) dropEndedReleases(ctx context.Context, number int) error {
 		if !known.StateOfTable(name).Ended() || !slices.Contains(held, known.Tables[name]) {
 			continue
 		}
-		entry, err := ledger.DropEntry(time.Now(), known.Tables[name])
+		entry, err := ledger.DropEntry(o.time.now(), known.Tables[name])
 		if err == nil {
 			_, err = o.proposeAndWait(ctx, number, entry)
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -54,7 +53,7 @@ func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequ
 	if len(request.Versions) != b.Len() {
 		return b, errors.New("versions: give one for each of ids and deletes")
 	}
-	_, err = ledger.PublishEntry(time.Now(), ledger.Stamp{}, b, o.shape, int(request.Group)) // only for its checks
+	_, err = ledger.PublishEntry(o.time.now(), ledger.Stamp{}, b, o.shape, int(request.Group)) // only for its checks
 	return b, err
 }
 
@@ -83,9 +82,9 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	defer o.rescuing[number].Unlock()
 	// Once this entry has been applied, so have all the publishes that were proposed before the lock.
 	view := o.ledgers[number].View()
-	announcement := ledger.SalvageEntry(time.Now(), request.SalvageId)
+	announcement := ledger.SalvageEntry(o.time.now(), request.SalvageId)
 	if request.Frontier != nil {
-		announcement = ledger.SalvagedEntry(time.Now(), salvageOf(request), salvaged.Table, row.Version(request.GetFrontier()))
+		announcement = ledger.SalvagedEntry(o.time.now(), salvageOf(request), salvaged.Table, row.Version(request.GetFrontier()))
 	}
 	judgedAt, err := o.proposeAndWait(ctx, number, announcement)
 	if err != nil {
@@ -95,7 +94,7 @@ func (o *origin) rescue(ctx context.Context, request *freshetv1.RescueRequest, s
 	if err != nil || lost.Len() == 0 {
 		return response, err
 	}
-	entry, err := ledger.PublishEntry(time.Now(), ledger.Stamp{}, lost, o.shape, number)
+	entry, err := ledger.PublishEntry(o.time.now(), ledger.Stamp{}, lost, o.shape, number)
 	if err == nil {
 		entry, err = checksumRescue(entry, row.Version(judgedAt), request, salvaged, lost)
 	}

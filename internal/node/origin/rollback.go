@@ -144,7 +144,7 @@ func isUnderWay(latest ledger.Rollback, to time.Time) bool {
 // PlanRollback is part of the RollbackService.
 func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.PlanRollbackRequest) (*freshetv1.PlanRollbackResponse, error) {
 	if request.OnlyTime {
-		to, err := s.restorePoint(time.Now(), request.To, ledger.Rollback{})
+		to, err := s.restorePoint(s.origin.time.now(), request.To, ledger.Rollback{})
 		if err == nil {
 			to = s.recordedPoint(ctx, catalog.BaseRelease, to, ledger.Rollback{})
 		}
@@ -154,7 +154,7 @@ func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.P
 	if err != nil {
 		return nil, err
 	}
-	to, err := s.restorePoint(time.Now(), request.To, latest)
+	to, err := s.restorePoint(s.origin.time.now(), request.To, latest)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (s *rollbackService) BeginRollback(ctx context.Context, request *freshetv1.
 	if recorded, _ := s.origin.replica.Catalog().Release(release); recorded.State.Ended() {
 		return nil, refusal("release %s was retired, and has no rows to roll back", release)
 	}
-	now := time.Now()
+	now := s.origin.time.now()
 	to, err := s.restorePoint(now, request.To, latest)
 	if err != nil {
 		return nil, err

@@ -10,12 +10,13 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/agreedtime"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 )
 
-// mostClockSkew is how far a group's versions may be from the clock of the node that has chosen a restore point.
-const mostClockSkew = 30 * time.Second
+// mostClockSkew is how far a group's versions may be from the time of the node that has chosen a restore point. A version has only whole seconds.
+const mostClockSkew = agreedtime.Tolerance + time.Second
 
 // RollBackGroup is part of the RollbackService.
 func (s *rollbackService) RollBackGroup(ctx context.Context, request *freshetv1.RollBackGroupRequest) (*freshetv1.RollBackGroupResponse, error) {
@@ -53,7 +54,10 @@ func (s *rollbackService) RollBackGroup(ctx context.Context, request *freshetv1.
 
 func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, request *freshetv1.RollBackGroupRequest, response *freshetv1.RollBackGroupResponse) error {
 	o, number := s.origin, int(request.Group)
-	takeVersion, _ := ledger.OpenEntry(time.Now(), ledger.Stamp{}) // only a stamp can be wrong
+	if err := o.time.checkRestorePoint(request.To.AsTime()); err != nil {
+		return err
+	}
+	takeVersion, _ := ledger.OpenEntry(o.time.now(), ledger.Stamp{}) // only a stamp can be wrong
 	taken, err := o.proposeAndWait(ctx, number, takeVersion)
 	if err != nil {
 		return err
@@ -79,14 +83,15 @@ func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, 
 	return err
 }
 
-// checkClock refuses a group whose versions are not dated by our clock, as after a leader's has run ahead. It would go back to another time than the others.
-func checkClock(number int, version row.Version, asked, answered time.Time) error {
+// checkClock refuses a group whose versions are not dated by our time, as when all nodes were last run with clocks that were ahead.
+// It would go back to another time than the others.
+func checkClock(number int, version row.Version, asked, latest time.Time) error {
 	dated := version.Time()
-	if dated.After(asked.Add(-mostClockSkew)) && dated.Before(answered.Add(mostClockSkew)) {
+	if dated.After(asked.Add(-mostClockSkew)) && dated.Before(latest.Add(mostClockSkew)) {
 		return nil
 	}
 	return status.Errorf(codes.FailedPrecondition, "group %d dates its changes %s, and it is %s: set the origin nodes' clocks right, or import an export",
-		number, formatTime(dated), formatTime(answered))
+		number, formatTime(dated), formatTime(asked))
 }
 
 func (s *rollbackService) restoreSome(ctx context.Context, view ledger.View, request *freshetv1.RollBackGroupRequest) (*freshetv1.RollbackCounts, error) {
@@ -101,7 +106,7 @@ func (s *rollbackService) restoreSome(ctx context.Context, view ledger.View, req
 		return nil, nil
 	}
 	reader := s.pages.resume(number, pinOf(request), stop)
-	entry, counts, err := view.RestoreEntry(time.Now(), stop, reader.inPieces(s.source(ctx, number, pinOf(request))), int(min(request.MaxBytes, restoreStepBytes)))
+	entry, counts, err := view.RestoreEntry(o.time.now(), stop, reader.inPieces(s.source(ctx, number, pinOf(request))), int(min(request.MaxBytes, restoreStepBytes)))
 	if err != nil {
 		return nil, err
 	}

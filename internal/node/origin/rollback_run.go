@@ -262,12 +262,12 @@ func (s *rollbackService) askGroups(ctx context.Context, step freshetv1.RollBack
 
 func (s *rollbackService) askGroup(ctx context.Context, request *freshetv1.RollBackGroupRequest) (answer *freshetv1.RollBackGroupResponse, err error) {
 	err = s.origin.leaders.Do(ctx, int(request.Group), func(ctx context.Context, leader *grpc.ClientConn) (err error) {
-		asked := time.Now()
+		asked := s.origin.time.now()
 		answer, err = freshetv1.NewRollbackServiceClient(leader).RollBackGroup(ctx, request)
 		if err != nil || answer.Version == 0 {
 			return err
 		}
-		return checkClock(int(request.Group), row.Version(answer.Version), asked, time.Now())
+		return checkClock(int(request.Group), row.Version(answer.Version), asked, s.origin.time.latest())
 	})
 	return answer, err
 }

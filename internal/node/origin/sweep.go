@@ -148,7 +148,7 @@ func (g *groupSweep) deleteSome(ctx context.Context, table expiringTable, sweep 
 	if len(keys) == 0 {
 		return false, nil
 	}
-	entry, err := ledger.ExpireEntry(time.Now(), table.id, keys, g.origin.shape, g.number)
+	entry, err := ledger.ExpireEntry(g.origin.time.now(), table.id, keys, g.origin.shape, g.number)
 	if err != nil {
 		return false, err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -138,7 +137,7 @@ func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*fre
 	if err := o.checkNotBehind(int(request.Group)); err != nil {
 		return nil, err
 	}
-	entry, err := ledger.DropEntry(time.Now(), table.ID())
+	entry, err := ledger.DropEntry(o.time.now(), table.ID())
 	if err != nil {
 		return nil, asStatus(err)
 	}

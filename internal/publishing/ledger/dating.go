@@ -15,9 +15,9 @@ const (
 
 // dating says at which times the group's versions did not follow a clock. A rollback to such a time would not be exact.
 //
-// Say that a leader's clock is an hour slow from 12:00 to 12:10. Versions never fall, so all those changes are dated 12:00,
+// Say that the origin's clocks are an hour slow from 12:00 to 12:10. Versions never fall, so all those changes are dated 12:00,
 // and a rollback to 12:05 would keep them. The same happens after a clock that was ahead. The log shows both, as entries
-// that are dated well before their versions.
+// that are dated well before their versions. Package agreedtime knows more exactly, but only of steps that a running node has seen.
 //
 // It is a value, and is saved as JSON. Times are Unix seconds.
 type dating struct {

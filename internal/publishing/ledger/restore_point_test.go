@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/undo"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestRowsThatWaitAsSmallStepsFromBadValuesTakeRoom(t *testing.T) {
@@ -46,24 +44,4 @@ func TestAReleaseHadRowsAtAPointIfOneIsThatOldOrInTheHistory(t *testing.T) {
 	f.write(time.Minute, 1, 11)
 	expect(0, false)
 	expect(time.Minute, true)
-}
-
-// The leader's clock is 5 minutes slow from 12:00 to 12:15. Row 1 has the number of the minute in which it was written.
-func TestARollbackToWhenAClockWasSlowIsExactOrRefused(t *testing.T) {
-	if knownbug.StillFails(t, `the rows are \[12\], want \[7\]`) {
-		return
-	}
-	f := beginUndoFixture(t)
-	f.write(0, 1, 100)
-	for minute := 1; minute <= 20; minute++ {
-		at := time.Duration(minute) * time.Minute
-		if minute < 15 {
-			at -= 5 * time.Minute
-		}
-		f.write(at, 1, byte(minute))
-	}
-	if !errors.Is(f.checkPoint(8*time.Minute), ErrNotUndoable) {
-		f.rollBack(8*time.Minute, 100)
-		f.expectRows(table, 7)
-	}
 }

@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func startWithClocks(t *testing.T) (cluster, originClocks) {
+	plan := smallest()
+	var clocks originClocks
+	plan.Binary, clocks = withOriginClocks(t)
+	return startWithHistory(t, plan), clocks
+}
+
+func TestARollbackToWhenALeadersClockWasWrongIsExact(t *testing.T) {
+	c, clocks := startWithClocks(t)
+	for _, wrongBy := range []time.Duration{-15 * time.Second, time.Hour} {
+		c.must(clocks[0].Set(wrongBy))
+		c.stopAll(c.Origins[0])
+		c.startAll(c.Origins[0])
+		c.awaitLeading(c.Origins[0], 1)
+		trainer := newTrainer(c.publisher("trainer"))
+		c.publishUsers(trainer, 1, hundredUsers(0), nil)
+		wanted, point := trainer.model(), c.awaitRestorePoint()
+		c.publishUsers(trainer, 2, hundredUsers(50), nil)
+		c.must(clocks[0].Set(0))
+		c.mustCommand("rollback", "--to", point)
+		c.checkRestored(trainer.model(), wanted)
+		c.mustCommand("rollback", "--resume-writers")
+	}
+}
+
+func TestAfterAllClocksWereWrongOnlyTheTimesBeforeAreRestored(t *testing.T) {
+	c, clocks := startWithClocks(t)
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	wanted, before := trainer.model(), c.awaitRestorePoint()
+	c.publishUsers(trainer, 2, hundredUsers(50), nil)
+	c.must(clocks.Set(time.Hour))
+	time.Sleep(clocksCompared)
+	c.publishUsers(trainer, 3, hundredUsers(20), nil)
+	time.Sleep(time.Second)
+	c.publishUsers(trainer, 4, hundredUsers(20), nil)
+	c.must(clocks.Set(0))
+	time.Sleep(clocksCompared)
+	after := c.awaitRestorePoint()
+	c.stopAll(c.Origins...)
+	c.startAll(c.Origins...)
+	c.awaitWhole()
+
+	const why = "most origin nodes' clocks were wrong"
+	c.refusedRollback(why, "--to", after)
+	if output, err := c.command("export", t.TempDir(), "--at", after); err == nil || !strings.Contains(output, why) {
+		t.Errorf("the export was not refused: %v: %s", err, output)
+	}
+	c.mustCommand("rollback", "--to", before)
+	c.checkRestored(trainer.model(), wanted)
+}

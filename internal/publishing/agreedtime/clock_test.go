@@ -1,0 +1,129 @@
+package agreedtime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
+)
+
+const noon = 500_000 * time.Hour
+
+type node struct {
+	Clock
+	wrongBy, frozenFor time.Duration
+	down               bool
+}
+
+// world is three nodes that were started at noon.
+type world struct {
+	t       *testing.T
+	elapsed time.Duration
+	nodes   [3]node
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.elapsed + d; w.elapsed < end; w.elapsed += time.Second {
+		for i := range w.nodes {
+			asking := &w.nodes[i]
+			var readings []Reading
+			for j := range w.nodes {
+				if n := w.nodes[(i+j)%len(w.nodes)]; !n.down {
+					now := w.elapsed - asking.frozenFor
+					r := Reading{Asked: now - time.Millisecond, Answered: now + time.Millisecond, Wall: noon + w.elapsed + n.wrongBy, Steps: n.Steps}
+					if n.Set {
+						r.Agreed = n.At(w.elapsed - n.frozenFor)
+					}
+					readings = append(readings, r)
+				}
+			}
+			if !asking.down {
+				asking.Clock = asking.Following(readings, len(w.nodes))
+			}
+		}
+	}
+}
+
+func (w *world) runAllWrongBy(wrongBy, d time.Duration) {
+	for i := range w.nodes {
+		w.nodes[i].wrongBy = wrongBy
+	}
+	w.run(d)
+}
+
+func (w *world) expectRight(steps uint64) {
+	w.t.Helper()
+	w.run(2 * time.Second)
+	for i, n := range w.nodes {
+		if off := n.At(w.elapsed-n.frozenFor) - noon - w.elapsed; !n.down && (off.Abs() > 10*time.Millisecond || n.Steps.Count != steps) {
+			w.t.Fatalf("node %d is off by %v, after %+v", i, off, n.Steps)
+		}
+	}
+}
+
+func (w *world) expectFit(minutes map[time.Duration]bool) {
+	w.t.Helper()
+	for minute, want := range minutes {
+		for i, n := range w.nodes {
+			if fit := n.Steps.UnfitUntil(noon+minute*time.Minute) == 0; fit != want {
+				w.t.Errorf("node %d finds minute %d fit: %t", i, minute, fit)
+			}
+		}
+	}
+}
+
+func TestOneWrongClockMovesNoNodesTime(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-5 * time.Minute, 15 * time.Second, 5 * time.Hour} {
+		w := &world{t: t}
+		w.nodes[0].wrongBy = wrongBy
+		w.expectRight(0)
+		w.nodes[2].down = true
+		w.expectRight(0)
+		for restarted := range 2 {
+			w.nodes[restarted].Clock = Clock{}
+			w.expectRight(0)
+		}
+	}
+}
+
+func TestAFrozenNodeCatchesUpAndSpoilsNoRestorePoint(t *testing.T) {
+	w := &world{t: t}
+	w.expectRight(0)
+	w.nodes[0].frozenFor = time.Minute
+	w.expectRight(0)
+}
+
+func TestOnlyTheTimesThatSlowClocksMisdatedAreUnfit(t *testing.T) {
+	w := &world{t: t}
+	w.run(10 * time.Minute)
+	w.nodes[2].down = true
+	w.runAllWrongBy(-5*time.Minute, 15*time.Minute)
+	w.runAllWrongBy(0, 5*time.Minute)
+	w.nodes[2] = node{}
+	w.expectRight(2)
+	w.expectFit(map[time.Duration]bool{4: true, 6: false, 18: false, 24: false, 26: true})
+}
+
+func TestTheTimesBeforeClocksWereAheadStayFitAndKept(t *testing.T) {
+	w := &world{t: t}
+	w.run(10 * time.Minute)
+	w.runAllWrongBy(time.Hour, 5*time.Minute)
+	w.expectFit(map[time.Duration]bool{9: false, 69: false, 71: true})
+	if n := w.nodes[0]; n.Steps.Earliest(n.At(w.elapsed), 30*time.Minute) > noon+w.elapsed+time.Second {
+		t.Error("the history would be trimmed by the clocks that are ahead")
+	}
+	w.runAllWrongBy(0, 5*time.Minute)
+	w.expectRight(2)
+	w.expectFit(map[time.Duration]bool{9: true, 11: false, 18: false, 74: false, 76: true})
+}
+
+func TestATimeAfterClocksThatWereAheadIsFit(t *testing.T) {
+	if knownbug.StillFails(t, "finds minute 3 fit: false") {
+		return
+	}
+	w := &world{t: t}
+	w.run(time.Minute)
+	w.runAllWrongBy(time.Hour, time.Minute)
+	w.runAllWrongBy(0, 2*time.Minute)
+	w.expectFit(map[time.Duration]bool{3: true})
+}
