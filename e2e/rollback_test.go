@@ -186,7 +186,11 @@ func TestARollbackReadsTheHistoryOfAMemberThatHasMovedAndIsRefusedWithoutIt(t *t
 	c.checkOrigin(trainer)
 
 	c.must(drained.Start())
-	c.awaitCommand("rollback", "--to", point)
+	c.awaitCommand("rollback", "--to", point, "--dry-run", "--trust-one-copy")
+	c.refusedRollback("nothing was changed: only one origin node", "--to", point)
+	c.checkCommandRefused("only one origin node", "export", t.TempDir(), "--at", point)
+	c.mustCommand("export", t.TempDir(), "--at", point, "--trust-one-copy")
+	c.mustCommand("rollback", "--to", point, "--trust-one-copy")
 	c.checkRestored(trainer.model(), wanted)
 }
 

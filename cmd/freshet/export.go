@@ -16,6 +16,7 @@ import (
 type exportCommand struct {
 	originFlags
 	snapshotFlags
+	historyFlags
 	At      pastTime `placeholder:"TIME" help:"Export the rows as they were at one recent time, such as 5m or 14:05, rounded down to a minute."`
 	Model   string   `placeholder:"NAME" help:"Only this model, with all its releases."`
 	Release string   `placeholder:"NAME" help:"Only this release."`
@@ -64,6 +65,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer past.Close()
+	past.TrustOneCopy = c.TrustOneCopy
 	fmt.Printf("Exporting the rows as of %s.\n", formatTimestamp(rounded.To))
 	return c.write(ctx, past, nil)
 }

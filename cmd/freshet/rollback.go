@@ -23,8 +23,16 @@ import (
 // rollbackCallTimeout is how long the command waits for every group to have a leader.
 const rollbackCallTimeout = time.Minute
 
+// historyFlags are shared by the commands that read the origin's history.
+type historyFlags struct {
+	// TrustOneCopy is off by default because that copy may have a wrong row. Turn it on if no second node can be brought back.
+	// See journal/bugs/165-rollback-spreads-a-wrong-row.md.
+	TrustOneCopy bool `help:"Use history that only one origin node has, and that no other can confirm."`
+}
+
 type rollbackCommand struct {
 	originFlags
+	historyFlags
 	To            pastTime `required:"" xor:"what" placeholder:"TIME" help:"How long ago, such as 5m, or a time, such as 14:05 or 2027-01-08T14:05:00Z."`
 	ResumeWriters bool     `required:"" xor:"what" help:"Let trainers that start from now on publish again."`
 	Release       string   `placeholder:"NAME" help:"The release to roll back, if not the live one."`
@@ -86,7 +94,7 @@ func (c *rollbackCommand) Run(ctx context.Context) error {
 }
 
 func (c *rollbackCommand) plan(ctx context.Context, origin *client.Origin) error {
-	plan, err := origin.PlanRollback(ctx, &freshetv1.PlanRollbackRequest{Release: c.Release, To: c.To.point})
+	plan, err := origin.PlanRollback(ctx, &freshetv1.PlanRollbackRequest{Release: c.Release, To: c.To.point, TrustOneCopy: c.TrustOneCopy})
 	if err != nil {
 		return err
 	}
@@ -108,7 +116,7 @@ func (c *rollbackCommand) plan(ctx context.Context, origin *client.Origin) error
 func (c *rollbackCommand) rollBack(ctx context.Context, origin *client.Origin) error {
 	limited, cancel := context.WithTimeout(ctx, rollbackCallTimeout)
 	defer cancel()
-	begun, err := origin.BeginRollback(limited, &freshetv1.BeginRollbackRequest{Release: c.Release, To: c.To.point, Force: c.Force})
+	begun, err := origin.BeginRollback(limited, &freshetv1.BeginRollbackRequest{Release: c.Release, To: c.To.point, Force: c.Force, TrustOneCopy: c.TrustOneCopy})
 	switch status.Code(err) {
 	case codes.OK:
 	case codes.FailedPrecondition, codes.NotFound, codes.PermissionDenied:

@@ -8,8 +8,10 @@
 
 **Cause.** The history was read from the first node that had it.
 
-**Fix.** Each page is read from nodes until two agree on its rows. If those that have it all differ, the rollback is refused. `export --at` reads in the same way. A page that only one answering node has is still used: refusing would lose the rows for certain, against a fault that needs a checksum to be fooled.
+**Fix.** Each page is read from nodes until two agree on its rows. If those that have it all differ, the rollback is refused. `export --at` reads in the same way. A page that only one node has is refused too, unless the operator gives `--trust-one-copy`.
 
-**Test.** `TestARollbackOutvotesAWrongRowInOneMembersHistory` and `TestAPageNeedsASecondThatAgreesUnlessItIsTheOnlyOne`.
+The first fix still used such a page, since refusing seemed to lose the rows for certain. But that also covered a leader whose followers were merely down, or a few milliseconds behind. A reader now waits up to 5 s for a second.
 
-**Cost.** Each page crosses the training site once. With one copy and a silent node, each page waits 5 s for that node.
+**Test.** `TestARollbackOutvotesAWrongRowInOneMembersHistory`, `TestAPageNeedsASecondThatAgrees` and `TestARollbackReadsTheHistoryOfAMemberThatHasMovedAndIsRefusedWithoutIt`.
+
+**Cost.** Each page crosses the training site once. A running rollback that is left with one copy waits or fails, until it is run again with the flag. With one copy and a silent node, each page waits 5 s for that node.

@@ -239,7 +239,9 @@ type PlanRollbackRequest struct {
 	Release string        `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
 	To      *RestorePoint `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Only round the time, and check that it is within origin.history. No release is meant.
-	OnlyTime      bool `protobuf:"varint,3,opt,name=only_time,json=onlyTime,proto3" json:"only_time,omitempty"`
+	OnlyTime bool `protobuf:"varint,3,opt,name=only_time,json=onlyTime,proto3" json:"only_time,omitempty"`
+	// As in BeginRollbackRequest.
+	TrustOneCopy  bool `protobuf:"varint,4,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *PlanRollbackRequest) GetTo() *RestorePoint {
 func (x *PlanRollbackRequest) GetOnlyTime() bool {
 	if x != nil {
 		return x.OnlyTime
+	}
+	return false
+}
+
+func (x *PlanRollbackRequest) GetTrustOneCopy() bool {
+	if x != nil {
+		return x.TrustOneCopy
 	}
 	return false
 }
@@ -441,7 +450,9 @@ type BeginRollbackRequest struct {
 	Release string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
 	To      *RestorePoint          `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Go back even to a time at which a live release had no rows.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// Use history that only one node has, and that no other can confirm.
+	TrustOneCopy  bool `protobuf:"varint,4,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +504,13 @@ func (x *BeginRollbackRequest) GetTo() *RestorePoint {
 func (x *BeginRollbackRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *BeginRollbackRequest) GetTrustOneCopy() bool {
+	if x != nil {
+		return x.TrustOneCopy
 	}
 	return false
 }
@@ -854,8 +872,10 @@ type ReadHistoryRequest struct {
 	LocalOnly bool                  `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	Terms     []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
 	// With `local_only`: the rollback that reads, if any. The node keeps its records from `to` on until that has ended.
-	Release       string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
-	RollbackId    uint64 `protobuf:"fixed64,9,opt,name=rollback_id,json=rollbackId,proto3" json:"rollback_id,omitempty"`
+	Release    string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
+	RollbackId uint64 `protobuf:"fixed64,9,opt,name=rollback_id,json=rollbackId,proto3" json:"rollback_id,omitempty"`
+	// As in BeginRollbackRequest.
+	TrustOneCopy  bool `protobuf:"varint,10,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +973,13 @@ func (x *ReadHistoryRequest) GetRollbackId() uint64 {
 	return 0
 }
 
+func (x *ReadHistoryRequest) GetTrustOneCopy() bool {
+	if x != nil {
+		return x.TrustOneCopy
+	}
+	return false
+}
+
 type ReadHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rows with their checksums, as the origin stores them.
@@ -1015,7 +1042,9 @@ type RollBackGroupRequest struct {
 	Id      uint64                    `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
 	To      *timestamppb.Timestamp    `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
 	// About the most to restore.
-	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// As in BeginRollbackRequest.
+	TrustOneCopy  bool `protobuf:"varint,7,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1090,6 +1119,13 @@ func (x *RollBackGroupRequest) GetMaxBytes() uint32 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *RollBackGroupRequest) GetTrustOneCopy() bool {
+	if x != nil {
+		return x.TrustOneCopy
+	}
+	return false
 }
 
 type RollBackGroupResponse struct {
@@ -1197,11 +1233,12 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\fRestorePoint\x120\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12-\n" +
 	"\x03ago\x18\x02 \x01(\v2\x19.google.protobuf.DurationH\x00R\x03agoB\x06\n" +
-	"\x04when\"v\n" +
+	"\x04when\"\x9c\x01\n" +
 	"\x13PlanRollbackRequest\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12(\n" +
 	"\x02to\x18\x02 \x01(\v2\x18.freshet.v1.RestorePointR\x02to\x12\x1b\n" +
-	"\tonly_time\x18\x03 \x01(\bR\bonlyTime\"\x99\x03\n" +
+	"\tonly_time\x18\x03 \x01(\bR\bonlyTime\x12$\n" +
+	"\x0etrust_one_copy\x18\x04 \x01(\bR\ftrustOneCopy\"\x99\x03\n" +
 	"\x14PlanRollbackResponse\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12D\n" +
@@ -1217,11 +1254,12 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\brestored\x18\x01 \x01(\x04R\brestored\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\x04R\adeleted\x12#\n" +
-	"\rwaiting_bytes\x18\x04 \x01(\x04R\fwaitingBytes\"p\n" +
+	"\rwaiting_bytes\x18\x04 \x01(\x04R\fwaitingBytes\"\x96\x01\n" +
 	"\x14BeginRollbackRequest\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12(\n" +
 	"\x02to\x18\x02 \x01(\v2\x18.freshet.v1.RestorePointR\x02to\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"I\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12$\n" +
+	"\x0etrust_one_copy\x18\x04 \x01(\bR\ftrustOneCopy\"I\n" +
 	"\x15BeginRollbackResponse\x120\n" +
 	"\brollback\x18\x01 \x01(\v2\x14.freshet.v1.RollbackR\brollback\".\n" +
 	"\x12GetRollbackRequest\x12\x18\n" +
@@ -1242,7 +1280,7 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"T\n" +
 	"\x15ResumeWritersResponse\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12!\n" +
-	"\fwere_stopped\x18\x02 \x01(\bR\vwereStopped\"\xae\x02\n" +
+	"\fwere_stopped\x18\x02 \x01(\bR\vwereStopped\"\xd4\x02\n" +
 	"\x12ReadHistoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x14\n" +
@@ -1254,17 +1292,20 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
 	"\arelease\x18\b \x01(\tR\arelease\x12\x1f\n" +
 	"\vrollback_id\x18\t \x01(\x06R\n" +
-	"rollbackId\"C\n" +
+	"rollbackId\x12$\n" +
+	"\x0etrust_one_copy\x18\n" +
+	" \x01(\bR\ftrustOneCopy\"C\n" +
 	"\x13ReadHistoryResponse\x12\x12\n" +
 	"\x04runs\x18\x01 \x01(\fR\x04runs\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x06R\athrough\"\xca\x02\n" +
+	"\athrough\x18\x02 \x01(\x06R\athrough\"\xf0\x02\n" +
 	"\x14RollBackGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x129\n" +
 	"\x04step\x18\x02 \x01(\x0e2%.freshet.v1.RollBackGroupRequest.StepR\x04step\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\tR\arelease\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12*\n" +
 	"\x02to\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"n\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12$\n" +
+	"\x0etrust_one_copy\x18\a \x01(\bR\ftrustOneCopy\"n\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/config"
@@ -24,6 +25,8 @@ const (
 	// probeTimeout is how long another node may take to say whether it has some history, and pageTimeout to send a page of it.
 	probeTimeout = 5 * time.Second
 	pageTimeout  = time.Minute
+	// followerLag is about how long after its leader a member applies an entry.
+	followerLag = 10 * time.Millisecond
 )
 
 // ReadHistory is part of the RollbackService.
@@ -58,7 +61,7 @@ func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.Re
 			return nil, asStatus(err)
 		}
 		query.Terms = whole.Terms
-		source = s.source(ctx, number, undo.Pin{})
+		source = s.source(ctx, number, undo.Pin{}, request.TrustOneCopy)
 	}
 	if query.After >= through {
 		return &freshetv1.ReadHistoryResponse{Through: request.Through}, nil
@@ -76,16 +79,26 @@ func (s *rollbackService) ownSource(number int, pin undo.Pin) undo.Source {
 }
 
 // source reads a group's history from whichever nodes have it, and pins it there. It fails with FailedPrecondition only if all nodes have answered.
-func (s *rollbackService) source(ctx context.Context, number int, pin undo.Pin) undo.Source {
+func (s *rollbackService) source(ctx context.Context, number int, pin undo.Pin, trustOneCopy bool) undo.Source {
 	own := s.ownSource(number, pin)
-	return func(query undo.Query) (undo.Page, error) {
-		var silent []string
-		page, err := undo.Agreed(func(yield func(undo.Page) bool) {
-			wantsAnother := func(page undo.Page) bool { return yield(page) && len(query.Tables) > 0 }
+	compare := func(query undo.Query) (page undo.Page, silent []string, err error) {
+		page, err = undo.Agreed(func(wantsAnother func(undo.Page) bool) {
 			if page, err := own(query); err != nil || wantsAnother(page) {
 				silent = s.readFromOthers(ctx, number, pin, query, wantsAnother)
 			}
 		})
+		return page, silent, err
+	}
+	return func(query undo.Query) (undo.Page, error) {
+		deadline := clock.Now() + probeTimeout
+		page, silent, err := compare(query)
+		for errors.Is(err, undo.ErrAlone) && !trustOneCopy && clock.Sleep(ctx, followerLag) {
+			isLastTry := clock.Now() > deadline
+			page, silent, err = compare(query)
+			if isLastTry {
+				break
+			}
+		}
 		changes := fmt.Sprintf("group %d's changes from %s on", number, formatTime((query.After + 1).Time()))
 		remedy := "choose a later time, or import an export"
 		code := codes.FailedPrecondition
@@ -96,8 +109,10 @@ func (s *rollbackService) source(ctx context.Context, number int, pin undo.Pin) 
 		switch {
 		case ctx.Err() != nil:
 			return undo.Page{}, ctx.Err() // the others were not heard out
-		case err == nil:
+		case err == nil, errors.Is(err, undo.ErrAlone) && trustOneCopy:
 			return page, nil
+		case errors.Is(err, undo.ErrAlone):
+			return undo.Page{}, status.Errorf(code, "%v %s, so a wrong row in them would go unseen: add --trust-one-copy, or %s", err, changes, remedy)
 		case errors.Is(err, undo.ErrDisputed):
 			return page, status.Errorf(code, "%v in %s: %s", err, changes, remedy)
 		case len(silent) > 0:

@@ -101,7 +101,7 @@ func (s *rollbackService) recordedPoint(ctx context.Context, release string, to 
 		return to
 	}
 	check := func(point time.Time) codes.Code {
-		_, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_CHECK, ledger.Rollback{Release: release, To: point.Unix()})
+		_, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_CHECK, ledger.Rollback{Release: release, To: point.Unix(), TrustOneCopy: true})
 		return grpcstatus.Code(err)
 	}
 	if refused := check(to); (refused == codes.FailedPrecondition || refused == codes.NotFound) && check(minute) == codes.OK {
@@ -162,7 +162,7 @@ func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.P
 		return nil, err
 	}
 	to = s.recordedPoint(ctx, release, to, latest)
-	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, ledger.Rollback{Release: release, To: to.Unix()})
+	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, ledger.Rollback{Release: release, To: to.Unix(), TrustOneCopy: request.TrustOneCopy})
 	if err != nil {
 		return nil, asStatus(err)
 	}
@@ -213,13 +213,14 @@ func (s *rollbackService) BeginRollback(ctx context.Context, request *freshetv1.
 		return nil, err
 	}
 	to = s.recordedPoint(ctx, release, to, latest)
-	if isUnderWay(latest, to) {
+	isBolder := request.TrustOneCopy && !latest.TrustOneCopy && latest.Phase.Running()
+	if isUnderWay(latest, to) && !isBolder {
 		if latest.Phase == ledger.Done {
 			err = s.checkStillDone(ctx, latest)
 		}
 		return &freshetv1.BeginRollbackResponse{Rollback: s.describe(latest)}, asStatus(err)
 	}
-	next := ledger.Rollback{Release: release, Phase: ledger.Stopping, To: to.Unix(), StoppedAt: now.Unix()}
+	next := ledger.Rollback{Release: release, Phase: ledger.Stopping, To: to.Unix(), StoppedAt: now.Unix(), TrustOneCopy: request.TrustOneCopy}
 	if latest.Phase.Stopped() {
 		next.StoppedAt = latest.StoppedAt
 	}

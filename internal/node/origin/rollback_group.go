@@ -68,7 +68,7 @@ func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, 
 	if err != nil {
 		return err
 	}
-	source := s.source(ctx, number, pinOf(request))
+	source := s.source(ctx, number, pinOf(request), request.TrustOneCopy)
 	if request.Step == freshetv1.RollBackGroupRequest_STEP_CHECK {
 		if response.HadRows, err = view.HadRows(source, query); err != nil {
 			return err
@@ -106,7 +106,8 @@ func (s *rollbackService) restoreSome(ctx context.Context, view ledger.View, req
 		return nil, nil
 	}
 	reader := s.pages.resume(number, pinOf(request), stop)
-	entry, counts, err := view.RestoreEntry(o.time.now(), stop, reader.inPieces(s.source(ctx, number, pinOf(request))), int(min(request.MaxBytes, restoreStepBytes)))
+	source := reader.inPieces(s.source(ctx, number, pinOf(request), request.TrustOneCopy))
+	entry, counts, err := view.RestoreEntry(o.time.now(), stop, source, int(min(request.MaxBytes, restoreStepBytes)))
 	if err != nil {
 		return nil, err
 	}

@@ -244,7 +244,9 @@ func (r *rollbackRun) describe(into *freshetv1.Rollback) {
 }
 
 func groupRequest(number int, step freshetv1.RollBackGroupRequest_Step, r ledger.Rollback) *freshetv1.RollBackGroupRequest {
-	return &freshetv1.RollBackGroupRequest{Group: uint32(number), Step: step, Release: r.Release, Id: r.ID, To: &timestamppb.Timestamp{Seconds: r.To}}
+	return &freshetv1.RollBackGroupRequest{
+		Group: uint32(number), Step: step, Release: r.Release, Id: r.ID, To: &timestamppb.Timestamp{Seconds: r.To}, TrustOneCopy: r.TrustOneCopy,
+	}
 }
 
 // askGroups has every group's leader take a step, and returns their answers by group.

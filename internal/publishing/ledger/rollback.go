@@ -63,6 +63,8 @@ type Rollback struct {
 	Phase Phase
 	// To is the restore point, and StoppedAt when the writers were stopped, in Unix seconds.
 	To, StoppedAt int64
+	// TrustOneCopy is the operator's word that history needs no second node to confirm it.
+	TrustOneCopy bool `json:",omitempty"`
 	// Total is known from Restoring on.
 	Total Counts
 	// Failure says why it has Failed.

@@ -13,10 +13,13 @@ import (
 // ErrDisputed says that several nodes have some history, and no two of them have the same rows in it.
 var ErrDisputed = errors.New("the origin nodes' histories differ")
 
+// ErrAlone comes with a page that only one node has.
+var ErrAlone = errors.New("only one origin node that answers has kept")
+
 // Agreed takes several nodes' pages for one query, until two of them agree, and returns the shorter of those.
 //
 // A member records its own copy of a row. If that was wrong under a good checksum, the change has replaced it,
-// so no audit will ever find it. A page stands alone only if there is no other, since the rows would otherwise be lost.
+// so no audit will ever find it.
 func Agreed(pages iter.Seq[Page]) (Page, error) {
 	var seen []Page
 	for page := range pages {
@@ -37,7 +40,7 @@ func Agreed(pages iter.Seq[Page]) (Page, error) {
 	case 0:
 		return Page{}, ErrGap
 	case 1:
-		return seen[0], nil
+		return seen[0], ErrAlone
 	}
 	return Page{}, ErrDisputed
 }

@@ -14,7 +14,7 @@
 // Each member of a group records what it applies, and nothing is replicated or repaired. A member's log has
 // gaps wherever it took a snapshot, or had no room on its disk. But all members apply the same entries, so a reader
 // may take each span of versions from whichever node has it, even from one that has left the group.
-// It compares two nodes where it can (agree.go), and a rollback pins what it reads until it has ended (pins.go).
+// It compares two nodes (agree.go), and a rollback pins what it reads until it has ended (pins.go).
 //
 // journal/rolling-back.md has the alternatives.
 package undo

@@ -89,7 +89,7 @@ func TestAShortHistoryIsReportedWithItsOldestTimeForAsLongAsItIsShort(t *testing
 	}
 }
 
-func TestAPageNeedsASecondThatAgreesUnlessItIsTheOnlyOne(t *testing.T) {
+func TestAPageNeedsASecondThatAgrees(t *testing.T) {
 	// Version 1 has replaced the first value, 2 the second, and so on. Zero stands for a tombstone, and -1 for no record.
 	page := func(values ...int) Page {
 		var runs runWriter
@@ -111,7 +111,7 @@ func TestAPageNeedsASecondThatAgreesUnlessItIsTheOnlyOne(t *testing.T) {
 		err   error
 	}{
 		"none":                {err: ErrGap},
-		"one":                 {pages: []Page{page(1, 2)}, want: page(1, 2)},
+		"one":                 {pages: []Page{page(1, 2)}, want: page(1, 2), err: ErrAlone},
 		"a shorter one":       {pages: []Page{page(1, 2, 9), page(1, 2)}, want: page(1, 2)},
 		"a dropped tombstone": {pages: []Page{page(1, 0), page(1, -1)}, want: page(1, 0)},
 		"a wrong row":         {pages: []Page{page(1, 9), page(1, 2), page(1, 2, 3)}, want: page(1, 2)},

@@ -33,6 +33,8 @@ const (
 // others, and for those that have been deleted, it reads the history up to the page's version.
 type Past struct {
 	*client.Origin
+	// TrustOneCopy is that of a ReadHistoryRequest.
+	TrustOneCopy bool
 	// life ends the reading of history. The first of a group may take longer than one call of List is given.
 	life  context.Context
 	at    time.Time
@@ -211,7 +213,7 @@ func prefixOf(key row.Key) row.Key { return key >> (64 - bucketBits) }
 // readHistory brings a group's replaced rows up to a version. The caller holds its lock.
 func (p *Past) readHistory(number int, through uint64) error {
 	group := &p.groups[number]
-	request := &freshetv1.ReadHistoryRequest{Group: uint32(number), To: timestamppb.New(p.at), Through: through}
+	request := &freshetv1.ReadHistoryRequest{Group: uint32(number), To: timestamppb.New(p.at), Through: through, TrustOneCopy: p.TrustOneCopy}
 	for _, id := range p.tables {
 		request.Tables = append(request.Tables, uint64(id))
 	}
