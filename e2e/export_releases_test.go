@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
 )
@@ -138,4 +139,19 @@ func TestARowOverAGuardStopsAnImportBeforeItBegins(t *testing.T) {
 	c.checkCommandRefused("nothing was published", "import", c.checkpointOf(20, 100, 4))
 	c.awaitRanking(1, c.reader("europe").Live)
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
+}
+
+func TestAnExportFromDuringAnImportLeavesThatImportUnfinished(t *testing.T) {
+	c, export := startForRankers(t), t.TempDir()
+	c.fillRelease("v2", 2)
+	c.must(c.origin().RecordLoad(c.ctx, &freshetv1.RecordLoadRequest{Name: "the rest", Tables: []string{"items@v2"}}))
+	c.mustCommand("export", export)
+
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.mustCommand("release", "create", "v2", "--table", "items=fp16:8")
+	c.awaitTableKnown("items@v2", c.Origins)
+	c.mustCommand("import", export)
+	c.checkCommandRefused("may lack rows", "release", "complete", "v2")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -91,6 +92,9 @@ func TestAnInterruptedImportKeepsItsReleaseFromGoingLive(t *testing.T) {
 		})
 		c.must(importing.Process.Kill())
 		_ = importing.Wait() // it was killed
+		c.must(os.Rename(c.checkpointOf(3, 100, 4), checkpoint))
+		c.mustCommand("import", checkpoint, "--release", release) // other rows from the same path
+		c.must(os.Rename(c.checkpointOf(3, 50_000, 4), checkpoint))
 		c.checkCommandRefused("has not finished", "release", "complete", release)
 		c.checkCommandRefused("has not finished", "release", "promote", release)
 		c.mustCommand("import", checkpoint, "--release", release)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -114,4 +115,23 @@ func TestReopenGoesByTheLastCompletionAndSparesRetiredTables(t *testing.T) {
 	c.mustCommand("import", c.salvageQuarantined(c.Relays["europe"]...))
 	c.mustCommand("reopen")
 	c.expectOriginRows("items@v2", 200)
+}
+
+// The restored log goes past the version of the lost completion, with none of the rows before it.
+func TestPublishesToABackupDoNotProveALostRelease(t *testing.T) {
+	c := startForRankers(t)
+	region := slices.Concat(c.Relays["europe"], c.Hosts)
+	c.fillRelease("v2", 2)
+	backups := c.backUpOrigin()
+	c.mustCommand("import", c.checkpointOf(2, 200, 8), "--release", "v2")
+	c.switchTo("v2", 2)
+	c.stopAll(region...)
+	c.restartOn(backups, c.Origins...)
+	c.resume()
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.startAll(region...)
+	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
+	c.overrideWithoutReopening()
+	c.mustCommand("reopen", "--force")
+	c.awaitStillLoading("v2")
 }

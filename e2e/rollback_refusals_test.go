@@ -28,11 +28,16 @@ func TestARollbackFindsARestorePointOfTheLongerHistoryThatWasKept(t *testing.T) 
 	trainer := newTrainer(c.publisher("trainer"))
 	c.train(trainer)
 	wanted, minute := trainer.model(), time.Now().Truncate(time.Minute).Add(time.Minute)
+	c.mustCommand("release", "create", "v2")
+	time.Sleep(time.Until(minute))
+	c.mustCommand("release", "complete", "v2", "--force")
+	completed := time.Now().Add(2 * time.Second).UTC().Format(time.RFC3339)
 	time.Sleep(time.Until(minute.Add(3 * time.Second)))
 	c.train(trainer)
 	c.writeEdited(c.ConfigPath, "history: 15m", "history: 1m")
 	between := minute.Add(2 * time.Second).UTC().Format(time.RFC3339)
 	time.Sleep(3 * time.Second) // for the nodes to read the file
+	c.refusedRollback("was not complete", "--release", "v2", "--to", completed) // its whole minute is too early
 	c.mustCommand("rollback", "--to", between)
 	c.checkRestored(trainer.model(), wanted)
 }

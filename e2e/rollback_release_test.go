@@ -1,6 +1,11 @@
 package e2e
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/larkfeed/freshet/client"
+)
 
 func startForRankersWithHistory(t *testing.T) cluster {
 	plan := smallest()
@@ -35,4 +40,53 @@ func TestAReleaseIsNotRolledBackToBeforeItWasComplete(t *testing.T) {
 	c.mustCommand("import", c.checkpointOf(3, 100, 8), "--release", "v2")
 	c.mustCommand("rollback", "--to", whole)
 	c.awaitRanking(2, reader.Live)
+}
+
+func TestGoingBackToBetweenTwoCompletionsDeletesNothingUnasked(t *testing.T) {
+	c, early, late := startForRankersWithHistory(t), t.TempDir(), t.TempDir()
+	c.fillRelease("v2", 2)
+	c.refusedRollback("is still loading", "--release", "v2", "--to", "0s")
+	c.mustCommand("release", "complete", "v2")
+	c.mustCommand("export", early)
+	between := c.awaitRestorePoint()
+	c.mustCommand("import", c.checkpointOf(2, 200, 8), "--release", "v2")
+	c.switchTo("v2", 2)
+	c.mustCommand("export", late)
+	whole := len(c.model())
+
+	c.refusedRollback("lacked 100 rows", "--to", between)
+	c.checkCommandRefused("lacks 100 rows", "import", early)
+	c.mustCommand("import", c.checkpointOf(3, 300, 8), "--release", "v2")
+	c.mustCommand("import", late)
+	if rows := len(c.model()); rows != whole {
+		t.Errorf("the origin has %d rows of %d", rows, whole)
+	}
+	c.mustCommand("rollback", "--to", between, "--force")
+}
+
+func TestARegionIsReadyForARolledBackReleaseOnlyWithTheRestoredRows(t *testing.T) {
+	c := startForRankersWithHistory(t)
+	c.fillRelease("v2", 2)
+	trainer := c.publisher("trainer")
+	publish := func() {
+		rows := client.Batch{Table: "items@v2", Paced: true}
+		for id := range uint64(20_000) {
+			rows.IDs = append(rows.IDs, id)
+			for range 8 {
+				rows.Weights = append(rows.Weights, rand.Float32())
+			}
+		}
+		_, err := trainer.Publish(c.ctx, rows)
+		c.must(err)
+		c.mustCommand("release", "complete", "v2")
+		c.awaitStatus(`v2 +complete +ready`)
+	}
+	publish()
+	good := c.awaitRestorePoint()
+	publish()
+	c.must(c.SetBudget(c.ctx, "europe", 100e3))
+	c.mustCommand("rollback", "--release", "v2", "--to", good)
+	c.checkCommandRefused("not ready in europe", "release", "promote", "v2")
+	c.must(c.SetBudget(c.ctx, "europe", 1e9))
+	c.awaitStatus(`v2 +complete +ready`)
 }

@@ -46,6 +46,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer origin.Close()
+	askedByName := len(c.Table) > 0 && c.Model == "" || c.Release != ""
 	c.Table, err = snapshot.TablesToExport(ctx, origin, c.Model, c.Release, c.Table)
 	if err != nil {
 		return err
@@ -60,7 +61,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.at = rounded.To.AsTime()
-	past, err := snapshot.NewPast(ctx, origin, c.at, c.Table)
+	past, err := snapshot.NewPast(ctx, origin, c.at, c.Table, askedByName)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ type rollbackCommand struct {
 	ResumeWriters bool     `required:"" xor:"what" help:"Let trainers that start from now on publish again."`
 	Release       string   `placeholder:"NAME" help:"The release to roll back, if not the live one."`
 	DryRun        bool     `help:"Only count the rows, and estimate each region's time."`
-	Force         bool     `help:"With --to, go back even to when a live release had no rows. With --resume-writers, give up a rollback that is still running."`
+	Force         bool     `help:"With --to, go back even to when the release had no rows, or was still being filled. With --resume-writers, give up a rollback that is still running."`
 }
 
 func (*rollbackCommand) Help() string {

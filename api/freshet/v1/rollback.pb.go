@@ -449,7 +449,7 @@ type BeginRollbackRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
 	To      *RestorePoint          `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	// Go back even to a time at which a live release had no rows.
+	// Go back even to a time at which a live release had no rows, or at which a release was still being filled.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// Use history that only one node has, and that no other can confirm.
 	TrustOneCopy  bool `protobuf:"varint,4,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`

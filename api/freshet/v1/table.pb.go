@@ -238,8 +238,10 @@ type Completion struct {
 	Complete bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Each group's version when the release was completed. A model's first release has none.
 	Versions []uint64 `protobuf:"fixed64,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	// A rescue is under way, so the origin may lack rows of a release that is complete.
-	Unproved      bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	// A rescue or an import is unfinished, so the origin may lack rows even if the release is complete.
+	Unproved bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	// Like versions, for the last time that it was completed again, or imported into while it was live nowhere.
+	Filled        []uint64 `protobuf:"fixed64,6,rep,packed,name=filled,proto3" json:"filled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *Completion) GetUnproved() bool {
 		return x.Unproved
 	}
 	return false
+}
+
+func (x *Completion) GetFilled() []uint64 {
+	if x != nil {
+		return x.Filled
+	}
+	return nil
 }
 
 type ListRequest struct {
@@ -1423,14 +1432,15 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
 	"\x06Guards\x12\x19\n" +
 	"\bmax_norm\x18\x01 \x01(\x01R\amaxNorm\x12\x19\n" +
-	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\x90\x01\n" +
+	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xa8\x01\n" +
 	"\n" +
 	"Completion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x1a\n" +
-	"\bunproved\x18\x05 \x01(\bR\bunproved\"\x9b\x01\n" +
+	"\bunproved\x18\x05 \x01(\bR\bunproved\x12\x16\n" +
+	"\x06filled\x18\x06 \x03(\x06R\x06filled\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +

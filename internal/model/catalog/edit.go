@@ -135,9 +135,9 @@ func (e Edit) Complete(name string, versions []row.Version) error {
 	}
 	switch {
 	case release.State == Loading:
-		release.State, release.Versions, release.Latest = Complete, versions, nil
+		release.State, release.Versions = Complete, versions
 	case !slices.Equal(versions, release.Versions):
-		release.Latest = versions
+		release.Latest, release.Filled = versions, versions
 	}
 	e.update(name, release)
 	return nil
@@ -150,10 +150,14 @@ func (e Edit) Void(name string) error {
 	if err != nil {
 		return err
 	}
-	release.State, release.Versions, release.Latest = Loading, nil, nil
-	e.update(name, release)
+	e.update(name, release.loadingAgain())
 	e.callOffSwitchesTo(name)
 	return nil
+}
+
+func (r Release) loadingAgain() Release {
+	r.State, r.Versions, r.Latest, r.Filled = Loading, nil, nil, nil
+	return r
 }
 
 // update stores a release, and dates the change if it is one.

@@ -33,7 +33,7 @@ func (e Edit) BeginLoad(load string, tables []string) error {
 		if err != nil {
 			return err
 		}
-		if release.State == Complete && len(e.draft.LiveIn(name)) == len(e.draft.Regions()) {
+		if release.State == Complete && e.draft.isLiveEverywhere(name) {
 			continue
 		}
 		unfinished := slices.Concat(release.Loads[load], shortNames)
@@ -64,6 +64,24 @@ func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
 		if release.State == Complete {
 			release.Latest = versions
 		}
+		if release.State == Complete && !e.draft.IsLive(name) {
+			release.Filled = versions
+		}
+		e.update(name, release)
+	}
+}
+
+// AwaitsSwitch reports whether a release is complete, and some region could still switch to it.
+func (c *Catalog) AwaitsSwitch(name string) bool {
+	return c.HasReleases() && c.Releases[name].State == Complete && !c.isLiveEverywhere(name)
+}
+
+func (c *Catalog) isLiveEverywhere(name string) bool { return len(c.LiveIn(name)) == len(c.Regions()) }
+
+// FinishRollback is FinishLoad for the rows that a rollback has restored.
+func (e Edit) FinishRollback(name string, versions []row.Version) {
+	if release := e.draft.Releases[name]; e.draft.AwaitsSwitch(name) {
+		release.Latest = versions
 		e.update(name, release)
 	}
 }

@@ -30,7 +30,7 @@ func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 			continue
 		case theirs.completedSince(ours):
 			// The origin has lost the completion, and so may have lost any of the rows.
-			theirs.State, theirs.Versions, theirs.Latest = Loading, nil, nil
+			theirs = theirs.loadingAgain()
 		case theirs.State == Retired && recorded && !ours.State.Ended():
 			theirs.State = Retiring // the origin has its rows again
 		}

@@ -52,8 +52,12 @@ type Release struct {
 	Share float64 `json:",omitzero"`
 	// Versions has, while it is Complete, each group's version at the time when it became so.
 	Versions []row.Version `json:",omitempty"`
-	// Latest has the same for the last time that it was completed again. A region is ready for a switch only with those rows too.
+	// Latest has the same for the last time that it was completed again, or that an import or a rollback ended.
+	// A region is ready for a switch only with those rows too.
 	Latest []row.Version `json:",omitempty"`
+	// Filled has the same for the last time that it was completed again, or that an import ended while it was live nowhere.
+	// Before then it may have lacked rows, so going back further deletes none unasked.
+	Filled []row.Version `json:",omitempty"`
 	// Loads has the imports that have begun and not finished, by name, each with the short names of its tables. See loads.go.
 	Loads map[string][]string `json:",omitempty"`
 	// Changed is the revision that last changed Versions, Latest or Loads. What a node said of the release before it knew that one is void.

@@ -240,10 +240,10 @@ func (s *releaseService) regions(known *catalog.Catalog, release string) []strin
 
 // checkNotRolledBackInPart refuses a release that has some rows of one time and some of another.
 func (s *releaseService) checkNotRolledBackInPart(name string) error {
-	switch phase := s.origin.ledgers[0].Rollbacks()[name].Phase; {
-	case phase.Running():
+	switch latest := s.origin.ledgers[0].Rollbacks()[name]; {
+	case latest.Phase.Running(), latest.Phase == ledger.Resuming && latest.GivenUp:
 		return fmt.Errorf("release %s is being rolled back: wait for that", name)
-	case phase == ledger.Failed:
+	case latest.Phase == ledger.Failed:
 		return fmt.Errorf("the rollback of release %s has failed: run it again, or accept its rows with `freshet rollback --release %[1]s --resume-writers`", name)
 	}
 	return nil

@@ -124,18 +124,6 @@ func (s *rollbackService) checkStillDone(ctx context.Context, done ledger.Rollba
 	return nil
 }
 
-// checkWasComplete refuses to take a release back to when it was loading. It would stay complete, so hosts would serve a part of it.
-func (s *rollbackService) checkWasComplete(release string, to time.Time) error {
-	recorded, _ := s.origin.ledgers[0].Catalog().Release(release)
-	for _, completed := range recorded.Versions {
-		if !to.After(completed.Time()) {
-			return refusal("release %s was not complete until %s, so at %s it may have lacked rows: "+
-				"choose a later time, or go back to another release with `freshet release promote`", release, formatTime(completed.Time()), formatTime(to))
-		}
-	}
-	return nil
-}
-
 // isUnderWay reports whether a release is being rolled back to a time, or still has the rows of such a rollback.
 func isUnderWay(latest ledger.Rollback, to time.Time) bool {
 	return latest.To == to.Unix() && (latest.Phase.Running() || latest.Phase == ledger.Done)
@@ -158,10 +146,10 @@ func (s *rollbackService) PlanRollback(ctx context.Context, request *freshetv1.P
 	if err != nil {
 		return nil, err
 	}
+	to = s.recordedPoint(ctx, release, to, latest)
 	if err := s.checkWasComplete(release, to); err != nil {
 		return nil, err
 	}
-	to = s.recordedPoint(ctx, release, to, latest)
 	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, ledger.Rollback{Release: release, To: to.Unix(), TrustOneCopy: request.TrustOneCopy})
 	if err != nil {
 		return nil, asStatus(err)
@@ -209,10 +197,10 @@ func (s *rollbackService) BeginRollback(ctx context.Context, request *freshetv1.
 	if err != nil {
 		return nil, err
 	}
+	to = s.recordedPoint(ctx, release, to, latest)
 	if err := s.checkWasComplete(release, to); err != nil {
 		return nil, err
 	}
-	to = s.recordedPoint(ctx, release, to, latest)
 	isBolder := request.TrustOneCopy && !latest.TrustOneCopy && latest.Phase.Running()
 	if isUnderWay(latest, to) && !isBolder {
 		if latest.Phase == ledger.Done {
@@ -228,9 +216,10 @@ func (s *rollbackService) BeginRollback(ctx context.Context, request *freshetv1.
 	if err != nil {
 		return nil, asStatus(err)
 	}
-	hadRows := slices.ContainsFunc(answers, (*freshetv1.RollBackGroupResponse).GetHadRows)
-	if !hadRows && !request.Force && s.origin.replica.Catalog().IsLive(release) {
-		return nil, refusal("release %s is live, and had no rows at %s: choose a later time, or add --force to delete all of its rows", release, formatTime(to))
+	if !request.Force {
+		if err := s.checkNotCutBack(ctx, next, answers); err != nil {
+			return nil, asStatus(err)
+		}
 	}
 	next.ID = answers[0].Version
 	if _, err := s.origin.proposeAndWait(ctx, 0, ledger.RollbackEntry(latest, next)); err != nil {
@@ -289,7 +278,7 @@ func (s *rollbackService) ResumeWriters(ctx context.Context, request *freshetv1.
 	}
 	stopped := latest.Phase.Stopped() || slices.ContainsFunc(answers, (*freshetv1.RollBackGroupResponse).GetWritersStopped)
 	if stopped && latest.Phase != ledger.Resuming {
-		next := ledger.Rollback{Release: release, Phase: ledger.Resuming, To: latest.To}
+		next := ledger.Rollback{Release: release, Phase: ledger.Resuming, To: latest.To, GivenUp: latest.Phase != ledger.Done}
 		next.ID, err = o.leaders.NewEpoch(ctx)
 		if err == nil {
 			_, err = o.proposeAndWait(ctx, 0, ledger.RollbackEntry(latest, next))

@@ -132,6 +132,9 @@ func (r *rollbackRun) finishPhase(ctx context.Context) (next ledger.Rollback, er
 		next.Phase = ledger.Resumed
 		_, err = r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_RESUME, r.record)
 	}
+	if hasRestoredLastRow := next.Phase == ledger.Done || r.record.GivenUp; hasRestoredLastRow && err == nil {
+		err = r.service.holdSwitchesBack(ctx, r.record.Release)
+	}
 	return next, err
 }
 
@@ -139,13 +142,7 @@ func (r *rollbackRun) stopAndCount(ctx context.Context) (total ledger.Counts, _ 
 	if _, err := r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_STOP, r.record); err != nil {
 		return total, err
 	}
-	answers, err := r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, r.record)
-	for _, answer := range answers {
-		for _, counts := range answer.GetTables() {
-			total = total.Plus(countsOf(counts))
-		}
-	}
-	return total, err
+	return r.service.count(ctx, r.record)
 }
 
 func (r *rollbackRun) restore(ctx context.Context) error {

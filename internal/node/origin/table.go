@@ -64,6 +64,9 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 		for _, version := range release.Versions {
 			completion.Versions = append(completion.Versions, uint64(version))
 		}
+		for _, version := range release.Filled {
+			completion.Filled = append(completion.Filled, uint64(version))
+		}
 		all = append(all, completion)
 	}
 	return all

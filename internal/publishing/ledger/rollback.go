@@ -67,6 +67,8 @@ type Rollback struct {
 	TrustOneCopy bool `json:",omitempty"`
 	// Total is known from Restoring on.
 	Total Counts
+	// GivenUp says that Resuming began before it was Done.
+	GivenUp bool `json:",omitempty"`
 	// Failure says why it has Failed.
 	Failure string `json:",omitempty"`
 }

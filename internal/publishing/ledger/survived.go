@@ -5,14 +5,19 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// survived is a value, like the changes that it is part of. Its map is only ever replaced.
+const mostSkippedSpans = 64
+
+// survived is a value, like the changes that it is part of. Its slice and its map are only ever replaced.
 type survived struct {
 	// Logged is a version up to which the log had every change at the last override.
 	Logged row.Version `json:",omitempty"`
+	// Skipped has the versions that the log passed over at its last restarts. If it was restored then, a lost log may have issued them.
+	Skipped []versionSpan `json:",omitempty"`
 	// Salvaged has, for each table of which a salvage was imported, the version up to which that had every change.
 	Salvaged map[row.Table]row.Version `json:",omitempty"`
 }
@@ -29,6 +34,16 @@ func (c changes) loggedUpTo(last row.Version) row.Version {
 		return c.Use.ByOthers
 	}
 	return c.Survived.Logged
+}
+
+// afterRestart takes in the last version before a restart of the group, and the first after it.
+func (s survived) afterRestart(last, first row.Version) survived {
+	s.Skipped = slices.Concat(s.Skipped[max(0, len(s.Skipped)+1-mostSkippedSpans):], []versionSpan{{last + 1, first - 1}})
+	return s
+}
+
+func (s survived) logHad(version row.Version) bool {
+	return version <= s.Logged && !slices.ContainsFunc(s.Skipped, func(span versionSpan) bool { return span.First <= version && version <= span.Last })
 }
 
 func (s survived) afterSalvage(table row.Table, frontier row.Version) survived {
@@ -56,7 +71,7 @@ func (l *Ledger) SurvivalOf(table row.Table, version row.Version) Survival {
 	c := l.currentChanges()
 	frontier, salvaged := c.Survived.Salvaged[table]
 	switch {
-	case version <= max(c.Survived.Logged, frontier), version > c.ClosedAt:
+	case c.Survived.logHad(version), version <= frontier, version > c.ClosedAt:
 		return Whole
 	case salvaged:
 		return PartlySalvaged

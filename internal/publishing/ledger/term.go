@@ -51,7 +51,12 @@ func (l *Ledger) nameTerm(body []byte) error {
 // If it reports false, no copy may take the version: the ledger is damaged, and will apply the entry after a reload.
 func (l *Ledger) issue(version row.Version) bool {
 	if l.nextTerm != 0 {
-		l.setHistory(l.history.Begin(history.Term{ID: l.nextTerm, After: l.version}), 0)
+		term := history.Term{ID: l.nextTerm, After: l.version}
+		if c := l.changes; followsRestart(term) && version.Era() == l.version.Era() {
+			c.Survived = c.Survived.afterRestart(l.version, version)
+			l.setChanges(c)
+		}
+		l.setHistory(l.history.Begin(term), 0)
 	}
 	l.beginRecording(version)
 	l.setVersion(version)

@@ -70,12 +70,13 @@ type replacedRow struct {
 }
 
 // NewPast returns some tables, or all, as of a time that PlanRollback has given. Close it after use.
-func NewPast(ctx context.Context, origin *client.Origin, at time.Time, names []string) (*Past, error) {
+// It passes over those of retired releases, unless the operator has asked for them by name.
+func NewPast(ctx context.Context, origin *client.Origin, at time.Time, names []string, askedByName bool) (*Past, error) {
 	tables, err := Export{Origin: origin, Tables: names}.chooseTables(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(names) == 0 {
+	if !askedByName {
 		if tables, err = withoutRetiredReleases(ctx, origin, tables); err != nil {
 			return nil, err
 		}

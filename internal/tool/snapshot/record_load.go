@@ -25,8 +25,23 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 	if others := len(m.Paths) - 1; others > 0 {
 		request.Name += fmt.Sprintf(" and %d more", others)
 	}
+	// Other rows may come from the same path, as on another machine. Their end must not strike this import out.
+	var keys uint64
 	for _, table := range files.tables {
-		request.Tables = append(request.Tables, table.Name)
+		for p := range m.ids.partitions {
+			keys += m.ids.total(slice{table, p})
+		}
+	}
+	request.Name += fmt.Sprintf(" (ids %08x)", keys>>32)
+	var partial []string
+	if finished {
+		partial = files.partialTables()
+		m.note("these tables were exported while their release was loading, so import the rest of it before you complete it", partial)
+	}
+	for _, table := range files.tables {
+		if !slices.Contains(partial, table.Name) {
+			request.Tables = append(request.Tables, table.Name)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

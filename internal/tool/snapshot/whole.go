@@ -20,8 +20,10 @@ import (
 type releaseState string
 
 const (
-	wasLoading  releaseState = "loading"
-	wasComplete releaseState = "complete"
+	// wasUnfinished is wasLoading, with an import or a rescue under way.
+	wasUnfinished releaseState = "unfinished"
+	wasLoading    releaseState = "loading"
+	wasComplete   releaseState = "complete"
 )
 
 // liveSource is a Source that has a running origin behind it.
@@ -46,6 +48,8 @@ func (e Export) releaseOf(s slice, asOf uint64) (model string, _ releaseState) {
 		return "", ""
 	}
 	switch c := e.completions[at]; {
+	case !c.Complete && c.Unproved:
+		return c.Model, wasUnfinished
 	case !c.Complete, len(c.Versions) > 0 && asOf < c.Versions[partition.ID(s.partition).Group(len(c.Versions))]:
 		return c.Model, wasLoading
 	case c.Unproved:
@@ -88,13 +92,27 @@ func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unprove
 				continue
 			}
 			isOwn := s.listed.Table == table.Name
-			loading = loading || s.listed.Release == wasLoading
-			if (!isOwn || s.listed.Release != wasComplete) && !slices.Contains(unproved, table) {
+			loading = loading || s.listed.Release == wasLoading || s.listed.Release == wasUnfinished
+			isEarly := len(release.Filled) > 0 && s.listed.First < release.Filled[partition.ID(s.listed.partition).Group(len(release.Filled))]
+			if (!isOwn || isEarly || s.listed.Release != wasComplete) && !slices.Contains(unproved, table) {
 				unproved = append(unproved, table)
 			}
 		}
 	}
 	return loading, unproved
+}
+
+// partialTables names those that an export fills with only a part of a release. Their import stays on record as unfinished.
+func (c *contents) partialTables() (names []string) {
+	for _, s := range c.sources {
+		if s.listed == nil || s.listed.Release != wasUnfinished {
+			continue
+		}
+		for _, table := range c.tablesFilledBy(s) {
+			names = append(names, table.Name)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // tablesFilledBy returns those that an exported file goes to. One with no layers has no block, and empties its own table.
