@@ -114,6 +114,7 @@ func TestAnExportOfOneMomentPassesOverARetiredBase(t *testing.T) {
 	c.switchTo("v2", 2)
 	point, export := c.awaitRestorePoint(), t.TempDir()
 	c.mustCommand("release", "retire", "base", "--force")
+	c.mustCommand("export", t.TempDir(), "--at", point, "--model", "base")
 	c.mustCommand("export", export, "--at", point)
 	if rows := c.salvageLossRows(export, "items@v2"); rows != 100 {
 		t.Errorf("the export has %d rows", rows)

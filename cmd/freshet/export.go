@@ -67,6 +67,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	defer past.Close()
 	past.TrustOneCopy = c.TrustOneCopy
+	c.Table = nil // past has only the chosen ones
 	fmt.Printf("Exporting the rows as of %s.\n", formatTimestamp(rounded.To))
 	return c.write(ctx, past, nil)
 }

@@ -289,6 +289,15 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 457: [A withdrawn Python batch's wait raised while it could still land](457-withdrawn-batch-raises-early.md)
 - 458: [A host's refusal could outgrow gRPC's trailers](458-refusal-outgrows-trailers.md)
 - 459: [A load that begins while a region's relays refill runs unpaced](459-load-that-begins-in-a-gap.md)
+- 434: [Going back to between two completions deletes most of the live release](434-going-back-between-two-completions.md)
+- 435: [A rollback that falls back to the whole minute reaches into a load](435-whole-minute-before-complete.md)
+- 436: [A release goes live with the rows that its rollback has undone](436-switch-before-restored-rows.md)
+- 443: [A loading release is rolled back into its import, and goes live in part](443-rollback-while-loading.md)
+- 444: [Retiring a first release still blocks `export --at --model`](444-export-at-with-model.md)
+- 449: [A cut-off host answers from a part of the live release](449-cut-host-and-a-second-completion.md)
+- 461: [An import from the same path strikes out an unfinished one](461-same-path-ends-another-import.md)
+- 462: [One publish to a resumed backup proves a lost release whole](462-resumed-log-proves-a-lost-release.md)
+- 463: [An export from the middle of an import can be completed in a new cluster](463-export-from-the-middle-of-an-import.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -48,8 +48,11 @@ func (n Node) observeReleases(now time.Duration, copies []replica.CopyStatus) *r
 func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *report.Releases) *report.Releases {
 	sum := &report.Releases{RoomMib: own.RoomMib, Revision: own.Revision}
 	var reporting []*report.Host
+	var lost []*member
 	for _, m := range r {
-		if !m.lost(now) {
+		if m.lost(now) {
+			lost = append(lost, m)
+		} else {
 			reporting = append(reporting, m.report)
 		}
 	}
@@ -69,7 +72,8 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 		lacks := func(h *report.Host) bool {
 			return serves(h, known.ModelOfRelease(name)) && !slices.Contains(h.Releases.GetHeld(), name)
 		}
-		if !slices.ContainsFunc(reporting, lacks) {
+		mayServePart := func(m *member) bool { return m.mayServePartOf(now, known, name) }
+		if !slices.ContainsFunc(reporting, lacks) && !slices.ContainsFunc(lost, mayServePart) {
 			sum.Held = append(sum.Held, name)
 		}
 		if slices.ContainsFunc(reporting, func(h *report.Host) bool { return slices.Contains(h.Releases.GetRead(), name) }) {
@@ -77,6 +81,14 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 		}
 	}
 	return sum
+}
+
+// mayServePartOf reports whether a host that is cut off may go by an early completion of a release that has been filled since.
+func (m *member) mayServePartOf(now time.Duration, known *catalog.Catalog, name string) bool {
+	release, said := known.Releases[name], m.report.Releases
+	mayAnswer := m.lost(now) && now-m.heard < known.AnyBound() && serves(m.report, release.Model) && said.GetRevision() >= release.Created
+	hadAll := said.GetRevision() >= release.Changed && slices.Contains(said.GetHeld(), name)
+	return len(release.Filled) > 0 && mayAnswer && !hadAll
 }
 
 // observeReleases must follow observe, which has listed the relay among its hosts if it serves.
@@ -87,7 +99,8 @@ func (r *Relay) observeReleases(now time.Duration, state replica.Status) *report
 	if self := r.hosts[r.node.Self.Name]; self != nil {
 		self.report.Releases = own
 	}
-	return r.hosts.sumReleases(now, r.node.Replica.Catalog(), own)
+	r.known = r.node.Replica.Catalog()
+	return r.hosts.sumReleases(now, r.known, own)
 }
 
 // hasLessRoom takes a node that cannot tell to have no limit. Only the first report may be nil.

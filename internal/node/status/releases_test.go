@@ -1,11 +1,13 @@
 package status
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
 
@@ -24,5 +26,18 @@ func TestARelayReportsItsWorstHostsReleasesAndMemory(t *testing.T) {
 	sum := hosts.sumReleases(time.Hour, known, &report.Releases{RoomMib: new(uint64(100))})
 	if !slices.Equal(sum.Held, []string{"base", "v2"}) || !slices.Equal(sum.Read, []string{"v2"}) || sum.GetRoomMib() != 7 {
 		t.Errorf("got %v", sum)
+	}
+}
+
+func TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackUntilItsBound(t *testing.T) {
+	known := &catalog.Catalog{Releases: map[string]catalog.Release{"v2": {State: catalog.Complete, Created: 1, Changed: 3, Filled: []row.Version{9}}}}
+	known.Bound = 15 * time.Minute
+	hosts := knownHosts{"cut off": &member{report: &report.Host{Releases: &report.Releases{Revision: 2, Held: []string{"v2"}}}}}
+	for now, want := range map[time.Duration]int{14 * time.Minute: 0, 16 * time.Minute: 1} {
+		hosts := maps.Clone(hosts)
+		hosts.forgetLost(now, known)
+		if sum := hosts.sumReleases(now, known, &report.Releases{}); len(sum.Held) != want {
+			t.Errorf("after %v the relay says %v", now, sum)
+		}
 	}
 }
