@@ -44,8 +44,10 @@ func TestAReleaseIsNotRolledBackToBeforeItWasComplete(t *testing.T) {
 
 func TestGoingBackToBetweenTwoCompletionsDeletesNothingUnasked(t *testing.T) {
 	c, early, late := startForRankersWithHistory(t), t.TempDir(), t.TempDir()
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	empty := c.awaitRestorePoint()
 	c.fillRelease("v2", 2)
-	c.refusedRollback("is still loading", "--release", "v2", "--to", "0s")
+	c.refusedRollback("still being filled", "--release", "v2", "--to", empty)
 	c.mustCommand("release", "complete", "v2")
 	c.mustCommand("export", early)
 	between := c.awaitRestorePoint()

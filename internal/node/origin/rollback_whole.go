@@ -16,9 +16,6 @@ import (
 // checkWasComplete refuses to take a release back to when it was loading. It would stay complete, so hosts would serve a part of it.
 func (s *rollbackService) checkWasComplete(release string, to time.Time) error {
 	recorded, _ := s.origin.ledgers[0].Catalog().Release(release)
-	if recorded.State == catalog.Loading {
-		return refusal("release %s is still loading, so at any earlier time it may have lacked rows: import or publish the right ones, or abort it", release)
-	}
 	for _, completed := range recorded.Versions {
 		if !to.After(completed.Time()) {
 			return refusal("release %s was not complete until %s, so at %s it may have lacked rows: "+
@@ -35,15 +32,15 @@ func (s *rollbackService) checkNotCutBack(ctx context.Context, r ledger.Rollback
 		return refusal("release %s is live, and had no rows at %s: choose a later time, or add --force to delete all of its rows", r.Release, formatTime(to))
 	}
 	recorded, _ := known.Release(r.Release)
-	if !slices.ContainsFunc(recorded.Filled, func(filled row.Version) bool { return !to.After(filled.Time()) }) {
+	isLater := func(filled row.Version) bool { return !to.After(filled.Time()) }
+	if recorded.State != catalog.Loading && !slices.ContainsFunc(recorded.Filled, isLater) {
 		return nil
 	}
 	total, err := s.count(ctx, r)
 	if err != nil || total.Deleted == 0 {
 		return err
 	}
-	return refusal("release %s was being filled until %s, and lacked %d rows at %s: choose a later time, or add --force to delete them",
-		r.Release, formatTime(recorded.Filled[0].Time()), total.Deleted, formatTime(to))
+	return refusal("release %s was still being filled at %s, and lacked %d rows: choose a later time, or add --force to delete them", r.Release, formatTime(to), total.Deleted)
 }
 
 // count has every group read a rollback's history through.
