@@ -36,7 +36,7 @@ func TestARollbackFindsARestorePointOfTheLongerHistoryThatWasKept(t *testing.T) 
 	c.train(trainer)
 	c.writeEdited(c.ConfigPath, "history: 15m", "history: 1m")
 	between := minute.Add(2 * time.Second).UTC().Format(time.RFC3339)
-	time.Sleep(3 * time.Second) // for the nodes to read the file
+	time.Sleep(3 * time.Second)                                                 // for the nodes to read the file
 	c.refusedRollback("was not complete", "--release", "v2", "--to", completed) // its whole minute is too early
 	c.mustCommand("rollback", "--to", between)
 	c.checkRestored(trainer.model(), wanted)
