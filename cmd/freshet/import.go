@@ -36,6 +36,12 @@ type importCommand struct {
 	// NewLayout lets a tower change its shape in place. It is off by default because running rankers cannot load the new one. Turn it
 	// on when they are about to be rebuilt. See journal/bugs/218-import-replaces-the-tower.md.
 	NewLayout bool `help:"Replace a module by one with another number of weights, which rankers that have the old one cannot load."`
+	// RoundTowers halves or quarters a tower's bytes. It is off by default because a raw input multiplies the error of its weights. Turn
+	// it on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
+	RoundTowers bool `help:"Import a module into a table that rounds its weights. Give it only if all the module's inputs are normalised."`
+	// AnyColumnOrder lets in a TorchRec model's tower. It is off by default because no file shows whether sharding moved the columns that
+	// the tower reads. Turn it on if freshet.torchrec.attach accepts the model, or the tower reads by key. See journal/bugs/217-checkpoint-lacks-what-rankers-need.md.
+	AnyColumnOrder bool `help:"Import a tower beside a TorchRec collection. Give it if the tower reads by key, or sharding has not moved the columns."`
 	doubtfulFlag
 	Writer string `default:"freshet-import" help:"The writer to publish as. A trainer's name fences that trainer."`
 	// Rate leaves more of the links to live rows than the cluster's pacing does, so they stay fresher. There is no limit by default,
@@ -84,6 +90,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), Progress: progress,
 		Open: c.openWriter, DryRun: c.DryRun, Name: c.Writer, Unpaced: c.Unpaced,
 		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout, IgnoreTimes: c.IgnoreTimes, NewLayout: c.NewLayout,
+		RoundTowers: c.RoundTowers, AnyColumnOrder: c.AnyColumnOrder,
 		Note: func(text string) { fmt.Fprintln(os.Stderr, "freshet: note:", text) },
 	}
 	for _, path := range c.Paths {

@@ -56,6 +56,9 @@ func (m Import) findBlocks(sources []*source, tables map[string]client.Table) ([
 	if err != nil {
 		return nil, err
 	}
+	if err := m.checkColumnOrder(tensors, modules); err != nil {
+		return nil, err
+	}
 	blocks := append(a.blocks, modules...)
 	for _, b := range blocks {
 		b.source.blocks = append(b.source.blocks, b)

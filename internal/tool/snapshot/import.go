@@ -48,6 +48,10 @@ type Import struct {
 	IgnoreTimes bool
 	// NewLayout lets a module replace one of another layout.
 	NewLayout bool
+	// RoundTowers lets a module into a table that rounds its weights.
+	RoundTowers bool
+	// AnyColumnOrder takes the operator's word that rankers give a tower a TorchRec collection's columns as its trainer did.
+	AnyColumnOrder bool
 	// Note, if set, is told of what the import leaves out.
 	Note func(string)
 	// Ranks is how many ranks wrote the files of a distributed checkpoint that has no index.

@@ -28,6 +28,15 @@ func (m Import) checkRounding(ctx context.Context, b *block) error {
 		return err
 	}
 	row := client.Decode(nil, b.table.Format, value)
+	// No limit on the weights bounds the error of a score: an input in the thousands multiplies it by as much.
+	saved, err := b.moduleWeights()
+	if err != nil {
+		return err
+	}
+	if !m.RoundTowers && !slices.Equal(row, saved) {
+		return b.errorf("would be rounded in table %s, which can move scores far: give the table format fp32 and no precision. "+
+			"Or add --round-towers, if all the module's inputs are normalised", b.table.Name)
+	}
 	sharedError := min(grid.Step, rootMeanSquare(row, 1)/2) / 2
 	if b.table.Format == client.Int8 {
 		sharedError = float64(slices.Max(row)-slices.Min(row)) / 255 / 2

@@ -2,7 +2,9 @@ package snapshot
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -90,13 +92,22 @@ func isFloating(t *tensor) bool {
 }
 
 func (b *block) readModule() ([]byte, error) {
-	var weights []float32
+	weights, err := b.moduleWeights()
+	return client.Encode(nil, client.FP32, weights), err
+}
+
+func (b *block) moduleWeights() (weights []float32, _ error) {
 	for _, t := range b.module {
 		values, err := t.readAll()
 		if err != nil {
 			return nil, err
 		}
+		start := len(weights)
 		weights = client.Decode(weights, formatOf(t.Type), values)
+		if slices.ContainsFunc(weights[start:], func(w float32) bool { return math.IsNaN(float64(w)) || math.IsInf(float64(w), 0) }) {
+			return nil, fmt.Errorf("%s has a NaN or an infinity, which no table takes: "+
+				"if it is a constant, such as a mask, register it with persistent=False, in rankers too, and save the model again", t.Name)
+		}
 	}
-	return client.Encode(nil, client.FP32, weights), nil
+	return weights, nil
 }

@@ -126,7 +126,7 @@ func (b *block) takeLayoutFrom(path string, tables map[string]client.Table) erro
 		return err
 	}
 	short, release := catalog.SplitName(b.table.Name)
-	blocks, err := Import{Tables: []string{b.table.Name}, Release: release, shortNames: []string{short}}.findBlocks(files.sources, tables)
+	blocks, err := Import{Tables: []string{b.table.Name}, Release: release, shortNames: []string{short}, AnyColumnOrder: true}.findBlocks(files.sources, tables)
 	if err != nil {
 		return err
 	}

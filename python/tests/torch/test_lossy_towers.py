@@ -110,15 +110,19 @@ def test_a_mirror_rounds_no_tower_unasked(publisher, setting):
         freshet.torch.attach(publisher, [], {"unasked_bf16": Tower("linear").bfloat16()}).close()
 
 
-def import_tower(cluster, folder, table, tower):
+def import_tower(cluster, folder, table, tower, *flags):
     save_model(nn.ModuleDict({table: tower}), folder / "model.safetensors")
-    return subprocess.run(["freshet", "import", folder, "--config", cluster.config], capture_output=True, text=True)
+    command = ["freshet", "import", folder, *flags, "--config", cluster.config]
+    return subprocess.run(command, capture_output=True, text=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import judges only the weights")
-def test_an_import_rounds_no_tower_unasked(cluster, publisher, tmp_path):
+@pytest.mark.parametrize("setting", [setting for setting in SETTINGS if setting != "fp32"])
+def test_an_import_rounds_no_tower_unasked(cluster, publisher, tmp_path, setting):
     torch.manual_seed(0)
-    assert import_tower(cluster, tmp_path, "unasked_int8", Tower("linear")).returncode != 0
+    ended = import_tower(cluster, tmp_path, f"unasked_{setting}", Tower("linear"))
+    assert (ended.returncode, "--round-towers" in ended.stderr) == (1, True)
+    if setting == "bf16":
+        assert import_tower(cluster, tmp_path, "unasked_bf16", Tower("linear").bfloat16()).returncode == 0
 
 
 def masked_tower():
@@ -132,7 +136,6 @@ def test_a_mirror_names_a_mask_that_no_table_takes(publisher):
         freshet.torch.attach(publisher, [], {"unasked_fp32": masked_tower()}).close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an import finds the infinity in the joined layer")
 def test_an_import_names_a_mask_that_no_table_takes(cluster, publisher, tmp_path):
     assert "no_peeking" in import_tower(cluster, tmp_path, "unasked_fp32", masked_tower()).stderr
 
@@ -143,7 +146,7 @@ def test_an_imported_tower(cluster, publisher, reader, eventually, tmp_path, cas
     first, _, _, refusing, tensor = CASES[case]
     table, x, trained = f"import_{case}_{setting}", features(case), Tower(first)
     trained.train_on(x)
-    ended = import_tower(cluster, tmp_path, table, trained)
+    ended = import_tower(cluster, tmp_path, table, trained, "--round-towers")
     if setting in refusing:
         assert ended.returncode != 0
         assert any(name in ended.stderr for name in tensor.split("|"))

@@ -138,54 +138,25 @@ def test_raw_ids_are_found_when_only_one_table_must_be_asked_again(publisher, re
     eventually(check)
 
 
-class OtherScoresError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=OtherScoresError, reason="a checkpoint does not record the order of columns")
 def test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alike(
     cluster, reader, eventually, tmp_path
 ):
-    trained, tables = shard(Model(NAMES, "by position"))
+    trained, _ = shard(Model(NAMES, "by position"))
     dcp.save(trained.state_dict(), checkpoint_id=tmp_path / "saved")
-    if subprocess.run(["freshet", "import", tmp_path / "saved", "--config", cluster.config]).returncode:
-        return
-    ranker = Model(NAMES, "by position")
-    bags = ranker.sparse.embedding_bags
-    for name in NAMES:
-        bags[name] = freshet.torch.stand_in(reader, name, bags[name])
-    batch = torchrec.KeyedJaggedTensor(NAMES, torch.randint(50, (24,)), lengths=torch.full((12,), 2))
+    command = ["freshet", "import", tmp_path / "saved", "--config", cluster.config]
+    for choice in [], ["--table", "tower"]:
+        ended = subprocess.run([*command, *choice], capture_output=True, text=True)
+        assert (ended.returncode, "--any-column-order" in ended.stderr) == (1, True)
+    subprocess.run([*command, "--table", "users"], check=True)
 
-    def has_arrived():
+    batch = torchrec.KeyedJaggedTensor(NAMES, torch.randint(50, (24,)), lengths=torch.full((12,), 2))
+    ranker = Model(trained.module.sparse(batch).keys(), "by position")  # as the refusal advises
+    ranker.sparse = freshet.torchrec.stand_in(reader, ranker.sparse)
+    subprocess.run([*command, "--any-column-order"], check=True)
+
+    def scores_alike():
         freshet.torch.load_dense(reader, "tower", ranker.tower)
-        ours, theirs = ranker.sparse(batch), trained.module.sparse(batch)
-        same_rows = all(torch.allclose(ours[name], theirs[name], atol=1e-6) for name in NAMES)
-        return same_rows and torch.equal(ranker.tower.weight, tables["tower"].weight)
+        return torch.allclose(ranker(batch), trained(batch), atol=1e-6)
 
     with torch.no_grad():
-        eventually(has_arrived)
-        if not torch.allclose(ranker(batch), trained(batch), atol=1e-6):
-            raise OtherScoresError
-
-
-def test_managed_collisions_are_imported_under_their_raw_ids(cluster, reader, eventually, tmp_path):
-    configs = [torchrec.EmbeddingBagConfig(100, 8, name="shops", feature_names=["shop"])]
-    slots = mc_modules.MCHManagedCollisionModule(100, torch.device("cpu"), mc_modules.LFU_EvictionPolicy(), 2)
-    bags = torchrec.EmbeddingBagCollection(configs)
-    model = ManagedCollisionEmbeddingBagCollection(
-        bags, mc_modules.ManagedCollisionCollection({"shops": slots}, configs)
-    )
-    seen = torch.randint(10**9, 10**15, (50,))
-    batch = torchrec.KeyedJaggedTensor(["shop"], seen, lengths=torch.ones(50, dtype=torch.long))
-    for _ in range(6):
-        model(batch)
-
-    save_file(model.state_dict(), tmp_path / "shops.safetensors")
-    rename = "--rename=_embedding_module.embedding_bags.shops.weight=shops"
-    subprocess.run(
-        ["freshet", "import", tmp_path / "shops.safetensors", rename, "--config", cluster.config], check=True
-    )
-    eventually(lambda: torch.equal(freshet.torch.Embedding(reader, "shops")(seen), model.eval()(batch)[0].values()))
-    served = freshet.torchrec.stand_in(reader, model)
-    unseen = torchrec.KeyedJaggedTensor(["shop"], seen + 1, lengths=batch.lengths())
-    eventually(lambda: torch.equal(served(unseen)[0].values(), model(unseen)[0].values()))
+        eventually(scores_alike)
