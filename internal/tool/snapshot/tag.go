@@ -88,14 +88,19 @@ func (m *importer) tag(ctx context.Context, b *block, value []byte) error {
 	return publishInOrder(ctx, m.publisher, writes)
 }
 
-// toTag returns the write that adds a tag, unless the origin has it.
+// recordMark begins a row of tags in which a mirror has recorded its embeddings' options; see Python's freshet/torch/record.py.
+// Without it the record is as so many old tags. An import removes it, since its weights may be from another trainer.
+var recordMark = tag([]byte("trained\x01"))
+
+// toTag returns the write that adds a tag and voids any record, unless the origin needs neither.
 func (m *importer) toTag(ctx context.Context, table client.Table, ours tag) ([]client.Batch, error) {
 	id := tagsID(table, m.ids.partitions)
 	live, err := readLayer(ctx, m.Origin, table, id)
 	tags := decodeTags(table.Format, live)
-	if err != nil || slices.Contains(tags, ours) {
+	if err != nil || slices.Contains(tags, ours) && tags[0] != recordMark {
 		return nil, err
 	}
+	tags = slices.DeleteFunc(tags, func(other tag) bool { return other == ours || other == recordMark })
 	tags = append(tags[max(0, len(tags)-mostTags+1):], ours)
 	return []client.Batch{exactLayer(table, id, encodeTags(table.Format, tags))}, nil
 }

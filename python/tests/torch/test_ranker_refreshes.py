@@ -107,6 +107,37 @@ def test_a_model_that_was_warmed_up_drops_its_cache(reader, publish, make):
     assert torch.equal(freshet.torch.Ranker(reader, model, {"tower": model})(X), trained(X))
 
 
+class Merging(nn.Linear):
+    """As LoRA's layers do, it adds its update to its weight for as long as it is in eval mode."""
+
+    def __init__(self):
+        super().__init__(4, 4)
+        self.update, self.merged = nn.Parameter(torch.randn(4, 4)), False
+
+    def train(self, mode=True):
+        if mode == self.merged:
+            self.weight.data += -self.update if mode else self.update
+            self.merged = not mode
+        return super().train(mode)
+
+    def forward(self, x):
+        return super().forward(x) + (0 if self.merged else x @ self.update.T)
+
+
+def test_what_eval_does_to_weights_is_done_once_to_each(reader, publish):
+    outside, trained = Merging(), publish(Merging())
+    models = [nn.Sequential(copy.deepcopy(outside), Merging()).train(mode) for mode in (False, True)]
+    rankers = [freshet.torch.Ranker(reader, each, {"tower": each[1]}, fixed=[each[0]], every=3600) for each in models]
+    for _ in range(3):
+        for ranker in rankers:
+            ranker.eval().refresh()
+            assert torch.allclose(ranker(X), trained(outside(X)), atol=1e-4)
+        trained = publish(Merging())
+    rankers[0].double().refresh()
+    assert torch.allclose(rankers[0](X.double()).float(), trained(outside(X)), atol=1e-4)
+    assert all(torch.allclose(model[0](X), outside(X), atol=1e-4) for model in models)
+
+
 @pytest.mark.parametrize("target", ["ranker", "model"])
 def test_a_mode_and_a_type_that_are_set_later_outlast_refreshes(reader, publish, target):
     def make():
@@ -157,10 +188,27 @@ class WeightByName(nn.Sequential):
         return x @ globals()[f"{role}_tower"].weight.T
 
 
-READS_A_WEIGHT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no hook hears of a plain read")
+class WeightsByName(nn.Sequential):
+    def forward(self, x, role="serving"):
+        return nn.functional.linear(x, *globals()[f"{role}_tower"].parameters())
 
 
-@pytest.mark.parametrize("kind", [ByName, pytest.param(WeightByName, marks=READS_A_WEIGHT)])
+class BareWeight(nn.Sequential):
+    def forward(self, x, role="serving"):
+        return x @ globals()[f"{role}_weight"].T
+
+
+@pytest.mark.parametrize("take", [lambda weight: weight, torch.detach], ids=["itself", "view"])
+def test_a_weight_that_a_later_global_holds_raises(reader, publish, monkeypatch, take):
+    model = BareWeight(publish(nn.Linear(4, 1)))
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model[0]})
+    monkeypatch.setitem(globals(), "serving_weight", take(model[0].weight))
+    for _ in range(2):
+        with pytest.raises(ValueError, match="'forward' is tied to the model"):
+            ranker(X)
+
+
+@pytest.mark.parametrize("kind", [ByName, WeightByName, WeightsByName])
 def test_a_call_that_reaches_the_original_raises(reader, publish, monkeypatch, kind):
     publish(nn.Linear(4, 1))
     model = kind(nn.Linear(4, 1))
@@ -168,9 +216,9 @@ def test_a_call_that_reaches_the_original_raises(reader, publish, monkeypatch, k
     monkeypatch.setitem(globals(), "serving_tower", model[0])
     with pytest.raises(ValueError, match="reach all layers through self"):
         ranker(X)
-    assert torch.equal(torch.compile(model[0], backend="eager", fullgraph=True)(X), model(X))
+    assert torch.equal(torch.compile(model[0], backend="eager", fullgraph=True)(X), model[0](X))
     ranker.compile(backend="eager")
-    with pytest.raises(ValueError, match="reach all layers through self"):
+    with pytest.raises((ValueError, torch._dynamo.exc.TorchDynamoException), match="reach all layers through self"):
         ranker(X)
 
 
@@ -184,6 +232,10 @@ def test_a_parameter_that_no_table_carries_is_refused_unless_it_is_fixed(reader,
         freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[fixed])
     model[1].requires_grad_(False)
     freshet.torch.Ranker(reader, model, {"tower": model[0]})
+    model.append(nn.BatchNorm1d(1, affine=False))
+    with pytest.raises(ValueError, match=r"no table carries the buffers \['2.running_mean', '2.running_var'\]"):
+        freshet.torch.Ranker(reader, model, {"tower": model[0]})
+    freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[model[2]])
 
 
 def test_a_load_under_autocast_serves_at_once(reader, publish):
@@ -242,12 +294,13 @@ class WithAPlainTensor(nn.Linear):
         return super().forward(x * self.scale)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ValueError, reason="an export's module has other ties and buffers than its model"
-)
 @pytest.mark.parametrize("make", [Siamese, WithAPlainTensor])
 def test_a_loaded_export_is_served(reader, publish, tmp_path, make):
     trained = publish(make())
     torch.export.save(torch.export.export(make(), (X,)), tmp_path / "model.pt2")
     model = torch.export.load(tmp_path / "model.pt2").module()
-    assert torch.equal(freshet.torch.Ranker(reader, model, {"tower": model})(X), trained(X))
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model}, every=3600)
+    assert torch.equal(ranker(X), trained(X))
+    trained = publish(make())
+    ranker.refresh()
+    assert torch.equal(ranker(X), trained(X))

@@ -58,7 +58,8 @@ def train(cluster, reader, eventually):
             run("promote", release, "--when-ready")
             eventually(lambda: reader.live().release == release)
         served, rows = reader.in_release(release), model.tables["videos"].num_embeddings
-        eventually(lambda: freshet.torch.load_dense(served, "tower", nn.Linear(4, 1)))
+        tower = nn.Linear(4, 1)
+        eventually(lambda: freshet.torch.load_dense(served, "tower", tower) and tower.bias.equal(model.tower.bias))
         eventually(lambda: served.lookup("videos", range(rows)).found.all())
         return model
 
@@ -142,9 +143,40 @@ def test_a_stand_in_with_other_options_than_the_trainers_is_refused(reader, trai
     )
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a Ranker knows whose tower a stand-in feeds")
 def test_other_options_are_refused_outside_a_ranker(reader, train):
     train(Model(videos=nn.EmbeddingBag(50, 4, mode="sum")))
+    model = Model(videos=freshet.torch.EmbeddingBag(reader, "videos", num_embeddings=50))
+    freshet.torch.load_dense(reader, "tower", model.tower)
+    with pytest.raises(ValueError, match="mode='mean'"):
+        model(IDS[None])
+    with pytest.raises(ValueError, match="mode='mean'"):
+        ranker_of(reader, torch.export.export(model, (IDS[None],)).module())
+    freshet.torch.EmbeddingBag(reader, "videos", mode="sum")(IDS[None])
+
+
+def test_a_ranker_takes_no_tower_from_a_trainer_that_has_changed_its_options(
+    cluster, reader, train, eventually, tmp_path
+):
+    old = train(Model(videos=nn.EmbeddingBag(50, 4)))
+    save_file(nn.ModuleDict({**old.tables, "tower": old.tower}).state_dict(), tmp_path / "model.safetensors")
+    ranker = ranker_of(reader, copy.deepcopy(old).reading(reader))
+    train(Model(videos=nn.EmbeddingBag(50, 4, mode="sum")))
+    with pytest.raises(ValueError, match="mode='mean'"):
+        ranker.refresh()
+
+    def scores_as_before():
+        with contextlib.suppress(ValueError):  # until the import has reached the host
+            return torch.equal(ranker_of(reader, copy.deepcopy(old).reading(reader))(IDS[None]), old(IDS[None]))
+        return False
+
+    subprocess.run(["freshet", "import", tmp_path, "--config", cluster.config], check=True)
+    eventually(scores_as_before)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the record of options travels with a tower")
+def test_other_options_are_refused_for_a_model_with_no_tower(publisher, reader, eventually):
+    freshet.torch.attach(publisher, [], {"videos": nn.EmbeddingBag(50, 4, mode="sum")}).close()
+    eventually(lambda: reader.lookup("videos", range(50)).found.all())
     with pytest.raises(ValueError, match="mode"):
         freshet.torch.EmbeddingBag(reader, "videos")(IDS[None])
 
@@ -165,15 +197,13 @@ def test_a_vocabulary_that_has_grown_is_served(cluster, reader, train, eventuall
         eventually(lambda: torch.equal(ranker(IDS[:rows]), grown(IDS[:rows])))  # noqa: B023
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an export holds its towers, and no rows")
-def test_an_export_outside_a_ranker_follows_its_trainer_or_raises(reader, train, eventually):
-    train(Model())
-    ranker = ranker_of(reader, Model().reading(reader))
-    exported, new = torch.export.export(ranker.model, (IDS,)).module(), train(Model())
-    eventually(lambda: ranker.refresh() or torch.equal(ranker(IDS), new(IDS)))
-    with contextlib.suppress(ValueError):
-        if not torch.equal(exported(IDS), new(IDS)):
-            pytest.fail("new rows were scored by the old tower")
+def test_an_export_outside_a_ranker_follows_its_trainer_or_raises(reader, train):
+    trained = train(Model())
+    for strict in False, True:
+        exported = torch.export.export(Model().reading(reader), (IDS,), strict=strict).module()
+        with pytest.raises(ValueError, match=r"put its module\(\) in a freshet.torch.Ranker"):
+            exported(IDS)
+        assert torch.equal(ranker_of(reader, exported)(IDS), trained(IDS))
 
 
 def test_a_pickle_that_names_no_release_is_served(reader, train):

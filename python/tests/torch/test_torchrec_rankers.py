@@ -160,3 +160,45 @@ def test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alik
 
     with torch.no_grad():
         eventually(scores_alike)
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_a_ranker_that_lists_its_tables_in_another_order_is_refused(publisher, reader, eventually, is_sharded):
+    trained, tables = shard(Model(SHARDED_ORDER, "by position"))
+    if not is_sharded:
+        trained = torchrec.EmbeddingBagCollection(Model(SHARDED_ORDER, "by position").sparse.embedding_bag_configs())
+    freshet.torchrec.attach(publisher, trained, tables).close()
+
+    def ranker_of(names):
+        model = Model(names, "by position")
+        model.sparse = freshet.torchrec.stand_in(reader, model.sparse)
+        return freshet.torch.Ranker(reader, model, {"tower": model.tower})
+
+    tower = nn.Linear(24, 1)
+    eventually(lambda: freshet.torch.load_dense(reader, "tower", tower) and tower.bias.equal(tables["tower"].bias))
+    ranker_of(SHARDED_ORDER)
+    with pytest.raises(ValueError, match="'cities' has place_in_collection=1, and its trainer place_in_collection=2"):
+        ranker_of(NAMES)
+
+
+def test_managed_collisions_are_imported_under_their_raw_ids(cluster, reader, eventually, tmp_path):
+    configs = [torchrec.EmbeddingBagConfig(100, 8, name="shops", feature_names=["shop"])]
+    slots = mc_modules.MCHManagedCollisionModule(100, torch.device("cpu"), mc_modules.LFU_EvictionPolicy(), 2)
+    bags = torchrec.EmbeddingBagCollection(configs)
+    model = ManagedCollisionEmbeddingBagCollection(
+        bags, mc_modules.ManagedCollisionCollection({"shops": slots}, configs)
+    )
+    seen = torch.randint(10**9, 10**15, (50,))
+    batch = torchrec.KeyedJaggedTensor(["shop"], seen, lengths=torch.ones(50, dtype=torch.long))
+    for _ in range(6):
+        model(batch)
+
+    save_file(model.state_dict(), tmp_path / "shops.safetensors")
+    rename = "--rename=_embedding_module.embedding_bags.shops.weight=shops"
+    subprocess.run(
+        ["freshet", "import", tmp_path / "shops.safetensors", rename, "--config", cluster.config], check=True
+    )
+    eventually(lambda: torch.equal(freshet.torch.Embedding(reader, "shops")(seen), model.eval()(batch)[0].values()))
+    served = freshet.torchrec.stand_in(reader, model)
+    unseen = torchrec.KeyedJaggedTensor(["shop"], seen + 1, lengths=batch.lengths())
+    eventually(lambda: torch.equal(served(unseen)[0].values(), model(unseen)[0].values()))

@@ -6,8 +6,10 @@ global variable, keeps its old weights or its old release. So these check, as th
 
 import threading
 import weakref
+from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import Any
 
 from torch import nn
 
@@ -43,23 +45,34 @@ def check_release(table: str, release: str) -> None:
 
 
 def watch(originals: Iterable[nn.Module]) -> None:
-    """Outside a call of their Ranker, the hook does nothing."""
+    """Outside a call of their Ranker, the layers work as before."""
     for part in originals:
-        if _refuse_original not in part._forward_pre_hooks.values() and not hasattr(part, "_c"):  # not TorchScript
-            part.register_forward_pre_hook(_refuse_original)
+        for name in "_parameters", "_buffers":
+            if type(getattr(part, name)) in (dict, OrderedDict):  # not TorchScript's, nor watched already
+                setattr(part, name, _WatchedTensors(getattr(part, name)))
 
 
-def unwatch(copies: Iterable[nn.Module]) -> None:
-    """A hook would keep the layers that serve off PyTorch's fast paths."""
-    for part in copies:
-        for key in [key for key, hook in part._forward_pre_hooks.items() if hook is _refuse_original]:
-            del part._forward_pre_hooks[key]
+class _WatchedTensors(dict[str, Any]):
+    """A layer's parameters or buffers. Running the layer, and a plain read such as `tower.weight`, both come here.
 
+    A copy or a pickle is a plain dict, so the layers that serve cost no more.
+    """
 
-def _refuse_original(module: nn.Module, _: object) -> None:
-    scope = this_thread.scope
-    if scope is not None and module in scope.originals:
-        raise ValueError(
-            f"the call has reached a {type(module).__name__} of the model that the Ranker was given, which never gets "
-            "new weights: reach all layers through self"
-        )
+    def __getitem__(self, name: str) -> Any:
+        self._check()
+        return super().__getitem__(name)
+
+    def items(self) -> Any:
+        self._check()
+        return super().items()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (), None, None, iter(self.items())
+
+    def _check(self) -> None:
+        scope = this_thread.scope
+        if scope is not None and any(self is part._parameters or self is part._buffers for part in scope.originals):
+            raise ValueError(
+                "the call has reached a layer of the model that the Ranker was given, which never gets new weights: "
+                "reach all layers through self"
+            )

@@ -123,6 +123,8 @@ def _globals_used(function: types.FunctionType) -> Iterator[object]:
         for instruction in dis.get_instructions(code):
             if instruction.opname == "LOAD_GLOBAL":
                 named = function.__globals__.get(instruction.argval)
+                if instruction.argval == "globals":  # It may compute any name. A layer is caught as it is used.
+                    yield from (each for each in list(function.__globals__.values()) if _addresses(each))
             elif instruction.opname in ("LOAD_ATTR", "LOAD_METHOD") and type(named) is types.ModuleType:
                 named = None if _is_library(named.__name__) else vars(named).get(instruction.argval)
             elif instruction.opname != "EXTENDED_ARG":

@@ -1,5 +1,6 @@
 """Decides whether a ranker's model was built for a release. Each check raises ValueError if it was not."""
 
+import json
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
@@ -10,7 +11,6 @@ from freshet.reader import Reader
 from freshet.releases import BASE, name_in, release_of
 from freshet.torch import record
 from freshet.torch.connections import reader_named
-from freshet.torch.layout import tags_id, tags_in
 from freshet.torch.operator import Source, parse
 from freshet.torch.stand_ins import ConnectedModule
 
@@ -76,30 +76,22 @@ def check_fit(reader: Reader, modules: Collection[nn.Module], towers: Collection
                 f"table {read.table!r} is read in release {read.release}, of another model, and not in the Ranker's, "
                 f"{reader.release}: make the stand-in from the Ranker's reader, or name '{read.table}@{read.release}'"
             )
-    for tower in towers:
-        _check_options(reader, modules, _record_of(reader, tower))
     if previous not in (None, reader.release):
         _check_like(reader, reader.in_release(str(previous)), own, used)
 
 
-def _record_of(reader: Reader, tower: str) -> record.Record:
-    id = tags_id(reader.table(tower), len(reader._routes.places))
-    return record.split(tags_in(reader.lookup(tower, [id]).weights()[0]))[0]
-
-
-def _check_options(reader: Reader, modules: Collection[nn.Module], trained: record.Record) -> None:
-    """One stand-in for each table must match. Others may be for modules that are tied to the mirrored one."""
-    differences: dict[str, list[str | None]] = {}
+def check_options(reader: Reader, modules: Collection[nn.Module], trained: record.Record) -> None:
+    """Compares the stand-ins, also those in exported graphs, with the record that has come with a tower."""
+    described = [(read.release, read.table, json.loads(read.source.facts)) for read in _exported_reads(modules)]
     for part in (part for part in modules if isinstance(part, ConnectedModule)):
         for name, facts in part._facts():
-            table = short_name(name)
-            if table in trained and release_of(name_in(part.reader.release, name)) == reader.release:
-                differences.setdefault(table, []).append(record.difference(facts, trained[table]))
-    for table, found in differences.items():
-        if all(found):
-            raise ValueError(
-                f"the stand-in for table {table!r} has {found[0]}: give stand_in a module like the trainer's"
-            )
+            described.append((release_of(name_in(part.reader.release, name)), short_name(name), facts))
+    by_table: dict[str, list[record.Facts]] = {}
+    for release, table, facts in described:
+        if table in trained and release == reader.release:
+            by_table.setdefault(table, []).append(facts)
+    for table, stand_ins in by_table.items():
+        record.check_one_matches(table, stand_ins, trained[table])
 
 
 def _check_like(reader: Reader, previous: Reader, reads: Collection[Read], used: set[str]) -> None:

@@ -1,12 +1,15 @@
 """The copies of a model that a Ranker makes, and when their memory may be freed."""
 
+import contextlib
 import copy
 import weakref
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 
 import torch
 from torch import nn
+
+from freshet.torch.exports import restore_constants
 
 
 @dataclass(frozen=True)
@@ -27,17 +30,24 @@ def copy_model(model: nn.Module, own: Collection[torch.Tensor]) -> ModelCopy:
     memo: dict[int, object] = dict(shared)
     with torch.inference_mode(False):
         copied = copy.deepcopy(model, memo)
+    restore_constants(copied, model)
     made = [value for key, value in memo.items() if key not in shared]
     modules = dict.fromkeys([*copied.modules(), *(value for value in made if isinstance(value, nn.Module))])
     return ModelCopy(copied, list(modules), [value for value in made if isinstance(value, torch.Tensor)])
 
 
 def take_settings(model: nn.Module, serving: nn.Module) -> None:
-    """Repeats on a copy what eval() and to() have done to the one that serves. They share their parameters already."""
+    """Repeats on a copy what eval() and to() have done to the one that serves."""
     theirs = dict(serving.named_modules())
     for path, part in model.named_modules():
         other = theirs.get(path, part)
         part.training = other.training
+        their_parameters = dict(other.named_parameters(recurse=False, remove_duplicate=False))
+        for name, parameter in part.named_parameters(recurse=False):
+            like: torch.Tensor = their_parameters.get(name, parameter)
+            if (like.device, like.dtype) != (parameter.device, parameter.dtype):
+                with torch.inference_mode(False):
+                    parameter.data = parameter.data.to(like)
         their_buffers = dict(other.named_buffers(recurse=False, remove_duplicate=False))
         for name, buffer in list(part.named_buffers(recurse=False, remove_duplicate=False)):
             like = their_buffers.get(name, buffer)
@@ -46,17 +56,39 @@ def take_settings(model: nn.Module, serving: nn.Module) -> None:
                     part._buffers[name] = buffer.to(like)
 
 
-@torch.no_grad()
-def enter_modes_again(model: nn.Module, *, through_training: bool) -> None:
-    """A module that keeps results for serving drops them, or computes them anew, in a train method of its own."""
-    modes = {part: part.training for part in model.modules()}
-    for part, mode in modes.items():
-        if type(part).train is not nn.Module.train:
-            if through_training:
-                part.train(True)
-            part.train(mode)
-    for part, mode in modes.items():
-        part.training = mode
+def tensors_that_modes_may_change(model: nn.Module) -> set[torch.Tensor]:
+    """A copy must have its own before it changes its mode: LoRA's eval(), for one, adds to a weight."""
+    return {tensor for part in _with_own_modes(model) for tensor in (*part.parameters(), *part.buffers())}
+
+
+def undo_eval(model: nn.Module) -> None:
+    """Has modules drop what they have cached or merged for serving. Their flags go on saying which mode is wanted."""
+    with _keeping_flags(model):
+        for part in _with_own_modes(model):
+            part.train()
+
+
+def redo_eval(model: nn.Module) -> None:
+    """Takes a model that has been through undo_eval from training to the modes that its flags name."""
+    with _keeping_flags(model) as wanted:
+        for part in wanted:
+            part.training = True
+        for part in _with_own_modes(model):
+            (part.train if wanted[part] else part.eval)()
+
+
+def _with_own_modes(model: nn.Module) -> list[nn.Module]:
+    plain = nn.Module.train, nn.Module.eval
+    return [part for part in model.modules() if (type(part).train, type(part).eval) != plain]
+
+
+@contextlib.contextmanager
+def _keeping_flags(model: nn.Module) -> Iterator[dict[nn.Module, bool]]:
+    flags = {part: part.training for part in model.modules()}
+    with torch.no_grad():
+        yield flags
+    for part, flag in flags.items():
+        part.training = flag
 
 
 def wait_for_gpus(tensors: Iterable[torch.Tensor]) -> None:

@@ -13,10 +13,13 @@ from numpy.typing import NDArray
 
 from freshet.arrays import Ids, as_ids
 from freshet.reader import Reader
+from freshet.releases import name_in
 from freshet.rows import Rows
 from freshet.slots import IdSpace
-from freshet.torch.calls import check_release
+from freshet.torch import calls, loaded_towers
 from freshet.torch.connections import reader_named
+from freshet.torch.exports import is_exported_with_towers
+from freshet.torch.record import Facts
 
 #: How many shared rows each table of raw ids had at its last lookup. It only says how many to ask for.
 _shards: dict[str, int] = {}
@@ -32,6 +35,10 @@ class Source:
     rows: int | None = None
     #: For a table of raw ids, the size of its slots.IdSpace. Otherwise a row that is not found is zeros.
     id_space: int | None = None
+    #: What the stand-in takes the trainer's module to be: record.Facts, as JSON.
+    facts: str = "{}"
+    #: It is in an export that has towers, which only a Ranker keeps as fresh as the rows.
+    needs_ranker: bool = False
 
     @classmethod
     def find(cls, reader: Reader, table: str, dimension: int | None, rows: int | None) -> "Source":
@@ -41,6 +48,9 @@ class Source:
         if dimension not in (None, known.dimension):
             raise ValueError(f"table {table!r} has dimension {known.dimension}, not {dimension}: name another table")
         return cls(table, known.dimension, None if rows is None else int(rows))
+
+    def with_facts(self, facts: Facts) -> "Source":
+        return dataclasses.replace(self, facts=json.dumps(facts))
 
     def release_under(self, reader: Reader) -> str:
         return self.table.partition("@")[2] or reader.release
@@ -57,7 +67,14 @@ def look_up(ids: list[torch.Tensor], sources: str, connection: str) -> list[torc
             f"a trace would keep some sizes of this lookup in table {parse(sources)[0].table!r} for all inputs: "
             "use torch.compile or torch.export"
         )
+    if torch.compiler.is_exporting() and is_exported_with_towers(connection):
+        sources = _for_a_ranker(sources)
     return cast(list[torch.Tensor], torch.ops.freshet.lookup(ids, sources, connection))
+
+
+@torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
+def _for_a_ranker(sources: str) -> str:
+    return describe([dataclasses.replace(source, needs_ranker=True) for source in parse(sources)])
 
 
 @functools.cache
@@ -77,7 +94,10 @@ def _run(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.T
     questions = [_Question(source, [ids[index] for index in indices]) for source, indices in inputs.items()]
     reader = reader_named(connection)
     for source in inputs:
-        check_release(source.table, source.release_under(reader))
+        if calls.this_thread.scope:
+            calls.check_release(source.table, source.release_under(reader))
+        else:
+            _check_without_a_ranker(reader, source)
     while True:
         answers = reader.lookup_many({question.source.table: question.ids() for question in questions})
         is_whole = [question.take(answers[question.source.table]) for question in questions]
@@ -87,6 +107,15 @@ def _run(ids: list[torch.Tensor], sources: str, connection: str) -> list[torch.T
     for question in questions:
         outputs.update(zip(inputs[question.source], question.outputs(), strict=True))
     return [outputs[index] for index in range(len(ids))]
+
+
+def _check_without_a_ranker(reader: Reader, source: Source) -> None:
+    if source.needs_ranker:
+        raise ValueError(
+            f"an export would score the fresh rows of table {source.table!r} with the towers that it was saved with: "
+            "put its module() in a freshet.torch.Ranker, and call that"
+        )
+    loaded_towers.check_stand_in(reader, name_in(reader.release, source.table), source.facts)
 
 
 class _Question:

@@ -5,6 +5,7 @@ reference. A request reads that reference once, so all its layers are from one r
 
 A call may leave things in the model, such as a cache that was computed from its weights. So each refresh makes two
 copies that share their parameters: one that serves, and a template that is never called, from which the next starts.
+The template has had no eval(), since the weights that are loaded into it are those of a model in training.
 """
 
 import atexit
@@ -25,11 +26,21 @@ from freshet.errors import FreshetError
 from freshet.reader import Reader
 from freshet.torch import calls
 from freshet.torch.closures import attribute_leading_to, attribute_viewing
-from freshet.torch.fit import check_fit, exported_release, move_stand_ins
+from freshet.torch.exports import restore_ties
+from freshet.torch.fit import check_fit, check_options, exported_release, move_stand_ins
 from freshet.torch.layout import Layout
-from freshet.torch.model_copies import ModelCopy, Retired, copy_model, enter_modes_again, take_settings, wait_for_gpus
+from freshet.torch.model_copies import (
+    ModelCopy,
+    Retired,
+    copy_model,
+    redo_eval,
+    take_settings,
+    tensors_that_modes_may_change,
+    undo_eval,
+    wait_for_gpus,
+)
 from freshet.torch.moments import untraced
-from freshet.torch.serving import load_dense
+from freshet.torch.serving import announce_load, load_tower
 from freshet.torch.stand_ins import ConnectedModule
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
@@ -47,8 +58,8 @@ class Ranker(ConnectedModule):
     many seconds. The model that was given keeps its weights: the attribute `model` is the copy that serves now.
     If refreshes keep failing, calls raise their error.
 
-    A parameter that is in no tower is refused, since it would be served untrained. fixed lists the modules and
-    parameters that have their final values already.
+    A parameter or buffer that is in no tower is refused, since it would be served untrained. fixed lists the modules
+    and tensors that have their final values already.
 
     When another release becomes live, a refresh moves the towers and all stand-ins to it together, if the model fits
     it. With a reader from in_release, it stays with that release.
@@ -61,7 +72,7 @@ class Ranker(ConnectedModule):
         towers: Mapping[str, nn.Module],
         *,
         every: float = 2,
-        fixed: Iterable[nn.Module | nn.Parameter] = (),
+        fixed: Iterable[nn.Module | torch.Tensor] = (),
     ) -> None:
         super().__init__(reader)
         if not 0 < every < threading.TIMEOUT_MAX:
@@ -72,21 +83,22 @@ class Ranker(ConnectedModule):
         for table, tower in towers.items():
             if not isinstance(tower, nn.Module) or tower not in paths:
                 raise ValueError(f"what was given for table {table!r} is no module of the model: give one that is")
+        restore_ties(model)
         self.model = model
         self.training = model.training
         self._paths = {table: paths[tower] for table, tower in towers.items()}
         _check_copies_stand_alone(model, list(self._paths.values()))
         self._every = every
-        self._template = copy_model(model, _tower_tensors(model, self._paths.values()) | self._tower_buffers(model))
-        _check_parameters_travel(self._template, self._paths.values(), fixed)
-        calls.unwatch(self._template.modules)
-        enter_modes_again(self._template.model, through_training=True)  # The model may have been called already.
+        _check_tensors_travel(model, self._paths.values(), fixed)
+        self._template = copy_model(model, _tower_tensors(model, self._paths.values()) | self._written(model))
+        undo_eval(self._template.model)
         self._exported_release = exported_release(reader, self._template.modules)
         #: The last release that the model has served. A copy of the Ranker falls back on it.
         self._fitting_release: str | None = None
         self._refresher = _Refresher()
         layers = [part for tower in towers.values() for part in tower.modules() if Layout(part).tensors]
         self._refresher.originals.update(layers)
+        self._refresher.unsearched = _tower_tensors(model, self._paths.values())
         self.refresh()
         calls.watch(layers)
         self._refresher.start(self)
@@ -100,7 +112,7 @@ class Ranker(ConnectedModule):
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         super().__setstate__({"_fitting_release": None} | state)  # type: ignore[no-untyped-call]
-        self._template = copy_model(self.model, self._tower_buffers(self.model))
+        self._template = copy_model(self.model, self._written(self.model))
 
     @property
     def versions(self) -> dict[str, int]:
@@ -168,7 +180,11 @@ class Ranker(ConnectedModule):
         take_settings(template.model, self.model)
         if moves:
             move_stand_ins(reader, template.modules)
-        loaded = {name: load_dense(reader, name, template.model.get_submodule(path)) for name, path in changed.items()}
+        towers = {name: load_tower(reader, name, template.model.get_submodule(path)) for name, path in changed.items()}
+        loaded = {name: tower.version for name, tower in towers.items()}
+        announce_load(template.model)  # A module around a tower may keep results of it too.
+        for tower in towers.values():
+            check_options(reader, template.modules, tower.trained_with)
         if moves:
             check_fit(reader, template.modules, self._paths, self._fitting_release)
             self._refresher.call = self._refresher.make_call()
@@ -178,8 +194,8 @@ class Ranker(ConnectedModule):
 
     def _serve(self, template: ModelCopy, reader: Reader, versions: dict[str, int]) -> None:
         refresher = self._refresher
-        fresh = copy_model(template.model, self._tower_buffers(template.model))
-        enter_modes_again(fresh.model, through_training=False)
+        fresh = copy_model(template.model, self._written(template.model))
+        redo_eval(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         if refresher.serving:
             refresher.retired.add(refresher.serving[0])
@@ -187,9 +203,10 @@ class Ranker(ConnectedModule):
         self._template, self.model, refresher.versions = template, fresh.model, versions
         self._fitting_release = refresher.release = reader.release
 
-    def _tower_buffers(self, model: nn.Module) -> set[torch.Tensor]:
-        """A call may write to them."""
-        return {buffer for path in self._paths.values() for buffer in model.get_submodule(path).buffers()}
+    def _written(self, model: nn.Module) -> set[torch.Tensor]:
+        """The tensors that a call, or a change of mode, may write to."""
+        buffers = {buffer for path in self._paths.values() for buffer in model.get_submodule(path).buffers()}
+        return buffers | tensors_that_modes_may_change(model)
 
     @untraced
     def _current(self) -> tuple[ModelCopy, calls.Scope]:
@@ -199,12 +216,21 @@ class Ranker(ConnectedModule):
                 "an export or a trace of a freshet.torch.Ranker would keep today's dense layers for good: "
                 "export its model, and put the loaded program's module in a Ranker"
             )
+        if self._refresher.unsearched:
+            self._search_again()
         if self._is_overdue():
             self.reader._owner.check("Reader")
             self._refresher.share_attempt(self._refresh_if_overdue, self.reader.timeout)
         self._refresher.start(self)
         assert self._refresher.serving
         return self._refresher.serving
+
+    def _search_again(self) -> None:
+        """A program sets its global variables as it starts, and may do so after it has made the Ranker."""
+        tensors = self._refresher.unsearched
+        _check_no_view_of(tensors, self._template.model)
+        _check_nothing_leads_to(tensors, self._template.model)
+        self._refresher.unsearched = set()
 
     def _refresh_if_overdue(self) -> None:
         with self._refresher.lock:
@@ -226,6 +252,7 @@ class _Refresher:
         self.lock = threading.RLock()
         self.serving: tuple[ModelCopy, calls.Scope] | None = None
         self.originals: weakref.WeakSet[nn.Module] = weakref.WeakSet()
+        self.unsearched: set[torch.Tensor] = set()  # the original towers' tensors, until the first call
         self.retired = Retired()
         self.versions: dict[str, int] = {}
         self.release: str | None = None
@@ -307,13 +334,21 @@ def _check_copies_stand_alone(model: nn.Module, paths: list[str]) -> None:
     """A copy that reached the model's towers or stand-ins would score with weights or a release that never change."""
     stand_ins = [part for part in model.modules() if isinstance(part, ConnectedModule)]
     tensors = _tower_tensors(model, paths)
+    _check_no_view_of(tensors, model)
+    _check_nothing_leads_to([*tensors, *stand_ins], copy_model(model, tensors).model)
+
+
+def _check_no_view_of(tensors: set[torch.Tensor], model: nn.Module) -> None:
     attribute = attribute_viewing(tensors, model)
     if attribute:
         raise ValueError(
             f"{attribute!r} is tied to the model that it was made for, by a view of a tower's weights, so it would "
             "not see new ones: take the view in each call, from self"
         )
-    attribute = attribute_leading_to([*tensors, *stand_ins], copy_model(model, tensors).model)
+
+
+def _check_nothing_leads_to(originals: Iterable[object], copied: nn.Module) -> None:
+    attribute = attribute_leading_to(originals, copied)
     if attribute:
         raise ValueError(
             f"{attribute!r} is tied to the model that it was made for, by a closure or a global variable, so it would "
@@ -321,22 +356,27 @@ def _check_copies_stand_alone(model: nn.Module, paths: list[str]) -> None:
         )
 
 
-def _check_parameters_travel(
-    copied: ModelCopy, paths: Iterable[str], fixed: Iterable[nn.Module | nn.Parameter]
-) -> None:
-    """Freezing a parameter says that it is fixed too, unless the towers are frozen as well, as for serving."""
-    carried = _tower_tensors(copied.model, paths)
-    known = carried.union(*(each.parameters() if isinstance(each, nn.Module) else [each] for each in fixed))
-    frozen_is_fixed = any(tensor.requires_grad for tensor in carried)
-    left_out = [
-        name
-        for name, parameter in copied.model.named_parameters()
-        if parameter not in known and parameter.numel() and (parameter.requires_grad or not frozen_is_fixed)
-    ]
-    if left_out:
+def _check_tensors_travel(model: nn.Module, paths: Iterable[str], fixed: Iterable[nn.Module | torch.Tensor]) -> None:
+    """Freezing a parameter says that it is fixed too, unless the towers are frozen as well, as for serving.
+
+    A layer whose parameters are all fixed has fixed buffers. Any other buffer may be trained, as a running mean is.
+    """
+    carried = _tower_tensors(model, paths)
+    known = carried.union(*(Layout(each).state() if isinstance(each, nn.Module) else [each] for each in fixed))
+    if any(tensor.requires_grad for tensor in carried):
+        known |= {parameter for parameter in model.parameters() if not parameter.requires_grad}
+    if left_out := [name for name, each in model.named_parameters() if each not in known and each.numel()]:
         raise ValueError(
             f"no table carries the parameters {left_out}, so they would be served untrained: put them in a tower, in "
             "the trainer too. If they have their final values, list them or their modules in fixed"
+        )
+    for part in model.modules():
+        if (parameters := set(part.parameters())) and parameters.isdisjoint(carried):
+            known.update(part.buffers())
+    if left_out := [name for name, each in Layout(model).by_name().items() if each not in known and each.numel()]:
+        raise ValueError(
+            f"no table carries the buffers {left_out}, so they would be served untrained: put them in a tower, in "
+            "the trainer too. If they are constants, list them in fixed, or register them with persistent=False"
         )
 
 

@@ -10,7 +10,7 @@ record: weights that are imported are never judged by what an earlier trainer ha
 
 import json
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, TypeAlias
 
 #: By name. Two sides are compared only in those that both have. A growing table has None for num_embeddings.
@@ -33,11 +33,28 @@ def options_of(embedding: Any) -> Facts:
     return facts
 
 
-def difference(ours: Facts, trained: Facts) -> str | None:
+def order_in(configs: Sequence[Any], table: str) -> Facts:
+    """Where a table's columns are in the output of a TorchRec collection that has these configurations."""
+    place = [config.name for config in configs].index(table)
+    return {"place_in_collection": place, "feature_names": list(configs[place].feature_names or [table])}
+
+
+def check_one_matches(table: str, stand_ins: Sequence[Facts], trained: Facts) -> None:
+    """A table's other stand-ins may be for modules that are tied to the mirrored one."""
+    differences = [_difference(facts, trained) for facts in stand_ins]
+    if all(differences):
+        raise ValueError(
+            f"the stand-in for table {table!r} has {differences[0]}: give stand_in a module like the trainer's. "
+            "If it is for another module with the same weight, put both stand-ins in one Ranker"
+        )
+
+
+def _difference(ours: Facts, trained: Facts) -> str | None:
     for name in sorted(ours.keys() & trained.keys()):
         is_open = name == "num_embeddings" and None in (ours[name], trained[name])
         pads_outside_the_table = name == "padding_idx" and (ours[name] or 0) >= 2**63
-        if ours[name] != trained[name] and not is_open and not pads_outside_the_table:
+        is_renamed = name == "feature_names" and set(ours[name]) != set(trained[name])
+        if ours[name] != trained[name] and not (is_open or pads_outside_the_table or is_renamed):
             return f"{name}={ours[name]!r}, and its trainer {name}={trained[name]!r}"
     return None
 

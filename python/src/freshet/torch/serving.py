@@ -4,12 +4,15 @@ import contextlib
 import functools
 import time
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import torch
 from torch import nn
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
+from freshet.releases import name_in
+from freshet.torch import loaded_towers, record
 from freshet.torch.layout import LAYOUT_ID, Layout, tags_id, tags_in
 from freshet.torch.rounding import check_rounding
 
@@ -21,12 +24,24 @@ _UNTAGGED = (
 )
 
 
+class LoadedTower(NamedTuple):
+    version: int
+    trained_with: record.Record
+
+
 def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     """Copies into a module the dense weights of one like it, mirrored or imported, and returns their version.
 
     Call it as often as they should be fresh, but not while another thread runs the module.
     If it raises, the module is as it was.
     """
+    tower = load_tower(reader, table, module)
+    loaded_towers.note(reader, name_in(reader.release, table), tower.trained_with)
+    return tower.version
+
+
+def load_tower(reader: Reader, table: str, module: nn.Module) -> LoadedTower:
+    """As load_dense, for a caller that compares its stand-ins with the trainer's modules itself."""
     if not isinstance(module, nn.Module):
         raise TypeError(f"got a {type(module).__name__} for table {table!r}: give an nn.Module")
     if not reader.table(table).dense:
@@ -50,9 +65,8 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
             "buffers have other values: build it as the trainer does"
         )
     tag = layout.tag(rows.values[0])
-    if matches:
-        _wait_for_tag(reader, table, tag)
-    elif not _has_tag(reader, table, tag):  # While a table changes size, that row may be for the other weights.
+    tags = _wait_for_tag(reader, table, tag) if matches else _tags_of(reader, table)
+    if tag not in tags:  # While a table changes size, that row may be for the other weights.
         raise FreshetError(
             f"the region has no weights of table {table!r} yet whose layout it knows: try again. If this lasts, they "
             f"{_UNTAGGED}"
@@ -60,11 +74,11 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     check_rounding(reader.table(table), module, layout.by_name(), weights.numpy())
     _copy_all_or_none(tensors, torch.split(weights, sizes))
     torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
-    _announce_load(module)
-    return int(rows.versions[0])
+    announce_load(module)
+    return LoadedTower(int(rows.versions[0]), record.split(tags)[0])
 
 
-def _announce_load(module: nn.Module) -> None:
+def announce_load(module: nn.Module) -> None:
     """A module that keeps results of its weights drops them when it hears of load_state_dict."""
     if any(map(_listens_for_loads, module.modules())):
         with torch.no_grad():
@@ -78,20 +92,22 @@ def _listens_for_loads(module: nn.Module) -> bool:
     return any(not str(getattr(each, "__module__", "")).startswith("torch.") for each in listeners)
 
 
-def _has_tag(reader: Reader, table: str, tag: bytes) -> bool:
+def _tags_of(reader: Reader, table: str) -> list[bytes]:
     id = tags_id(reader.table(table), len(reader._routes.places))
-    return tag in tags_in(reader.lookup(table, [id]).weights()[0])
+    return tags_in(reader.lookup(table, [id]).weights()[0])
 
 
-def _wait_for_tag(reader: Reader, table: str, tag: bytes) -> None:
+def _wait_for_tag(reader: Reader, table: str, tag: bytes) -> list[bytes]:
+    """Returns the row of tags that has it."""
     deadline = time.monotonic() + min(reader.timeout, _TAG_TIMEOUT)
-    while not _has_tag(reader, table, tag):
+    while tag not in (tags := _tags_of(reader, table)):
         if time.monotonic() > deadline:
             raise FreshetError(
                 f"the region has weights of table {table!r} whose layout it does not know yet: try again. If this "
                 f"lasts, they {_UNTAGGED}"
             )
         time.sleep(_TAG_PAUSE)
+    return tags
 
 
 @torch.no_grad()

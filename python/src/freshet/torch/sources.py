@@ -212,11 +212,11 @@ class EmbeddingRows(Matrix):
         self._what = f"the module for table {table.name!r}"
         self._checked: list[torch.Tensor] = []  # the module's tensors at the last look
         super().__init__(table, self._find_weight())
-        self._options = options_of(module)
+        self.options = options_of(module)
 
     def facts(self) -> Facts:
         size = {"input_hash_size": self.slots.space.size} if self.slots else {"num_embeddings": self.rows}
-        return self._options | {"input_hash_size": None} | size
+        return self.options | {"input_hash_size": None} | size
 
     def tensors(self) -> list[torch.Tensor]:
         return tensors_of(self.module)

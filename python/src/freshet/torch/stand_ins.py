@@ -9,7 +9,7 @@ from torch.nn import functional
 from freshet.errors import FreshetError
 from freshet.reader import Reader
 from freshet.torch.connections import Connection, reader_named
-from freshet.torch.operator import Source, describe, look_up
+from freshet.torch.operator import Source, describe, look_up, parse
 from freshet.torch.record import Facts, options_of
 
 #: The functions that compute a plain embedding's output.
@@ -40,6 +40,11 @@ class ConnectedModule(nn.Module):
     def _facts(self) -> list[tuple[str, Facts]]:
         """Each table that it reads, with what it takes the trainer's module to be."""
         return []
+
+    def _put_facts_in_sources(self) -> None:
+        """Lookups carry them, so that they outlast an export."""
+        pairs = zip(parse(self._sources), self._facts(), strict=True)
+        self._sources: str = describe([source.with_facts(facts) for source, (_, facts) in pairs])
 
 
 class _StandIn(ConnectedModule):
@@ -72,6 +77,7 @@ class _StandIn(ConnectedModule):
         self.padding_idx, self.max_norm, self.norm_type = padding_idx, max_norm, norm_type
         self.scale_grad_by_freq, self.sparse = scale_grad_by_freq, sparse  # These change only gradients.
         self.register_buffer("_sample", torch.empty(0, device=device, dtype=dtype), persistent=False)
+        self._put_facts_in_sources()
 
     def __getattr__(self, name: str) -> Any:
         if name == "weight":
@@ -84,7 +90,8 @@ class _StandIn(ConnectedModule):
         return f"{self.table!r}, {self.embedding_dim}"
 
     def _facts(self) -> list[tuple[str, Facts]]:
-        return [(self.table, options_of(self) | {"num_embeddings": self.num_embeddings})]
+        rows = None if self.num_embeddings is None else int(self.num_embeddings)
+        return [(self.table, options_of(self) | {"num_embeddings": rows})]
 
     def _look_up(self, input: torch.Tensor) -> torch.Tensor:
         """Returns a matrix with a row for each id."""
@@ -125,6 +132,7 @@ class EmbeddingBag(_StandIn):
                 "give the trainer's num_embeddings too"
             )
         self.mode, self.include_last_offset = mode, include_last_offset
+        self._put_facts_in_sources()
 
     def forward(
         self, input: torch.Tensor, offsets: torch.Tensor | None = None, per_sample_weights: torch.Tensor | None = None

@@ -16,7 +16,7 @@ from torchrec.sparse.tensor_dict import maybe_td_to_kjt
 
 from freshet.reader import Reader
 from freshet.torch.operator import Source, describe, look_up
-from freshet.torch.record import Facts
+from freshet.torch.record import Facts, order_in
 from freshet.torch.stand_ins import ConnectedModule
 from freshet.torchrec.collisions import check_known_kind
 from freshet.torchrec.tables import facts_of
@@ -45,6 +45,7 @@ class _Collection(ConnectedModule):
             for config in self._config_of
         ]
         self._sources = describe(self._source_of)
+        self._put_facts_in_sources()
         #: The function that hashes a pair's raw ids, and the size that it is given.
         self._hashes: dict[int, tuple[Callable[[torch.Tensor, int], torch.Tensor], int]] = {}
 
@@ -52,8 +53,10 @@ class _Collection(ConnectedModule):
         return ", ".join(dict.fromkeys(source.table for source in self._source_of))
 
     def _facts(self) -> list[tuple[str, Facts]]:
-        pairs = zip(self._source_of, self._config_of, strict=True)
-        return [(source.table, facts_of(config, source.id_space)) for source, config in pairs]
+        return [
+            (source.table, facts_of(config, source.id_space) | order_in(self._configs, config.name))
+            for source, config in zip(self._source_of, self._config_of, strict=True)
+        ]
 
     def _key_by_raw_id(self, managers: Mapping[str, Any]) -> None:
         for index, config in enumerate(self._config_of):
@@ -64,6 +67,7 @@ class _Collection(ConnectedModule):
             if manager._input_hash_func:
                 self._hashes[index] = manager._input_hash_func, size
         self._sources = describe(self._source_of)
+        self._put_facts_in_sources()
 
     def _look_up(self, features: KeyedJaggedTensor) -> tuple[list[JaggedTensor], list[torch.Tensor]]:
         by_name = features.to_dict()

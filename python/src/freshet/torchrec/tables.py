@@ -13,7 +13,7 @@ from torchrec.distributed.mc_embedding_modules import BaseShardedManagedCollisio
 from torchrec.distributed.types import ShardedModule
 
 from freshet.table import Table
-from freshet.torch.record import Facts
+from freshet.torch.record import Facts, order_in
 from freshet.torchrec.collisions import ManagedSlots
 from freshet.torchrec.kernels import Kernel, Shard, kernels_of, moved
 
@@ -65,10 +65,11 @@ class ShardedTable:
         if plan.compute_kernel not in _KERNELS:
             raise ValueError(f"table {name!r} has the kernel {plan.compute_kernel}: constrain it to one of {_KERNELS}")
 
-    def facts(self) -> Facts:
+    def facts(self, *, any_column_order: bool = False) -> Facts:
         managers = self._managed._managed_collision_collection._managed_collision_modules if self._managed else None
-        config = self.collection._table_name_to_config[self._name]
-        return facts_of(config, managers[self._name].input_size() if managers else None)
+        configs = self.collection._table_name_to_config
+        facts = facts_of(configs[self._name], managers[self._name].input_size() if managers else None)
+        return facts if any_column_order else facts | order_in(list(configs.values()), self._name)
 
     def shards(self, table: Table, rank: int, kernel_for: Callable[[Any], Kernel]) -> list[Shard]:
         """Those that this rank follows. One that has only some columns gets a table of that dimension."""

@@ -80,7 +80,9 @@ def attach(
         raise TypeError(
             f"the model is a {type(model).__name__}: give its DistributedModelParallel, or an unsharded module"
         )
-    mirror = mirror_unsharded(publisher, model, sources, options, round_towers=round_towers)
+    mirror = mirror_unsharded(
+        publisher, model, sources, options, any_column_order=any_column_order, round_towers=round_towers
+    )
     mirror._start()
     return mirror
 
@@ -104,7 +106,7 @@ def _mirror_sharded(
     for table, source in sources.items():
         if isinstance(source, str):
             tables.append(ShardedTable(model, source))
-            trained_with[table.name.partition("@")[0]] = tables[-1].facts()
+            trained_with[table.name.partition("@")[0]] = tables[-1].facts(any_column_order=any_column_order)
             own = tables[-1].shards(table, model._env.rank, kernel_for)
             if tables[-1].is_by_column:
                 by_column.append(ColumnTable(table, own, host_group(model._env.process_group)))

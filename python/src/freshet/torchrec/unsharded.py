@@ -9,6 +9,7 @@ from torchrec.modules.mc_embedding_modules import BaseManagedCollisionEmbeddingC
 from freshet.publisher import Publisher
 from freshet.sender import Options
 from freshet.table import Table
+from freshet.torch.record import order_in
 from freshet.torch.sources import EmbeddingRows, track_embedding, track_towers
 from freshet.torch.training import OptimizerMirror
 from freshet.torchrec.collisions import ManagedSlots
@@ -21,19 +22,28 @@ def mirror_unsharded(
     sources: Mapping[Table, str | nn.Module],
     options: Options,
     *,
+    any_column_order: bool,
     round_towers: bool,
 ) -> OptimizerMirror:
-    embeddings = [_track(model, table, source) for table, source in sources.items() if isinstance(source, str)]
+    embeddings = [
+        _track(model, table, source, any_column_order=any_column_order)
+        for table, source in sources.items()
+        if isinstance(source, str)
+    ]
     dense = [(table, source) for table, source in sources.items() if isinstance(source, nn.Module)]
     towers = track_towers(dense, embeddings, may_round=round_towers)
     return OptimizerMirror(publisher, [], embeddings, towers, options)
 
 
-def _track(model: nn.Module, table: Table, wanted: str) -> EmbeddingRows:
+def _track(model: nn.Module, table: Table, wanted: str, *, any_column_order: bool) -> EmbeddingRows:
     kinds = torchrec.EmbeddingBagCollection | torchrec.EmbeddingCollection
     collections = [(path, part, _tables_of(part)) for path, part in model.named_modules() if isinstance(part, kinds)]
     collection, name = find_table(collections, wanted)
     rows = track_embedding(table, _tables_of(collection)[name])
+    if not any_column_order:
+        is_pooled = isinstance(collection, torchrec.EmbeddingBagCollection)
+        configs = collection.embedding_bag_configs() if is_pooled else collection.embedding_configs()
+        rows.options |= order_in(configs, name)
     for part in model.modules():
         if collection not in part.children():
             continue
