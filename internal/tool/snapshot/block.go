@@ -27,6 +27,8 @@ type block struct {
 	// ids is nil if the rows are numbered from zero, as PyTorch's are.
 	ids   *tensor
 	layer uint64
+	// hasSlots says that the ids are the raw ones of managed collisions.
+	hasSlots bool
 	// module is the tensors that weights stands for, if it is not itself in the file.
 	module []moduleTensor
 	// state is all that module's tensors, whatever their types.

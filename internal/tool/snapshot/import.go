@@ -223,8 +223,10 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	}
 	m.Progress.begin(sweeping)
 	deleting := m.Others == Delete || m.Others == Auto && files.whole
+	hasSlots := files.tablesOfSlots()
 	return eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
-		return m.sweep(ctx, s, deleting, 1/float64(len(files.tables)*m.ids.partitions))
+		stays := func(id uint64) bool { return !deleting && (!hasSlots[s.table] || !isSharedRow(id)) }
+		return m.sweep(ctx, s, stays, 1/float64(len(files.tables)*m.ids.partitions))
 	})
 }
 
@@ -304,8 +306,8 @@ func (m *importer) publishPaced(ctx context.Context, rows client.Batch) error {
 	return nil
 }
 
-// sweep finds the rows of a slice that the files do not have.
-func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share float64) error {
+// sweep finds the rows of a slice that the files do not have, and deletes those that may not stay.
+func (m *importer) sweep(ctx context.Context, s slice, stays func(id uint64) bool, share float64) error {
 	keys, err := m.ids.keys(s)
 	request, table := &freshetv1.ListRequest{Table: s.table.Name, Partition: uint32(s.partition), WithoutValues: true}, idOf(s.table)
 	for err == nil {
@@ -315,22 +317,23 @@ func (m *importer) sweep(ctx context.Context, s slice, deleting bool, share floa
 			break
 		}
 		m.Progress.add(share*span(request.From, page.Next), len(page.Ids), 8*len(page.Ids))
-		pick := func() []uint64 {
+		lacked := func() []uint64 {
 			return slices.DeleteFunc(slices.Clone(page.Ids), func(id uint64) bool {
 				_, ours := slices.BinarySearch(keys, uint64(table.Key(id)))
 				return ours || m.describes(s.table, id)
 			})
 		}
-		others := pick()
-		if deleting && len(others) > 0 {
+		others := lacked()
+		found := len(others)
+		others = slices.DeleteFunc(others, stays)
+		m.count(s.table, func(o *Outcome) { o.Kept += found - len(others) })
+		if len(others) > 0 {
 			deletes := client.Batch{Table: s.table.Name, Deletes: others, Bulk: true}.Summed()
-			if !slices.Equal(others, pick()) || total(keys) != m.ids.total(s) || answer.CheckList(request, page) != nil {
+			if !slices.Equal(others, slices.DeleteFunc(lacked(), stays)) || total(keys) != m.ids.total(s) || answer.CheckList(request, page) != nil {
 				return errFlipped
 			}
 			m.count(s.table, func(o *Outcome) { o.Deleted += len(others) })
 			err = m.publishPaced(ctx, deletes)
-		} else {
-			m.count(s.table, func(o *Outcome) { o.Kept += len(others) })
 		}
 		request.From = page.Next
 		if page.Next == 0 {

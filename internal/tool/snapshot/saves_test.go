@@ -29,11 +29,11 @@ func writtenLater(name string, first ...func(string) error) func(string) error {
 	}
 }
 
-// copiedAt gives .metadata a time, and the two ranks' files so much later ones.
-func copiedAt(first, second time.Duration) func(string) error {
+// copiedAt gives .metadata a time, and the three ranks' files so much later ones.
+func copiedAt(first, second, third time.Duration) func(string) error {
 	return func(folder string) (err error) {
 		now := time.Now()
-		for name, after := range map[string]time.Duration{".metadata": 0, "__0_0.distcp": first, "__1_0.distcp": second} {
+		for name, after := range map[string]time.Duration{".metadata": 0, "__0_0.distcp": first, "__1_0.distcp": second, "__2_0.distcp": third} {
 			err = errors.Join(err, os.Chtimes(filepath.Join(folder, name), now, now.Add(after)))
 		}
 		return err
@@ -56,7 +56,7 @@ func TestAFolderOfTwoSavesOrHalfOfOneIsRefused(t *testing.T) {
 		want string
 	}{
 		"a killed save over ranks":  {attempt{folder: "dcp-distcp", change: writtenLater("__0_0.distcp")}, "later save into this folder"},
-		"a killed save over a copy": {attempt{folder: "dcp-distcp", change: copiedAt(time.Hour, time.Minute)}, "later save into this folder"},
+		"a killed save over a copy": {attempt{folder: "dcp-distcp", change: copiedAt(time.Hour, 2*time.Minute, 3*time.Minute)}, "later save into this folder"},
 		"a killed save over shards": {attempt{folder: "hub-sharded", change: writtenLater(shardFile(1, 3))}, "later save into this folder"},
 		"the same, by its files": {
 			attempt{folder: "hub-sharded", change: writtenLater(shardFile(1, 3)), files: []string{shardFile(1, 3), shardFile(2, 3), shardFile(3, 3)}}, "later save into this folder",
@@ -81,7 +81,7 @@ func TestAFolderOfTwoSavesOrHalfOfOneIsRefused(t *testing.T) {
 func TestEachRemedyForSuchAFolderWorks(t *testing.T) {
 	for name, a := range map[string]attempt{
 		"a copy's times":       {folder: "dcp-distcp", change: writtenLater("__0_0.distcp"), job: Import{IgnoreTimes: true}},
-		"a slow copy":          {folder: "dcp-distcp", change: copiedAt(time.Minute, 2*time.Minute)},
+		"a slow copy":          {folder: "dcp-distcp", change: copiedAt(time.Minute, 2*time.Minute, 3*time.Minute)},
 		"naming .metadata":     {folder: "dcp-distcp", change: bring("plain/"+wholeFile, wholeFile), files: []string{".metadata"}},
 		"a later optimizer.pt": {folder: "plain", change: writtenLater("optimizer.pt", write("optimizer.pt", ""))},
 		"naming the tie":       {folder: "plain", change: tiedInside, job: Import{Renames: map[string]string{"sparse.users.weight": "users.weight"}}},

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/larkfeed/freshet/client"
 )
 
 // Under TorchRec's managed collisions a matrix has a row for each slot, and three tensors say which raw id has which slot.
@@ -15,6 +17,23 @@ import (
 
 // freeSlot is TorchRec's id for a slot that no id has.
 const freeSlot = math.MaxInt64
+
+// mostRanks is how many ids, from freeSlot down, are kept for shared rows.
+const mostRanks = 1 << 16
+
+// isSharedRow reports whether an id is that of some rank's shared row. Rankers count the ranks by these rows.
+func isSharedRow(id uint64) bool { return freeSlot-id < mostRanks }
+
+// tablesOfSlots returns those that the files have under managed collisions.
+func (c *contents) tablesOfSlots() map[client.Table]bool {
+	tables := map[client.Table]bool{}
+	for _, s := range c.sources {
+		for _, b := range s.blocks {
+			tables[b.table] = tables[b.table] || b.hasSlots
+		}
+	}
+	return tables
+}
 
 // slotTensors are the ids in ascending order, the slot of each, and the slots at which the ranks begin and end.
 var slotTensors = []string{"_mch_sorted_raw_ids", "_mch_remapped_ids_mapping", "_output_segments_tensor"}
@@ -75,7 +94,7 @@ func (b *block) keyByRawID(parts []*tensor) error {
 	if err != nil {
 		return b.errorf("has a row for each slot, and %s %w: save the model again", parts[0].Name, err)
 	}
-	b.weights = someRows(b.weights, slots)
+	b.weights, b.hasSlots = someRows(b.weights, slots), true
 	b.ids = &tensor{Name: parts[0].Name, Type: "I64", Shape: b.weights.Shape[:1], Bytes: 8 * int64(len(ids)), shards: parts[0].shards}
 	b.ids.derive = func(first, count int64) ([]byte, error) {
 		return binary.Append(nil, binary.LittleEndian, ids[first:first+count])

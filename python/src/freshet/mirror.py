@@ -28,6 +28,7 @@ from typing import Protocol, Self
 from freshet.arrays import Positions
 from freshet.changes import CHUNK, Changes, Copy, SlotChanges, Snapshot, size_of_copy
 from freshet.errors import FreshetError
+from freshet.exit_status import failing_the_program_if_ignored
 from freshet.interrupts import in_signal_handler
 from freshet.lag import earliest
 from freshet.leaving import is_a_chosen_exit, is_request_to_stop, left_out, why_the_program_ends
@@ -41,6 +42,8 @@ from freshet.table import Table, find_table
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
 _SWEEP_PERIOD = 20.0
 _SWEEP_RATE = 4 << 20
+#: However large the tables are, it goes fast enough to take no longer than this: a third of the default bound.
+_LONGEST_SWEEP = 300.0
 #: How long attach, or a trainer that is catching up, waits for an origin that takes nothing.
 _STALL = 5.0
 #: Safe moments that are further apart than this are too few to work a backlog off in shares.
@@ -184,7 +187,8 @@ class Mirror:
             if failure is None:
                 self.close()
         elif failure is None or is_request_to_stop(failure):
-            self._close_through_signals(failure)
+            with failing_the_program_if_ignored():
+                self._close_through_signals(failure)
         else:
             _log.warning("the block was left by %r, so the model's last changes are not published", failure)
             self._stop(_LINGER)
@@ -251,8 +255,9 @@ class Mirror:
         moment, and raises if the model has changed since.
         """
         self._owner.check("mirror")
-        if not self._flush(timeout, None):
-            raise left_out(None)
+        with failing_the_program_if_ignored():
+            if not self._flush(timeout, None):
+                raise left_out(None)
 
     def close(self, timeout: float | None = 60) -> None:
         """Flushes, and lets go of the model even if that fails. The publisher stays open.
@@ -261,6 +266,10 @@ class Mirror:
         While an exception is being handled, it publishes what is known to be whole, and raises if that is not all.
         """
         self._owner.check("mirror")
+        with failing_the_program_if_ignored():
+            self._close(timeout)
+
+    def _close(self, timeout: float | None) -> None:
         if self._complete:
             return
         if self._sender.closed.is_set():
@@ -531,7 +540,7 @@ class Mirror:
     def _mark_sweep(self) -> None:
         """Marks each table's next rows, as many as are due by now."""
         weights = sum(source.rows * source.table.dimension for source in self._embeddings)
-        period, now = max(_SWEEP_PERIOD, weights / _SWEEP_RATE), time.monotonic()
+        period, now = max(_SWEEP_PERIOD, min(weights / _SWEEP_RATE, _LONGEST_SWEEP)), time.monotonic()
         for source, swept in self._swept.items():
             count = int(source.rows * (now - swept) / period)
             if count:

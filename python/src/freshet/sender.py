@@ -26,7 +26,7 @@ from freshet.interrupts import Condition
 from freshet.lag import earliest
 from freshet.load import Load
 from freshet.publisher import Publisher
-from freshet.slots import Reassignment
+from freshet.slots import Reassignment, are_shared
 from freshet.table import Table
 
 THREAD_NAME = "freshet-mirror"
@@ -34,6 +34,8 @@ THREAD_NAME = "freshet-mirror"
 CAPACITY = 64 << 20
 #: After how many seconds without a safe moment the user is told that changes are waiting for one.
 _WARN_AFTER = 60.0
+#: The most seconds for which a round waits until the trainer has confirmed its copies. It may have gone idle.
+_DOUBT_LASTS = 10.0
 #: The one row of a dense table.
 LAYER = np.zeros(1, np.intp)
 
@@ -62,6 +64,9 @@ class Options:
 
 class Description(Protocol):
     """Says how the weights of a dense table are laid out."""
+
+    def has_changed(self) -> bool:
+        """Whether it says something else than when it was last published."""
 
     def publish(
         self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
@@ -141,6 +146,8 @@ class Sender:
         self._oldest_queued: float | None = None
         self._oldest_in_round: float | None = None
         self._rows_due = self._towers_due = math.inf  # when the next round for each is
+        self._are_doubted = False  # The newest copies may be of weights that the trainer will not keep.
+        self._doubt_ends = math.inf  # when a round that is due goes ahead all the same
         self._rounds_asked = self._rounds_done = 0
         self._confirm_in = 0  # the number of the asked round that ends a flush
 
@@ -163,6 +170,16 @@ class Sender:
         with self._changed:
             self._oldest_queued = earliest(self._oldest_queued, made_at)
             self._note_queued()
+
+    def doubt_copies(self) -> None:
+        """Rounds that nobody has asked for wait for confirm_copies."""
+        with self._changed:
+            self._are_doubted = True
+
+    def confirm_copies(self) -> None:
+        with self._changed:
+            self._are_doubted = False
+            self._changed.notify_all()
 
     def room(self) -> int:
         with self._changed:
@@ -301,9 +318,12 @@ class Sender:
             if not len(ids):
                 continue
             self._resumed.add(changes)
-            if not changes.looks_for_extra_rows or self._options.extra_rows == "keep":
+            keeps = self._options.extra_rows == "keep"
+            if not changes.looks_for_extra_rows or (keeps and not isinstance(changes, SlotChanges)):
                 return
             extra = changes.extra_among(ids)
+            if keeps:  # Rankers count the shards by their shared rows, so those of shards that are no more must go.
+                extra = extra[are_shared(extra)]
             if len(extra) and self._options.extra_rows == "refuse":
                 raise ValueError(
                     f"{changes.describe_extra_rows()}, such as {extra.min()}: "
@@ -334,6 +354,8 @@ class Sender:
                     due = self._rows_due
                 if any(tower.snapshot for tower in self._towers):
                     due = min(due, max(self._towers_due, self._rows_due))
+                if self._are_doubted and time.monotonic() >= due:
+                    due = self._doubt_ends = min(self._doubt_ends, time.monotonic() + _DOUBT_LASTS)
                 if self._rounds_asked > self._rounds_done or time.monotonic() >= due:
                     return self._round
                 if self._needs_merging():
@@ -382,7 +404,7 @@ class Sender:
             now, number = time.monotonic(), self._rounds_asked
             confirm = self._rounds_done < self._confirm_in <= number
             as_attached, flushing = self._as_attached, self._flushing
-            self._rows_due = now + self._options.every
+            self._rows_due, self._doubt_ends = now + self._options.every, math.inf
             embeddings = [(queue.changes, self._take(queue), queue.rows) for queue in self._embeddings]
             reassigned = {queue.changes: queue.reassignments for queue in self._embeddings if queue.reassignments}
             for queue in self._embeddings:
@@ -397,6 +419,8 @@ class Sender:
                 self._towers_due = now + self._options.dense_every
 
         for tower, snapshot in towers:
+            if tower.description.has_changed():  # It goes out only with weights.
+                tower.changes = Changes(tower.changes.table)
             layer = HostCopy(LAYER, snapshot.read())  # The first always goes out: the origin's may lack a tag.
             for batch in self._batches(tower.changes, [layer], 1, as_attached=False, flushing=flushing):
                 self._send_tower(tower, batch)

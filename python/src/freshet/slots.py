@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from numpy.typing import NDArray
 
 from freshet.arrays import Ids, Positions
 
@@ -38,7 +39,11 @@ class IdSpace:
         """The shard that publishes or deletes each row. Shard 0 has the shared rows of shards that are no more."""
         shards = np.uint64(FIRST_SHARED_ID) - ids
         shared_by = np.where(shards < self.shards, shards, 0).astype(np.intp)
-        return np.where(shards < MOST_SHARDS, shared_by, self.owners(ids))
+        return np.where(are_shared(ids), shared_by, self.owners(ids))
+
+
+def are_shared(ids: Ids) -> NDArray[np.bool_]:
+    return np.uint64(FIRST_SHARED_ID) - ids < MOST_SHARDS
 
 
 class Reassignment(NamedTuple):

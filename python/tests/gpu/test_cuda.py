@@ -81,15 +81,17 @@ def test_copies_follow_the_trainers_stream(publisher, sparse, stream):
 
 
 @pytest.mark.parametrize("sparse", [False, True])
-def test_a_step_does_not_wait_for_the_gpu(publisher, sparse):
+def test_a_step_in_a_block_does_not_wait_for_the_gpu(publisher, sparse):
     trainer = Trainer(sparse=sparse)
-    with trainer.attach(publisher):
+    with trainer.attach(publisher) as mirror:
         for _ in range(20):
-            trainer.update()
+            with mirror.step():
+                trainer.update()
         torch.cuda._sleep(4_000_000_000)
         busy = torch.cuda.current_stream().record_event()
         for _ in range(3):
-            trainer.update()
+            with mirror.step():
+                trainer.update()
         assert not busy.query()
     assert trainer.has_published(23)
 

@@ -304,3 +304,38 @@ def test_a_loaded_export_is_served(reader, publish, tmp_path, make):
     trained = publish(make())
     ranker.refresh()
     assert torch.equal(ranker(X), trained(X))
+
+
+class Around(nn.Module):
+    """Keeps two results of its tower: one until it hears of a load, and one in a buffer."""
+
+    def __init__(self, tower):
+        super().__init__()
+        self.tower, self.until_loaded = tower, tower.bias.item()
+        self.register_buffer("cached", torch.zeros(()), persistent=False)
+
+    def _load_from_state_dict(self, *arguments):
+        self.until_loaded = None
+        return super()._load_from_state_dict(*arguments)
+
+    def forward(self):
+        if not self.cached:
+            self.cached.copy_(self.tower.bias.item())
+        return self.until_loaded or self.tower.bias.item(), self.cached.item()
+
+
+def test_the_module_around_a_tower_keeps_no_results_of_old_weights(reader, publish):
+    trained, model = publish(nn.Linear(4, 1)), Around(nn.Linear(4, 1))
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model.tower}, every=3600)
+    assert ranker() == Around(trained)()
+    trained = publish(nn.Linear(4, 1))
+    ranker.refresh()
+    assert ranker() == Around(trained)()
+
+
+def test_a_copy_may_take_longer_than_one_lookup_to_load(cluster, publish, monkeypatch):
+    model = publish(nn.Linear(4, 1))
+    with freshet.Reader(cluster.relay_addresses, timeout=3) as reader:
+        copied = copy.deepcopy(freshet.torch.Ranker(reader, model, {"tower": model}, every=3600))
+        monkeypatch.setattr("freshet.torch.ranker.wait_for_gpus", lambda _: time.sleep(3.1))
+        assert torch.equal(copied(X), model(X))

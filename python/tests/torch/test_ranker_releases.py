@@ -36,6 +36,12 @@ def ranker_of(reader, model):
     return Ranker(reader, model, {"tower": model.tower}, every=3600)
 
 
+def scores_alike(reader, model, trained, ids):
+    with contextlib.suppress(ValueError):  # The host may have an earlier record still.
+        return torch.equal(ranker_of(reader, model.reading(reader))(ids), trained(ids))
+    return False
+
+
 @pytest.fixture
 def cluster():
     with Cluster(TABLES, settings={"models": [{"name": "ads", "share": "30%", "tables": TABLES}]}) as cluster:
@@ -109,6 +115,17 @@ def test_stand_ins_move_with_the_tower_or_nothing_does(reader, train):
         ranker_of(reader, Model().reading(reader, "videos@base"))
 
 
+def test_a_ranker_moves_to_a_release_whose_last_row_is_deleted(cluster, reader, train, eventually):
+    train(Model())
+    ranker = ranker_of(reader, Model().reading(reader))
+    train(Model(), "v2")
+    with Publisher(cluster.origin_addresses, "cleaner", release="v2") as cleaner:
+        cleaner.delete("videos", [49])
+    eventually(lambda: not reader.live().lookup("videos", [49]).found.any())
+    ranker.refresh()
+    assert ranker.release == "v2"
+
+
 def test_another_models_stand_in_stays_in_that_model(reader, train):
     base, trained, ads = train(Model()), train(Model(), "ads"), reader.in_model("ads")
     trained.tables["watched"] = base.tables["videos"]
@@ -164,13 +181,8 @@ def test_a_ranker_takes_no_tower_from_a_trainer_that_has_changed_its_options(
     with pytest.raises(ValueError, match="mode='mean'"):
         ranker.refresh()
 
-    def scores_as_before():
-        with contextlib.suppress(ValueError):  # until the import has reached the host
-            return torch.equal(ranker_of(reader, copy.deepcopy(old).reading(reader))(IDS[None]), old(IDS[None]))
-        return False
-
     subprocess.run(["freshet", "import", tmp_path, "--config", cluster.config], check=True)
-    eventually(scores_as_before)
+    eventually(lambda: scores_alike(reader, copy.deepcopy(old), old, IDS[None]))
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the record of options travels with a tower")
@@ -182,19 +194,25 @@ def test_other_options_are_refused_for_a_model_with_no_tower(publisher, reader, 
 
 
 @pytest.mark.parametrize("by", ["mirror", "import"])
-def test_a_vocabulary_that_has_grown_is_served(cluster, reader, train, eventually, tmp_path, by):
-    train(Model())
+def test_a_vocabulary_that_has_grown_is_served(cluster, publisher, reader, train, eventually, tmp_path, by):
+    small = train(Model())
     grown = Model(60)
     if by == "mirror":
-        train(grown)
+        with freshet.torch.attach(publisher, [], {**small.tables, "tower": grown.tower}) as mirror:
+            mirror.flush()  # The tower changes no more.
+            small.tables["videos"].weight = grown.tables["videos"].weight
     else:
         save_file(nn.ModuleDict({**grown.tables, "tower": grown.tower}).state_dict(), tmp_path / "model.safetensors")
         subprocess.run(["freshet", "import", tmp_path, "--config", cluster.config], check=True)
     tower = nn.Linear(4, 1)
     eventually(lambda: freshet.torch.load_dense(reader, "tower", tower) and torch.equal(tower.bias, grown.tower.bias))
-    for rows in 50, 60:
-        ranker = ranker_of(reader, Model(rows).reading(reader))
-        eventually(lambda: torch.equal(ranker(IDS[:rows]), grown(IDS[:rows])))  # noqa: B023
+    for rows in 60, 50:
+        eventually(lambda: scores_alike(reader, Model(rows), grown, IDS[:rows]))  # noqa: B023
+    if by == "import":  # Another size from the start may be that of a hash.
+        train(Model(60))
+        train(Model(70))
+        with pytest.raises(ValueError, match="num_embeddings=60, and its trainer num_embeddings=70"):
+            ranker_of(reader, Model(60).reading(reader))
 
 
 def test_an_export_outside_a_ranker_follows_its_trainer_or_raises(reader, train):
@@ -204,6 +222,17 @@ def test_an_export_outside_a_ranker_follows_its_trainer_or_raises(reader, train)
         with pytest.raises(ValueError, match=r"put its module\(\) in a freshet.torch.Ranker"):
             exported(IDS)
         assert torch.equal(ranker_of(reader, exported)(IDS), trained(IDS))
+
+
+def test_a_reader_that_is_assigned_outlasts_refreshes(cluster, reader, train, eventually):
+    train(Model())
+    with freshet.Reader(cluster.relay_addresses) as old:
+        ranker = ranker_of(old, Model().reading(old))
+        ranker.reader = ranker.model.tables["videos"].reader = reader
+    trained = train(Model())
+    ranker.refresh()
+    with torch.no_grad():
+        eventually(lambda: torch.equal(ranker(IDS), trained(IDS)))
 
 
 def test_a_pickle_that_names_no_release_is_served(reader, train):

@@ -18,6 +18,7 @@ import freshet.torch
 from freshet.local import Cluster
 from freshet.torch.moments import running_optimizer
 
+pytestmark = pytest.mark.usefixtures("brief_doubt")
 ROWS = 6
 IDS = torch.arange(ROWS)
 

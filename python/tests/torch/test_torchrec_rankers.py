@@ -181,7 +181,7 @@ def test_a_ranker_that_lists_its_tables_in_another_order_is_refused(publisher, r
         ranker_of(NAMES)
 
 
-def test_managed_collisions_are_imported_under_their_raw_ids(cluster, reader, eventually, tmp_path):
+def test_managed_collisions_are_imported_under_their_raw_ids(cluster, publisher, reader, eventually, tmp_path):
     configs = [torchrec.EmbeddingBagConfig(100, 8, name="shops", feature_names=["shop"])]
     slots = mc_modules.MCHManagedCollisionModule(100, torch.device("cpu"), mc_modules.LFU_EvictionPolicy(), 2)
     bags = torchrec.EmbeddingBagCollection(configs)
@@ -193,6 +193,8 @@ def test_managed_collisions_are_imported_under_their_raw_ids(cluster, reader, ev
     for _ in range(6):
         model(batch)
 
+    of_a_second_rank = "shops", [FIRST_SHARED_ID - 1], torch.ones(1, 8)
+    publisher.publish(*of_a_second_rank)
     save_file(model.state_dict(), tmp_path / "shops.safetensors")
     rename = "--rename=_embedding_module.embedding_bags.shops.weight=shops"
     subprocess.run(
@@ -202,3 +204,6 @@ def test_managed_collisions_are_imported_under_their_raw_ids(cluster, reader, ev
     served = freshet.torchrec.stand_in(reader, model)
     unseen = torchrec.KeyedJaggedTensor(["shop"], seen + 1, lengths=batch.lengths())
     eventually(lambda: torch.equal(served(unseen)[0].values(), model(unseen)[0].values()))
+    publisher.publish(*of_a_second_rank)
+    freshet.torchrec.attach(publisher, model, {"shops": "shops"}, extra_rows="keep").close()
+    assert publisher._read(publisher.table("shops"), FIRST_SHARED_ID - 1, lambda: True) is None

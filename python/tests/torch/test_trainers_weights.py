@@ -1,6 +1,5 @@
 """A mirror publishes only weights that its trainer had between two updates, and all of them, or it raises."""
 
-import contextlib
 import subprocess
 import sys
 import time
@@ -62,10 +61,14 @@ def copied(monkeypatch):
     return towers
 
 
-def expect_served(reader, items, meanwhile, table="items"):
+def is_served(reader, items):
+    return torch.equal(torch.from_numpy(reader.lookup("items", IDS).weights()), items.weight)
+
+
+def expect_served(reader, items, meanwhile):
     for _ in range(50):
         meanwhile()
-        if torch.equal(torch.from_numpy(reader.lookup(table, IDS).weights()), items.weight):
+        if is_served(reader, items):
             return
         time.sleep(0.1)
     raise WrongWeightsError
@@ -84,19 +87,8 @@ def test_a_nested_backward_pass_is_no_safe_moment(publisher, copied, checkpointe
 
 
 @pytest.mark.parametrize("name", ["items", "tower"])
-@pytest.mark.parametrize(
-    "steps",
-    [
-        2,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=WrongWeightsError, reason="the mirror has not seen the model yet"
-            ),
-        ),
-    ],
-)
-def test_a_module_that_the_model_has_replaced_raises(publisher, name, steps):
+@pytest.mark.parametrize(("steps", "deleted"), [(2, False), (0, False), (0, True)])
+def test_a_module_that_the_model_has_replaced_raises(publisher, name, steps, deleted):
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=0.1)
 
@@ -104,6 +96,8 @@ def test_a_module_that_the_model_has_replaced_raises(publisher, name, steps):
         with freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
             for _ in range(steps):
                 step(model, optimizer)
+            if deleted:
+                delattr(model, name)
             setattr(model, name, getattr(Model(), name))
             optimizer.add_param_group({"params": getattr(model, name).parameters()})
             step(model, optimizer)
@@ -113,51 +107,65 @@ def test_a_module_that_the_model_has_replaced_raises(publisher, name, steps):
         train()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=WrongWeightsError,
-    reason="a forward pass is taken to show the weights that the last update ended with",
-)
-def test_perturbed_weights_are_not_published(publisher, copied):
-    model = Model()
-    optimizer, had, weight = optim.SGD(model.parameters(), lr=0.1), {bytes_of(model.tower)}, model.tower[0].weight
-    with contextlib.suppress(ValueError), freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
-        for _ in range(3):
-            clean = weight.detach().clone()
-            weight.detach().add_(torch.randn_like(weight))
-            model(IDS).backward()
-            weight.detach().copy_(clean)
-            optimizer.step()
-            had.add(bytes_of(model.tower))
-    if copied - had:
-        raise WrongWeightsError
+@pytest.mark.parametrize("name", ["items", "tower"])
+@pytest.mark.parametrize("in_a_closure", [False, True])
+def test_perturbed_weights_are_not_published(publisher, name, in_a_closure):
+    model, largest = Model(), []
+    optimizer, weight = optim.SGD(model.parameters(), lr=1e-9), next(getattr(model, name).parameters())
+
+    def noisy_pass():
+        weight.data += 100
+        model(IDS).backward()
+        time.sleep(0.1)  # for a round to come
+        weight.data -= 100
+
+    def note(batch, _):
+        largest.append(freshet.decode(batch.table.format, batch.values).max())
+
+    def train():
+        modules = dict(model.named_children())
+        with freshet.torch.attach(publisher, optimizer, modules, every=0, dense_every=0, on_published=note) as mirror:
+            mirror.flush()
+            for _ in range(2):
+                optimizer.step(noisy_pass if in_a_closure else noisy_pass())
+
+    with pytest.raises(ValueError, match=f"'{name}' were changed for a forward pass"):
+        train()
+    assert max(largest) < 50
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongWeightsError, reason="an evaluation may run on other weights, so it is no safe moment"
-)
-def test_the_last_step_is_published_while_the_trainer_evaluates(publisher, reader):
+SWAPPED = pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="an edit may be a swap for the evaluation")
+
+
+@pytest.mark.parametrize("is_clamped", [False, pytest.param(True, marks=SWAPPED)])
+def test_the_last_step_is_published_while_the_trainer_evaluates(publisher, reader, eventually, monkeypatch, is_clamped):
+    monkeypatch.setattr("freshet.torch.training._SETTLED_AFTER", 0.1, raising=False)
+    monkeypatch.setattr("freshet.sender.CAPACITY", 800)  # so that it takes several safe moments
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=0.1)
     with freshet.torch.attach(publisher, optimizer, dict(model.named_children()), every=0.1):
         step(model, optimizer)
         with torch.no_grad():
-            expect_served(reader, model.items, lambda: model.eval()(IDS))
+            if is_clamped:
+                model.items.weight.clamp_(-1, 1)
+                expect_served(reader, model.items, lambda: model.eval()(IDS))
+            eventually(lambda: model.eval()(IDS) and is_served(reader, model.items))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=WrongWeightsError,
-    reason="the sweep has a fixed pace, whatever the size of the table and the staleness bound",
-)
-def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period(publisher, reader, monkeypatch):
+@pytest.mark.parametrize("found_by", ["sweep", "sample"])
+def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period(
+    publisher, reader, eventually, monkeypatch, found_by
+):
     monkeypatch.setattr("freshet.mirror._SWEEP_PERIOD", 1)
     monkeypatch.setattr("freshet.mirror._SWEEP_RATE", 20 * 8 / 3600)  # as for 15 billion weights
+    monkeypatch.setattr("freshet.mirror._LONGEST_SWEEP", 1 if found_by == "sweep" else 3600, raising=False)
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=0)
     with freshet.torch.attach(publisher, optimizer, dict(model.named_children()), every=0.1):
+        if found_by == "sample":
+            step(model, optimizer, IDS[:1])
         model.items.weight.data[10] += 1
-        expect_served(reader, model.items, lambda: step(model, optimizer, IDS[:1]))
+        eventually(lambda: step(model, optimizer, IDS[:1]) or is_served(reader, model.items))
 
 
 @pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="a mirror does not hear that a row has expired")
@@ -177,16 +185,22 @@ def test_a_flush_and_a_new_mirror_agree_on_expired_rows(publisher, reader, event
         raise WrongWeightsError
 
 
-@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="Python ignores what an atexit function raises")
-def test_a_close_that_fails_in_atexit_fails_the_program(cluster, publisher):
+@pytest.mark.parametrize("ending", ["atexit.register(mirror.close)", "steps = train(); next(steps)"])
+def test_a_close_that_fails_in_atexit_fails_the_program(cluster, publisher, tmp_path, ending):
     program = f"""
-import atexit, torch, freshet.torch
+import atexit
+unclosed = open("log", "w")
+atexit.register(unclosed.write, "cleaned up")
+import torch, freshet.torch
 items = torch.nn.Embedding(20, 8)
 mirror = freshet.torch.attach(freshet.Publisher({cluster.origin_addresses}, "other"), [], dict(items=items))
-atexit.register(mirror.close)
+def train():
+    with mirror:
+        yield
+{ending}
 items.weight.data[0] = torch.nan
+steps = None
 """
-    ended = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=150)
+    ended = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=150, cwd=tmp_path)
     assert "Error" in ended.stderr
-    if ended.returncode == 0:
-        raise WrongWeightsError
+    assert (ended.returncode, (tmp_path / "log").read_text()) == (1, "cleaned up")

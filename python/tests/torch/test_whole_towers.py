@@ -23,6 +23,7 @@ from freshet.interrupts import in_signal_handler
 from freshet.local import Cluster
 from freshet.torch.layout import Layout
 
+pytestmark = pytest.mark.usefixtures("brief_doubt")
 QUICKLY = {"every": 0.01, "dense_every": 0.01}
 
 
@@ -354,7 +355,7 @@ with mirror.step():
 
 
 def test_a_close_from_atexit_publishes_no_half_update(cluster, publisher):
-    subprocess.run([sys.executable, "-c", CLOSES_AT_EXIT, *cluster.origin_addresses], check=True)
+    assert subprocess.run([sys.executable, "-c", CLOSES_AT_EXIT, *cluster.origin_addresses]).returncode == 1
     assert set(publisher._read(publisher.table("at_exit"), 0, lambda: True)) == {1}
 
 

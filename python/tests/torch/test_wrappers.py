@@ -16,6 +16,8 @@ import freshet.mirror
 import freshet.torch
 from freshet.local import Cluster
 
+pytestmark = pytest.mark.usefixtures("brief_doubt")
+
 
 @pytest.fixture(scope="module")
 def cluster():

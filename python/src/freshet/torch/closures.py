@@ -60,7 +60,7 @@ def _addresses(value: object) -> range:
 def _find_attribute(model: nn.Module, is_wanted: Callable[[object], bool]) -> str | None:
     seen: dict[int, object] = {id(part): part for part in model.modules()}
     for path, part in model.named_modules():
-        attributes = part._parameters | part._buffers | vars(part)
+        attributes = dict([*part._parameters.items(), *part._buffers.items()]) | vars(part)
         for name, value in [*attributes.items(), *_class_attributes(type(part))]:
             if f"{name}_orig" in part._parameters:
                 continue  # spectral_norm and pruning compute it again for each call.

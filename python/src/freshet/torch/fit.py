@@ -1,7 +1,7 @@
 """Decides whether a ranker's model was built for a release. Each check raises ValueError if it was not."""
 
 import json
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 import torch
@@ -55,7 +55,9 @@ def move_stand_ins(reader: Reader, modules: Collection[nn.Module]) -> None:
                 part.reader = part.reader.in_release(reader.release)
 
 
-def check_fit(reader: Reader, modules: Collection[nn.Module], towers: Collection[str], previous: str | None) -> None:
+def check_fit(
+    reader: Reader, modules: Collection[nn.Module], towers: Mapping[str, record.Record], previous: str | None
+) -> None:
     """The stand-ins have been moved. previous is the release that the model is known to fit, if any."""
     reads = {*_stand_in_reads(modules), *_exported_reads(modules)}
     own = {read for read in reads if _is_of_model(reader, read.release)}
@@ -77,7 +79,8 @@ def check_fit(reader: Reader, modules: Collection[nn.Module], towers: Collection
                 f"{reader.release}: make the stand-in from the Ranker's reader, or name '{read.table}@{read.release}'"
             )
     if previous not in (None, reader.release):
-        _check_like(reader, reader.in_release(str(previous)), own, used)
+        unrecorded = [read for read in own if not any(read.table in trained for trained in towers.values())]
+        _check_like(reader, reader.in_release(str(previous)), unrecorded, used)
 
 
 def check_options(reader: Reader, modules: Collection[nn.Module], trained: record.Record) -> None:
@@ -95,7 +98,7 @@ def check_options(reader: Reader, modules: Collection[nn.Module], trained: recor
 
 
 def _check_like(reader: Reader, previous: Reader, reads: Collection[Read], used: set[str]) -> None:
-    """Compares two releases by their tables and rows, whoever has written them."""
+    """Compares two releases by their tables, and by the rows of those whose sizes no mirror has recorded."""
     known = _tables_of(reader, previous.release)
     if known and (gained := _tables_of(reader, reader.release) - known - used):
         raise ValueError(

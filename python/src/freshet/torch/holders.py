@@ -1,12 +1,22 @@
 """Notices that a model has put another module in the place of a mirrored one, which then never changes again."""
 
+import contextlib
+import functools
 import weakref
+from collections.abc import Callable, Iterator
+from typing import Any
 
+import torch
 from torch import nn
+
+_listening: list["Holders"] = []
 
 
 class Holders:
-    """The models that have been seen to hold mirrored modules. Nothing leads from a module to its parent."""
+    """The models that have been seen to hold mirrored modules. Nothing leads from a module to its parent.
+
+    But PyTorch can tell when any module is about to lose a child, which is just in time to learn what that one holds.
+    """
 
     def __init__(self, tables: dict[nn.Module, str]) -> None:
         self.tables = tables
@@ -15,19 +25,55 @@ class Holders:
     def learn(self, model: nn.Module) -> None:
         paths = {part: path.split(".") for path, part in model.named_modules() if path and part in self.tables}
         if paths:
-            self._paths[model] = paths
+            self._paths[model] = self._paths.get(model, {}) | paths
+
+    @contextlib.contextmanager
+    def listening(self) -> Iterator[None]:
+        _install_hooks()
+        _listening.append(self)
+        try:
+            yield
+        finally:
+            _listening.remove(self)
 
     def check(self) -> None:
+        if table := self.replaced_table():
+            raise ValueError(
+                f"the model no longer holds the module for table {table!r}: attach a new mirror. "
+                "To grow an embedding under a mirror, give the same module a larger weight"
+            )
+
+    def replaced_table(self) -> str | None:
         """A module may be moved or wrapped inside its model."""
         for model, paths in list(self._paths.items()):
             if all(_at(model, path) is part for part, path in paths.items()):
                 continue
             if gone := set(paths).difference(model.modules()):
-                raise ValueError(
-                    f"the model no longer holds the module for table {self.tables[gone.pop()]!r}: attach a new mirror. "
-                    "To grow an embedding under a mirror, give the same module a larger weight"
-                )
+                return self.tables[gone.pop()]
             self.learn(model)
+        return None
+
+
+@functools.cache
+def _install_hooks() -> None:
+    """They stay for good. PyTorch has a hook for assigning a module, and none for deleting one."""
+
+    def before_change(parent: nn.Module, name: str, *_: object) -> None:
+        if not torch.compiler.is_dynamo_compiling() and name in vars(parent).get("_modules", ()):
+            for holders in tuple(_listening):
+                holders.learn(parent)
+
+    def heard(delete: Callable[[Any, str], None]) -> Any:
+        @functools.wraps(delete)
+        def heard_delete(parent: nn.Module, name: str) -> None:
+            before_change(parent, name)
+            delete(parent, name)
+
+        return heard_delete
+
+    nn.modules.module.register_module_module_registration_hook(before_change)
+    nn.Module.__delattr__ = heard(nn.Module.__delattr__)  # type: ignore[method-assign]
+    nn.ModuleDict.__delitem__ = heard(nn.ModuleDict.__delitem__)  # type: ignore[method-assign]
 
 
 def _at(model: nn.Module, path: list[str]) -> nn.Module | None:

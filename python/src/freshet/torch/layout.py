@@ -210,6 +210,10 @@ class LayoutRow:
 
     def __init__(self, table: Table, layout: Layout, trained_with: Callable[[], record.Record] = dict) -> None:
         self._table, self._layout, self._trained_with = table, layout, trained_with
+        self._recorded: record.Record = {}
+
+    def has_changed(self) -> bool:
+        return self._trained_with() != self._recorded
 
     def publish(
         self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
@@ -227,7 +231,8 @@ class LayoutRow:
         id = tags_id(self._table, publisher._partitions)
         earlier, tags = record.split(tags_in(self._read(publisher, withdrawn, id)))
         tags = [other for other in tags if other != tag] + [tag]
-        pieces = record.join(record.following(earlier, self._trained_with()), tags[-kept:])
+        self._recorded = self._trained_with()
+        pieces = record.join(record.following(earlier, self._recorded), tags[-kept:])
         row = np.frombuffer(b"".join(pieces), np.uint8).astype(np.float32)
         batch = _listing(self._table, id, row)
         publisher.submit_batch(dataclasses.replace(batch, withdrawn=withdrawn)).wait()

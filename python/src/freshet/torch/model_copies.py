@@ -10,6 +10,7 @@ import torch
 from torch import nn
 
 from freshet.torch.exports import restore_constants
+from freshet.torch.stand_ins import ConnectedModule
 
 
 @dataclass(frozen=True)
@@ -37,11 +38,13 @@ def copy_model(model: nn.Module, own: Collection[torch.Tensor]) -> ModelCopy:
 
 
 def take_settings(model: nn.Module, serving: nn.Module) -> None:
-    """Repeats on a copy what eval() and to() have done to the one that serves."""
+    """Repeats on a copy what eval(), to() and a new reader have done to the one that serves."""
     theirs = dict(serving.named_modules())
     for path, part in model.named_modules():
         other = theirs.get(path, part)
         part.training = other.training
+        if isinstance(part, ConnectedModule) and isinstance(other, ConnectedModule):
+            part._connection = other._connection
         their_parameters = dict(other.named_parameters(recurse=False, remove_duplicate=False))
         for name, parameter in part.named_parameters(recurse=False):
             like: torch.Tensor = their_parameters.get(name, parameter)

@@ -89,7 +89,11 @@ class Ranker(ConnectedModule):
         self._paths = {table: paths[tower] for table, tower in towers.items()}
         _check_copies_stand_alone(model, list(self._paths.values()))
         self._every = every
-        _check_tensors_travel(model, self._paths.values(), fixed)
+        final = {
+            tensor for each in fixed for tensor in (Layout(each).state() if isinstance(each, nn.Module) else [each])
+        }
+        _check_tensors_travel(model, self._paths.values(), final)
+        self._fixed_buffers = {name for name, buffer in model.named_buffers() if buffer in final}
         self._template = copy_model(model, _tower_tensors(model, self._paths.values()) | self._written(model))
         undo_eval(self._template.model)
         self._exported_release = exported_release(reader, self._template.modules)
@@ -111,7 +115,7 @@ class Ranker(ConnectedModule):
         return state | {"_modules": state["_modules"] | {"model": unused}}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        super().__setstate__({"_fitting_release": None} | state)  # type: ignore[no-untyped-call]
+        super().__setstate__({"_fitting_release": None, "_fixed_buffers": set()} | state)  # type: ignore[no-untyped-call]
         self._template = copy_model(self.model, self._written(self.model))
 
     @property
@@ -183,10 +187,11 @@ class Ranker(ConnectedModule):
         towers = {name: load_tower(reader, name, template.model.get_submodule(path)) for name, path in changed.items()}
         loaded = {name: tower.version for name, tower in towers.items()}
         announce_load(template.model)  # A module around a tower may keep results of it too.
-        for tower in towers.values():
-            check_options(reader, template.modules, tower.trained_with)
+        records = {name: tower.trained_with for name, tower in towers.items()}
+        for record in records.values():
+            check_options(reader, template.modules, record)
         if moves:
-            check_fit(reader, template.modules, self._paths, self._fitting_release)
+            check_fit(reader, template.modules, records, self._fitting_release)
             self._refresher.call = self._refresher.make_call()
         # A host that is a little behind may have answered the second time.
         if moves or all(version >= self.versions[table] for table, version in loaded.items()):
@@ -205,7 +210,7 @@ class Ranker(ConnectedModule):
 
     def _written(self, model: nn.Module) -> set[torch.Tensor]:
         """The tensors that a call, or a change of mode, may write to."""
-        buffers = {buffer for path in self._paths.values() for buffer in model.get_submodule(path).buffers()}
+        buffers = {buffer for name, buffer in model.named_buffers() if name not in self._fixed_buffers}
         return buffers | tensors_that_modes_may_change(model)
 
     @untraced
@@ -220,7 +225,9 @@ class Ranker(ConnectedModule):
             self._search_again()
         if self._is_overdue():
             self.reader._owner.check("Reader")
-            self._refresher.share_attempt(self._refresh_if_overdue, self.reader.timeout)
+            # The first load of a copy is no sign of trouble, and takes several lookups, each within the timeout.
+            timeout = self.reader.timeout if self._refresher.serving else None
+            self._refresher.share_attempt(self._refresh_if_overdue, timeout)
         self._refresher.start(self)
         assert self._refresher.serving
         return self._refresher.serving
@@ -272,7 +279,7 @@ class _Refresher:
             arguments = weakref.WeakMethod(ranker.refresh), ranker._every
             threading.Thread(target=_keep_fresh, args=arguments, name=_THREAD_NAME, daemon=True).start()
 
-    def share_attempt(self, refresh: Callable[[], None], timeout: float) -> None:
+    def share_attempt(self, refresh: Callable[[], None], timeout: float | None) -> None:
         """Waits for one refresh together with all other callers. In turn, each would wait out the others' timeouts."""
         with self._attempt_lock:
             attempt = self._attempt
@@ -356,13 +363,13 @@ def _check_nothing_leads_to(originals: Iterable[object], copied: nn.Module) -> N
         )
 
 
-def _check_tensors_travel(model: nn.Module, paths: Iterable[str], fixed: Iterable[nn.Module | torch.Tensor]) -> None:
+def _check_tensors_travel(model: nn.Module, paths: Iterable[str], fixed: set[torch.Tensor]) -> None:
     """Freezing a parameter says that it is fixed too, unless the towers are frozen as well, as for serving.
 
     A layer whose parameters are all fixed has fixed buffers. Any other buffer may be trained, as a running mean is.
     """
     carried = _tower_tensors(model, paths)
-    known = carried.union(*(Layout(each).state() if isinstance(each, nn.Module) else [each] for each in fixed))
+    known = carried | fixed
     if any(tensor.requires_grad for tensor in carried):
         known |= {parameter for parameter in model.parameters() if not parameter.requires_grad}
     if left_out := [name for name, each in model.named_parameters() if each not in known and each.numel()]:

@@ -60,12 +60,16 @@ def _difference(ours: Facts, trained: Facts) -> str | None:
 
 
 def following(earlier: Record, record: Record) -> Record:
-    """A table that has had another size is a growing vocabulary, of which a ranker may know more or less."""
-    sizes = {table: facts.get("num_embeddings") for table, facts in (dict(record) | dict(earlier)).items()}
-    return {
-        table: facts if facts.get("num_embeddings") == sizes[table] else facts | {"num_embeddings": None}
-        for table, facts in record.items()
-    }
+    """A table that has grown under some mirror is a vocabulary, of which a ranker may know more or less.
+
+    One that a new trainer merely begins with another size may have as many buckets of a hash.
+    """
+    growing = {table for table, facts in earlier.items() if _is_growing(facts)}
+    return {table: facts | {"num_embeddings": None} if table in growing else facts for table, facts in record.items()}
+
+
+def _is_growing(facts: Facts) -> bool:
+    return facts.get("num_embeddings", 0) is None
 
 
 def join(record: Record, tags: list[bytes]) -> list[bytes]:

@@ -97,6 +97,9 @@ class Matrix:
         if len(self._recent) > _MOST_RECENT:
             self._defer_recent()
 
+    def recent_marks(self) -> list[torch.Tensor]:
+        return list(self._recent)
+
     def mark_slots(self, slots: Positions) -> None:
         self.mark(torch.from_numpy(slots).to(self._weight.device))
 
@@ -213,9 +216,11 @@ class EmbeddingRows(Matrix):
         self._checked: list[torch.Tensor] = []  # the module's tensors at the last look
         super().__init__(table, self._find_weight())
         self.options = options_of(module)
+        self._rows_at_attach = self.rows
 
     def facts(self) -> Facts:
-        size = {"input_hash_size": self.slots.space.size} if self.slots else {"num_embeddings": self.rows}
+        rows = self.rows if self.rows == self._rows_at_attach else None
+        size = {"input_hash_size": self.slots.space.size} if self.slots else {"num_embeddings": rows}
         return self.options | {"input_hash_size": None} | size
 
     def tensors(self) -> list[torch.Tensor]:

@@ -13,14 +13,19 @@ from torch.nn.utils import parametrize
 from torch.optim import SGD, Adagrad, Optimizer, SparseAdam
 from torch.utils.hooks import RemovableHandle, unserializable_hook
 
+from freshet.interrupts import in_signal_handler
 from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
 from freshet.sender import ExtraRows, OnPublished, Options
 from freshet.torch import moments
 from freshet.torch.holders import Holders
+from freshet.torch.samples import Sample, Watched
 from freshet.torch.sources import EmbeddingRows, Layers, are_the_same, tensors_of, track_embedding, track_towers
 from freshet.torch.streams import Streams
 from freshet.torch.watchdog import Watchdog
+
+#: For how many seconds weights must have stood as a step left them, before an evaluation shows that the update is over.
+_SETTLED_AFTER = 2.0
 
 
 def attach(
@@ -74,6 +79,10 @@ class OptimizerMirror(Mirror):
     An update is open from an optimizer's step, outside any `with mirror.step():`, until the next safe moment. That is
     the start of the next training forward pass. If no hook hears that, as in a compiled function, it is the first
     gradient of the backward pass that follows: the weights are then still those of the forward pass.
+
+    An edit between the step and that pass may be the rest of the update, as a clamp is, or noise for that one pass.
+    The next step tells which, since the trainer takes noise off before it. So the copy of edited weights is held back
+    until then, and if they have moved back toward those that the last step left, the mirror raises.
     """
 
     def __init__(
@@ -111,6 +120,10 @@ class OptimizerMirror(Mirror):
         self._stepped_in_training_mode: list[nn.Module] = []
         self._called_since_step: set[nn.Module] = set()  # in a training forward pass
         self._stepped_in_backward = False
+        self._as_stepped: Sample | None = None
+        #: From a pass on edited weights until the next step: the weights as they were stepped, and at that pass.
+        self._edit: tuple[Sample, Sample] | None = None
+        self._evaluation_due = 0.0  # from when an evaluation may be a safe moment
         self._in_step = False  # A step has begun and not ended. One that raises calls no hook.
 
     def before_step(self, optimizer: Optimizer, has_closure: bool) -> None:
@@ -121,14 +134,32 @@ class OptimizerMirror(Mirror):
                 self._note_training()
             return
         self._check()
+        self._check_edits_have_lasted()
+        if has_closure and self._as_stepped:  # The pass is yet to come. Edits so far have lasted until this step.
+            self._as_stepped = self._sample_if_edited(self._as_stepped) or self._as_stepped
         self._note_training()
         self._in_step = True
         self._had_gradient = {source for source in self._rows if has_closure or _has_gradient(source)}
+
+    def _check_edits_have_lasted(self) -> None:
+        if not self._edit or self._owner.is_elsewhere():
+            return
+        (stepped, passed), self._edit = self._edit, None
+        if undone := passed.undone_by(self._sample(passed.again), stepped):
+            self._sender.fail(
+                ValueError(
+                    f"the weights of table {undone[0]!r} were changed for a forward pass and then changed back, so the "
+                    "mirror cannot tell which to publish: put each update inside `with mirror.step():`"
+                )
+            )
+            self._check()
+        self._sender.confirm_copies()
 
     def after_step(self, optimizer: Optimizer) -> None:
         """Only marks rows. The update may go on."""
         if self._device.is_recording() or not self._trains_the_model(optimizer):
             return
+        self._check_edits_have_lasted()  # those of a closure
         self._has_no_optimizer = False
         self._mark_rows(optimizer)
         self._note_change()
@@ -140,6 +171,8 @@ class OptimizerMirror(Mirror):
             _add(self._steppers, optimizer)
             _add(self._steppers_since_backward, optimizer)
             self._stepped_tensors = self._tensors()
+            self._as_stepped = self._sample(lambda: Sample(self._watched()))
+            self._evaluation_due = time.monotonic() + _SETTLED_AFTER
             self._stepped_in_training_mode = [module for module in self._modules if module.training]
             self._called_since_step.clear()
             self._stepped_in_backward = moments.in_backward_pass()
@@ -153,6 +186,8 @@ class OptimizerMirror(Mirror):
             return
         if self._steppers and is_training:
             self._before_training_forward(module)
+        elif self._as_stepped:
+            self._before_evaluation(module, self._as_stepped)
         elif self._has_no_optimizer and module in self._modules and not self._device.is_recording():
             self._note_training()
 
@@ -166,7 +201,48 @@ class OptimizerMirror(Mirror):
         if self._open_blocks:
             self._close_update()
         elif self._can_read():
-            self._safe_moment()
+            self._copy_at_pass()
+
+    def _copy_at_pass(self) -> None:
+        stepped = self._as_stepped
+        if stepped and (passed := self._sample_if_edited(stepped)):
+            self._edit = stepped, passed
+            self._sender.doubt_copies()
+        self._safe_moment()
+
+    def _before_evaluation(self, module: nn.Module, stepped: Sample) -> None:
+        """An evaluation may run on other weights, such as a moving average. Only those of the step are copied."""
+        if time.monotonic() < self._evaluation_due or self._mirrored_in(module) is None:
+            return
+        self._evaluation_due = time.monotonic() + min(self._options.every, _SETTLED_AFTER)
+        if self._owner.is_elsewhere() or self._device.is_recording() or self._is_mid_update() or in_signal_handler():
+            return
+        if not self._has_stepped_tensors() or self._holders.replaced_table():
+            return
+        if self._sample(stepped.again).edited_since(stepped):
+            return
+        self._safe_moment()
+        if self._sender.uncopied_since:  # A large table takes many safe moments.
+            self._as_stepped, self._stepped_tensors = stepped, self._tensors()
+            moments.wait_for_forward(self)
+
+    def _sample_if_edited(self, stepped: Sample) -> Sample | None:
+        now = self._sample(stepped.again)
+        edited = now.edited_since(stepped)
+        for source in self._rows:
+            if source.table.name in edited:
+                source.mark_all()
+        return now if edited else None
+
+    def _sample(self, take: Callable[[], Sample]) -> Sample:
+        with self._device.in_order():
+            sample = take()
+        self._device.note_work()
+        return sample
+
+    def _has_stepped_tensors(self) -> bool:
+        """functional_call puts others in their place."""
+        return are_the_same(self._tensors(), self._stepped_tensors)
 
     def after_replay(self) -> None:
         self._device.note_work()
@@ -194,7 +270,7 @@ class OptimizerMirror(Mirror):
         # A backward pass between two optimizers may belong to a forward pass from before the first.
         steppers, self._steppers_since_backward = self._steppers_since_backward, []
         if steppers and self._are_all_optimizers(steppers) and self._can_read():
-            self._safe_moment()
+            self._copy_at_pass()
         elif not self._in_step:  # One step of LBFGS may move the weights many times, over minutes.
             self._note_training()
 
@@ -206,7 +282,7 @@ class OptimizerMirror(Mirror):
         """Whether a pass that the trainer is making shows the weights that the open update has ended with."""
         if self._owner.is_elsewhere() or self._device.is_recording():
             return False
-        if not are_the_same(self._tensors(), self._stepped_tensors):  # functional_call puts others in their place.
+        if not self._has_stepped_tensors():
             return False
         optimizer = moments.running_optimizer(self._trainer)
         if optimizer:
@@ -236,6 +312,7 @@ class OptimizerMirror(Mirror):
                 source.mark_all()
 
     def _install_hooks(self) -> None:
+        self._hooks.enter_context(self._holders.listening())
         moments.listen(self)
         self._hooks.callback(moments.stop_listening, self)
         self._hooks.callback(self._unhook_gradients, keep=set())
@@ -268,7 +345,10 @@ class OptimizerMirror(Mirror):
 
     def _copy_everything(self, seconds_left: Callable[[], float]) -> bool:
         self._in_step = False  # A flush is the trainer's word that the model is whole, even after a step has raised.
-        return super()._copy_everything(seconds_left)
+        copied = super()._copy_everything(seconds_left)
+        self._edit = None
+        self._sender.confirm_copies()
+        return copied
 
     def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
         self._holders.check()
@@ -282,6 +362,7 @@ class OptimizerMirror(Mirror):
         if not self._has_no_optimizer:
             moments.stop_waiting(self)
         self._steppers, self._steppers_since_backward, self._stepped_tensors = [], [], []
+        self._as_stepped = None
 
     def _is_mid_update(self) -> bool:
         awaits_an_optimizer = bool(self._steppers) and not self._are_all_optimizers(self._steppers)
@@ -323,6 +404,12 @@ class OptimizerMirror(Mirror):
 
     def _tensors(self) -> list[torch.Tensor]:
         return [tensor for module in self._modules for tensor in tensors_of(module)]
+
+    def _watched(self) -> dict[str, Watched]:
+        marks = {
+            source.table.name: source.recent_marks() for source in self._rows if "weight" in source.module._parameters
+        }
+        return {table: Watched(tensors, marks.get(table, [])) for table, tensors in self._trained_weights().items()}
 
     def _trained_weights(self) -> dict[str, list[torch.Tensor]]:
         """Not those that a forward pass changes, with no update: buffers, and an embedding's under max_norm."""

@@ -15,11 +15,12 @@ from torchrec.distributed import DistributedModelParallel
 from torchrec.distributed.model_tracker.delta_store import DeltaStoreTrec
 from torchrec.distributed.types import ShardedModule, ShardingEnv2D
 
-from freshet.mirror import Mirror, RowSource
+from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
 from freshet.releases import name_in
 from freshet.sender import ExtraRows, OnPublished, Options
 from freshet.table import Table
+from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
 from freshet.torch.record import Facts
 from freshet.torch.sources import Layers, tensors_of, track_layers
@@ -162,6 +163,7 @@ class ShardedMirror(Mirror):
         self._stacks = stack_up(shards)
         self._unfused = [shard for shard in shards if not shard.is_fused]
         self._tower_weights = [weight for tower in towers for weight in tower.module.parameters()]
+        self._holders = Holders({tower.module: tower.table.name for tower in towers})
         self._backward_pass = -1  # the id of the last one that has reached a tower
 
     def mark(self, table: str) -> None:
@@ -173,6 +175,7 @@ class ShardedMirror(Mirror):
                 self._note_change()
 
     def _install_hooks(self) -> None:
+        self._hooks.enter_context(self._holders.listening())
         stacks = self._stacks + [stack for table in self._by_column for stack in table.stacks]
         for kernel in self._kernels:
             hook = _LookupHook(self, [stack for stack in stacks if stack.kernel is kernel])
@@ -215,6 +218,10 @@ class ShardedMirror(Mirror):
     def _copy_everything(self, seconds_left: Callable[[], float]) -> bool:
         self._join_columns(Occasion.FLUSH)
         return super()._copy_everything(seconds_left)
+
+    def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
+        self._holders.check()
+        super()._copy_changes(embeddings, towers)
 
     def _join_columns(self, occasion: Occasion) -> None:
         if self._by_column:

@@ -1,0 +1,86 @@
+"""Tells whether a trainer has edited its weights between two points of its loop, even through `.data`."""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import torch
+from torch import nn
+
+#: About how many weights of a tensor are sampled, evenly spread. A smaller tensor is compared whole.
+_WEIGHTS = 4096
+
+
+class Watched(NamedTuple):
+    """One table's trained tensors."""
+
+    tensors: list[torch.Tensor]
+    #: The rows of an embedding that steps have marked. Each gives one more weight, since they are copied next.
+    rows: list[torch.Tensor]
+
+
+class Sample:
+    """Some weights of each table, as they are now. Comparing two waits for the device."""
+
+    def __init__(self, tables: Mapping[str, Watched]) -> None:
+        self._tables = tables
+        self._outlines = {name: list(map(_outline, watched.tensors)) for name, watched in tables.items()}
+        self._weights = {name: _some_weights(watched) for name, watched in tables.items()}
+
+    def again(self) -> "Sample":
+        return Sample(self._tables)
+
+    def edited_since(self, earlier: "Sample") -> list[str]:
+        """The tables that differ. One of the two samples must be from the other's `again`, or both from a third's."""
+        return [
+            name
+            for name, outlines in self._outlines.items()
+            if outlines != earlier._outlines[name] or not _are_equal(self._weights[name], earlier._weights[name])
+        ]
+
+    def undone_by(self, later: "Sample", earlier: "Sample") -> list[str]:
+        """The tables that have since moved back toward their earlier weights. Noise seldom comes off to the bit."""
+        return [
+            name
+            for name, start in earlier._weights.items()
+            if _distance(later._weights[name], start) < _distance(self._weights[name], start)
+        ]
+
+
+def _are_equal(some: torch.Tensor, others: torch.Tensor) -> bool:
+    """As bytes, so that a NaN equals itself."""
+    return torch.equal(some.view(torch.uint8), others.view(torch.uint8))
+
+
+def _distance(some: torch.Tensor, others: torch.Tensor) -> float:
+    return float(torch.dist(some.cpu().double(), others.cpu().double())) if some.shape == others.shape else math.inf
+
+
+def _outline(tensor: torch.Tensor) -> object:
+    """PyTorch's count of edits speaks for the weights that a sample leaves out."""
+    if not _is_readable(tensor):
+        return None
+    edits = tensor._version if _stride(tensor) > 1 and not tensor.is_inference() else None
+    return tensor.shape, tensor.device, edits
+
+
+def _some_weights(watched: Watched) -> torch.Tensor:
+    pieces = []
+    for tensor in map(torch.Tensor.detach, filter(_is_readable, watched.tensors)):
+        pieces.append(tensor.reshape(-1)[:: _stride(tensor)])
+        pieces += [tensor[rows.to(tensor.device).clamp(0, len(tensor) - 1), 0] for rows in watched.rows]
+    if not pieces:
+        return torch.empty(0, device="cpu")
+    with torch._C._DisableAutocast():
+        return torch.cat([piece.to(pieces[0].device) for piece in pieces]).view(torch.uint8)
+
+
+def _stride(tensor: torch.Tensor) -> int:
+    """Odd, so that it meets many columns."""
+    return tensor.numel() // _WEIGHTS | 1
+
+
+def _is_readable(tensor: torch.Tensor) -> bool:
+    """One that has become sharded or sparse, or has been freed, is refused by the next safe moment."""
+    is_plain = type(tensor) in (torch.Tensor, nn.Parameter) and tensor.layout == torch.strided
+    return is_plain and not tensor.is_meta and tensor.numel() > 0 and tensor.untyped_storage().nbytes() > 0
