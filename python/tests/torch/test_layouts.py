@@ -51,7 +51,7 @@ def run(cluster):
 def import_module(run, tmp_path):
     def import_module(table, module, *arguments):
         save_model(nn.ModuleDict({table: module}), tmp_path / "model.safetensors")
-        return run("import", tmp_path / "model.safetensors", "--new-layout", *arguments)
+        return run("import", tmp_path / "model.safetensors", "--new-layout", "--round-towers", *arguments)
 
     return import_module
 
