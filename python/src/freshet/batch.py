@@ -69,7 +69,7 @@ class Batch:
     def deleting(cls, table: Table, ids: Array) -> Self:
         return cls(table, _distinct(ids))
 
-    def some_rows(self, rows: slice) -> Self:
+    def some_rows(self, rows: slice | Positions) -> Self:
         """Returns a part of the batch, which shares its memory and its parities."""
         return replace(
             self,

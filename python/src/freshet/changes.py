@@ -1,7 +1,7 @@
 """Which of the rows that a trainer has copied differ from what was published. The mirror's thread runs all of this."""
 
 import functools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Protocol, TypeAlias
 
@@ -116,6 +116,8 @@ class Changes:
     def __init__(self, table: Table, first_id: int = 0, end: int | None = None) -> None:
         """end is the first id beyond the model's table at attach, or None if another shard has its last row."""
         self.table = table
+        #: Whether the table has had a ttl since attach.
+        self.may_expire = False
         self._end = end
         self._first_id = first_id
         # Of each row's weights as they were last seen, or zero for a row that has not been seen.
@@ -151,6 +153,21 @@ class Changes:
         """Their places among the rows."""
         return np.flatnonzero(self._weights[rows] == 0)
 
+    def note_trained(self, rows: Positions) -> None:
+        """Steps have moved these rows, so they are no part of a load even if they have not been seen before."""
+        self.grow(int(rows.max(initial=-1)) + 1)
+        self._weights[rows[self.never_seen(rows)]] = _MOVED
+
+    def forget_all_but(self, pages: Iterable[Ids]) -> None:
+        """Given all the ids that the origin has, takes the other rows for unpublished."""
+        own = self.ids(np.arange(len(self._values)))
+        by_id, is_held = np.argsort(own, kind="stable"), np.zeros(len(own), np.bool_)
+        in_order = own[by_id]
+        for ids in pages if len(own) else []:
+            rows = by_id.take(np.searchsorted(in_order, ids), mode="clip")
+            is_held[rows[own[rows] == ids]] = True
+        self._values[~is_held] = 0
+
     def differs(self, rows: Positions, weights: Weights) -> bool:
         """Whether any of the rows has moved since it was last seen."""
         self.grow(int(rows.max()) + 1)
@@ -178,13 +195,14 @@ class Changes:
         self._weights[rows[good]] = fingerprints_of(weights[good])
         self._values[rows[good]] = fingerprints_of(theirs[good])
 
-    def batch(self, rows: Positions, weights: Weights, grid: Grid, *, flushing: bool) -> Batch:
+    def batches(self, rows: Positions, weights: Weights, grid: Grid, *, flushing: bool) -> list[Batch]:
         """Rounds those of the rows that have moved. The caller must publish them.
 
         On a grid, what counts is whether the trainer's own weights have moved. Whether they still round to what
         the cluster has is for the origin to say. An exact table is spared moves that are too small for its format,
         until a flush: someone else may have deleted or written the row. With a ttl it is not, or they would expire.
         """
+        self.may_expire |= grid.has_ttl
         fingerprints = fingerprints_of(weights)
         wanted = fingerprints != self._weights[rows]
         if flushing:
@@ -198,10 +216,16 @@ class Changes:
             rows, values, fingerprints, rounded = (each[shows] for each in (rows, values, fingerprints, rounded))
         # Rows that go out without having moved are a load, and say nothing of the pace of training.
         before = self._weights[rows]
-        bulk = 2 * np.count_nonzero((before == 0) | (before == fingerprints)) > len(rows)
+        is_load = (before == 0) | (before == fingerprints)
         self._weights[rows] = fingerprints
         self._values[rows] = rounded
-        return Batch(self.table, self.ids(rows), values, None, grid, bool(bulk))
+        bulk = 2 * np.count_nonzero(is_load) > len(rows)
+        if not bulk or is_load.all():
+            return [Batch(self.table, self.ids(rows), values, None, grid, bool(bulk))]
+        return [
+            Batch(self.table, self.ids(rows[is_load == kind]), values[is_load == kind], None, grid, kind)
+            for kind in (False, True)
+        ]
 
     def _encode(self, rows: Positions, weights: Weights, grid: Grid) -> NDArray[np.uint8]:
         try:

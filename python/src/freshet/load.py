@@ -5,7 +5,7 @@ import logging
 import secrets
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from freshet.batch import Batch
 from freshet.errors import FreshetError
@@ -22,9 +22,13 @@ _log = logging.getLogger("freshet")
 class Load:
     """A model's first publish, and any later one of rows that have not moved. Only one thread may call it."""
 
-    def __init__(self, origin: OriginReader, name: str, closed: threading.Event) -> None:
+    def __init__(self, origin: OriginReader, name: str, closed: threading.Event, model_rows: Callable[[], int]) -> None:
         #: The seconds for which the cluster has held the load back.
         self.held_time = 0.0
+        #: When to ask for room again.
+        self.retry_at = 0.0
+        self._hold = 0.0  # the seconds for which the last answer said to wait
+        self._model_rows = model_rows
         self._origin = origin
         self._name = name
         self._closed = closed
@@ -39,9 +43,9 @@ class Load:
         self._origin.reserve(ReserveRequest(load=self._id, name=self._name))
         self._is_listed = True
 
-    def end_round(self, model_rows: int, release: str, *, had_all_rows: bool) -> None:
+    def end_round(self, release: str, *, had_all_rows: bool) -> None:
         """Takes the load out of the cluster's status once it is over. It goes on while the release is live nowhere."""
-        is_over = (had_all_rows or self._granted >= model_rows > 0) and release in self._live
+        is_over = (had_all_rows or self._granted >= self._model_rows() > 0) and release in self._live
         if self._is_listed and is_over:
             self._origin.reserve(ReserveRequest(load=self._id, finished=True))
             self._is_listed = False
@@ -57,33 +61,46 @@ class Load:
             self._live.clear()
         return is_news
 
-    def parts(self, batch: Batch, model_rows: int) -> Iterator[tuple[Batch, bool]]:
+    def reserve(self, batch: Batch, rows: int) -> int:
+        """Returns for how many of a batch's rows there is room. If not for all, the load is held until retry_at."""
+        if not self._is_listed:
+            self.begin()
+        self.held_time += self._hold
+        row_bytes = 0 if batch.values is None else batch.values.shape[1]
+        request = ReserveRequest(load=self._id, name=self._name, rows=rows, row_bytes=row_bytes)
+        request.table, request.training = batch.table.name, not batch.bulk and batch.values is not None
+        if self._granted < self._model_rows():
+            request.progress = self._granted / self._model_rows()
+        answer = self._origin.reserve(request)
+        if answer.live:
+            self._live.add(batch.table.release)
+        if batch.values is not None:
+            self._granted += answer.rows
+        self._hold = answer.retry_after.ToTimedelta().total_seconds() if answer.rows < rows else 0.0
+        self.retry_at = time.monotonic() + self._hold
+        if answer.rows < rows:
+            self._tell_progress(answer.paced_by, request.progress)
+        return answer.rows
+
+    def is_short_of_room(self) -> bool:
+        return self._hold > 0
+
+    def is_held(self) -> bool:
+        return time.monotonic() < self.retry_at
+
+    def parts(self, batch: Batch) -> Iterator[tuple[Batch, bool]]:
         """Yields each part of a batch once there is room for it, and whether a wait follows.
 
         Before a wait, the caller must publish all the parts that it has been given.
         """
-        row_bytes = 0 if batch.values is None else batch.values.shape[1]
-        if not self._is_listed:
-            self.begin()
         done = 0
         while done < len(batch.ids):
-            request = ReserveRequest(load=self._id, name=self._name, rows=len(batch.ids) - done, row_bytes=row_bytes)
-            request.table, request.training = batch.table.name, not batch.bulk and batch.values is not None
-            if self._granted < model_rows:
-                request.progress = self._granted / model_rows
-            answer = self._origin.reserve(request)
-            if answer.live:
-                self._live.add(batch.table.release)
-            must_wait = answer.rows < request.rows
-            yield dataclasses.replace(batch.some_rows(slice(done, done + answer.rows)), bulk=True), must_wait
-            done += answer.rows
-            if batch.values is not None:
-                self._granted += answer.rows
+            start = done
+            done += self.reserve(batch, len(batch.ids) - done)
+            must_wait = done < len(batch.ids)
+            yield dataclasses.replace(batch.some_rows(slice(start, done)), bulk=True), must_wait
             if must_wait:
-                self._tell_progress(answer.paced_by, request.progress)
-                start = time.monotonic()
-                self._closed.wait(answer.retry_after.ToTimedelta().total_seconds())
-                self.held_time += time.monotonic() - start
+                self._closed.wait(self._hold)
 
     def _tell_progress(self, region: str, progress: float) -> None:
         now = time.monotonic()

@@ -89,6 +89,9 @@ class RowSource(Protocol):
     def copy_backlog(self, room: int) -> list[Copy]:
         """Copies other marked rows. It goes on where the last call ended, so no row waits behind busier ones."""
 
+    def copy_deferred(self, room: int) -> list[Copy]:
+        """Copies only those rows of the backlog that steps have marked."""
+
     def has_backlog(self) -> bool: ...
 
 
@@ -390,6 +393,8 @@ class Mirror:
         whole = leaving is None or (is_a_chosen_exit(leaving) and not self._is_mid_update())
         seconds_left = _Countdown(timeout, self._sender)
         with self._sender.flushing():
+            if whole and not interrupted and not self._options.leave_expired:
+                self._sender.ask_for_expired_rows()
             copied = interrupted or not whole or self._copy_everything(seconds_left)
             if not copied or not self._sender.wait(self._sender.ask_for_round(confirm=True), seconds_left):
                 raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
@@ -508,6 +513,12 @@ class Mirror:
         self._gather_backlog()
         behind = [source for source in embeddings if source.has_backlog()]
         room = self._sender.room() * 3 // 4
+        if self._sender.is_loading:
+            for source in behind:
+                self._embeddings[source].rows = source.rows
+                copies = source.copy_deferred(room // len(behind))
+                self._sender.put_recent((self._embeddings[source], copy) for copy in copies)
+            room = self._sender.room_for_a_load()
         for served, source in enumerate(behind):
             room -= self._put(source, source.copy_backlog(room // (len(behind) - served)))
 
@@ -517,7 +528,7 @@ class Mirror:
         sender = self._sender
         for source in self._embeddings:
             while source.has_backlog():
-                if self._put(source, source.copy_backlog(sender.room())) or not source.has_backlog():
+                if self._put(source, source.copy_backlog(sender.room_for_a_load())) or not source.has_backlog():
                     continue
                 if not sender.wait(sender.ask_for_round(), seconds_left):
                     return False

@@ -13,6 +13,7 @@ from freshet.arrays import Ids, split
 from freshet.errors import FreshetError, explain, transient
 from freshet.leaders import Leaders
 from freshet.node import Node
+from freshet.shelter import sheltered
 from freshet.table import Table
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.publish_pb2 import ReadRequest
@@ -76,7 +77,7 @@ class OriginReader:
     ) -> _Answer:
         while (leader := self._leaders.wait_for(group, self._deadline)) and self._wanted():
             try:
-                answer = call(leader, request, _TIMEOUT).result()
+                answer = sheltered(lambda: call(leader, request, _TIMEOUT).result())  # noqa: B023
                 if intact(request, answer):
                     return answer
             except ValueError:

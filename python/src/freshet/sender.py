@@ -3,6 +3,8 @@
 It has no way to the model. The trainer puts copies in a queue for each table, and the thread empties the queues in
 rounds. Of several copies of a row, only the newest is published. The queues and the round in progress together hold
 at most CAPACITY weights, and each dense table at most two snapshots.
+
+Rows of a load that the cluster holds back outlast their round, within that capacity, and later rounds pass them.
 """
 
 import contextlib
@@ -28,6 +30,7 @@ from freshet.load import Load
 from freshet.publisher import Publisher
 from freshet.slots import Reassignment, are_shared
 from freshet.table import Table
+from freshet.waiting_rows import WaitingRows
 
 THREAD_NAME = "freshet-mirror"
 #: The most weights that wait in copies of embeddings' rows: 256 MiB of float32.
@@ -56,6 +59,7 @@ class Options:
     initial: bool
     extra_rows: ExtraRows
     on_published: OnPublished | None
+    leave_expired: bool
 
     def __post_init__(self) -> None:
         if self.extra_rows not in get_args(ExtraRows):
@@ -89,6 +93,8 @@ class RowQueue:
     size: int = 0
     #: How much of size is in steps' copies, which repeat popular rows until the thread merges them.
     unmerged: int = 0
+    #: The steps' copies, while a load waits. Their rows are training, even if the load has yet to reach them.
+    trained: list[Copy] = field(default_factory=list)
     #: For a table of raw ids, oldest first. A round takes them together with the copies.
     reassignments: list[Reassignment] = field(default_factory=list)
 
@@ -121,13 +127,16 @@ class Sender:
         self.uncopied_since: float | None = None
         #: Whether the origin has been searched for rows that the model lacks.
         self.surveyed = False
+        #: Whether rows of a load wait for the regions to have room.
+        self.is_loading = False
         self.failure: Exception | None = None
         #: Once it is set, the publisher queues none of this mirror's rows.
         self.closed = threading.Event()
         self.thread = threading.Thread(target=self._run, name=THREAD_NAME, daemon=True)
         self._publisher = publisher
         self._origin = publisher._origin(lambda: not self.closed.is_set())
-        self.load = Load(self._origin, publisher._stamp.writer, self.closed)
+        self.load = Load(self._origin, publisher._stamp.writer, self.closed, lambda: sum(queue.rows for queue in embeddings))
+        self._waiting = WaitingRows(self.load)
         self._embeddings = embeddings
         self._towers = towers
         self._tower_sizes = {tower.changes.table: tower.size for tower in towers}
@@ -140,15 +149,18 @@ class Sender:
         self._as_attached = not options.initial  # The queues hold only weights that the origin should have already.
         self._flushing = False
         self._has_rows = False  # Some have been put in the queues since the last round.
-        self._in_hand = 0  # the size of the copies that the thread has taken out of the queues
-        # The time of the oldest change that the trainer has yet to copy, that is queued, and that is in this round.
+        self._in_hand = 0  # the size of the copies that the thread has taken out of the queues, and not yet published
+        # The time of the oldest change that the trainer has yet to copy, that is queued, and that is in hand.
         self._oldest_uncopied: float | None = None
         self._oldest_queued: float | None = None
         self._oldest_in_round: float | None = None
         self._rows_due = self._towers_due = math.inf  # when the next round for each is
         self._are_doubted = False  # The newest copies may be of weights that the trainer will not keep.
         self._doubt_ends = math.inf  # when a round that is due goes ahead all the same
-        self._rounds_asked = self._rounds_done = 0
+        # An asked round is done only once no row waits.
+        self._rounds_asked = self._rounds_begun = self._rounds_done = 0
+        self._had_all_rows = False  # The last round left no row out because the origin lacks it.
+        self._must_find_expired = False
         self._confirm_in = 0  # the number of the asked round that ends a flush
 
     def behind(self) -> float:
@@ -185,11 +197,15 @@ class Sender:
         with self._changed:
             return CAPACITY - self._in_hand - sum(queue.size for queue in self._embeddings)
 
+    def room_for_a_load(self) -> int:
+        """The cluster may hold a load back for hours, so a quarter of the capacity is kept for training."""
+        return self.room() - CAPACITY // 4
+
     def put_rows(self, queue: RowQueue, copies: list[Copy], rows: int, *, replace: bool = False) -> None:
         """With replace, the copies have all the table's rows, so earlier ones are of no more use."""
         with self._changed:
             if replace:
-                queue.copies, queue.size, queue.unmerged = [], 0, 0
+                queue.copies, queue.size, queue.unmerged, queue.trained = [], 0, 0, []
             queue.rows = rows
             queue.size += sum(copy.size for copy in copies)
             queue.copies += copies
@@ -202,6 +218,8 @@ class Sender:
                 queue.size += copy.size
                 queue.unmerged += copy.size
                 queue.copies.append(copy)
+                if self.is_loading:
+                    queue.trained.append(copy)
             self._note_queued()
             if self._needs_merging():
                 self._changed.notify_all()
@@ -232,12 +250,17 @@ class Sender:
 
     @contextlib.contextmanager
     def flushing(self) -> Iterator[None]:
-        """Rounds that begin meanwhile spare no row. See Changes.batch."""
+        """Rounds that begin meanwhile spare no row. See Changes.batches."""
         before, self._flushing = self._flushing, True
         try:
             yield
         finally:
             self._flushing = before
+
+    def ask_for_expired_rows(self) -> None:
+        """Has the next round find the rows that have expired, so that a flush publishes them again."""
+        with self._changed:
+            self._must_find_expired = True
 
     def ask_for_round(self, *, confirm: bool = False) -> Callable[[], bool]:
         """Has all that is queued published at once. Returns a function that says whether that is done."""
@@ -285,7 +308,7 @@ class Sender:
         with self._changed:
             self.closed.set()
             for queue in self._embeddings:
-                queue.copies = []
+                queue.copies, queue.trained = [], []
             for tower in self._towers:
                 tower.snapshot = None
             self._changed.notify_all()
@@ -313,6 +336,7 @@ class Sender:
 
     def _survey(self, changes: Changes) -> None:
         """Finds out whether the origin has rows of a table, and settles those that the model lacks."""
+        unwanted = []
         for ids in self._origin.list_ids(changes.table):
             self.progress_at = time.monotonic()
             if not len(ids):
@@ -331,8 +355,10 @@ class Sender:
                     'or with extra_rows="keep" if hosts should go on serving them'
                 )
             if len(extra):
-                for part, _ in self.load.parts(Batch.deleting(changes.table, extra), 0):
-                    self._delete(part.table, part.ids)
+                unwanted.append(extra)
+        if unwanted:
+            self._waiting.add(Batch.deleting(changes.table, np.concatenate(unwanted)))
+            self._send_granted()
 
     def _delete(self, table: Table, ids: Ids) -> None:
         if len(ids):
@@ -356,10 +382,14 @@ class Sender:
                     due = min(due, max(self._towers_due, self._rows_due))
                 if self._are_doubted and time.monotonic() >= due:
                     due = self._doubt_ends = min(self._doubt_ends, time.monotonic() + _DOUBT_LASTS)
-                if self._rounds_asked > self._rounds_done or time.monotonic() >= due:
+                if self._rounds_asked > self._rounds_begun or time.monotonic() >= due:
                     return self._round
                 if self._needs_merging():
                     return self._merge
+                if self._waiting:
+                    if not self.load.is_held():
+                        return self._go_on_loading
+                    due = min(due, self.load.retry_at)
                 self._changed.wait(min(due - time.monotonic(), 1))
 
     def _warn_of_uncopied_changes(self) -> None:
@@ -383,15 +413,23 @@ class Sender:
         It takes all tables at once, since their copies may share memory.
         """
         with self._changed:
+            trained = self._take_trained()
             taken = [(queue, self._take(queue), queue.rows) for queue in self._embeddings if queue.unmerged]
+        _note_trained(trained)
         merged = [(queue, [copy.detached() for copy in newest_rows(copies, rows)]) for queue, copies, rows in taken]
         del taken
         with self._changed:
             for queue, older in merged:
                 queue.copies[:0] = older
                 queue.size += sum(copy.size for copy in older)
-            self._in_hand = 0
+            self._in_hand = self._waiting.size
             self._changed.notify_all()
+
+    def _take_trained(self) -> list[tuple[Changes, Copy]]:
+        taken = [(queue.changes, copy) for queue in self._embeddings for copy in queue.trained]
+        for queue in self._embeddings:
+            queue.trained = []
+        return taken
 
     def _take(self, queue: RowQueue) -> list[Copy]:
         copies = queue.copies
@@ -402,7 +440,9 @@ class Sender:
     def _round(self) -> None:
         with self._changed:
             now, number = time.monotonic(), self._rounds_asked
-            confirm = self._rounds_done < self._confirm_in <= number
+            is_asked, self._rounds_begun = number > self._rounds_begun, number
+            finds_expired, self._must_find_expired = self._must_find_expired, False
+            trained = self._take_trained()
             as_attached, flushing = self._as_attached, self._flushing
             self._rows_due, self._doubt_ends = now + self._options.every, math.inf
             embeddings = [(queue.changes, self._take(queue), queue.rows) for queue in self._embeddings]
@@ -410,14 +450,15 @@ class Sender:
             for queue in self._embeddings:
                 queue.reassignments = []
             self._has_rows = False
-            self._oldest_in_round, self._oldest_queued = self._oldest_queued, None
+            self._oldest_in_round, self._oldest_queued = earliest(self._oldest_in_round, self._oldest_queued), None
             towers = []
-            if number > self._rounds_done or now >= self._towers_due:
+            if is_asked or now >= self._towers_due:
                 towers = [(tower, tower.snapshot) for tower in self._towers if tower.snapshot]
             for tower, _ in towers:
                 tower.snapshot = None
                 self._towers_due = now + self._options.dense_every
 
+        _note_trained(trained)
         for tower, snapshot in towers:
             if tower.description.has_changed():  # It goes out only with weights.
                 tower.changes = Changes(tower.changes.table)
@@ -426,33 +467,82 @@ class Sender:
                 self._send_tower(tower, batch)
         for changes, reassignments in reassigned.items():
             assert isinstance(changes, SlotChanges)
-            self._delete(changes.table, changes.reassign(reassignments))
+            evicted = changes.reassign(reassignments)
+            self._waiting.drop(changes.table, evicted)
+            self._delete(changes.table, evicted)
+        for changes, _, _ in embeddings if finds_expired else []:
+            self._find_expired(changes)
+        self._send_rows(embeddings, as_attached=as_attached, flushing=flushing)
+        self._had_all_rows = not as_attached
+        self._go_on_loading()
+
+    def _find_expired(self, changes: Changes) -> None:
+        if changes.may_expire or self._publisher.grid(changes.table.name).has_ttl:
+            changes.forget_all_but(self._list_ids(changes.table))
+
+    def _list_ids(self, table: Table) -> Iterator[Ids]:
+        """A listing is part of comparing, apart from any long wait for the origin."""
+        start = time.monotonic()
+        for ids in self._origin.list_ids(table):
+            yield ids
+            self.progress_at = time.monotonic()
+            self.comparing_time += min(self.progress_at - start, 1)
+            start = self.progress_at
+
+    def _send_rows(
+        self, embeddings: list[tuple[Changes, list[Copy], int]], *, as_attached: bool, flushing: bool
+    ) -> None:
         batches: list[Batch] = []
         for changes, copies, rows in embeddings:
             for batch in self._batches(changes, copies, rows, as_attached=as_attached, flushing=flushing):
+                self._waiting.drop(batch.table, batch.ids)
+                if batch.bulk:
+                    self._waiting.add(batch)
+                    if self._waiting.size >= CHUNK // 2:
+                        self._send_granted()
+                    continue
                 for part, wait_follows in self._paced(batch):
                     if len(part.ids):
                         batches.append(part)
-                    if wait_follows or sum(len(each.ids) * each.table.dimension for each in batches) >= CHUNK // 2:
+                    if wait_follows or _are_enough(batches):
                         self._send(batches)
                         batches = []
             copies.clear()
         self._send(batches)
-        model_rows = sum(rows for _, _, rows in embeddings)
-        self.load.end_round(model_rows, self._publisher.release, had_all_rows=not as_attached)
-        if confirm:  # What the origin has acknowledged counts only if no fence has come since.
-            self._confirm()
 
+    def _go_on_loading(self) -> None:
+        """Sends what there is room for. Once no row waits, the rounds so far are done."""
+        self._send_granted()
+        if not self._waiting:
+            self.load.end_round(self._publisher.release, had_all_rows=self._had_all_rows)
+            # What the origin has acknowledged counts only if no fence has come since.
+            if self._rounds_done < self._confirm_in <= self._rounds_begun:
+                self._confirm()
         with self._changed:
-            self._in_hand = 0
-            self._oldest_in_round = None
-            self._rounds_done = number
+            self._in_hand, self.is_loading = self._waiting.size, bool(self._waiting)
+            if not self._waiting:
+                self._oldest_in_round = None
+                self._rounds_done = self._rounds_begun
             self._changed.notify_all()
+
+    def _send_granted(self) -> None:
+        batches: list[Batch] = []
+        while part := self._waiting.take_granted():
+            if part.values is None:
+                self._delete(part.table, part.ids)
+            elif len(part.ids):
+                batches.append(part)
+            if _are_enough(batches):
+                self._send(batches)
+                batches = []
+            if self.load.is_short_of_room():  # Sending may outlast the hold, and a round may be due by then.
+                break
+        self._send(batches)
 
     def _paced(self, batch: Batch) -> Iterator[tuple[Batch, bool]]:
         """As Load.parts, for any batch."""
         if self.load.paces(batch):
-            return self.load.parts(batch, sum(queue.rows for queue in self._embeddings))
+            return self.load.parts(batch)
         return iter([(batch, False)])
 
     def _batches(
@@ -467,11 +557,10 @@ class Sender:
                 held = self._origin.read(changes.table, changes.ids(copy.rows[first]))
                 start = time.monotonic()
                 changes.note_held(copy.rows[first], copy.weights[first], held, grid, missing_wait=as_attached)
-            batch = changes.batch(copy.rows, copy.weights, grid, flushing=flushing)
+            batches = changes.batches(copy.rows, copy.weights, grid, flushing=flushing)
             self.progress_at = time.monotonic()
             self.comparing_time += self.progress_at - start
-            if len(batch.ids):
-                yield batch
+            yield from (batch for batch in batches if len(batch.ids))
             start = time.monotonic()
 
     def _send_tower(self, tower: TowerQueue, batch: Batch) -> None:
@@ -518,6 +607,17 @@ class Sender:
             except FreshetError as error:
                 if not self.load.learn_from(error):
                     raise
+
+
+def _note_trained(copies: list[tuple[Changes, Copy]]) -> None:
+    while copies:
+        changes, copy = copies.pop()
+        changes.note_trained(copy.read()[0])
+
+
+def _are_enough(batches: list[Batch]) -> bool:
+    """Whether to send them now. Small ones go together, so that their round trips overlap."""
+    return sum(len(each.ids) * each.table.dimension for each in batches) >= CHUNK // 2
 
 
 def _as_failure(error: BaseException) -> Exception:

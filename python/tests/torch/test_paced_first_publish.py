@@ -1,11 +1,12 @@
 """Attaching a second model must not make the live one's lookups fail."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
-from torch import nn
+import torch
+from torch import nn, optim
 
 import freshet.torch
 from freshet import Publisher, Reader
@@ -41,26 +42,31 @@ def test_a_first_publish_that_takes_longer_than_the_bound_fails_no_lookup(eventu
         assert np.array_equal(reader.lookup("second", np.arange(5000)).weights(), second.weight.detach().numpy())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the mirror's one thread waits inside its round")
-def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, eventually, monkeypatch):
-    modules, towers, reserve = {"items": nn.Embedding(10_000, 8), "tower": nn.Linear(4, 1)}, [], OriginReader.reserve
+def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, reader, eventually, monkeypatch):
+    """Nor does a trained row, whether or not the load has reached it. What has waited lands over neither."""
+    monkeypatch.setattr("freshet.sender.CAPACITY", 40_000)  # for under half of the rows
+    items, tower, reserve, sent = nn.Embedding(10_000, 8, sparse=True), nn.Linear(4, 1), OriginReader.reserve, []
+    optimizer, trained = optim.SGD(items.parameters(), lr=1), torch.tensor([2000, 9000])
+    publisher.publish("items", [10_000, 10_001], np.ones((2, 8), np.float32))
 
-    def grant_ten_rows_a_second(origin, request):
+    def grant_nothing(origin, request):
         answer = reserve(origin, request)
-        answer.rows = min(answer.rows, 1)
+        answer.rows = 0
         answer.retry_after.FromMilliseconds(100)
         return answer
 
-    def note(batch, _):
-        towers.extend([batch] * batch.table.dense)
+    def is_served(ids):
+        return np.array_equal(reader.lookup("items", ids).weights(), items.weight.detach()[ids])
 
-    monkeypatch.setattr(OriginReader, "reserve", grant_ten_rows_a_second)
-    with freshet.torch.attach(publisher, [], modules, dense_every=0.1, on_published=note) as mirror:
-        eventually(lambda: mirror.published > 1)
+    options = {"every": 0.1, "dense_every": 0.1, "extra_rows": "delete", "on_published": lambda b, _: sent.append(b)}
+    with contextlib.ExitStack() as stack, monkeypatch.context() as patch:
+        patch.setattr(OriginReader, "reserve", grant_nothing)
+        mirror = stack.enter_context(freshet.torch.attach(publisher, optimizer, {"items": items, "tower": tower}, **options))
+        eventually(lambda: len(sent) == 1 and mirror._sender.is_loading)
         with mirror.step():
-            modules["tower"].reset_parameters()
-        so_far = mirror.published
-        eventually(lambda: mirror.published > so_far + 30)
-        if len(towers) < 2:
-            pytest.fail("the second tower was not published")
-        monkeypatch.undo()
+            tower.reset_parameters()
+            items(trained).sum().backward()
+            optimizer.step()
+        eventually(lambda: sum(batch.table.dense for batch in sent) == 2 and is_served(trained))
+        assert mirror.behind > 1
+    eventually(lambda: is_served(torch.arange(10_000)) and not reader.lookup("items", [10_000, 10_001]).found.any())

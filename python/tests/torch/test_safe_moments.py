@@ -463,3 +463,19 @@ def test_an_optimizer_is_found_from_the_thread_that_runs_its_backward_pass():
 
     assert Waiting(Model().parameters()).step() == "Waiting"
     assert running_optimizer(threading.get_ident()) is None
+
+
+def test_a_step_fails_no_compilation_in_another_thread(publisher):
+    model, compiling = Model(), threading.Event()
+    optimizer, other = optim.SGD(model.parameters()), nn.Linear(1, 1)
+
+    def backend(graph, _):
+        compiling.set()
+        time.sleep(0.5)
+        return graph.forward
+
+    with attach(publisher, optimizer, model)[0], concurrent.futures.ThreadPoolExecutor() as pool:
+        called = pool.submit(torch.compile(lambda x: other(x), backend=backend), torch.ones(1))
+        compiling.wait()
+        optimizer.step()
+        called.result()

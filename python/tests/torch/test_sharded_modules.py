@@ -128,11 +128,12 @@ def test_the_search_for_fsdps_records_breaks_no_tuple_that_another_thread_is_mak
     FullyShardedDataParallel(model, device_id=CPU, ignored_states=[model[0].weight])
 
     def slowly():
+        yield model[0]
         begun.set()
         yield go_on.wait()
 
     def finish_the_tuple(_, event, function):
-        if event == "c_return" and function is gc.get_objects:
+        if event == "c_return" and function in (gc.get_objects, gc.get_referrers):
             go_on.set()
             concurrent.futures.wait([made])
 
@@ -145,7 +146,7 @@ def test_the_search_for_fsdps_records_breaks_no_tuple_that_another_thread_is_mak
         finally:
             sys.setprofile(None)
             go_on.set()
-    assert made.result() == (True,)
+    assert made.result() == (model[0], True)
 
 
 def test_a_summoned_embedding_is_refused_though_the_collector_is_frozen(publisher):

@@ -168,21 +168,23 @@ def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period
         eventually(lambda: step(model, optimizer, IDS[:1]) or is_served(reader, model.items))
 
 
-@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="a mirror does not hear that a row has expired")
 def test_a_flush_and_a_new_mirror_agree_on_expired_rows(publisher, reader, eventually):
     modules = {"expiring": nn.Embedding(20, 8)}
 
-    def is_held():
+    def held():
+        return sorted(id for ids in publisher._origin(lambda: True).list_ids(publisher.table("expiring")) for id in ids)
+
+    def held_after_training_one():
         publisher.publish("expiring", [19], modules["expiring"].weight[19:])  # An idle table's rows do not age.
-        return publisher._read(publisher.table("expiring"), 0, lambda: True) is not None
+        return held()
 
     with freshet.torch.attach(publisher, [], modules) as first:
         first.flush()
-        eventually(lambda: not is_held())
+        eventually(lambda: held_after_training_one() == [19])
+    assert held() == list(range(20))
     with freshet.torch.attach(publisher, [], modules) as second:
         pass
-    if first.published == 20 and second.published:
-        raise WrongWeightsError
+    assert second.published == 0
 
 
 @pytest.mark.parametrize("ending", ["atexit.register(mirror.close)", "steps = train(); next(steps)"])

@@ -1,11 +1,9 @@
 """One of two ranks. Each sharded collection either gives its stand-in's output, in order, or is refused by attach."""
 
-import contextlib
 import datetime
 import sys
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
 import pytest
 import torch
@@ -147,20 +145,17 @@ def make_groups_after_one_replica_has_attached():
     dist.barrier(dist.new_group(backend="gloo", timeout=datetime.timedelta(seconds=30)))
 
 
-def flush_alone(folder, origins):
-    """Rank 1 leaves a file if rank 0's flush is still waiting long after its timeout, and then joins it."""
+def flush_alone(origins):
+    """Rank 1 joins in only after rank 0's flushes have timed out, and then both close."""
     trained, tables = shard(Case(("column", "column"))), {name: name for name in NAMES}
     with (
         freshet.Publisher(origins, f"rank-{dist.get_rank()}") as publisher,
         freshet.torchrec.attach(publisher, trained, tables, extra_rows="delete") as mirror,
     ):
-        if dist.get_rank() == 1:
-            time.sleep(5)
-            if not (folder / "flushed").exists():
-                (folder / "hung").touch()
-        with contextlib.suppress(TimeoutError):
-            mirror.flush(timeout=1)
-        (folder / "flushed").touch()
+        for _ in range(2 if dist.get_rank() == 0 else 0):
+            with pytest.raises(TimeoutError, match="flush on all"):
+                mirror.flush(timeout=0.2)
+        dist.monitored_barrier(timeout=datetime.timedelta(seconds=60))
 
 
 def main(rank, topic, folder, relay, *origins):
@@ -169,7 +164,7 @@ def main(rank, topic, folder, relay, *origins):
     if topic == "replicas":
         make_groups_after_one_replica_has_attached()
     elif topic == "alone":
-        flush_alone(Path(folder), origins)
+        flush_alone(origins)
     else:
         with freshet.Publisher(origins, f"rank-{rank}") as publisher, freshet.Reader(relay, timeout=60) as reader:
             for case in CASES[topic]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import itertools
 import operator
 import time
 from collections.abc import Callable, Collection, Hashable, Iterable
@@ -149,7 +150,7 @@ class Matrix:
     def copy_backlog(self, room: int) -> list[Copy]:
         """Deferred rows, which are known to have moved, get at least half of the room."""
         copies = self._copy_unread(room if self._deferred is None else room // 2)
-        return copies + self._copy_deferred(room - sum(copy.size for copy in copies))
+        return copies + self.copy_deferred(room - sum(copy.size for copy in copies))
 
     def _copy_unread(self, room: int) -> list[Copy]:
         copies: list[Copy] = []
@@ -164,7 +165,7 @@ class Matrix:
             self._unread -= count
             self._unread_laps.advance(count)
 
-    def _copy_deferred(self, room: int) -> list[Copy]:
+    def copy_deferred(self, room: int) -> list[Copy]:
         most = self._rows_in(room)
         if self._deferred is None or most <= 0:
             return []
@@ -406,16 +407,23 @@ def _check_not_summoned(module: nn.Module, what: str) -> None:
 
     Without use_orig_params, FSDP marks a module alike whether it shards or ignores the weight. Only its records of
     parameters tell, and nothing leads from a module to those. Finding them takes a pass over the heap.
-    Not by gc.get_objects: a tuple that another thread is making fails if anything else refers to it.
     """
     marked = [part for part in module.modules() if not getattr(part, "_fsdp_use_orig_params", True)]
-    holders = gc.get_referrers(*marked, vars(marked[0]), marked[0]._parameters) if marked else []
+    holders = _types_that_refer_to([*marked, vars(marked[0]), marked[0]._parameters]) if marked else []
     if (
         any(getattr(tensor, "_fsdp_flattened", False) for tensor in Layout(module).state())
-        or any(type(holder).__name__ in ("ParamInfo", "SharedParamInfo") for holder in holders)
-        or (marked and not any(each is marked[0] for each in holders))  # gc.freeze may hide the records too
+        or any(holder.__name__ in ("ParamInfo", "SharedParamInfo") for holder in holders)
+        or (marked and type(marked[0]) not in holders)  # gc.freeze may hide the records too
     ):
         raise ValueError(f"{what} is sharded by FSDP: list it in ignored_modules, or give a module built apart")
+
+
+def _types_that_refer_to(objects: list[object]) -> list[type]:
+    """A tuple that another thread is making fails if anything else refers to it.
+
+    So the referrers are found and let go within one call of list, in which no Python code, and no other thread, runs.
+    """
+    return list(map(type, itertools.chain.from_iterable(itertools.starmap(gc.get_referrers, [objects]))))
 
 
 def _edits(tensor: torch.Tensor) -> int:

@@ -41,6 +41,10 @@ def attach(
     # It halves or quarters a tower's bytes. It is off because a raw input multiplies the error of its weights. Turn it
     # on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
     round_towers: bool = False,
+    # It keeps a ttl's savings through flushes, and spares each a listing of the table. It is off because hosts then
+    # lack rows that the model has. Turn it on if idle ids may score as zeros.
+    # See journal/bugs/200-expiry-and-the-mirror.md.
+    leave_expired: bool = False,
 ) -> "OptimizerMirror":
     """Publishes modules in the background, each to the table that it is listed under, until the mirror is closed.
 
@@ -57,8 +61,9 @@ def attach(
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
     thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.
     A dense table that would round its module is refused, unless round_towers accepts that.
+    A flush publishes again the rows that a ttl has deleted, unless leave_expired says to leave them so.
     """
-    options = Options(every, dense_every, initial, extra_rows, on_published)
+    options = Options(every, dense_every, initial, extra_rows, on_published, leave_expired)
     listed = list(optimizers) if isinstance(optimizers, Iterable) else [optimizers]
     for optimizer in listed:
         if not hasattr(optimizer, "param_groups"):

@@ -8,7 +8,10 @@ With 100 rows on two ranks, a step that changed rows 7 and 60 has rank 1 send it
 its half of row 60 to rank 1.
 """
 
+import contextlib
+import datetime
 import enum
+import threading
 import functools
 import itertools
 from collections.abc import Iterator
@@ -25,6 +28,9 @@ from freshet.formats import as_matrix
 from freshet.table import Table
 from freshet.torch.sources import Matrix
 from freshet.torchrec.kernels import Shard, Stack
+
+#: For each group of hosts, the barrier that this rank has entered and not left, if any.
+_barriers: dict[Any, Any] = {}
 
 
 class Occasion(enum.Enum):
@@ -73,6 +79,7 @@ class ColumnTable:
         self.stacks = [Stack([piece]) for piece in pieces]
         self._group = group
         self._rank = dist.get_rank(group)
+        _wait_for_all_ranks(group, None)
         self._places: list[list[_Place]] = _gather([_place_of(piece) for piece in pieces], group)  # by rank
         every_place = list(itertools.chain(*self._places))
         self._rows: int = max(place.rows.stop for place in every_place)
@@ -160,8 +167,12 @@ class ColumnTable:
         return np.concatenate(flat)
 
 
-def exchange_all(tables: list[ColumnTable], occasion: Occasion) -> None:
-    """Every rank must call it at the same safe moment. It raises ValueError if they do not."""
+def exchange_all(tables: list[ColumnTable], occasion: Occasion, timeout: float | None) -> None:
+    """Every rank must call it at the same safe moment. It raises ValueError if they do not.
+
+    If some have not come within the timeout it raises TimeoutError, and may be called again.
+    """
+    _wait_for_all_ranks(tables[0]._group, timeout)
     if occasion is Occasion.FLUSH:
         for table in tables:
             table.mark_all()
@@ -178,6 +189,23 @@ def exchange_all(tables: list[ColumnTable], occasion: Occasion) -> None:
             table.exchange([news[table.table.name] for _, news in gathered])
     except RuntimeError as error:
         raise ValueError(f"the ranks could not join the columns of {list(own[1])}: restart them all") from error
+
+
+def _wait_for_all_ranks(group: Any, timeout: float | None) -> None:
+    """A collective cannot be taken back. So after a timeout, the next call goes on waiting for the same barrier."""
+    if group not in _barriers:
+        _barriers[group] = dist.all_reduce(torch.zeros(1, device="cpu"), group=group, async_op=True)
+    barrier = _barriers[group]
+    if timeout is not None and timeout < threading.TIMEOUT_MAX:
+        with contextlib.suppress(RuntimeError):  # PyTorch takes zero for no limit.
+            barrier.wait(datetime.timedelta(seconds=max(timeout, 0.001)))
+        if not barrier.is_completed():
+            raise TimeoutError("some rank has not flushed: with tables that are sharded by column, flush on all of them")
+    try:
+        barrier.wait()
+    except RuntimeError as error:
+        raise ValueError("the ranks could not join their columns: restart them all") from error
+    del _barriers[group]
 
 
 def host_group(model_group: Any) -> Any:

@@ -48,6 +48,10 @@ def attach(
     # It halves or quarters a tower's bytes. It is off because a raw input multiplies the error of its weights. Turn it
     # on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
     round_towers: bool = False,
+    # It keeps a ttl's savings through flushes, and spares each a listing of the table. It is off because hosts then
+    # lack rows that the model has. Turn it on if idle ids may score as zeros.
+    # See journal/bugs/200-expiry-and-the-mirror.md.
+    leave_expired: bool = False,
     # It lets a planner order the tables freely. It is off because a model that reads .values() would then be served
     # wrongly. Turn it on if the model reads pooled embeddings only by key. See journal/scoring-as-the-trainer.md.
     any_column_order: bool = False,
@@ -60,7 +64,7 @@ def attach(
     If a table is sharded by column, all ranks must attach, end blocks, flush and close together.
     A collection whose columns sharding has reordered is refused, unless any_column_order says that it is read by key.
     """
-    options = Options(every, dense_every, initial, extra_rows, on_published)
+    options = Options(every, dense_every, initial, extra_rows, on_published, leave_expired)
     if not isinstance(tables, Mapping):
         raise TypeError(f"tables is a {type(tables).__name__}: give a dict whose keys are the cluster's tables")
     sources = {publisher.table(name): source for name, source in tables.items()}
@@ -160,6 +164,7 @@ class ShardedMirror(Mirror):
         self._one_of_each_collection = list({table.collection: table for table in reversed(tables)}.values())
         self._kernels = {shard.kernel for shard in trained}
         self._by_column = by_column
+        self._wait_for_ranks: float | None = None  # the timeout of the flush that is under way
         self._stacks = stack_up(shards)
         self._unfused = [shard for shard in shards if not shard.is_fused]
         self._tower_weights = [weight for tower in towers for weight in tower.module.parameters()]
@@ -226,7 +231,7 @@ class ShardedMirror(Mirror):
     def _join_columns(self, occasion: Occasion) -> None:
         if self._by_column:
             with self._reading([]):
-                exchange_all(self._by_column, occasion)
+                exchange_all(self._by_column, occasion, self._wait_for_ranks)
 
     def _is_all_published(self) -> bool:
         with self._reading([]):
@@ -262,7 +267,11 @@ class ShardedMirror(Mirror):
         self._check()
         for kernel in self._kernels:
             kernel.look()
-        return super()._flush(timeout, leaving)
+        self._wait_for_ranks = timeout
+        try:
+            return super()._flush(timeout, leaving)
+        finally:
+            self._wait_for_ranks = None
 
 
 class _LookupHook:
