@@ -4,8 +4,12 @@
 
 **Cause.** The cluster had only rows.
 
-**Fix.** A mirror puts a record of its embeddings at the front of each tower's row of tags, and a Ranker compares it when it is made and before a move. A row in the embedding's own table would collide with users' ids and expire. A new row in the dense table would outlive an import, and refuse sound rankers; in the row of tags, the import's tag voids it. Open: a stand-in outside a Ranker, an exported graph, an imported tower, and the order of a collection's tables.
+**Fix.** A mirror puts a record of its embeddings at the front of each tower's row of tags, with each table's place in its collection. A Ranker compares it at each load. Lookups carry their stand-in's options, so exports are compared too. Outside a Ranker, a lookup is held to the towers that `load_dense` has loaded through its reader.
 
-**Test.** `test_a_stand_in_with_other_options_than_the_trainers_is_refused`; the expected failure `test_other_options_are_refused_outside_a_ranker`.
+Comparing a new stand-in with every tower of the release was rejected: an abandoned table's record would refuse sound rankers for good. A row in the embedding's own table would collide with users' ids, expire, and break readers of exports. A new row in the dense table would outlive an import.
 
-**Cost.** About a hundred more weights in the row of tags, for each publish of a tower. Earlier versions take them for old tags.
+**Open.** A model with no tower has no place for a record; that takes one in the catalog, and was not tried. A checkpoint's files have no options at all.
+
+**Test.** `test_a_stand_in_with_other_options_than_the_trainers_is_refused`, `test_other_options_are_refused_outside_a_ranker`, `test_a_ranker_that_lists_its_tables_in_another_order_is_refused`; the expected failure `test_other_options_are_refused_for_a_model_with_no_tower`.
+
+**Cost.** About a hundred more weights in the row of tags, which earlier versions take for old tags. Outside a Ranker, a second stand-in that reads a table in another way is refused.

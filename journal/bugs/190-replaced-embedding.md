@@ -1,11 +1,11 @@
 # A mirror follows an embedding that the model has replaced
 
-**Fixed in part.** Found by a model that tested the adapters. The block succeeded while all 150 rows differed.
+**Fixed.** Found by a model that tested the adapters. The block succeeded while all 150 rows differed.
 
 **Cause.** Nothing leads from a module to its parent.
 
-**Fix.** `Holders` learns the model from its forward passes, and each safe moment checks that it still holds the mirrored modules. Open: a module that is replaced before the second training forward pass. Finding parents at `attach` would take a search of the heap.
+**Fix.** `Holders` learns a module's parent just before that loses a child: from PyTorch's hook for registering modules, and from wrappers around the two ways to delete one. It also learns from forward passes. Each safe moment checks that the parents still hold the mirrored modules. A search of the heap at `attach` was rejected: it is slow in a large process, and blind after `gc.freeze`. A write straight into the private `_modules`, before the model has been called, is not heard.
 
-**Test.** `test_a_module_that_the_model_has_replaced_raises`, whose case of 0 steps is an expected failure.
+**Test.** `test_a_module_that_the_model_has_replaced_raises`.
 
-**Cost.** A few reads of attributes at each safe moment.
+**Cost.** A few reads of attributes at each safe moment. Moving a mirrored module to another parent is refused too.

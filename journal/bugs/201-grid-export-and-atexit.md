@@ -1,11 +1,15 @@
 # Sharding by grid is accepted untested, a loaded export keeps old towers, and an error in atexit keeps status 0
 
-**Fixed in part.** Found by a model that read the documents and the code. The manual admitted all three.
+**Fixed.** Found by a model that read the documents and the code. The manual admitted all three.
 
 **Cause.** TorchRec cannot build a grid on the CPU, so no test has one. An export holds its weights. Python ignores what `atexit` raises.
 
-**Fix.** `attach` refuses `grid_shard`. The other two are open. `table_row_wise` is untested for the same reason, and stays accepted, since the default planner picks it.
+**Fix.** `attach` refuses `grid_shard`. `table_row_wise` cannot be built on the CPU either, and stays accepted untested, since the default planner picks it.
 
-**Test.** `test_sharding_by_grid_is_refused`; the expected failures `test_a_close_that_fails_in_atexit_fails_the_program` and `test_an_export_outside_a_ranker_follows_its_trainer_or_raises`.
+The lookups of a model that is exported with parameters are marked, and raise outside a Ranker. Raising only once a newer tower exists was rejected: that would first show in production. Earlier exports have no mark.
 
-**Cost.** Plans with a grid need another constraint.
+When Python ignores a mirror's error, an object is left in `sys` that calls `os._exit(1)` as it is freed. Calling that at once would skip other `atexit` functions, and lose what open files have buffered.
+
+**Test.** `test_sharding_by_grid_is_refused`, `test_a_close_that_fails_in_atexit_fails_the_program`, `test_an_export_outside_a_ranker_follows_its_trainer_or_raises`.
+
+**Cost.** Plans with a grid need another constraint. Such a failure replaces any other exit status with 1.

@@ -1,11 +1,17 @@
 # Attaching on one replica hangs the trainer's next new_group
 
-**Fixed in part.** Found by a model that tested the adapters. Both ranks waited until PyTorch's timeout.
+**Fixed.** Found by a model that tested the adapters. Both ranks waited until PyTorch's timeout.
 
 **Cause.** The mirror's Gloo group advanced the count by which PyTorch names groups, on some ranks only.
 
-**Fix.** That group is not counted. Three small cases under this number were not tried: `torch.compile` in another thread while the global hook comes and goes, a `flush` on only one rank with tables by column, and a `SystemError` from the search of the heap.
+**Fix.** That group is not counted. The three small cases:
 
-**Test.** `test_a_mirror_on_one_replica_lets_the_trainer_make_more_groups`; the expected failure `test_a_flush_of_columns_on_only_one_rank_ends_with_its_timeout`. The two races have no test.
+- Ranks meet at a barrier before they exchange columns. A flush waits there only for its timeout, and the next call resumes the same barrier.
+- The global forward hook comes and goes only under PyTorch's lock for compiling.
+- The search of the heap keeps only types, within one call that no other thread can interrupt.
 
-**Cost.** It uses a private counter of PyTorch.
+The reads of the origin also run where no signal reaches them, as the clients' other calls do.
+
+**Test.** `test_a_mirror_on_one_replica_lets_the_trainer_make_more_groups`, `test_a_flush_of_columns_on_only_one_rank_ends_with_its_timeout`, `test_a_step_fails_no_compilation_in_another_thread`, `test_the_search_for_fsdps_records_breaks_no_tuple_that_another_thread_is_making`.
+
+**Cost.** A private counter and a private lock of PyTorch. One more small collective for each block with tables by column. A step may wait for another thread's compilation.

@@ -1,9 +1,13 @@
 # A resumed mirror publishes no training while its differing rows are paced
 
-**Open.** Found by a model that tested the adapters. A ready host served one tower for 65 s, under a bound of 30 s.
+**Fixed in part.** Found by a model that tested the adapters. A ready host served one tower for 65 s, under a bound of 30 s.
 
 **Cause.** The sender waits for the pacer inside a round.
 
-**Fix.** None was tried. The rest of the load must go back in the queue without filling it, and must never land over a later value or a delete.
+**Fix.** Rows and deletes of a load that find no room wait in `WaitingRows`, and rounds go on beside them. Whatever publishes or evicts a row drops it from there first. A load takes at most three quarters of the capacity. A row that a step has marked counts as training even if the load has not reached it.
 
-**Test.** The expected failure `test_a_tower_does_not_wait_for_rows_that_are_paced`.
+**What remains.** A table that is too large to copy at each step, under an optimizer that marks no rows, is read only as the load makes room. So are small tables that together fill the capacity.
+
+**Test.** `test_a_tower_does_not_wait_for_rows_that_are_paced`.
+
+**Cost.** `attach` hands over 48 million weights at once, where it did 64. Each row of a load is sorted and copied once more.

@@ -1,6 +1,6 @@
 # A checkpoint with moved columns, or without a table or a tie, is imported with exit 0
 
-**Fixed in part.**
+**Fixed.**
 
 **Found by.** A model that read the documents and the journal.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The files record neither the order of columns nor what is missing.
 
-**Fix.** The import names each table that the files lack, and refuses a tower that has lost a tie beside a live one. The order of columns is open, and nothing was tried: it needs the order from the operator, a record of it, and a check in the stand-in.
+**Fix.** The import names each table that the files lack, and refuses a tower that has lost a tie beside a live one. It refuses a tower beside a collection of several tables until the operator gives `--any-column-order`, and says how to check the order. That cannot be worked out: the shards show neither the configuration's order nor the kinds of sharding.
 
-**Test.** `TestAnImportNamesAllThatItLeavesOut`. `test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alike` is expected to fail.
+**Test.** `TestAnImportNamesAllThatItLeavesOut`, `test_a_checkpoint_whose_columns_sharding_has_moved_is_refused_or_scores_alike`.
+
+**Cost.** Every such import needs the flag, also that of a model which was never sharded.

@@ -277,6 +277,19 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 422: [A region that is removed and put back serves another's canary](422-region-put-back-serves-a-canary.md)
 - 423: [`reopen` holds a live release only to its first completion](423-reopen-forgets-a-second-completion.md)
 - 424: [A retired table of the live release blocks `reopen`](424-retired-table-blocks-reopen.md)
+- 427: [A Ranker loaded weights into a model that had had its eval()](427-load-in-eval-mode.md)
+- 428: [A Ranker served buffers outside its towers untrained](428-buffers-outside-towers.md)
+- 429: [Going back by import kept a later trainer's record](429-import-keeps-the-record.md)
+- 430: [A running Ranker followed a trainer that had changed its options](430-trainer-restarts-with-other-options.md)
+- 431: [A replaced embedding went unseen in a model that is trained through a method](431-replaced-under-a-method.md)
+- 432: [A killed save over a copied checkpoint was imported as a mix](432-killed-save-over-a-copy.md)
+- 441: [A module around a tower never heard of its loads](441-cache-around-a-tower.md)
+- 442: [A refresh undid a stand-in's new reader](442-small-ranker-regressions.md)
+- 445: [Shared rows of ranks that were no more stayed in a table of raw ids](445-old-shared-rows.md)
+- 446: [A missing last row kept a Ranker on the old release](446-last-row-blocks-a-move.md)
+- 447: [A copied Ranker's first call outlasted a short timeout](447-copy-with-a-short-timeout.md)
+- 450: [A cache in a buffer outside the towers outlived refreshes](450-cache-in-an-outer-buffer.md)
+- 451: [The recorded size of an embedding was wrong both ways](451-recorded-size.md)
 - 453: [A flag's size with a comma was read as ten times as much](453-comma-in-a-flags-size.md)
 - 454: [A test of rescues raced with the frontier](454-rescue-test-races-with-the-frontier.md)
 - 425: [A killed trainer's request landed over an import](425-killed-trainer-lands-over-an-import.md)

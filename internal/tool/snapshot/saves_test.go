@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/tool/safetensors"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // writtenLater gives all files one time, and then one of them a later one.
@@ -75,6 +76,14 @@ func TestAFolderOfTwoSavesOrHalfOfOneIsRefused(t *testing.T) {
 				t.Errorf("want a refusal with %q, and got %d rows: %v", c.want, len(rows), err)
 			}
 		})
+	}
+}
+
+func TestAKilledSaveSoonAfterASlowCopyIsRefused(t *testing.T) {
+	knownbug.StillFails(t)
+	a := attempt{folder: "dcp-distcp", change: copiedAt(6*time.Minute, 2*time.Minute, 3*time.Minute)}
+	if _, err := a.run(t); err == nil {
+		t.Error("the folder passed for one copy")
 	}
 }
 

@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 import torch
 from torch import nn, optim
 
@@ -42,10 +43,15 @@ def test_a_first_publish_that_takes_longer_than_the_bound_fails_no_lookup(eventu
         assert np.array_equal(reader.lookup("second", np.arange(5000)).weights(), second.weight.detach().numpy())
 
 
-def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, reader, eventually, monkeypatch):
+UNMARKED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the load has the room to read them in")
+
+
+@pytest.mark.parametrize("sparse", [True, pytest.param(False, marks=UNMARKED)])
+def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, reader, eventually, monkeypatch, sparse):
     """Nor does a trained row, whether or not the load has reached it. What has waited lands over neither."""
     monkeypatch.setattr("freshet.sender.CAPACITY", 40_000)  # for under half of the rows
-    items, tower, reserve, sent = nn.Embedding(10_000, 8, sparse=True), nn.Linear(4, 1), OriginReader.reserve, []
+    monkeypatch.setattr("freshet.mirror._STALL", 1)
+    items, tower, reserve, sent = nn.Embedding(10_000, 8, sparse=sparse), nn.Linear(4, 1), OriginReader.reserve, []
     optimizer, trained = optim.SGD(items.parameters(), lr=1), torch.tensor([2000, 9000])
     publisher.publish("items", [10_000, 10_001], np.ones((2, 8), np.float32))
 
@@ -67,6 +73,9 @@ def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, reader, eventu
             tower.reset_parameters()
             items(trained).sum().backward()
             optimizer.step()
-        eventually(lambda: sum(batch.table.dense for batch in sent) == 2 and is_served(trained))
+        eventually(lambda: sum(batch.table.dense for batch in sent) == 2)
+        if not sparse and not any(time.sleep(0.1) or is_served(trained) for _ in range(20)):
+            pytest.fail("a trained row waits for the load")
+        eventually(lambda: is_served(trained))
         assert mirror.behind > 1
     eventually(lambda: is_served(torch.arange(10_000)) and not reader.lookup("items", [10_000, 10_001]).found.any())

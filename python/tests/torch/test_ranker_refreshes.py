@@ -128,11 +128,14 @@ def test_what_eval_does_to_weights_is_done_once_to_each(reader, publish):
     outside, trained = Merging(), publish(Merging())
     models = [nn.Sequential(copy.deepcopy(outside), Merging()).train(mode) for mode in (False, True)]
     rankers = [freshet.torch.Ranker(reader, each, {"tower": each[1]}, fixed=[each[0]], every=3600) for each in models]
-    for _ in range(3):
+    for is_training in True, False, False:
         for ranker in rankers:
             ranker.eval().refresh()
             assert torch.allclose(ranker(X), trained(outside(X)), atol=1e-4)
-        trained = publish(Merging())
+        trained = publish(Merging().train(is_training))
+    loaded = Merging().eval()
+    freshet.torch.load_dense(reader, "tower", loaded)
+    assert torch.allclose(loaded(X), trained(X), atol=1e-4)
     rankers[0].double().refresh()
     assert torch.allclose(rankers[0](X.double()).float(), trained(outside(X)), atol=1e-4)
     assert all(torch.allclose(model[0](X), outside(X), atol=1e-4) for model in models)
@@ -150,6 +153,16 @@ def test_a_mode_and_a_type_that_are_set_later_outlast_refreshes(reader, publish,
     trained = publish(make()).double()
     ranker.refresh()
     assert torch.equal(ranker(X.double()), trained(X.double()))
+
+
+def test_a_refresh_that_is_under_way_undoes_no_eval(reader, publish, monkeypatch):
+    model = publish(nn.Linear(4, 1)).train()
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model}, every=3600)
+    publish(nn.Linear(4, 1))
+    with ThreadPoolExecutor() as pool:
+        monkeypatch.setattr("freshet.torch.ranker.wait_for_gpus", lambda _: (pool.submit(ranker.eval), time.sleep(0.2)))
+        ranker.refresh()
+    assert not ranker.model.training
 
 
 def test_replaced_weights_are_freed_only_after_a_wait_for_their_device(reader, publish, monkeypatch):

@@ -134,6 +134,20 @@ def test_perturbed_weights_are_not_published(publisher, name, in_a_closure):
     assert max(largest) < 50
 
 
+@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="it looks like noise that is meant to stay")
+def test_noise_that_stays_on_through_a_step_is_not_published(publisher, copied):
+    model = Model()
+    optimizer, had, weight = optim.SGD(model.parameters()), {bytes_of(model.tower)}, model.tower[0].weight
+    with freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
+        for noise in torch.randn(3, 8, 8):
+            weight.data += noise
+            step(model, optimizer)
+            weight.data -= noise
+            had.add(bytes_of(model.tower))
+    if copied - had:
+        raise WrongWeightsError
+
+
 SWAPPED = pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="an edit may be a swap for the evaluation")
 
 

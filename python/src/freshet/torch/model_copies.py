@@ -1,9 +1,8 @@
 """The copies of a model that a Ranker makes, and when their memory may be freed."""
 
-import contextlib
 import copy
 import weakref
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 import torch
@@ -57,41 +56,6 @@ def take_settings(model: nn.Module, serving: nn.Module) -> None:
             if (like.device, like.dtype) != (buffer.device, buffer.dtype):
                 with torch.inference_mode(False):
                     part._buffers[name] = buffer.to(like)
-
-
-def tensors_that_modes_may_change(model: nn.Module) -> set[torch.Tensor]:
-    """A copy must have its own before it changes its mode: LoRA's eval(), for one, adds to a weight."""
-    return {tensor for part in _with_own_modes(model) for tensor in (*part.parameters(), *part.buffers())}
-
-
-def undo_eval(model: nn.Module) -> None:
-    """Has modules drop what they have cached or merged for serving. Their flags go on saying which mode is wanted."""
-    with _keeping_flags(model):
-        for part in _with_own_modes(model):
-            part.train()
-
-
-def redo_eval(model: nn.Module) -> None:
-    """Takes a model that has been through undo_eval from training to the modes that its flags name."""
-    with _keeping_flags(model) as wanted:
-        for part in wanted:
-            part.training = True
-        for part in _with_own_modes(model):
-            (part.train if wanted[part] else part.eval)()
-
-
-def _with_own_modes(model: nn.Module) -> list[nn.Module]:
-    plain = nn.Module.train, nn.Module.eval
-    return [part for part in model.modules() if (type(part).train, type(part).eval) != plain]
-
-
-@contextlib.contextmanager
-def _keeping_flags(model: nn.Module) -> Iterator[dict[nn.Module, bool]]:
-    flags = {part: part.training for part in model.modules()}
-    with torch.no_grad():
-        yield flags
-    for part, flag in flags.items():
-        part.training = flag
 
 
 def wait_for_gpus(tensors: Iterable[torch.Tensor]) -> None:

@@ -17,7 +17,7 @@ import types
 import weakref
 from collections.abc import Callable, Iterable, Mapping
 from concurrent import futures
-from typing import Any
+from typing import Any, Self
 
 import torch
 from torch import nn
@@ -29,16 +29,8 @@ from freshet.torch.closures import attribute_leading_to, attribute_viewing
 from freshet.torch.exports import restore_ties
 from freshet.torch.fit import check_fit, check_options, exported_release, move_stand_ins
 from freshet.torch.layout import Layout
-from freshet.torch.model_copies import (
-    ModelCopy,
-    Retired,
-    copy_model,
-    redo_eval,
-    take_settings,
-    tensors_that_modes_may_change,
-    undo_eval,
-    wait_for_gpus,
-)
+from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_settings, wait_for_gpus
+from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
 from freshet.torch.serving import announce_load, load_tower
 from freshet.torch.stand_ins import ConnectedModule
@@ -127,6 +119,15 @@ class Ranker(ConnectedModule):
     def release(self) -> str | None:
         """The release that the model has. A copy of a Ranker has none until its first call."""
         return self._refresher.release
+
+    def train(self, mode: bool = True) -> Self:
+        """A refresh that is under way has taken its settings already, and would undo this. The same goes for to()."""
+        with self._refresher.lock:
+            return super().train(mode)
+
+    def _apply(self, *args: Any, **kwargs: Any) -> Any:
+        with self._refresher.lock:
+            return super()._apply(*args, **kwargs)  # type: ignore[no-untyped-call]
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
         serving, scope = self._current()

@@ -3,7 +3,8 @@
 import contextlib
 import functools
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from typing import NamedTuple
 
 import torch
@@ -14,6 +15,7 @@ from freshet.reader import Reader
 from freshet.releases import name_in
 from freshet.torch import loaded_towers, record
 from freshet.torch.layout import LAYOUT_ID, Layout, tags_id, tags_in
+from freshet.torch.modes import out_of_eval
 from freshet.torch.rounding import check_rounding
 
 #: How long load_dense waits for a tag that its weights have overtaken, and how often it looks.
@@ -35,13 +37,13 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     Call it as often as they should be fresh, but not while another thread runs the module.
     If it raises, the module is as it was.
     """
-    tower = load_tower(reader, table, module)
+    tower = load_tower(reader, table, module, around_copy=out_of_eval)
     loaded_towers.note(reader, name_in(reader.release, table), tower.trained_with)
     return tower.version
 
 
-def load_tower(reader: Reader, table: str, module: nn.Module) -> LoadedTower:
-    """As load_dense, for a caller that compares its stand-ins with the trainer's modules itself."""
+def load_tower(reader: Reader, table: str, module: nn.Module, around_copy: Callable[[nn.Module], AbstractContextManager[object]] = contextlib.nullcontext) -> LoadedTower:
+    """As load_dense, for a caller that sees to the module's mode and to its stand-ins' options itself."""
     if not isinstance(module, nn.Module):
         raise TypeError(f"got a {type(module).__name__} for table {table!r}: give an nn.Module")
     if not reader.table(table).dense:
@@ -72,9 +74,10 @@ def load_tower(reader: Reader, table: str, module: nn.Module) -> LoadedTower:
             f"{_UNTAGGED}"
         )
     check_rounding(reader.table(table), module, layout.by_name(), weights.numpy())
-    _copy_all_or_none(tensors, torch.split(weights, sizes))
-    torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
-    announce_load(module)
+    with around_copy(module):
+        _copy_all_or_none(tensors, torch.split(weights, sizes))
+        torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
+        announce_load(module)
     return LoadedTower(int(rows.versions[0]), record.split(tags)[0])
 
 
