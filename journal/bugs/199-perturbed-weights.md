@@ -10,6 +10,6 @@ Putting the copy itself off until the next step was built first. It never publis
 
 **What remains.** Noise that stays on through the step is at every point that the mirror can see, just as noise that is meant to stay. The hold ends after 10 s, or when a large table needs its room, so such a trainer can publish noise once before it raises. Noise on a few weights outside the sample is missed.
 
-**Test.** `test_perturbed_weights_are_not_published`.
+**Test.** `test_perturbed_weights_are_not_published`; the expected failure `test_noise_that_stays_on_through_a_step_is_not_published`.
 
-**Cost.** Two samples for each update that is in no block, and on a GPU a wait for the device. That was not run on a GPU. A trainer that edits after one step, and the other way before the next, needs blocks too.
+**Cost.** Two samples for each update that is in no block, and on a GPU a wait for the device. So `test_a_step_does_not_wait_for_the_gpu` became `test_a_step_in_a_block_does_not_wait_for_the_gpu`. None of this was run on a GPU. A trainer that edits after one step, and the other way before the next, needs blocks too.

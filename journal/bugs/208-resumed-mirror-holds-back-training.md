@@ -8,6 +8,6 @@
 
 **What remains.** A table that is too large to copy at each step, under an optimizer that marks no rows, is read only as the load makes room. So are small tables that together fill the capacity.
 
-**Test.** `test_a_tower_does_not_wait_for_rows_that_are_paced`.
+**Test.** `test_a_tower_does_not_wait_for_rows_that_are_paced`, whose dense case is an expected failure.
 
 **Cost.** `attach` hands over 48 million weights at once, where it did 64. Each row of a load is sorted and copied once more.

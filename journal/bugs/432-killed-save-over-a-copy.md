@@ -6,6 +6,6 @@
 
 **Fix.** Such files must also have come at one pace: a pause of over four times what the earlier ones explain is refused. A save that follows a slow copy sooner than that is not seen. Refusing all such folders would have everyone who copies one give `--ignore-times`.
 
-**Test.** `TestAFolderOfTwoSavesOrHalfOfOneIsRefused`.
+**Test.** `TestAFolderOfTwoSavesOrHalfOfOneIsRefused`; the expected failure `TestAKilledSaveSoonAfterASlowCopyIsRefused`.
 
 **Cost.** A copy that stalled needs the flag.

@@ -80,7 +80,9 @@ func TestAFolderOfTwoSavesOrHalfOfOneIsRefused(t *testing.T) {
 }
 
 func TestAKilledSaveSoonAfterASlowCopyIsRefused(t *testing.T) {
-	knownbug.StillFails(t)
+	if knownbug.StillFails(t, "passed for one copy") {
+		return
+	}
 	a := attempt{folder: "dcp-distcp", change: copiedAt(6*time.Minute, 2*time.Minute, 3*time.Minute)}
 	if _, err := a.run(t); err == nil {
 		t.Error("the folder passed for one copy")

@@ -230,7 +230,8 @@ def test_a_call_that_reaches_the_original_raises(reader, publish, monkeypatch, k
     with pytest.raises(ValueError, match="reach all layers through self"):
         ranker(X)
     assert torch.equal(torch.compile(model[0], backend="eager", fullgraph=True)(X), model[0](X))
-    ranker.compile(backend="eager")
+    assert torch.equal(model(X), X @ model[0].weight.T if kind is WeightByName else model[0](X))
+    ranker.compile(backend="eager")  # The compiler may meet the error itself, and wrap it.
     with pytest.raises((ValueError, torch._dynamo.exc.TorchDynamoException), match="reach all layers through self"):
         ranker(X)
 

@@ -18,7 +18,6 @@ import freshet.torch
 from freshet.local import Cluster
 from freshet.torch.moments import running_optimizer
 
-pytestmark = pytest.mark.usefixtures("brief_doubt")
 ROWS = 6
 IDS = torch.arange(ROWS)
 
@@ -128,6 +127,7 @@ FORWARDS = {
 
 @pytest.mark.filterwarnings("ignore:Using `torch.compile")
 @pytest.mark.parametrize("how", FORWARDS)
+@pytest.mark.usefixtures("brief_doubt")
 def test_an_unchanged_loop_is_published_after_each_update_and_never_within_one(publisher, eventually, how):
     torch.compiler.reset()
     model, compiles = Model(), CompileCounter()

@@ -152,7 +152,7 @@ SWAPPED = pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="an ed
 
 
 @pytest.mark.parametrize("is_clamped", [False, pytest.param(True, marks=SWAPPED)])
-def test_the_last_step_is_published_while_the_trainer_evaluates(publisher, reader, eventually, monkeypatch, is_clamped):
+def test_the_last_step_is_published_while_the_trainer_evaluates(publisher, reader, monkeypatch, is_clamped):
     monkeypatch.setattr("freshet.torch.training._SETTLED_AFTER", 0.1, raising=False)
     monkeypatch.setattr("freshet.sender.CAPACITY", 800)  # so that it takes several safe moments
     model = Model()
@@ -162,13 +162,12 @@ def test_the_last_step_is_published_while_the_trainer_evaluates(publisher, reade
         with torch.no_grad():
             if is_clamped:
                 model.items.weight.clamp_(-1, 1)
-                expect_served(reader, model.items, lambda: model.eval()(IDS))
-            eventually(lambda: model.eval()(IDS) and is_served(reader, model.items))
+            expect_served(reader, model.items, lambda: model.eval()(IDS))
 
 
 @pytest.mark.parametrize("found_by", ["sweep", "sample"])
 def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period(
-    publisher, reader, eventually, monkeypatch, found_by
+    publisher, reader, monkeypatch, found_by
 ):
     monkeypatch.setattr("freshet.mirror._SWEEP_PERIOD", 1)
     monkeypatch.setattr("freshet.mirror._SWEEP_RATE", 20 * 8 / 3600)  # as for 15 billion weights
@@ -179,7 +178,7 @@ def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period
         if found_by == "sample":
             step(model, optimizer, IDS[:1])
         model.items.weight.data[10] += 1
-        eventually(lambda: step(model, optimizer, IDS[:1]) or is_served(reader, model.items))
+        expect_served(reader, model.items, lambda: step(model, optimizer, IDS[:1]))
 
 
 def test_a_flush_and_a_new_mirror_agree_on_expired_rows(publisher, reader, eventually):

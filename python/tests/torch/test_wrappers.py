@@ -16,7 +16,6 @@ import freshet.mirror
 import freshet.torch
 from freshet.local import Cluster
 
-pytestmark = pytest.mark.usefixtures("brief_doubt")
 
 
 @pytest.fixture(scope="module")
@@ -88,6 +87,7 @@ def attach(publisher, optimizers, table, module):
 
 @pytest.mark.parametrize("table", ["users", "tower"])
 @pytest.mark.parametrize("scheduler", ["none", "before_attach", "after_attach", "between_two_mirrors"])
+@pytest.mark.usefixtures("brief_doubt")
 def test_edits_before_between_and_after_the_inner_steps_are_published_together(publisher, eventually, table, scheduler):
     module = zeros(table)
     inner = optim.SGD(module.parameters(), lr=1)

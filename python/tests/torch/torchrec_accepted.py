@@ -36,7 +36,7 @@ WAYS = {
 
 @dataclass
 class Case:
-    ways: tuple[str, str]
+    ways: tuple[str, ...]  # none for what the default planner picks
     poolings: tuple[str, ...] = ("SUM", "SUM")  # none for an EmbeddingCollection
     weighted: bool = False
     raw_ids: bool = False
@@ -56,6 +56,7 @@ CASES = {
         *(Case((way, way), MIXED) for way in WAYS),
         Case(("rank 0", "rank 1"), MIXED, weighted=True),
         Case(("rank 0", "row"), MIXED),
+        Case((), MIXED),
         Case(BY_ROW, ("MEAN", "MEAN"), shared_feature=True),
         Case(BY_ROW, MIXED, weighted=True, refusal="sum of their weights"),
         Case(("row", "rank 0"), MIXED, refusal="not row_wise"),
@@ -100,6 +101,8 @@ def shard(case):
     if case.raw_ids:
         sharder = ManagedCollisionEmbeddingBagCollectionSharder(sharder)
     model = nn.Sequential(collection_of(case))
+    if not case.ways:
+        return DistributedModelParallel(model, device=torch.device("cpu"), sharders=[sharder])
     ways = {name: WAYS[way] for name, way in zip(NAMES, case.ways, strict=True)}
     plan = ShardingPlan({"0": sharding_plan.construct_module_sharding_plan(model[0], ways, sharder, 2, 2, "cpu")})
     return DistributedModelParallel(model, device=torch.device("cpu"), plan=plan, sharders=[sharder])
