@@ -77,7 +77,7 @@ class OriginReader:
     ) -> _Answer:
         while (leader := self._leaders.wait_for(group, self._deadline)) and self._wanted():
             try:
-                answer = sheltered(lambda: call(leader, request, _TIMEOUT).result())  # noqa: B023
+                answer = sheltered(lambda: call(leader, request, _TIMEOUT).result())
                 if intact(request, answer):
                     return answer
             except ValueError:

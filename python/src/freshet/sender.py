@@ -135,7 +135,9 @@ class Sender:
         self.thread = threading.Thread(target=self._run, name=THREAD_NAME, daemon=True)
         self._publisher = publisher
         self._origin = publisher._origin(lambda: not self.closed.is_set())
-        self.load = Load(self._origin, publisher._stamp.writer, self.closed, lambda: sum(queue.rows for queue in embeddings))
+        self.load = Load(
+            self._origin, publisher._stamp.writer, self.closed, lambda: sum(queue.rows for queue in embeddings)
+        )
         self._waiting = WaitingRows(self.load)
         self._embeddings = embeddings
         self._towers = towers

@@ -67,7 +67,9 @@ def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, reader, eventu
     options = {"every": 0.1, "dense_every": 0.1, "extra_rows": "delete", "on_published": lambda b, _: sent.append(b)}
     with contextlib.ExitStack() as stack, monkeypatch.context() as patch:
         patch.setattr(OriginReader, "reserve", grant_nothing)
-        mirror = stack.enter_context(freshet.torch.attach(publisher, optimizer, {"items": items, "tower": tower}, **options))
+        mirror = stack.enter_context(
+            freshet.torch.attach(publisher, optimizer, {"items": items, "tower": tower}, **options)
+        )
         eventually(lambda: len(sent) == 1 and mirror._sender.is_loading)
         with mirror.step():
             tower.reset_parameters()

@@ -31,7 +31,9 @@ def test_a_trained_row_stays_and_an_expired_one_returns_when_it_is_trained(publi
     def on_published(batch, _):
         sent.append(batch.ids.tolist())
 
-    with freshet.torch.attach(publisher, optimizer, {"users": users}, every=0.1, on_published=on_published, leave_expired=True) as mirror:
+    with freshet.torch.attach(
+        publisher, optimizer, {"users": users}, every=0.1, on_published=on_published, leave_expired=True
+    ) as mirror:
         mirror.flush()
         eventually(lambda: len(served()) == 100)
         sent.clear()

@@ -17,7 +17,6 @@ import freshet.torch
 from freshet.local import Cluster
 
 
-
 @pytest.fixture(scope="module")
 def cluster():
     tables = [{"name": "tower", "format": "fp32", "dense": True}, {"name": "users", "format": "fp32", "dimension": 8}]

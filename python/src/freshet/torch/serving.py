@@ -42,7 +42,12 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     return tower.version
 
 
-def load_tower(reader: Reader, table: str, module: nn.Module, around_copy: Callable[[nn.Module], AbstractContextManager[object]] = contextlib.nullcontext) -> LoadedTower:
+def load_tower(
+    reader: Reader,
+    table: str,
+    module: nn.Module,
+    around_copy: Callable[[nn.Module], AbstractContextManager[object]] = contextlib.nullcontext,
+) -> LoadedTower:
     """As load_dense, for a caller that sees to the module's mode and to its stand-ins' options itself."""
     if not isinstance(module, nn.Module):
         raise TypeError(f"got a {type(module).__name__} for table {table!r}: give an nn.Module")

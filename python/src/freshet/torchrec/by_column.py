@@ -11,9 +11,9 @@ its half of row 60 to rank 1.
 import contextlib
 import datetime
 import enum
-import threading
 import functools
 import itertools
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -200,7 +200,9 @@ def _wait_for_all_ranks(group: Any, timeout: float | None) -> None:
         with contextlib.suppress(RuntimeError):  # PyTorch takes zero for no limit.
             barrier.wait(datetime.timedelta(seconds=max(timeout, 0.001)))
         if not barrier.is_completed():
-            raise TimeoutError("some rank has not flushed: with tables that are sharded by column, flush on all of them")
+            raise TimeoutError(
+                "some rank has not flushed: with tables that are sharded by column, flush on all of them"
+            )
     try:
         barrier.wait()
     except RuntimeError as error:
