@@ -144,7 +144,9 @@ func (m Import) checkNothingToDelete(ctx context.Context, tables []client.Table,
 	for _, table := range tables {
 		counting.outcomes = append(counting.outcomes, Outcome{Table: table.Name})
 	}
-	if err := eachSlice(ctx, tables, ids.partitions, func(ctx context.Context, s slice) error { return counting.sweep(ctx, s, func(uint64) bool { return true }, 0) }); err != nil {
+	if err := eachSlice(ctx, tables, ids.partitions, func(ctx context.Context, s slice) error {
+		return counting.sweep(ctx, s, func(uint64) bool { return true }, 0)
+	}); err != nil {
 		return err
 	}
 	for _, o := range counting.outcomes {
