@@ -33,24 +33,36 @@ func TestAThousandSmallTablesAreComparedInFewMessages(t *testing.T) {
 			p.to.AskForFill(request)
 		}
 		sender := p.from.NewFeed(Options{Policy: priority.OldestFirst, Eager: true}).Open(0, request)
-		questions := 0
-		for turn := 0; turn < 10*tables && (sender.Comparing() || !sender.Idle()); turn++ {
-			for _, message := range sender.Next(0, Pace{Bytes: 16 << 10, BytesPerSecond: math.Inf(1), Serving: true}, new(Scratch), nil) {
-				reply, err := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message)
-				if reply != nil {
-					questions++
-					err = sender.HandleDifferences(0, reply)
-				}
-				if err != nil {
-					t.Fatal(err)
+		compare := func(what string) {
+			questions := 0
+			for turn := 0; turn < 10*tables && (sender.Comparing() || sender.Auditing() || !sender.Idle()); turn++ {
+				for _, message := range sender.Next(0, Pace{Bytes: 16 << 10, BytesPerSecond: math.Inf(1), Serving: true}, new(Scratch), nil) {
+					if message.GetAudited() != nil {
+						continue // that is for the copy, and not for its session
+					}
+					reply, err := receiver.Handle(Context{Decoder: new(coding.Decoder)}, message)
+					if reply != nil {
+						questions++
+						err = sender.HandleDifferences(0, reply)
+					}
+					if err != nil {
+						t.Fatal(err)
+					}
 				}
 			}
+			if questions > tables/50 {
+				t.Errorf("%s, with a fill %v: %d tables took %d messages", what, fill, tables, questions)
+			}
+			if p.to.Rows.Digest(row.Range{}) != p.from.Rows.Digest(row.Range{}) {
+				t.Errorf("%s, with a fill %v: the copies differ", what, fill)
+			}
 		}
-		if questions > tables/50 {
-			t.Errorf("with a fill %v: %d tables took %d messages", fill, tables, questions)
+		compare("the opening")
+
+		for _, table := range p.to.Rows.Tables()[:10] {
+			p.to.Merge(table, row.Row{Key: table.ID().Key(rows), Version: 2, Value: make([]byte, table.ID().Width())}, Arrival{})
 		}
-		if p.to.Rows.Digest(row.Range{}) != p.from.Rows.Digest(row.Range{}) {
-			t.Errorf("with a fill %v: the copies differ", fill)
-		}
+		sender.Audit()
+		compare("an audit")
 	}
 }
