@@ -10,9 +10,6 @@ import (
 )
 
 func TestMaxMoveHoldsBetweenPublishesThatAreInFlightTogether(t *testing.T) {
-	if knownbug.StillFails(t, "moved by 999, under a max_move of 1") {
-		return
-	}
 	c := start(t, withUserLimits("max_move: 1"))
 	publisher := c.publisher("trainer")
 	for id := range uint64(500) {

@@ -42,8 +42,13 @@ type tableWatch struct {
 	lastRefusalAt time.Duration
 }
 
-// tableWatches has a *tableWatch for each row.Table.
-type tableWatches struct{ byTable sync.Map }
+// tableWatches has a *tableWatch for each row.Table, and a *rowsInFlight for each group.
+type tableWatches struct{ byTable, byGroup sync.Map }
+
+func (ws *tableWatches) inFlight(group uint32) *rowsInFlight {
+	rows, _ := ws.byGroup.LoadOrStore(group, &rowsInFlight{})
+	return rows.(*rowsInFlight)
+}
 
 func (ws *tableWatches) of(table row.Table) *tableWatch {
 	watch, found := ws.byTable.Load(table)
@@ -54,13 +59,51 @@ func (ws *tableWatches) of(table row.Table) *tableWatch {
 }
 
 // guard refuses a request that breaks its table's limits. The request has passed all other checks, and has become entry.
-func (o *origin) guard(ctx context.Context, request *freshetv1.PublishToGroupRequest, entry []byte, propose proposer) error {
-	if len(request.Rows.GetIds()) == 0 || request.Rows.Rollback {
-		return nil
+// Unless it fails, call leave once the request has been applied or refused.
+func (o *origin) guard(ctx context.Context, request *freshetv1.PublishToGroupRequest, entry []byte, propose proposer) (leave func(), err error) {
+	leave = func() {}
+	if len(request.Rows.GetIds()) == 0 {
+		return leave, nil
 	}
 	table, err := o.table(ctx, request.Rows.Table)
 	if err != nil {
-		return invalid(err)
+		return nil, invalid(err)
+	}
+	var far []chan struct{}
+	if limits := table.Limits.Guards; limits.MaxMove > 0 {
+		far, leave = o.watches.inFlight(request.Group).enter(batch.FromRows(table.ID(), request.Rows), limits)
+	}
+	if request.Rows.Rollback {
+		return leave, nil
+	}
+	err = awaitAll(ctx, far)
+	if err == nil {
+		err = o.checkLimits(ctx, table, request, entry, propose)
+	}
+	if err != nil {
+		leave()
+		return nil, err
+	}
+	return leave, nil
+}
+
+func awaitAll(ctx context.Context, ends []chan struct{}) error {
+	for _, ended := range ends {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// checkLimits holds a request against the rows that have been applied.
+func (o *origin) checkLimits(ctx context.Context, table config.Table, request *freshetv1.PublishToGroupRequest, entry []byte, propose proposer) error {
+	if table.Limits.Guards.MaxMove > 0 {
+		if err := o.awaitEarlierTerms(ctx, request, entry, propose); err != nil {
+			return err
+		}
 	}
 	rows := batch.FromRows(table.ID(), request.Rows)
 	view := o.ledgers[request.Group].View()
@@ -86,6 +129,20 @@ func (o *origin) guard(ctx context.Context, request *freshetv1.PublishToGroupReq
 		o.log.Warn("a table's weights have changed scale", "table", table.Name, "factor", jump.Factor, "writer", request.Stamp.GetWriter())
 	}
 	return nil
+}
+
+// awaitEarlierTerms returns once this leader has applied what was in flight under the leaders before it.
+func (o *origin) awaitEarlierTerms(ctx context.Context, request *freshetv1.PublishToGroupRequest, entry []byte, propose proposer) error {
+	caughtUpIn := &o.watches.inFlight(request.Group).caughtUpIn
+	term, leads := (*o.terms.Load())[request.Group]
+	if leads && caughtUpIn.Load() == term {
+		return nil
+	}
+	_, err := isRetry(ctx, request, entry, propose) // for its way through the log, and not for its answer
+	if err == nil {
+		caughtUpIn.Store(term)
+	}
+	return err
 }
 
 // isRetry asks the group's log whether a request has been published already.

@@ -125,7 +125,8 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	if err := o.checkWritableOrRetry(ctx, request, entry, propose); err != nil {
 		return err
 	}
-	if err := o.guard(ctx, request, entry, propose); err != nil {
+	leaveGuard, err := o.guard(ctx, request, entry, propose)
+	if err != nil {
 		return err
 	}
 	rows := len(request.Rows.GetIds()) + len(request.Rows.GetDeletes())
@@ -134,6 +135,7 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 	trained := trainedTable(request.Rows)
 	table, _ := o.replica.Catalog().Table(request.Rows.GetTable())
 	finish := func(applied ledger.Outcome) {
+		leaveGuard()
 		err := applied.Err
 		done := published{err: err, sequence: sequence}
 		if err == nil {
@@ -153,7 +155,11 @@ func (o *origin) takeRequest(ctx context.Context, request *freshetv1.PublishToGr
 		}
 		answer(done)
 	}
-	return propose(ctx, proposal{group: int(request.Group), entry: entry, expires: request.Expires, request: request, done: finish})
+	err = propose(ctx, proposal{group: int(request.Group), entry: entry, expires: request.Expires, request: request, done: finish})
+	if err != nil {
+		leaveGuard()
+	}
+	return err
 }
 
 // checkOpening has group 0 take every opening before any other group does. Another group may have been overridden

@@ -76,16 +76,24 @@ func (l Limits) Check(b batch.Batch, published Published) (_ *Violation, ok bool
 	for i, id := range b.IDs {
 		keys[i] = b.Table.Key(id)
 	}
-	ok = published(b.Table, keys, func(i int, old []byte) {
-		value := b.Value(i)
-		if len(old) == len(value) { // a dense layer of another length is a new one
-			moves.consider(b.Table, b.IDs[i], distance(b.Table.Format(), value, old))
-		}
-	})
+	ok = published(b.Table, keys, func(i int, old []byte) { moves.considerMove(b.Table, b.IDs[i], old, b.Value(i)) })
 	if !ok || moves.Rows == 0 {
 		return nil, ok
 	}
 	return &moves, true
+}
+
+// MovesTooFar reports whether MaxMove, which must be set, forbids one of a row's values to follow the other.
+func (l Limits) MovesTooFar(table row.Table, id uint64, old, value []byte) bool {
+	moves := Violation{Limit: l.MaxMove}
+	moves.considerMove(table, id, old, value)
+	return moves.Rows > 0
+}
+
+func (v *Violation) considerMove(table row.Table, id uint64, old, value []byte) {
+	if len(old) == len(value) { // a dense layer of another length is a new one
+		v.consider(table, id, distance(table.Format(), value, old))
+	}
 }
 
 func (v *Violation) consider(table row.Table, id uint64, figure float64) {
