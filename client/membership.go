@@ -69,7 +69,14 @@ func askOrigins[Response any](
 	ctx context.Context, cluster *freshetv1.DescribeResponse, options []grpc.DialOption,
 	call func(context.Context, *grpc.ClientConn) (*Response, error),
 ) ([]*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	return askOriginsWithin(ctx, describeTimeout, cluster, options, call)
+}
+
+func askOriginsWithin[Response any](
+	ctx context.Context, timeout time.Duration, cluster *freshetv1.DescribeResponse, options []grpc.DialOption,
+	call func(context.Context, *grpc.ClientConn) (*Response, error),
+) ([]*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers, refusals := make([]*Response, len(cluster.Origins)), make([]error, len(cluster.Origins))
 	var asking sync.WaitGroup

@@ -33,8 +33,13 @@ func resumeAtLeaders(
 	ctx context.Context, cluster *freshetv1.DescribeResponse, request *freshetv1.ResumeRequest, options []grpc.DialOption,
 ) ([]*freshetv1.ResumedGroup, error) {
 	groups := make([]*freshetv1.ResumedGroup, cluster.Groups)
-	for {
-		answers, err := askOrigins(ctx, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.ResumeResponse, error) {
+	outcome := "it may or may not have resumed"
+	if request.DryRun {
+		outcome = "nothing was resumed"
+	}
+	for patience := describeTimeout; ; {
+		asked := time.Now()
+		answers, err := askOriginsWithin(ctx, patience, cluster, options, func(ctx context.Context, node *grpc.ClientConn) (*freshetv1.ResumeResponse, error) {
 			return freshetv1.NewMembershipServiceClient(node).Resume(ctx, request)
 		})
 		for _, answer := range answers {
@@ -48,9 +53,13 @@ func resumeAtLeaders(
 		if err != nil || unanswered < 0 {
 			return groups, err
 		}
+		if time.Since(asked) >= patience {
+			patience *= 2 // a node that has just started can be slow at every try
+		}
 		select {
 		case <-ctx.Done():
-			return groups, fmt.Errorf("group %d has no leader (`freshet status` says why): %w", unanswered, ctx.Err())
+			return groups, fmt.Errorf("no leader of group %d has answered, so %s. `freshet status` says why. "+
+				"If the nodes are still loading, run this again, with a longer --timeout: %w", unanswered, outcome, ctx.Err())
 		case <-time.After(200 * time.Millisecond):
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
@@ -34,7 +33,7 @@ func (l *cachedLimit) at(now time.Duration) (uint64, error) {
 }
 
 // containerLimit is guarded by lastReading.
-var containerLimit = cachedLimit{read: memlimit.FromCgroup}
+var containerLimit = cachedLimit{read: readContainerLimit}
 
 // lastReading is shared by the callers of one tick, since a reading takes an idle node as long as the rest of that tick.
 var lastReading struct {

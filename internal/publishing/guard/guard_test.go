@@ -123,6 +123,26 @@ func TestAScaleWatchNoticesJumpsAndNotTraining(t *testing.T) {
 	}
 }
 
+func TestAScaleWatchNoticesAMinorityOfRowsOnlyIfTheyOutgrowTheOthers(t *testing.T) {
+	for first, want := range map[float64]bool{1: true, 1e-6: false} {
+		table, rows, noticed := row.NewTable("items", row.FP32, 1), stored{}, false
+		var watch ScaleWatch
+		for step := range 60 {
+			weights := slices.Repeat([][]float32{{1}}, 500)
+			for i := range len(weights) / 8 {
+				weights[i] = []float32{float32(first * math.Pow(1.5, float64(min(step, 35))))}
+			}
+			b := batchOf(table, weights...)
+			_, jumped := watch.Observe(time.Duration(step)*time.Second, b, rows.read)
+			noticed = noticed || jumped
+			rows.publish(b)
+		}
+		if noticed != want {
+			t.Errorf("an eighth of the rows grew a millionfold from %g, beside others of 1, and noticed is %v", first, noticed)
+		}
+	}
+}
+
 func TestAScaleWatchNoticesGrowthInSmallStepsOnce(t *testing.T) {
 	table, rows, jumps := row.NewTable("items", row.FP32, 1), stored{}, 0
 	var watch ScaleWatch

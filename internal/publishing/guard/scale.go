@@ -15,6 +15,9 @@ const (
 	// It has also changed scale if most have grown by growthFactor since they were first sampled in a span of growthSpan.
 	// Training takes a new row to ten times its first step, but not to a thousand. mostBaselines rows are remembered.
 	growthFactor, growthSpan, mostBaselines = 1000, 15 * time.Minute, 4096
+	// A minority of rows, such as one rank's, counts once a window of samples have grown that much
+	// and are also outsizeFactor times the largest of the span's first window of rows. A new row that catches up with the others is not.
+	outsizeFactor = 100
 	// One write in sampleEvery is sampled. So are the first freeSamples of each second, lest a slow table go unwatched.
 	sampleEvery = 512
 	freeSamples = 256
@@ -58,14 +61,33 @@ type growth struct {
 	// ratios and count are as in ScaleWatch.
 	ratios [window]float64
 	count  int
+	// largest is among the first window of baselines. outsized counts the samples that are far above it, and the last grew by outsizedBy.
+	largest    float64
+	outsized   int
+	outsizedBy float64
+}
+
+// factor returns how much most rows have grown, or else an outsized minority.
+func (g *growth) factor() float64 {
+	if g.outsized >= window {
+		return g.outsizedBy
+	}
+	return medianOf(g.ratios)
 }
 
 func (g *growth) add(name sampled, oldNorm, norm float64) {
 	if baseline, known := g.baselines[name]; known {
 		g.ratios[g.count%window] = norm / baseline
 		g.count++
+		if norm >= growthFactor*baseline && norm >= outsizeFactor*g.largest {
+			g.outsized++
+			g.outsizedBy = norm / baseline
+		}
 	} else if len(g.baselines) < mostBaselines {
 		g.baselines[name] = max(oldNorm, norm)
+		if len(g.baselines) <= window {
+			g.largest = max(g.largest, oldNorm, norm)
+		}
 	}
 }
 
@@ -93,7 +115,7 @@ func (w *ScaleWatch) Observe(now time.Duration, b batch.Batch, published Publish
 	}
 	factor := medianOf(w.ratios)
 	jumped = factor >= jumpFactor || factor <= 1.0/jumpFactor
-	if grown := medianOf(w.growth.ratios); !jumped && grown >= growthFactor {
+	if grown := w.growth.factor(); !jumped && grown >= growthFactor {
 		factor, jumped = grown, true
 	}
 	if jumped {
