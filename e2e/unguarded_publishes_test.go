@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestMaxMoveHoldsBetweenPublishesThatAreInFlightTogether(t *testing.T) {

@@ -1,13 +1,17 @@
-# Publishes in flight pass `max_move`
+# Publishes in flight passed `max_move`
 
-**Open.**
+**Fixed.**
 
 **Found by** a model that played the limits which the documents admitted.
 
 **How it showed.** Under a limit of 1, most of 20 new rows moved by 2,800.
 
-**Cause.** The guard reads only applied rows.
+**Cause.** The guard read only applied rows.
 
-**What was tried, and what is left.** Nothing was built. The leader could keep the values in flight by key, and send a request that is far from one of those through the log's barrier, as it does for one that is far from the applied row. That puts a map on the path of each guarded row.
+**Fix.** The leader keeps each guarded write until it is applied or refused. A request that is too far from one of those waits for it, and is then checked. A new leader first sends one query through the log, so that it has applied what its predecessors had in flight.
 
-**Test.** `TestMaxMoveHoldsBetweenPublishesThatAreInFlightTogether` is expected to fail.
+**Not chosen.** Waiting for every write of the same row is simpler, but a hot row would then take one publish for each commit.
+
+**Cost.** An entry in a map for each row in flight, in tables that have a `max_move`. It was not timed.
+
+**Test.** `TestMaxMoveHoldsBetweenPublishesThatAreInFlightTogether`. The change of leader has no test.

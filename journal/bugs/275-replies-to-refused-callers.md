@@ -1,13 +1,11 @@
-# A node's replies to refused callers are charged to no budget
+# A plain host's replies to refused callers are charged to no budget
 
-**Open.**
+**Open.** It is ruled out for origin nodes and relays.
 
 **Found by** a model that read the documents for faults stated as limits.
 
-**How it showed.** Each first try from another site costs about 2 KB on top of the budget.
+**Ruled out.** An origin node or relay refuses before any TLS handshake, and charges the connection and the refusal to the caller's link: `TestAClientOfAnotherSiteIsToldWhereToRun`.
 
-**Cause.** The handshake comes before the refusal, and no reserve is kept for it.
+**What is left.** A plain host has no share of a budget to charge, and a caller that is in no site has no link. After 20 refusals an address gets no answer for a minute. A reserve for that was not tried: nothing bounds the number of hosts or callers.
 
-**What was tried, and what is left.** Nothing was built. The replies were not measured apart from the callers' own packets, which no node can stop.
-
-**Test.** `TestTheFirstTriesOfRefusedReadersFitInWhatABudgetLeavesSpare` is expected to fail, but counts only the callers' bytes. The replies have no expected failure of their own.
+**Test.** `TestTheFirstTriesOfRefusedReadersFitInWhatABudgetLeavesSpare` is expected to fail, but counts only the callers' bytes. The hosts' replies have no expected failure of their own.

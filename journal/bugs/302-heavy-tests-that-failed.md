@@ -9,8 +9,9 @@ Each now runs `freshet resume`, as the manual says. No size, limit or assertion 
 | `TestARegionWithASmallBacklogIsFedAfterTheOriginRestarts` | The same. | Passed. Rows flowed after 1 s. |
 | `TestAClusterHoldsTenThousandTables` | It empties a relay as it restarts the origin. It also asked that relay for metrics before it listened. | Failed beside a build, and passed by itself. |
 
-**Still open.** In the run beside a build, the relays kept hanging up on the restarted origin nodes for about 20 s ("nothing heard for 4s"), and leaders changed.
+**`resume`.** In the run beside a build, the relays kept hanging up on the restarted origin nodes for about 20 s ("nothing heard for 4s"), and leaders changed.
 `freshet resume` gave up after its 30 s with "group 1 has no leader", though the logs show that all three groups resumed. An earlier run, without `resume`, had such hang-ups too.
-We did not find out why an origin node with 10,000 tables is silent for that long after a start. It has no expected failure, since no short test shows it every time.
+By reading, each call of it had 3 s, so a leader that was always slower resumed and was never heard. That time now doubles, and the error says whether anything may have been resumed: `TestResumeWaitsForALeaderThatIsAlwaysSlow`, `TestAResumeThatIsNotAnsweredSaysThatItMayHaveTakenEffect`.
+A profile of such a start, which took 23 s on three cores, has 21% in loading checkpoints, 33% in replay and 17% in the collector. Each node makes 600,000 tables. That is unchanged.
 
 The other 15 tests of `lanes/skips.txt` were not run with these.

@@ -151,7 +151,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 168: [A rollback waits for a region that is cut off, while healthy ones serve the bad rows](168-rollback-waits-for-a-cut-off-region.md)
 - 169: [After `history` is shortened, or a clock has been ahead, a good rollback is refused](169-good-rollback-is-refused.md)
 - 170: [A table can grow 390,000 times with no warning](170-gradual-growth-raises-no-warning.md)
-- 171: [Publishes in flight pass `max_move`](171-publishes-in-flight-pass-max-move.md)
+- 171: [Publishes in flight passed `max_move`](171-publishes-in-flight-pass-max-move.md)
 - 181: [On a GPU, a Ranker on its own stream scores with freed memory](181-ranker-reads-freed-gpu-memory.md)
 - 182: [A Ranker moves to a release with other sizes or tables](182-ranker-moves-to-other-sizes.md)
 - 183: [A Ranker scores one release's rows with another's tower](183-ranker-mixes-two-releases.md)
@@ -232,7 +232,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 272: [`change-relays` once did not finish its change](272-change-of-relays-did-not-finish.md)
 - 273: [After flipped bits a node or region stayed mute](273-mute-after-flipped-bits.md)
 - 274: [Hosts are stranded when their relays' addresses change](274-hosts-stranded-by-new-addresses.md)
-- 275: [A node's replies to refused callers are charged to no budget](275-replies-to-refused-callers.md)
+- 275: [A plain host's replies to refused callers are charged to no budget](275-replies-to-refused-callers.md)
 - 281: [The trainers' Secret held another model's certificate](281-trainers-secret.md)
 - 282: [Changing the regions broke the metrics of the origin](282-gauges-of-regions.md)
 - 283: [Under the chart, a pod could read its neighbours' keys](283-pods-share-keys.md)
