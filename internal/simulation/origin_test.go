@@ -150,7 +150,7 @@ func (w *world) applyLog(n *node, end int) {
 		if e.override {
 			n.lineage.Forget()
 		}
-		n.lineage.Issue(e.terms, e.version)
+		n.lineage.Issue(e.terms, e.version, 0)
 		w.issued[e.version] = true
 		for p, writes := range e.writes {
 			n.exporter.Copy(n.copyID(partition.ID(p))).SetHistory(e.terms, false)

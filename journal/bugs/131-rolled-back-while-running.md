@@ -1,5 +1,22 @@
 # A running machine that is rolled back loses publishes unseen
 
-**Open.** Found by a model that read the journal and the documents. Not attempted again since [the last try](rolled-back-while-running.md). The proposal is that marks carry a hash of the log.
+**Fixed in part.** Found by a model that read the journal and the documents. [The last try](rolled-back-while-running.md) has the three cases. None has been run on real machines.
 
-`TestALossIsSeenThoughRolledBackMachinesIssueItsVersionAgain`, `TestALossIsSeenThoughOnlyAHostIsAheadOfClocksThatStayBack` and `TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim` are expected to fail.
+**Cause.** Both futures of the term have one id, and with clocks that go back they use the same versions.
+
+**Fix.** Each member hashes its term's entries. Each run of versions, of which one begins every second, gets 16 bits of that hash as its tag.
+
+1. A seal has its version's tag in the low bits of its MAC. Relays keep seals without reading them, so no message or folder of theirs changes. A good seal with another tag halts the group.
+2. A relay that began on an empty folder hands its hosts' older seals on to the origin, for 10 s.
+3. A member's questions have its newest version and tag. A leader that has trimmed the sums goes by those.
+4. The override that follows gives the forked term another id. That is what the last try lacked: relays then set their rows aside, and a salvage parts from the log where the term began, all by their usual rules.
+
+The hash begins anew with each term, and is unknown after a load of an older image. Otherwise members that were upgraded at different points would differ, and halt a sound group.
+
+**Tests.** `TestALossIsSeenThoughRolledBackMachinesIssueItsVersionAgain` and `TestALossIsSeenThoughOnlyAHostIsAheadOfClocksThatStayBack`, whose leader now makes seals as a real one does. `TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim`, `TestAnOverrideTellsTheTwoFuturesOfATermApart` and `TestMembersOfOneFutureTakeEachOthersSeals`.
+
+**Cost.** Two short hashes for each version, and up to 400 KB more in a group's image. A forged seal has to hit 48 bits, where it was 64. An override's entry can have a fifth word.
+
+**Considered.** A new term every few seconds would need no new rule at all, but every copy keeps and checks its terms, and forgets all but 4,096.
+
+**Open.** Futures share the tag of the snapshot's own second: `TestALossIsSeenThoughItEndsInTheSecondOfTheSnapshot`. A tag for each version would close that, at 650 MB a group for the 18 hours that runs are kept, at 5,000 versions a second. Tags agree by chance once in 65,536. If the lost future went on to an election, the loss is seen by its term, and no term is renamed: a salvage then takes the lost rows from before that election for superseded.

@@ -1,6 +1,6 @@
 # A loss goes unseen if the origin's running machines are rolled back
 
-**Outside the fault model.** When it was open, this file said: Two fixes were tried for the first case, and failed. This is what remains of [bug 28](28-unseen-loss.md) and of [two futures of one term](two-futures-of-one-term.md).
+**Outside the fault model.** It has since been [fixed in part](131-rolled-back-while-running.md). When it was open, this file said: Two fixes were tried for the first case, and failed. This is what remains of [bug 28](28-unseen-loss.md) and of [two futures of one term](two-futures-of-one-term.md).
 
 **How it shows.** Origin machines are rolled back with their memory, as from a snapshot of a running virtual machine, and go on leading.
 The first two cases need clocks that go back too, and are not set right until the group's versions have reached the lost ones.

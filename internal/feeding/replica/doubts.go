@@ -68,6 +68,7 @@ type doubting struct {
 	// Invariant: it moves on only while the copy covers it, so a loss is not forgotten.
 	known  history.Thrice[history.Claim]
 	doubts []doubt
+	older  olderSeal
 	// distrustUntil is the last time that a proved doubt ended, or zero.
 	distrustUntil time.Duration
 }
@@ -189,6 +190,7 @@ func (c *Copy) hearSubscriber(now time.Duration, peer *Peer, request *wire.Subsc
 	if !peer.Local() || peer.Removed() {
 		return
 	}
+	c.hearHostsSeal(DecodeSeal(request.Seal))
 	claim := DecodeClaim(request.Known)
 	// It may have rows of a term, and no mark yet. Their versions could be flipped bits, but that term has issued something.
 	if term := theirs.Term(); term.ID != 0 && term.After >= claim.Version {
@@ -254,6 +256,7 @@ func (c *Copy) followRestoredRelay(now time.Duration) {
 
 // tickDoubts ends the doubts that are settled, and notes those that are proved.
 func (c *Copy) tickDoubts(now time.Duration) {
+	c.tickOlderSeal(now)
 	c.dropDoubts(now, func(d doubt) bool { return c.covers(d.Claim) || d.reportOnly && d.peer.Closed() })
 	for i := range c.doubting.doubts {
 		d := &c.doubting.doubts[i]
@@ -326,12 +329,13 @@ func (c *Copy) Claims(now time.Duration) (claims []*wire.Claim, routine bool) {
 		if d.source == fromSubscriber && d.proved && d.peer.Remote.Role == Host {
 			add(wire.Claim_KIND_HOSTS, d.Claim)
 			if d.seal.MAC != 0 {
-				sealed := EncodeClaim(d.seal.Claim)
-				sealed.Kind, sealed.Mac = wire.Claim_KIND_HOSTS, d.seal.MAC
-				claims = append(claims, sealed)
+				claims = append(claims, hostsClaim(d.seal))
 			}
 			routine = false
 		}
+	}
+	if older := c.doubting.older; older.shownSince != 0 {
+		claims, routine = append(claims, hostsClaim(older.Seal)), false
 	}
 	return claims, routine
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // A relay believes the marks and rows of any relay that feeds it. So they cannot show the origin that it has lost
@@ -42,6 +43,8 @@ type sealing struct {
 	passedOnAt map[int]time.Duration
 	// heard has what the last seal from an origin node said, even if a higher one is kept.
 	heard map[int]heardSeal
+	// first has the version of a group's first seal, if the folder had none.
+	first map[int]row.Version
 	// incomplete says that the folder had versions and no seals, and that no origin node has sent one since.
 	incomplete bool
 	stuck      atomic.Bool
@@ -120,6 +123,7 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 	defer s.mu.Unlock()
 	if s.passedOnAt == nil {
 		s.passedOnAt, s.heard = map[int]time.Duration{}, map[int]heardSeal{}
+		s.first = map[int]row.Version{}
 	}
 	for _, encoded := range seals {
 		if encoded.Group >= uint32(n.options.Shape().Groups) {
@@ -127,6 +131,9 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 		}
 		group, seal := int(encoded.Group), DecodeSeal(encoded)
 		kept := s.of(group)
+		if kept == (history.Seals{}) {
+			s.first[group] = seal.Version
+		}
 		at, dated := s.passedOnAt[group]
 		switch {
 		case from.Remote.Role == Origin:

@@ -42,6 +42,15 @@ func (h History) Begin(term Term) History {
 	return h
 }
 
+// Rename returns the history with another id for one of its terms.
+func (h History) Rename(old, id uint64) History {
+	h.Terms = slices.Clone(h.Terms)
+	if at := slices.IndexFunc(h.Terms, func(term Term) bool { return term.ID == old }); at >= 0 {
+		h.Terms[at].ID = id
+	}
+	return h
+}
+
 // Join returns a later part of a history, with as much of h as leads up to it.
 func (h History) Join(later History) History {
 	if len(later.Terms) > 0 {

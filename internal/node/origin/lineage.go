@@ -114,6 +114,9 @@ func (o *origin) overrideEntry(group int) []byte {
 	l.Refusals().ExpectOverride(term)
 	o.time.goOnAlone()
 	entry := ledger.OverrideEntry(o.time.now(), term, l.Refusals().LostEra())
+	if forked := l.Refusals().ForkedTerm(); forked != 0 {
+		entry = ledger.Renaming(entry, forked)
+	}
 	if o.regionsMayBeAhead(group) {
 		return ledger.Closing(entry)
 	}

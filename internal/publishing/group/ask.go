@@ -99,6 +99,9 @@ func (g *group) question(now time.Duration) *question {
 	if m := g.member; m != nil {
 		q.Silent = m.admission == silent
 		q.Log, q.Subject = m.proof.excerpt(), m.proof.subject()
+		if !m.overruled() { // as in requiredCommit
+			q.Landmark = m.condition.Landmark
+		}
 	}
 	return q
 }

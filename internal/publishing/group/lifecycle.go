@@ -54,6 +54,7 @@ func (g *group) newMember(c bootstrap, log *storage, hard wal.State) *member {
 	m.restartTerms.member = m
 	m.rowCheck.member = m
 	g.member = m
+	g.condition.Landmark = Landmark{} // it may be of the history that an earlier member gave up
 	g.mayHaveCheckpoint = true
 	return m
 }

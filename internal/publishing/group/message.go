@@ -42,6 +42,8 @@ type question struct {
 	// Log describes the asker's log, which Subject names, if it has a member. See proof.go.
 	Log     *excerpt `json:",omitempty"`
 	Subject subject  `json:",omitzero"`
+	// Landmark is that of the asker's machine. It stands in for the sums of entries that have been trimmed.
+	Landmark Landmark `json:",omitzero"`
 	// Busy makes this the reply of a node that is running, but cannot answer yet.
 	// An answer with nothing in it would pass for an empty folder's.
 	Busy bool `json:",omitempty"`

@@ -146,6 +146,8 @@ type Machine interface {
 	HurryDigest()
 	// Audit says that another member has the same state, so copies may be repaired from it.
 	Audit()
+	// Contradicts reports whether the machine has provably passed another's landmark by other entries. It alone is called off the lane.
+	Contradicts(theirs Landmark) bool
 	// Freeze must be quick. The slow part is left to the Image.
 	Freeze() Image
 }
@@ -159,6 +161,12 @@ type Image interface {
 	Saved()
 }
 
+// Landmark names a machine's state. A machine remembers its own for far longer than the log has their entries.
+type Landmark struct {
+	Version uint64
+	Tag     uint16
+}
+
 // Condition is a machine's account of itself.
 type Condition struct {
 	// Notes are entries that a leader wants proposed. They may be lost.
@@ -166,6 +174,8 @@ type Condition struct {
 	// Digest is from the last round finished since the state was loaded. Digesting says that one is running.
 	Digest    Digest
 	Digesting bool
+	// Landmark is that of the last entry applied.
+	Landmark Landmark
 	// Damaged says that the state in memory has failed a check, and must be loaded again.
 	Damaged bool
 	// Warm says that the machine could start to lead at no cost.

@@ -88,6 +88,9 @@ func (p *proof) checkLogOf(from string, q *question) *logCheck {
 	v.Holds, v.Clash = m.outline.judge(q.Log)
 	v.HoldsAll, _ = m.outline.judge(&excerpt{q.Log.outline, q.Log.Last})
 	v.Void, v.MayHaveLost = m.outline.judgeTail(q.Log)
+	if isTrimmed := q.Log.Committed < m.sums.log[0].Index; isTrimmed && v.Holds && m.machine.Contradicts(q.Landmark) {
+		v.Holds, v.HoldsAll, v.Clash = false, false, true
+	}
 	return v
 }
 

@@ -9,7 +9,7 @@ package group
 //   - A logCheck (proof.go) has the sums of the last entries that both logs have, so that the two are known to differ.
 //
 // A sum of zero is unknown, and contradicts nothing: the oldest format of checkpoint has none.
-// Nor are the sums of trimmed entries known, but for those that another node last asked about.
+// Nor are the sums of trimmed entries known, but for those that another node last asked about. A Landmark stands in for them.
 //
 // Every sum has even parity. One with a flipped bit is odd, as are all that are made from it, and those are unknown too.
 

@@ -11,7 +11,6 @@ import (
 	versions "github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/storage/disk"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The leader's machine and a follower's are rolled back, memory and all, and the third is not. One seed is played twice
@@ -216,11 +215,8 @@ func TestAMemberFromAnotherFutureIsKnownToOthersThatHaveRestarted(t *testing.T) 
 	})
 }
 
-// The leader no longer has the sum of the third member's last entry, and takes it for one that lags.
+// The leader no longer has the sum of the third member's last entry, and goes by its landmark.
 func TestAMemberFromAnotherFutureKeepsItsRowsThoughItReturnsAfterATrim(t *testing.T) {
-	if knownbug.StillFails(t, "o2 had the last copy of an acknowledged row, and has given it up") {
-		return
-	}
 	playTwoFutures(t, func(lost, kept *rescues) {
 		last := diverge(lost, kept, 3*time.Second)
 		kept.trimLogs()

@@ -35,6 +35,8 @@ type leaderAndRelay struct {
 	// toRelay and toOrigin are nil while the link is cut.
 	toRelay, toOrigin *replica.Peer
 	lives             uint64
+	// seal is nil unless the leader makes seals.
+	seal func(int, replica.Identity, time.Duration) history.Seal
 }
 
 func siteOptions(name, site string, role replica.Role, incarnation uint64) replica.Options {
@@ -62,7 +64,7 @@ func (s *leaderAndRelay) startOn(log [][]byte) {
 	s.cut()
 	s.lives++
 	s.origin = exporter.New(exporter.Options{
-		Options: siteOptions("origin", "home", replica.Origin, s.lives), Regions: []string{"east"},
+		Options: siteOptions("origin", "home", replica.Origin, s.lives), Regions: []string{"east"}, Seal: s.seal,
 		Admit: func(now time.Duration, asked exporter.Subscription) bool {
 			return s.ledger.Refusals().Admit(now, asked)
 		},

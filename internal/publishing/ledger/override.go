@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
 // kindOverride is followed by 8 bytes each: the wall clock in nanoseconds, a term's id, an era, and flags.
-// In older logs it has only the first, or the first three.
+// In older logs it has only the first, or the first three. A fifth is the id of a term that has had two futures.
 const kindOverride = 20
 
 // These are the flags of an override. Every new one has the first two, and higher bits are ignored. An older entry must be replayed as it was
@@ -40,12 +42,16 @@ func OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
 
 // Closing has an entry from OverrideEntry close the group too. It reuses the entry's memory.
 func Closing(entry []byte) []byte {
-	entry[len(entry)-8] |= closesGroup
+	entry[1+3*8] |= closesGroup
 	return entry
 }
 
+// Renaming has an entry from OverrideEntry give another id to a term that has had two futures. Every copy that is
+// still in that term then counts as on a lost log, and quarantines its rows. A salvage parts from the log where the term began.
+func Renaming(entry []byte, term uint64) []byte { return binary.LittleEndian.AppendUint64(entry, term) }
+
 func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
-	if len(body) != 8 && len(body) != 24 && len(body) != 32 {
+	if len(body) != 8 && len(body) != 24 && len(body) != 32 && len(body) != 40 {
 		return 0, errMalformed
 	}
 	wall, era := time.Unix(0, int64(binary.LittleEndian.Uint64(body))), l.version.Era()
@@ -53,8 +59,11 @@ func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 		l.keepHistory(l.history, binary.LittleEndian.Uint64(body[8:]))
 		era = max(era, min(binary.LittleEndian.Uint64(body[16:]), era+maxLostEras))
 	}
+	if len(body) == 40 {
+		l.keepHistory(l.history.Rename(binary.LittleEndian.Uint64(body[32:]), TermID(xxh3.Hash(body), false)), l.nextTerm)
+	}
 	var flags uint64
-	if len(body) == 32 {
+	if len(body) >= 32 {
 		flags = binary.LittleEndian.Uint64(body[24:])
 	}
 	if flags&fencesWriters != 0 {

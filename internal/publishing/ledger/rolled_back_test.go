@@ -8,9 +8,12 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/knownbug"
 )
 
@@ -21,9 +24,6 @@ func TestALossIsSeenThoughRolledBackMachinesBeginNoTerm(t *testing.T) {
 
 // Another publish gets the very version of the relay's last mark.
 func TestALossIsSeenThoughRolledBackMachinesIssueItsVersionAgain(t *testing.T) {
-	if knownbug.StillFails(t, "the relay is fed, and serves a row that the origin has lost") {
-		return
-	}
 	rollBackWhileTheRegionIsAway(t, clocksStayBack)
 }
 
@@ -35,8 +35,68 @@ const (
 	clocksStayBack
 )
 
-func rollBackWhileTheRegionIsAway(t *testing.T, clocks rolledBackClocks) {
+// newRolledBack returns a leader that makes seals, as an origin node's does. With right clocks a loss shows even without.
+func newRolledBack(t *testing.T, clocks rolledBackClocks) *leaderAndRelay {
 	s := newLeaderAndRelay(t)
+	if clocks == clocksStayBack {
+		s.seal = func(_ int, relay replica.Identity, heard time.Duration) history.Seal {
+			return s.ledger.Refusals().SealFor(relay, heard)
+		}
+		s.startOn([][]byte{append([]byte{kindKey}, make([]byte, len(lineage.Key{}))...)})
+	}
+	return s
+}
+
+func TestAnOverrideTellsTheTwoFuturesOfATermApart(t *testing.T) {
+	s := rollBackWhileTheRegionIsAway(t, clocksStayBack)
+	held := s.relay.Copy(partition.BaseModel.Copy(0))
+	lost := held.Position()
+	if s.ledger.Refusals().Halted(s.now) == nil || len(s.ledger.Refusals().Unsafe(s.origin.Testimonies(0))) == 0 {
+		t.Error("the group takes publishes, or would be overridden before the relay's rows are safe")
+	}
+	s.relay.KeepLostRows()
+	s.commit(Renaming(OverrideEntry(noon.Add(s.now), 7, 0), s.ledger.Refusals().ForkedTerm()))
+	s.run(siteBound)
+	quarantined := false
+	if err := held.QuarantineIfWanted(func(_, _ string) error { quarantined = true; return nil }); err != nil || !quarantined {
+		t.Errorf("the relay has not set its rows aside (%v)", err)
+	}
+	if fork := history.LastShared(lost, s.ledger.history.At(s.ledger.version)); fork >= lost.Highest {
+		t.Error("a salvage would take the lost row for one that the log has")
+	}
+	s.run(siteBound)
+	if got, answered := s.lookUp(1); !answered || got.Value[0] != 1 || got.Version <= lost.Highest {
+		t.Errorf("after the override the relay answers %v (%v)", got, answered)
+	}
+}
+
+// One member has followed the term from its start, and the others have loaded images of it: one without tags, as older ones are.
+func TestMembersOfOneFutureTakeEachOthersSeals(t *testing.T) {
+	first := newSealingLeader(t)
+	loaded, upgraded := first.restored(first.backUp()), first.restored(first.backUp())
+	saved := upgraded.refusals.Save()
+	saved.Tags, saved.Hash = nil, 0
+	upgraded.refusals.Load(upgraded.history.At(upgraded.version), saved)
+	members := []fixture{first, loaded, upgraded}
+	for i := range 8 {
+		entry := SalvageEntry(noon.Add(time.Duration(i/3)*time.Hour), 1)
+		if i == 4 {
+			entry = TermEntry(3)
+		}
+		for _, f := range members {
+			f.applyAll(entry)
+		}
+		_, want := first.refusals.Newest()
+		for _, f := range members {
+			if _, tag := f.refusals.Newest(); want == 0 || tag != want && (tag != 0 || f != upgraded || i > 4) {
+				t.Errorf("after entry %d the tags are %d and %d", i, want, tag)
+			}
+		}
+	}
+}
+
+func rollBackWhileTheRegionIsAway(t *testing.T, clocks rolledBackClocks) *leaderAndRelay {
+	s := newRolledBack(t, clocks)
 	s.connect()
 	s.elect()
 	s.publish(1, 1)
@@ -70,6 +130,22 @@ func rollBackWhileTheRegionIsAway(t *testing.T, clocks rolledBackClocks) {
 	if got, answered := s.lookUp(1); answered && got.Version < lost {
 		t.Errorf("after an audit, the relay went back from version %d to %d", lost, got.Version)
 	}
+	return s
+}
+
+// The relay's last seal is from the very second of the snapshot, whose tag both futures share.
+func TestALossIsSeenThoughItEndsInTheSecondOfTheSnapshot(t *testing.T) {
+	if knownbug.StillFails(t, "the loss is not seen") {
+		return
+	}
+	lost := newSealingLeader(t)
+	kept := lost.restored(lost.backUp())
+	second := lost.version.Time()
+	lost.applyAll(SalvageEntry(second, 1))
+	kept.applyAll(SalvageEntry(second, 2))
+	if kept.hearOfSeals(time.Second, "relay", lost.seal(wire.Claim_KIND_SEALED)); kept.Refusals().Halted(time.Hour) == nil {
+		t.Error("the loss is not seen")
+	}
 }
 
 // runWithHost is run, with a host on a new connection to the relay.
@@ -96,14 +172,11 @@ func TestALossIsSeenThoughOnlyAHostIsAheadOfRolledBackMachines(t *testing.T) {
 
 // The group never issues the lost version again, but the relay cannot know.
 func TestALossIsSeenThoughOnlyAHostIsAheadOfClocksThatStayBack(t *testing.T) {
-	if knownbug.StillFails(t, "the host serves a row that the origin has lost") {
-		return
-	}
 	rollBackWhileOnlyAHostIsAhead(t, clocksStayBack)
 }
 
 func rollBackWhileOnlyAHostIsAhead(t *testing.T, clocks rolledBackClocks) {
-	s := newLeaderAndRelay(t)
+	s := newRolledBack(t, clocks)
 	host := serving.NewHost(serving.HostOptions{
 		Options: siteOptions("host", "east", replica.Host, 1), Relays: func(partition.ID) []string { return []string{"relay"} },
 	})

@@ -60,7 +60,7 @@ func (l *Ledger) issue(version row.Version) bool {
 	}
 	l.beginRecording(version)
 	l.setVersion(version)
-	l.refusals.Issue(l.history, version)
+	l.refusals.Issue(l.history, version, l.entryHash)
 	return !l.versionDamaged()
 }
 

@@ -27,7 +27,7 @@ func TestAColdStartLastsWhileAnyoneIsAheadEvenWithoutASeal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var l Refusals
 			l.Load(history.Position{}, Saved{})
-			l.Issue(history.History{}.Begin(history.Term{ID: term}), logged)
+			l.Issue(history.History{}.Begin(history.Term{ID: term}), logged, 0)
 			l.AddKey(Key{1})
 			l.EndTerm()
 			l.SetWitnessed(false)

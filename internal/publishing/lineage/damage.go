@@ -49,5 +49,8 @@ func (s Saved) Sum(position history.Position) history.Sum {
 	for _, number := range s.Runs {
 		sum = sum.With(number, 0)
 	}
-	return sum
+	for _, tag := range s.Tags {
+		sum = sum.With(uint64(tag), 0)
+	}
+	return sum.With(s.Hash, 0)
 }

@@ -24,10 +24,15 @@ const (
 // Key must be random, and belongs to one group.
 type Key [32]byte
 
-func (k *Key) seal(claim history.Claim) history.Seal {
+// seal puts a tag that is known in the low bits of the MAC, where relays keep it without knowing. The other 48 cover it.
+func (k *Key) seal(claim history.Claim, tag Tag) history.Seal {
 	mac := hmac.New(sha256.New, k[:])
 	mac.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, claim.Term), uint64(claim.Version)))
-	return history.Seal{Claim: claim, MAC: max(binary.LittleEndian.Uint64(mac.Sum(nil)), 1)}
+	if tag == 0 {
+		return history.Seal{Claim: claim, MAC: max(binary.LittleEndian.Uint64(mac.Sum(nil)), 1)}
+	}
+	mac.Write(binary.LittleEndian.AppendUint16(nil, uint16(tag)))
+	return history.Seal{Claim: claim, MAC: binary.LittleEndian.Uint64(mac.Sum(nil))<<16 | uint64(tag)}
 }
 
 // sealing is the part of Refusals that makes and checks seals.
@@ -41,7 +46,8 @@ type sealing struct {
 func (l *Refusals) sealNewest() {
 	newest := history.Seal{Claim: l.past.position.ClaimOf(l.past.position.Highest)}
 	if len(l.keys) > 0 {
-		newest = l.keys[len(l.keys)-1].seal(newest.Claim)
+		tag, _ := l.past.find(newest.Version)
+		newest = l.keys[len(l.keys)-1].seal(newest.Claim, tag)
 	}
 	if l.sound() {
 		l.newest = history.Keep(newest)
@@ -50,7 +56,27 @@ func (l *Refusals) sealNewest() {
 
 // isSealed reports whether a claim is in this group's own words.
 func (l *Refusals) isSealed(t exporter.Testimony) bool {
-	return t.MAC != 0 && slices.ContainsFunc(l.keys, func(key Key) bool { return key.seal(t.Claim).MAC == t.MAC })
+	_, sealed := l.unseal(t)
+	return sealed
+}
+
+// unseal is isSealed, and also returns the tag of a good seal that has one.
+func (l *Refusals) unseal(t exporter.Testimony) (_ Tag, sealed bool) {
+	for _, tag := range []Tag{Tag(t.MAC), 0} {
+		if t.MAC != 0 && slices.ContainsFunc(l.keys, func(key Key) bool { return key.seal(t.Claim, tag).MAC == t.MAC }) {
+			return tag, true
+		}
+	}
+	return 0, false
+}
+
+// covers is past.covers, by the tag in a good seal. It checks the MAC, which is slow, only if the tag would matter.
+func (l *Refusals) covers(t exporter.Testimony) bool {
+	if l.past.covers(t.Claim, Tag(t.MAC)) {
+		return true
+	}
+	tag, _ := l.unseal(t)
+	return l.past.covers(t.Claim, tag)
 }
 
 func isSeal(t exporter.Testimony) bool {

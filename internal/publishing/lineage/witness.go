@@ -100,12 +100,12 @@ type witnessing struct {
 func (l *Refusals) lacks(t exporter.Testimony) bool {
 	if isSeal(t) {
 		// A liar may show a seal that is too old to judge, or pass on one that is none.
-		return !l.past.covers(t.Claim) && !l.past.forgotten(t.Version) && (t.Kind == wire.Claim_KIND_SEALED || l.isSealed(t))
+		return !l.covers(t) && !l.past.forgotten(t.Version) && (t.Kind == wire.Claim_KIND_SEALED || l.isSealed(t))
 	}
 	if t.Kind == wire.Claim_KIND_KNOWN || t.Kind == wire.Claim_KIND_HOSTS {
-		return !l.past.covers(t.Claim)
+		return !l.covers(t)
 	}
-	return !l.past.position.Covers(t.Claim)
+	return !l.past.position.Covers(t.Claim) || l.isOfOtherFuture(t)
 }
 
 // showsLoss reports whether a claim that the log lacks can be neither a host's lie nor a flipped bit.
