@@ -214,7 +214,7 @@ func (in *Inbound) hearProgress(now time.Duration, progress *wire.Progress) {
 	if newest := c.Partition.Timeline.Newest(); newest > c.known().Version && c.covers(c.known()) {
 		c.doubting.known = history.Keep(c.soundHistory().ClaimOf(newest))
 		c.sealKnownMark()
-		c.lostRows.found = false
+		c.lostRows.found, c.divergence.metCurrent = false, false
 	}
 	if len(progress.Doubts) == 0 && len(c.doubting.doubts) == 0 {
 		return

@@ -29,7 +29,9 @@ const (
 // divergence is what a copy remembers of senders that have followed another log.
 type divergence struct {
 	// onLostLog is whether the origin's marks reach only such senders, and not this copy.
-	onLostLog   debounce.Value[bool]
+	onLostLog debounce.Value[bool]
+	// metCurrent says that such a sender was current, and that this copy has not been since.
+	metCurrent  bool
 	nextWarning time.Duration
 }
 
@@ -150,7 +152,7 @@ func (c *Copy) followHistory(sender history.Position, before row.Version) {
 	theirs := stageOf(sender.At(highest))
 	if highest > before && (rows.History.TermOf(highest) != theirs.term || rows.History.Restamped < theirs.restamped) {
 		c.TakeHistory(c.soundHistory().Join(sender.History))
-		c.divergence.onLostLog = debounce.Value[bool]{}
+		c.divergence.onLostLog, c.divergence.metCurrent = debounce.Value[bool]{}, false
 	}
 }
 
@@ -168,7 +170,10 @@ func (in *Inbound) rejectDiverged(now time.Duration, senderIsCurrent bool) {
 		c.lostRows.found = true
 	}
 	// For a while after a loss, a sender on the lost log looks current too.
-	onLostLog := senderIsCurrent && !c.isCurrent(now)
+	// And a host's senders soon stop being current, since its own seal halts the origin.
+	mayHaveHalted := c.Options.Self.Role == Host && c.divergence.metCurrent
+	onLostLog := (senderIsCurrent || mayHaveHalted) && !c.isCurrent(now)
+	c.divergence.metCurrent = onLostLog
 	lasted := c.divergence.onLostLog.Follow(now, onLostLog, currentFor)
 	if onLostLog && lasted {
 		c.noteLostRows(now)
