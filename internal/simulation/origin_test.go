@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/freeze"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	terms "github.com/larkfeed/freshet/internal/model/history"
@@ -51,6 +52,9 @@ type member struct {
 	isolated  bool
 	nextAudit time.Duration
 	lineage   *lineage.Refusals
+	// memberClocks is nil unless the test may freeze an origin node.
+	memberClocks    *freeze.Members
+	compareClocksAt time.Duration
 	// leads is what lineage was last told.
 	leads bool
 }
@@ -105,6 +109,9 @@ func (w *world) issue(version row.Version) {
 
 func (w *world) follow(n *node) {
 	now := w.clock(n)
+	if n.memberClocks != nil && now >= n.compareClocksAt {
+		w.compareMembersClocks(n)
+	}
 	for _, p := range partition.All(partitions) {
 		held := n.exporter.Copy(n.copyID(p))
 		held.SetLeading(n == w.leader)

@@ -1,5 +1,15 @@
 # An origin node that is frozen with its clock breaks the bound
 
-**Open.** Found by a model that read the journal and the documents. A simulation shows the stale rows: `TestAnOriginNodeThatWasFrozenWithItsClockVouchesForNoOldRows` is expected to fail. No fix was attempted.
+**Fixed in part.** Found by a model that read the journal and the documents. A simulation showed the stale rows. No real machine was frozen, before or after.
 
-The node's boot clock dates every mark and expiry. The other members' clocks run on, and their questions already carry readings. A node that saw two of them jump could change its clock's id, and age its marks.
+**Cause.** The node's boot clock dates every mark and expiry, and nothing checked it.
+
+**Fix.** Members' answers carry a reading of their clocks. A reading that is further ahead than delay and drift allow shows lost time (`freeze.Members`). The node then ages its marks, and gives its clock another id.
+
+Finding out is not enough, since a relay or a caller may come first. So a new connection gets no marks until the clock has been checked since it opened. And a node that passes a plain `Publish` on checks its clock whenever a leader's reading is of a new clock, or has run ahead: only such a reading could give an expired request a new life. A frozen leader needs neither. It has lost its term, and takes no request that was sent before its next.
+
+**Tests.** `TestAnOriginNodeThatWasFrozenWithItsClockVouchesForNoOldRows`, `TestANodeThatWasFrozenTakesNoPublishFromBeforeThen`, `TestMembersShowAFreezeOnceAndNothingElse` and `TestOnlyANewClockOrOneThatHasRunAheadIsASurprise`.
+
+**Cost.** A relay's first marks on a new connection come up to half a second later. The first plain `Publish` after a change of leader waits for one more round trip.
+
+**Open.** One member's answer counts as a check. A member that has restarted meanwhile, or was frozen too, shows nothing: `TestAFreezeIsSeenThoughTheOtherMembersRestartMeanwhile`. The third shows it when it answers. Taking every new process whose clock is ahead for a freeze was considered: a pod that moves to an older machine would then age all marks by days. Wall clocks could stand in, as they do for relays.

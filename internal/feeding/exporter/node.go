@@ -45,6 +45,7 @@ type Node struct {
 	Witness     *share.Witness
 	options     Options
 	testimonies testimonies
+	lostTime    lostTime
 	linked      atomic.Pointer[[]string]
 }
 
@@ -53,13 +54,14 @@ func New(options Options) *Node {
 	n := &Node{options: options, Senders: share.NewSenders(options.Self.Site), Witness: share.NewWitness(options.Lenders)}
 	n.SetRegions(options.Regions)
 	n.Node = replica.New(options.Options, replica.Hooks{
-		NewPolicy:      func(now time.Duration, base *replica.Copy) replica.Policy { return newCopy(now, n, base) },
-		Direction:      func(replica.Identity) replica.Direction { return replica.Downstream },
-		Peers:          []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks(), n.claimHooks(), n.departureHooks()},
-		NoteDeliveries: true,
-		SharesBlocks:   true,
-		MakesMarks:     true,
-		CatalogChanged: n.followCatalog,
+		NewPolicy:         func(now time.Duration, base *replica.Copy) replica.Policy { return newCopy(now, n, base) },
+		Direction:         func(replica.Identity) replica.Direction { return replica.Downstream },
+		Peers:             []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks(), n.claimHooks(), n.departureHooks()},
+		NoteDeliveries:    true,
+		SharesBlocks:      true,
+		MakesMarks:        true,
+		ClockCheckedSince: n.lostTime.checkedSince,
+		CatalogChanged:    n.followCatalog,
 	})
 	return n
 }

@@ -43,8 +43,8 @@ func (n *Node) readWall() time.Duration {
 	return n.options.Wall()
 }
 
-// ageProofs is for a node whose clock has missed some time.
-func (n *Node) ageProofs(lost time.Duration) {
+// AgeProofs is for a node whose clock has missed some time.
+func (n *Node) AgeProofs(lost time.Duration) {
 	n.options.Log.Warn("another node's clock shows that this machine was frozen, so its rows now count as that much older", "for", lost.Round(time.Millisecond))
 	for c := range n.Copies {
 		c.Lock()
@@ -156,6 +156,9 @@ func (p *Peer) predatesFreeze() bool { return p.node.freezes.Ended(p.clocks.epoc
 // no earlier reading of the origin's clock. It would keep marks that look too young, and pass them on to its hosts.
 // So would one that has already found out. So a relay sends it no marks until its own clock has been checked since they met.
 func (p *Peer) holdsMarks() bool {
+	if checkedSince := p.node.hooks.ClockCheckedSince; checkedSince != nil {
+		return !checkedSince(p.SentAt(0))
+	}
 	if !p.waitsForCheck() {
 		return false
 	}

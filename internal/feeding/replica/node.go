@@ -90,7 +90,7 @@ func New(options Options, hooks Hooks) *Node {
 	n.memory.Fixed = options.FeedMemory
 	n.offer.Store(&Offer{})
 	n.checkups.init(options)
-	n.freezes = freeze.New(freeze.Options{Target: options.Target, Wall: n.readWall, AgeProofs: n.ageProofs})
+	n.freezes = freeze.New(freeze.Options{Target: options.Target, Wall: n.readWall, AgeProofs: n.AgeProofs})
 	return n
 }
 

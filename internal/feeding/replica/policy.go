@@ -63,6 +63,8 @@ type Hooks struct {
 	SharesBlocks bool
 	// MakesMarks says that proofs of freshness begin at this node, so its clock is the reference; see clocks.go.
 	MakesMarks bool
+	// ClockCheckedSince reports whether such a node has counted any freeze before some time; see exporter/lost_time.go.
+	ClockCheckedSince func(time.Duration) bool
 	// RowsOnlyInMemory says that the node saves no rows as it runs, and so must watch for signs that it has their last copy; see lastcopy.go.
 	RowsOnlyInMemory bool
 	// SealsOnlyFromRelays says that the node never hears from the origin; see host_seals.go.

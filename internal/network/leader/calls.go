@@ -28,6 +28,14 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 
 // PublishBefore is Publish for rows, which no leader takes after a deadline on [Now].
 func (f *Finder) PublishBefore(ctx context.Context, deadline time.Duration, request *freshetv1.PublishToGroupRequest) (*freshetv1.PublishToGroupResponse, error) {
+	return f.PublishIf(ctx, deadline, request, func(time.Duration) error { return nil })
+}
+
+// PublishIf is PublishBefore for a caller that can check its own clock. Each try is sent only if
+// stillInTime returns nil, which is given [Clock.SurprisedAt] of the readings that its expiry rests on.
+func (f *Finder) PublishIf(
+	ctx context.Context, deadline time.Duration, request *freshetv1.PublishToGroupRequest, stillInTime func(surprisedAt time.Duration) error,
+) (*freshetv1.PublishToGroupResponse, error) {
 	leaderClock := f.Clock(int(request.Group))
 	request.PassOn = true
 	var acknowledgement *freshetv1.PublishToGroupResponse
@@ -38,6 +46,9 @@ func (f *Finder) PublishBefore(ctx context.Context, deadline time.Duration, requ
 		}
 		if request.Rows != nil {
 			request.Expires = leaderClock.Before(deadline)
+		}
+		if err := stillInTime(leaderClock.SurprisedAt()); err != nil {
+			return err
 		}
 		if err := stream.Send(request); err != nil && !errors.Is(err, io.EOF) { // after EOF, Recv has the cause
 			return err

@@ -16,6 +16,9 @@ const ClockTrailer = "freshet-clock"
 // slowestClock is the least that a leader's clock advances in a second of this machine's.
 const slowestClock = 0.99
 
+// usualDelay is how much longer one answer may take than the next, and be no surprise.
+const usualDelay = 250 * time.Millisecond
+
 var processStart = time.Now()
 
 // Now is the caller's clock, on which every deadline in this package is given. It stands still while
@@ -28,9 +31,10 @@ func Now() time.Duration { return time.Since(processStart) }
 // arrived 2 s ago, then in another 8 s the clock will have passed 5,000 + 0.99 * 10,000 ms.
 // A reading that was slow to arrive only makes requests expire sooner. No wall clock is read.
 type Clock struct {
-	mu      sync.Mutex
-	reading *freshetv1.ClockReading
-	heardAt time.Duration
+	mu          sync.Mutex
+	reading     *freshetv1.ClockReading
+	heardAt     time.Duration
+	surprisedAt time.Duration
 }
 
 // Clock returns what is known of the clock of a group's leader.
@@ -43,8 +47,21 @@ func (f *Finder) Clock(group int) *Clock {
 func (c *Clock) Hear(reading *freshetv1.ClockReading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	now := Now()
+	expected := c.reading.GetMilliseconds() + uint64((now - c.heardAt + usualDelay).Milliseconds())
+	if reading.GetClock() != c.reading.GetClock() || reading.GetMilliseconds() > expected {
+		c.surprisedAt = now
+	}
 	c.reading = reading
-	c.heardAt = Now()
+	c.heardAt = now
+}
+
+// SurprisedAt returns when, on [Now], a reading last came that did not follow from the one before.
+// The caller's own clock may have stood still until then.
+func (c *Clock) SurprisedAt() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.surprisedAt
 }
 
 // HearRefusal takes the reading in a failed call's trailer, if it has one. It reports whether that

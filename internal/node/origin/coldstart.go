@@ -27,6 +27,7 @@ func (o *origin) followRelays(ctx context.Context) {
 	var registerAt time.Duration
 	var connected int
 	for now := range clock.Ticks(ctx, group.TickEvery) {
+		o.replica.CountLostTime(o.memberClocks.Finding()) // here, since it may wait for the copies' locks
 		registerDue := now >= registerAt
 		if registerDue {
 			registerAt = now + keepRegisterEvery - group.TickEvery/2

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -27,16 +28,22 @@ var (
 		"upgrade your Freshet client, or add your timeout to the `now` of this node's last answer (see docs/api.md)")
 )
 
-// clockID tells this process's readings from those of other nodes, and of earlier starts. A client that has none sends 0.
-var clockID = rand.Uint64() | 1
+var (
+	firstClockID = rand.Uint64() | 1
+	// clockRenewals counts the times that this process has found its clock to have stood still.
+	clockRenewals atomic.Uint64
+)
+
+// clockID tells this process's readings from those of other nodes, of earlier starts, and from before a freeze. A client that has none sends 0.
+func clockID() uint64 { return firstClockID + 2*clockRenewals.Load() }
 
 func readingAt(now time.Duration) *freshetv1.ClockReading {
-	return &freshetv1.ClockReading{Clock: clockID, Milliseconds: uint64(now.Milliseconds())}
+	return &freshetv1.ClockReading{Clock: clockID(), Milliseconds: uint64(now.Milliseconds())}
 }
 
 // clockTrailer goes with errExpired.
 func clockTrailer() metadata.MD {
-	return metadata.Pairs(leader.ClockTrailer, fmt.Sprintf("%d %d", clockID, clock.Now().Milliseconds()))
+	return metadata.Pairs(leader.ClockTrailer, fmt.Sprintf("%d %d", clockID(), clock.Now().Milliseconds()))
 }
 
 // checkOrdered refuses rows that could land twice, or late. A batch of no rows only takes a sequence, and need not expire.
@@ -61,7 +68,7 @@ func forwardDeadline(expires *freshetv1.ClockReading, now time.Duration) time.Du
 
 // checkExpiry passes a request that has none.
 func checkExpiry(expires *freshetv1.ClockReading, now time.Duration) error {
-	if expires != nil && (expires.Clock != clockID || expires.Milliseconds <= uint64(now.Milliseconds())) {
+	if expires != nil && (expires.Clock != clockID() || expires.Milliseconds <= uint64(now.Milliseconds())) {
 		return errExpired
 	}
 	return nil

@@ -63,6 +63,9 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	ctx, cancel := context.WithTimeout(ctx, deadline-now)
 	defer cancel()
 	expires := leader.Now() + deadline - clock.Now()
+	stillInTime := func(surprisedAt time.Duration) error {
+		return o.checkExpirySince(ctx, request.Expires, surprisedAt+deadline-expires)
+	}
 	var calls errgroup.Group
 	parts := whole.Split(o.shape, batch.MaxRows) // one part a group, since all carry the same sequence
 	rows, intact := sumParts(request.Rows, whole, parts)
@@ -72,9 +75,9 @@ func (o *origin) Publish(ctx context.Context, request *freshetv1.PublishRequest)
 	answers := make([]*freshetv1.PublishToGroupResponse, len(parts))
 	for i, part := range parts {
 		calls.Go(func() (err error) {
-			answers[i], err = o.leaders.PublishBefore(ctx, expires, &freshetv1.PublishToGroupRequest{
+			answers[i], err = o.leaders.PublishIf(ctx, expires, &freshetv1.PublishToGroupRequest{
 				Group: uint32(part.Group), Rows: rows[i], Stamp: request.Stamp,
-			})
+			}, stillInTime)
 			return err
 		})
 	}

@@ -111,3 +111,23 @@ func (g *group) sendQuestion(node string, q *question) {
 		g.node.send(node, Message{Group: g.number, question: g.node.withFitness(node, q)})
 	}
 }
+
+// ClockReading is what the clock of one run of another node read, at some moment after AskedAt on this node's.
+type ClockReading struct {
+	Node          string
+	Run           uint64
+	AskedAt, Read time.Duration
+}
+
+// AskForClocks has Options.HeardClock called soon, by asking the members of each group in turn, one group a tick.
+func (n *Node) AskForClocks(now time.Duration) {
+	g := n.groups[int(now/TickEvery)%len(n.groups)]
+	if n.err != nil || now < n.askForClocksAt || g.busy != "" {
+		return
+	}
+	n.askForClocksAt = now + TickEvery
+	members := g.presumedMembership().Seats
+	for _, s := range members[:seats] {
+		g.sendQuestion(s.Node, g.question(now))
+	}
+}

@@ -55,8 +55,8 @@ type question struct {
 type answer struct {
 	// Start is the question's, and Run names the run of the node that answers.
 	Start, Run uint64
-	// AskedAt is the question's At.
-	AskedAt time.Duration `json:",omitempty"`
+	// AskedAt is the question's At, and At the time on the clock of the node that answers.
+	AskedAt, At time.Duration `json:",omitempty"`
 	// Membership is the newest that the node knows to be committed.
 	Membership membership `json:"Roster"`
 	// ID is zero if the node has no member. Lost then says that it once had one.

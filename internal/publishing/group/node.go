@@ -39,6 +39,8 @@ type Node struct {
 	othersFitness map[string]heardFitness
 	// answeredAt is when any node last answered a question, or zero.
 	answeredAt time.Duration
+	// askForClocksAt is the end of a pause in AskForClocks.
+	askForClocksAt time.Duration
 	// depositions counts the times that it has lost a group which it was not handing over.
 	depositions int
 	work        fitness.Work

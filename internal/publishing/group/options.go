@@ -91,6 +91,8 @@ type Options struct {
 	Quarantine func(now time.Duration, state QuarantinedState) error
 	// CheckedChanged, if set, is called as soon as Node.Checked changes for a group. It must not call the node.
 	CheckedChanged func(group int, checked bool)
+	// HeardClock, if set, is called for each answer of another node. It must not call the node.
+	HeardClock func(now time.Duration, reading ClockReading)
 	// Wall reads the wall clock. No promise rests on it.
 	Wall func() time.Time
 }
