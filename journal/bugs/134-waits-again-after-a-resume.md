@@ -1,5 +1,11 @@
 # A group can wait again after a good `resume`
 
-**Open.** Found by a model that read the journal and the documents. Seen twice, not reproduced, and without a test.
+**Fixed in part.** Found by a model that read the journal and the documents. It was seen twice, and neither run can be played again.
 
-The operator's word is kept only in memory, and the leader answers after 2.5 s whether or not the others have it. Running `resume` again ends the wait. Whether [a stuck disk](126-stuck-disk-holds-a-cold-start.md) or [a removed relay](125-cold-start-waits-for-a-removed-relay.md) caused the long waits in `chaos` is not known.
+**Cause.** The operator's word is kept only in memory, and the leader answered after 2.5 s whether or not another member had it. If that leader was then lost, the group waited again. Whether that is what happened in those runs is not known.
+
+**Fix.** A leader reports a group only once a second voter has the word. Until then `freshet resume` goes on asking, also of a new leader.
+
+**Test.** `TestNoGroupIsCalledResumedWhileOnlyItsLeaderKnows`.
+
+**Open.** `chaos` has stopped publishes for a minute. Whether [a stuck disk](126-stuck-disk-holds-a-cold-start.md) or [a removed relay](125-cold-start-waits-for-a-removed-relay.md) caused that is not known.

@@ -114,8 +114,27 @@ func (o *origin) Resume(ctx context.Context, request *freshetv1.ResumeRequest) (
 	}
 	if !request.DryRun {
 		o.awaitMembersInformed(ctx, response.Groups)
+		response.Groups = o.lastingResumes(response.Groups)
 	}
 	return response, nil
+}
+
+// lastingResumes leaves out the groups in which only this node has the operator's word. If it were lost or deposed, they would
+// wait again. The caller goes on asking for those, so what it has yet to be told of them is kept.
+func (o *origin) lastingResumes(resumed []*freshetv1.ResumedGroup) (lasting []*freshetv1.ResumedGroup) {
+	o.groups.do(func(node *group.Node, now time.Duration) {
+		for _, g := range resumed {
+			if untold := o.untoldResumes[g.Group]; untold != nil && len(g.Without) == 0 {
+				g.Without = untold.Without
+			}
+			o.untoldResumes[g.Group] = g
+			if node.CheckedByQuorum(now, int(g.Group)) {
+				lasting = append(lasting, g)
+				o.untoldResumes[g.Group] = nil
+			}
+		}
+	})
+	return lasting
 }
 
 // informTimeout is within the time that a client allows for one call of Resume.

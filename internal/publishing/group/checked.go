@@ -47,6 +47,12 @@ func (n *Node) CheckedByAllInReach(now time.Duration, group int) bool {
 	})
 }
 
+// CheckedByQuorum reports whether this node is checked, and another voter has lately said that it is too. The check then outlives a change of leader.
+func (n *Node) CheckedByQuorum(now time.Duration, group int) bool {
+	g := n.groups[group]
+	return g.vouches() && g.hearsCheckedVoter(now, "")
+}
+
 // SetChecked says that the node's machine has been held against copies outside the group. It does nothing unless the node has a member.
 func (n *Node) SetChecked(group int) {
 	if g := n.groups[group]; g.member != nil && g.busy == "" {
