@@ -1,6 +1,6 @@
 # A cold start went on beside emptied relays
 
-**Fixed.** Found by a model that tested what the documents admit. On a backup from just after the first publish, a host served lower versions in 8 of 16 tries.
+**Fixed in part.** Found by a model that tested what the documents admit. On a backup from just after the first publish, a host served lower versions in 8 of 16 tries.
 
 **Cause.** The empty folder of a relay that the log had not registered counted as no loss. But the log may be older than the relay.
 
@@ -10,4 +10,4 @@
 
 **Cost.** An origin that has a cold start before some listed relay has ever connected needs `freshet resume`.
 
-**Left.** A backup from before a group's first version still passes for a new cluster beside empty relays.
+**Open.** A backup from before a group's first version still passes for a new cluster beside empty relays: `TestAnEmptiedRelayIsNoWitnessToALogWithNoVersion`. The fix would be to drop `Highest == 0` from `mayHaveLostSeals`. Every new cluster whose origin restarts before all its relays have run would then need `freshet resume`. That has not been tried.

@@ -5,3 +5,7 @@
 **Cause.** A resume changes no version.
 
 **Considered, and not built.** A resume could stamp every row again, as an override does. But a copy that is ahead follows such a stamp, so a relay or host that returned later would give up its rows where it now stops the group. A fix needs a stamp that raises versions without covering lost ones.
+
+**Why no stamp was built.** Take two runs. In one, the origin loses power at the moment of the backup, and the region loses its folders. In the other, training goes on first, and the origin is restored. Every disk is then the same in both, and so is the operator's word. In the first run that word is true, and the host must serve each row under the version that its trainer was given. In the second it must serve a higher one. So a resume can help in the second run only by giving every row a new version in both, and having every region compare all its rows. That is what `freshet override` does, and what status offers to an operator who is unsure. A stamp within the era would also be above the lost versions only if the wall clock is right.
+
+What is left to decide is whether `resume` should exist where no relay at all has kept its folder.

@@ -1,6 +1,6 @@
 # A drop during a checkpoint stopped a relay's log for up to three targets
 
-**Fixed.** Found by a model that checked a record of requests. The salvage of a relay that was killed 40 s after a publish had none of its rows.
+**Fixed in part.** Found by a model that checked a record of requests. The salvage of a relay that was killed 40 s after a publish had none of its rows.
 
 **Cause.** A drop could not be logged, so it ended the log. A log that ended before its checkpoint did not hurry the next one.
 
@@ -10,4 +10,4 @@
 
 **Cost.** A relay's log has a new kind of step. A dropped table leaves a relay's disk with the next regular checkpoint, within three targets, where it was a tenth of one.
 
-**Left.** A repair, a refill or an override still ends the log until the next checkpoint.
+**Open.** A repair, a refill or an override still ends the log until the next checkpoint: `TestARelaysLogGoesOnThroughARepair`. That comes within a tenth of the target, or within three targets if the log ended during a checkpoint.

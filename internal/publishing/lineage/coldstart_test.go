@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // Neither one relay's unsealed word nor a host's halts a running group. But each keeps a cold start from ending.
@@ -51,5 +52,26 @@ func TestAColdStartLastsWhileAnyoneIsAheadEvenWithoutASeal(t *testing.T) {
 				t.Errorf("a resume gives %v", err)
 			}
 		})
+	}
+}
+
+// The log is a backup from before the group's first version, and the relay has lost its folder.
+func TestAnEmptiedRelayIsNoWitnessToALogWithNoVersion(t *testing.T) {
+	if knownbug.StillFails(t, "the cold start has ended") {
+		return
+	}
+	var l Refusals
+	l.Load(history.Position{}, Saved{Keys: []Key{{1}}, Register: map[string]Registration{"relay": {State: Active}}})
+	l.SetWitnessed(false)
+	l.SetLeading(true)
+	relays := Relays{
+		Regions:   map[string]string{"relay": "europe"},
+		Connected: map[string]exporter.Testifier{"relay": {AskedAt: time.Second, AnsweredAt: 2 * time.Second}},
+	}
+	l.Advance(time.Second, relays)
+	l.Confirm(0, 3*time.Second)
+	l.Review(3*time.Second, nil)
+	if l.Advance(time.Hour, relays); l.Unwitnessed() == nil {
+		t.Error("the cold start has ended")
 	}
 }
