@@ -6,4 +6,6 @@
 
 **Fix.** A host needs to meet a current sender only once, and then to get no mark itself for 5 s.
 
-**Test.** That one.
+Beside an idle origin the host sees only marks below its frontier, and needed one more after a pause. `TestAnOverrideTakesAHostForwardWhenOnlyHostsAreAhead` failed once in CI for lack of it. The host now also reports such marks once they have stopped coming.
+
+**Tests.** Those two.

@@ -171,7 +171,7 @@ func (in *Inbound) rejectDiverged(now time.Duration, senderIsCurrent bool) {
 	}
 	// For a while after a loss, a sender on the lost log looks current too.
 	// And a host's senders soon stop being current, since its own seal halts the origin.
-	mayHaveHalted := c.Options.Self.Role == Host && c.divergence.metCurrent
+	mayHaveHalted := c.Node.hooks.SealsOnlyFromRelays && c.divergence.metCurrent
 	onLostLog := (senderIsCurrent || mayHaveHalted) && !c.isCurrent(now)
 	c.divergence.metCurrent = onLostLog
 	lasted := c.divergence.onLostLog.Follow(now, onLostLog, currentFor)

@@ -20,6 +20,8 @@ const retryAfterQuarantine = 500 * time.Millisecond
 type lostRows struct {
 	// found says that the origin seems to lack some.
 	found bool
+	// marksFell says that the marks have fallen below the frontier, and are there still.
+	marksFell bool
 	// quarantineWanted says that they should be quarantined. quarantined names the state that was last quarantined.
 	quarantineWanted bool
 	quarantined      string
@@ -52,7 +54,16 @@ func (c *Copy) noteLostRows(now time.Duration) {
 // noteFallenMarks follows a Progress. Only a restored origin makes a mark that is later than another, and lower.
 func (c *Copy) noteFallenMarks(before row.Version) {
 	if newest := c.Partition.Timeline.Newest(); newest < before && newest < c.Partition.Rows.Ceiling() {
-		c.lostRows.found = true
+		c.lostRows.found, c.lostRows.marksFell = true, true
+	}
+}
+
+// reportFallenMarks stands in for CheckCeiling once marks have stopped coming, as they do when the loss halts the origin.
+func (c *Copy) reportFallenMarks(now time.Duration) {
+	l := &c.lostRows
+	l.marksFell = l.marksFell && c.Partition.Timeline.Newest() < c.Partition.Rows.Frontier
+	if l.marksFell && !c.isCurrent(now) {
+		c.noteLostRows(now)
 	}
 }
 

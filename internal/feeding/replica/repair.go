@@ -59,6 +59,7 @@ type ceilingSample struct {
 // senders pass, so a bit that flips in a row on its way between two stores raises it too. But what
 // the copy held at some time had been published by then, and so cannot be above a later mark.
 func (c *Copy) CheckCeiling(now time.Duration) {
+	c.reportFallenMarks(now)
 	rows, timeline, sample := c.Partition.Rows, c.Partition.Timeline, &c.upkeep.sampledCeiling
 	switch {
 	case rows.Searching():
