@@ -189,6 +189,12 @@ func TestAColdStartHearsARelayThatIsRemovedMeanwhile(t *testing.T) {
 	c.startAll(c.Origins...)
 	c.awaitStatus(removed.Name + ": is running")
 	time.Sleep(8 * time.Second) // for the rest of the change's stages
+	c.awaitWarning("origin_unchecked", "training")
+	for _, warning := range c.status().Warnings {
+		if warning.Code == "relay_unlisted" {
+			t.Errorf("the cold start needs %s, which %s", warning.Subject, warning.Text)
+		}
+	}
 	c.startAll(slow)
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
 }

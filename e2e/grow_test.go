@@ -56,6 +56,29 @@ func TestTheOriginGrowsAndShrinksWhileItIsUsed(t *testing.T) {
 	c.awaitEqual(trainer)
 }
 
+// Nothing shows whether that relay's file has the new node.
+func TestNoSeatMovesToANewNodeWhileARelayIsAway(t *testing.T) {
+	c := start(t, smallest())
+	c.expectNothingToRepair() // by its end, the groups have registered the relays
+	away := c.Relays["europe"][0]
+	away.Kill()
+	added, err := c.AddOrigin()
+	c.must(err)
+	c.awaitWarning("origin_empty", added.Name)
+	c.await(func() error {
+		output, err := c.command("rebalance", "--timeout", "10s")
+		if err == nil {
+			t.Fatalf("the seats have moved: %s", output)
+		}
+		if !strings.Contains(output, "such as "+away.Name) {
+			return err
+		}
+		return nil
+	})
+	c.startAll(away)
+	c.mustCommand("rebalance")
+}
+
 func TestRegionsAndLinksComeAndGoWithoutARestart(t *testing.T) {
 	c := start(t, smallest())
 	trainer := newTrainer(c.publisher("trainer"))

@@ -6,8 +6,8 @@
 
 **Fix.** Backlogs get half of the room that is free beyond what the node must keep, measured as they are written, and stop there. A snapshot is held to the same share. A failed checkpoint says how much room is missing.
 
-**Test.** None yet fails without the fix. `TestRegionsThatAreAwayDoNotFillTheOriginsDisks` also passes on `172943cd`, with two regions or four. It publishes dense layers, and the finder's script publishes rows. That script passes now.
+**Test.** `TestRegionsThatAreAwayDoNotFillTheOriginsDisks`. While it published dense layers it passed without the fix, so it publishes as many bytes of rows.
 
 **Cost.** A node that starts from such a checkpoint, and leads, sends whole the rows that were left out. The format is the same.
 
-**Not done.** A snapshot goes by its sender's room, so a receiver with a far smaller disk can still be sent too much. `damaged-log-*` is in no allowance.
+**Later.** [448](448-snapshots-fill-a-returning-node.md) and [438](438-damaged-log-fills-the-disk.md) were left over.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAColdStartHearsARelayThatIsRemovedMeanwhile`.
 
-**Left.** Status can call that relay safe to stop while the cold start still waits for others. If it is stopped then, the origin names it, and needs it back or a `resume`.
+**Later.** [452](452-needed-relay-called-safe-to-stop.md) was left over.

@@ -290,6 +290,10 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 447: [A copied Ranker's first call outlasted a short timeout](447-copy-with-a-short-timeout.md)
 - 450: [A cache in a buffer outside the towers outlived refreshes](450-cache-in-an-outer-buffer.md)
 - 451: [The recorded size of an embedding was wrong both ways](451-recorded-size.md)
+- 437: [`drain` went ahead while the relays that it waited for were away](437-drain-passes-relays-that-are-away.md)
+- 438: [A damaged log filled a disk of the documented size](438-damaged-log-fills-the-disk.md)
+- 448: [A returning node filled its disk with snapshots](448-snapshots-fill-a-returning-node.md)
+- 452: [Status called a relay safe to stop that a cold start still needed](452-needed-relay-called-safe-to-stop.md)
 - 453: [A flag's size with a comma was read as ten times as much](453-comma-in-a-flags-size.md)
 - 454: [A test of rescues raced with the frontier](454-rescue-test-races-with-the-frontier.md)
 - 425: [A killed trainer's request landed over an import](425-killed-trainer-lands-over-an-import.md)

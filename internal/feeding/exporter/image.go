@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,10 @@ import (
 // corrects, so they stop where the disk has no room to spare. Rows that are left out then cross whole.
 
 // Save writes an image while rows go on changing, and returns its frontier.
-func (c *Copy) Save(w io.Writer) (row.Version, error) {
+func (c *Copy) Save(w io.Writer) (row.Version, error) { return c.SaveWithin(w, math.MaxFloat32) }
+
+// SaveWithin is Save with at most so many bytes of backlogs for each byte of rows.
+func (c *Copy) SaveWithin(w io.Writer, ratio float64) (row.Version, error) {
 	c.Lock()
 	c.Partition.StopSharing()
 	rows := c.BeginSave()
@@ -37,8 +41,10 @@ func (c *Copy) Save(w io.Writer) (row.Version, error) {
 	var backlogBytes int
 	fits := func(bytes int) bool {
 		backlogBytes += bytes
-		room := c.node.options.RoomForBacklogs
-		return room == nil || float64(backlogBytes) <= room()*float64(held)
+		if room := c.node.options.RoomForBacklogs; room != nil {
+			ratio = min(ratio, room())
+		}
+		return float64(backlogBytes) <= ratio*float64(max(held, 1))
 	}
 	for i, region := range regions {
 		if err == nil {

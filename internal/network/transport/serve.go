@@ -142,9 +142,10 @@ func frameHasArrived(reader *bufio.Reader, below *socket) bool {
 
 func (t *Transport) serveSnapshot(w http.ResponseWriter, r *http.Request, from string) error {
 	number, err := strconv.Atoi(r.URL.Query().Get("group"))
+	spareBytes, spareErr := strconv.ParseInt(r.URL.Query().Get("spare"), 10, 64)
 	var stream func(io.Writer) error
-	if err == nil {
-		stream, err = t.options.Snapshot(r.Context(), number)
+	if err = errors.Join(err, spareErr); err == nil {
+		stream, err = t.options.Snapshot(r.Context(), number, spareBytes)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusNotFound)

@@ -50,7 +50,7 @@ type Options struct {
 	// Receive is given messages that arrived together. It must not keep the slice.
 	Receive func(from string, messages []group.Message)
 	// Snapshot returns what streams a group's snapshot.
-	Snapshot func(ctx context.Context, group int) (func(io.Writer) error, error)
+	Snapshot func(ctx context.Context, group int, spareBytes int64) (func(io.Writer) error, error)
 	Log      *slog.Logger
 }
 
@@ -147,12 +147,13 @@ func (t *Transport) Flush() {
 }
 
 // Fetch opens a stream of another node's snapshot of a group.
-func (t *Transport) Fetch(node string, group int) (io.ReadCloser, error) {
+func (t *Transport) Fetch(node string, group int, spareBytes int64) (io.ReadCloser, error) {
 	p := t.peer(node)
 	if p == nil {
 		return nil, fmt.Errorf("%s is not in origin.nodes", node)
 	}
-	connection, reader, err := t.dial(t.ctx, node, p.address, snapshotPath, url.Values{"group": {strconv.Itoa(group)}}, snapshotSilence)
+	query := url.Values{"group": {strconv.Itoa(group)}, "spare": {strconv.FormatInt(spareBytes, 10)}}
+	connection, reader, err := t.dial(t.ctx, node, p.address, snapshotPath, query, snapshotSilence)
 	return struct {
 		io.Reader
 		io.Closer

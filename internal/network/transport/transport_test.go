@@ -22,7 +22,7 @@ func start(t *testing.T, cluster, name string) (*Transport, string) {
 	mux := http.NewServeMux()
 	transport := New(Options{
 		Cluster: cluster, ClusterID: anID, Name: name, Log: slog.New(slog.DiscardHandler),
-		Snapshot: func(_ context.Context, group int) (func(io.Writer) error, error) {
+		Snapshot: func(_ context.Context, group int, _ int64) (func(io.Writer) error, error) {
 			return func(w io.Writer) error { _, err := w.Write(make([]byte, group<<20)); return err }, nil
 		},
 	}, mux)
@@ -43,7 +43,7 @@ func TestOnlyListedNodesOfTheClusterAreServed(t *testing.T) {
 	} {
 		asker, _ := start(t, test.cluster, test.name)
 		asker.SetPeers(map[string]string{test.seeks: address})
-		stream, err := asker.Fetch(test.seeks, 3)
+		stream, err := asker.Fetch(test.seeks, 3, 0)
 		if (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) {
 			t.Fatalf("%+v: got %v", test, err)
 		}

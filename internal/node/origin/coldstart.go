@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
@@ -25,13 +27,14 @@ const keepRegisterEvery = 200 * time.Millisecond
 // followRelays runs for the node's life, since a group has a cold start whenever its other two members restart.
 func (o *origin) followRelays(ctx context.Context) {
 	var registerAt time.Duration
-	var connected int
+	var known group.Relays
+	called := map[string]bool{}
 	for now := range clock.Ticks(ctx, group.TickEvery) {
 		o.replica.CountLostTime(o.memberClocks.Finding()) // here, since it may wait for the copies' locks
 		registerDue := now >= registerAt
 		if registerDue {
 			registerAt = now + keepRegisterEvery - group.TickEvery/2
-			connected = len(o.replica.Testifiers(0))
+			known = o.describeRelays(called)
 		}
 		var needed []string
 		regions := sync.OnceValue(o.listedRelays)
@@ -51,13 +54,29 @@ func (o *origin) followRelays(ctx context.Context) {
 		}
 		o.neededRelays.Store(&needed)
 		o.groups.do(func(node *group.Node, _ time.Duration) {
-			node.SetRelays(connected)
+			node.SetRelays(known)
 			for number := range o.ledgers {
 				o.announceIfWitnessed(node, number)
 				o.seatless[number].Store(node.Seatless(number))
 			}
 		})
 	}
+}
+
+// describeRelays first adds the connected relays to those that have called.
+func (o *origin) describeRelays(called map[string]bool) (relays group.Relays) {
+	for name := range o.replica.Testifiers(0) {
+		called[name] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.listedRelays())) {
+		if !called[name] {
+			relays.Strangers = append(relays.Strangers, name)
+		}
+		if slices.ContainsFunc(o.ledgers, func(l *ledger.Ledger) bool { return l.Refusals().IsRegistered(name) }) {
+			relays.Registered = append(relays.Registered, name)
+		}
+	}
+	return relays
 }
 
 // awaitsRelay is exporter.Options.Awaited. The catalog can drop a relay during a cold start, while the groups' registers cannot.

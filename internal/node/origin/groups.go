@@ -104,10 +104,10 @@ func (g *groups) receive(from string, messages []group.Message) {
 	})
 }
 
-func (g *groups) snapshot(ctx context.Context, number int) (_ func(io.Writer) error, err error) {
+func (g *groups) snapshot(ctx context.Context, number int, spareBytes int64) (_ func(io.Writer) error, err error) {
 	ready := make(chan func(io.Writer) error, 1)
 	g.do(func(node *group.Node, _ time.Duration) {
-		err = node.Snapshot(number, func(stream func(io.Writer) error) { ready <- stream })
+		err = node.Snapshot(number, spareBytes, func(stream func(io.Writer) error) { ready <- stream })
 	})
 	if err != nil {
 		return nil, err

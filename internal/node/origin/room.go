@@ -21,7 +21,7 @@ func (r *diskRoom) follow(node *group.Node) {
 }
 
 // forBacklogs is exporter.Options.RoomForBacklogs. Backlogs get half of what is to spare, so that they give way before the
-// log does. A snapshot is held to the same, since it becomes the checkpoint of a node whose disk is likely to be of the same size.
+// log does. A snapshot is held to the same, and to its receiver's room as well.
 func (r *diskRoom) forBacklogs() float64 {
 	free, err := r.folder.Free()
 	if err != nil {

@@ -71,9 +71,19 @@ func warnOfChanges(status *freshetv1.StatusResponse, cluster *config.Config, rec
 				"some of its partitions lack two listed relays that are ready and well. If it is new, add it to every origin node's file")
 			continue
 		}
+		if slices.ContainsFunc(status.Warnings, mayNeedWitnesses) {
+			m.warn(relaysChanging, name, "is running, but is not one of its region's relays. If you removed it, do not stop it yet: "+
+				"the origin may need its word to end a cold start")
+			continue
+		}
 		m.warn(relayUnlisted, name, "is running, but is not one of its region's relays. If you removed it, it is now safe to stop. If it is new, add it to every origin node's file")
 	}
 	sortWarnings(status.Warnings)
+}
+
+// mayNeedWitnesses reports whether a warning shows a group that cannot strike a removed relay from its register.
+func mayNeedWitnesses(w *freshetv1.Warning) bool {
+	return w.Code == originUnchecked.code || w.Code == originBehind.code || w.Code == noLeader.code
 }
 
 // canSpare reports whether each partition of an unlisted relay has two listed ones that are reporting, ready and not sick.

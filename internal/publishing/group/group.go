@@ -128,8 +128,12 @@ func (g *group) recover(log map[int]*wal.Group, damagedLog bool) {
 		g.lost = g.lost || !errors.Is(failure, fs.ErrNotExist)
 		switch {
 		case stored == nil && failure == nil:
+			needsRoom := g.node.damagedLogInTheWay
 			g.giveUp("its log is damaged or missing", func(now time.Duration) (_ bool, err error) {
-				if err = g.quarantineCheckpoint(now); err == nil {
+				if err = g.quarantineCheckpoint(now); err == nil && needsRoom {
+					err = g.node.options.Folder.Remove(g.checkpointName())
+				}
+				if err == nil {
 					_, err = g.quarantineDamagedLog(now, saved, true)
 				}
 				return true, err

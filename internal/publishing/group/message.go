@@ -78,8 +78,8 @@ type answer struct {
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
 	Warm  bool
 	Reach int
-	// Relays is how many relays are connected to the node.
-	Relays int `json:",omitempty"`
+	// Strangers are the listed relays that have not called the node since it started.
+	Strangers []string `json:",omitempty"`
 	// Unchecked says that the node does not vouch for the log: it is not checked, or only by hearsay.
 	Unchecked bool `json:",omitempty"`
 	// Survivor says that the member has run, with all that it ever acknowledged, since the group was last checked.

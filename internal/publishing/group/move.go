@@ -66,8 +66,19 @@ func (n *Node) Move(now time.Duration, group int, target seating.Seats, mayCopy 
 	return err
 }
 
-// SetRelays says how many relays are connected to the node. No seat moves to a node that fewer have called, since it could not feed their shards.
-func (n *Node) SetRelays(count int) { n.relays = count }
+// Relays is what a node knows of the relays. A relay calls only the origin nodes in its own file,
+// so no seat moves to a node that a registered relay has not called, even while that relay is away.
+type Relays struct {
+	// Registered are those that the node's groups have ever fed.
+	Registered []string
+	// Strangers are the listed ones that have not called the node since it started.
+	Strangers []string
+}
+
+// SetRelays replaces what the node knows of the relays.
+func (n *Node) SetRelays(relays Relays) { n.relays = relays }
+
+func (r Relays) isRegistered(name string) bool { return slices.Contains(r.Registered, name) }
 
 // stepToward returns the membership with one step taken, or as it is if there is none to take yet.
 func (l *leadership) stepToward(now time.Duration, target seating.Seats, mayCopy bool) membership {
@@ -138,7 +149,10 @@ func (l *leadership) moveHeldUp(now time.Duration) string {
 		return fmt.Sprintf("%s is sick", incoming.Node)
 	case !l.isWarm(now, incoming):
 		return fmt.Sprintf("%s is checking its rows, and catching up", incoming.Node)
-	case a.Reach < m.condition.Reach || a.Relays < m.node.relays:
+	case slices.ContainsFunc(a.Strangers, m.node.relays.isRegistered):
+		stranger := a.Strangers[slices.IndexFunc(a.Strangers, m.node.relays.isRegistered)]
+		return fmt.Sprintf("some relays have not called %s, such as %s: add it to their files, and start or remove any that are down", incoming.Node, stranger)
+	case a.Reach < m.condition.Reach:
 		return fmt.Sprintf("some relays have not called %s: add it to their files", incoming.Node)
 	}
 	if !m.vouches() {

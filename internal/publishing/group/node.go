@@ -45,7 +45,9 @@ type Node struct {
 	depositions int
 	work        fitness.Work
 	// relays is from SetRelays.
-	relays int
+	relays Relays
+	// damagedLogInTheWay says that the disk cannot keep a damaged log beside the rows that are set aside from it.
+	damagedLogInTheWay bool
 	// cacheShare is each member's part of Options.CacheBytes.
 	cacheShare int64
 	// err is final. Once it is set, nothing is sent, written or applied.
@@ -70,6 +72,11 @@ func Open(now time.Duration, options Options) (*Node, error) {
 	n.SetNodes(options.Nodes)
 	n.toldFitness, n.othersFitness = map[string]*fitness.Report{}, map[string]heardFitness{}
 	n.rounds = rounds{segment: contents.Segment, began: now, ended: now, urgent: contents.NearlyFull, free: freeOrAmple(options.Folder)}
+	damagedBytes, err := wal.DamagedBytes(options.Folder)
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	n.damagedLogInTheWay = damagedBytes > n.rounds.free/damagedLogParts
 	if contents.NearlyFull {
 		options.Log.Warn("the disk is nearly full, so this node will take part only once it has cut its log: give it more room")
 	}
@@ -116,6 +123,7 @@ func (n *Node) Tick(now time.Duration) {
 	for _, g := range n.groups {
 		g.tick(now)
 	}
+	n.releaseDamagedLog()
 	n.maybeStartRound(now)
 	n.dateWrites(now)
 }

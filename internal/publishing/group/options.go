@@ -103,7 +103,8 @@ type World interface {
 	Send(node string, message Message)
 	// Fetch returns what the other node's Snapshot writes. Reads must fail
 	// rather than stall. It is called only from work.
-	Fetch(node string, group int) (io.ReadCloser, error)
+	// Of what can be recomputed, the snapshot has at most spareBytes.
+	Fetch(node string, group int, spareBytes int64) (io.ReadCloser, error)
 	// Go runs work once the lane's earlier work is done, and then runs then, unless
 	// it is nil. then counts as a call of the Node. work may run beside such calls.
 	Go(lane Lane, work, then func(now time.Duration))
@@ -158,6 +159,8 @@ type Machine interface {
 // calls of the machine, and may include effects of later entries, provided that
 // applying those again does no harm.
 type Image interface {
+	// Limit has Save write at most so many bytes of what can be recomputed, for each byte that the machine holds.
+	Limit(ratio float64)
 	Save(w io.Writer) error
 	// Saved says that what Save wrote is now the node's durable checkpoint.
 	Saved()

@@ -228,13 +228,13 @@ func (p *process) work(lane group.Lane) {
 }
 
 // Fetch lets the world run on while the snapshot is made, so it is as fuzzy as a real one.
-func (p *process) Fetch(node string, number int) (io.ReadCloser, error) {
+func (p *process) Fetch(node string, number int, spareBytes int64) (io.ReadCloser, error) {
 	source := p.world.machine(node).process
 	if source == nil || p.now < source.pausedUntil {
 		return nil, errors.New("no answer")
 	}
 	var stream func(io.Writer) error
-	if err := source.node.Snapshot(number, func(ready func(io.Writer) error) { stream = ready }); err != nil {
+	if err := source.node.Snapshot(number, spareBytes, func(ready func(io.Writer) error) { stream = ready }); err != nil {
 		return nil, err
 	}
 	p.run(p.upTo(200 * time.Millisecond))

@@ -66,8 +66,8 @@ func TestASeatGoesOnlyToANodeThatAnswers(t *testing.T) {
 func TestNoSeatMovesToANodeThatSomeRelaysHaveNotCalled(t *testing.T) {
 	script(t, 4, 1, func(w *world) {
 		leader, incoming := w.leader(0).process, w.machines[3].process
-		leader.node.SetRelays(4)
-		incoming.node.SetRelays(2)
+		leader.node.SetRelays(group.Relays{Registered: []string{"a", "b"}})
+		incoming.node.SetRelays(group.Relays{Strangers: []string{"b", "never-started"}})
 		for range 100 {
 			_ = leader.node.Move(leader.clock(), 0, seating.Seats{w.names[0], w.names[1], w.names[3]}, true) // it is repeated
 			w.run(200 * time.Millisecond)
@@ -75,7 +75,7 @@ func TestNoSeatMovesToANodeThatSomeRelaysHaveNotCalled(t *testing.T) {
 		if placed, err := leader.node.Placement(leader.clock(), 0); !strings.Contains(placed.Waiting, "relays have not called") {
 			w.violate("the group is at %+v (%v)", placed, err)
 		}
-		incoming.node.SetRelays(4)
+		incoming.node.SetRelays(group.Relays{Strangers: []string{"never-started"}})
 		if w.run(10 * time.Second); !incoming.status(0).Voting {
 			w.violate("the move does not go on once all relays have called")
 		}

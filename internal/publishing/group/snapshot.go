@@ -19,7 +19,7 @@ var errFetch = errors.New("fetch")
 // Snapshot prepares a group's state for another node's World.Fetch. It calls ready
 // with a function that streams it, which may run beside calls of the Node. A
 // snapshot holds only what is committed, so any member can give one, in any term.
-func (n *Node) Snapshot(group int, ready func(stream func(io.Writer) error)) error {
+func (n *Node) Snapshot(group int, spareBytes int64, ready func(stream func(io.Writer) error)) error {
 	var m *member
 	if group >= 0 && group < len(n.groups) {
 		m = n.groups[group].member
@@ -27,7 +27,8 @@ func (n *Node) Snapshot(group int, ready func(stream func(io.Writer) error)) err
 	if n.err != nil || m == nil || m.phase != running || m.handed.Index == 0 {
 		return fmt.Errorf("this node holds nothing of group %d", group)
 	}
-	m.freeze(func(_ Image, save func(io.Writer) error) {
+	m.freeze(func(image Image, save func(io.Writer) error) {
+		image.Limit(float64(spareBytes) / float64(max(m.condition.Held, 1)))
 		ready(func(w io.Writer) error { return checkpoint.Encode(w, m.checkpointName(), save) })
 	})
 	return nil
@@ -42,11 +43,11 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 	m.log.Info("fetching a snapshot", "from", from, "have", m.hard.Commit, "need", offered)
 	m.stop(fetching)
 	m.saving = true
-	own := m.proof.excerpt()
+	own, spareBytes := m.proof.excerpt(), m.node.spareForFetch()
 	var header imageHeader
 	var failure error
 	m.node.run(Lane(m.number), func(now time.Duration) (err error) {
-		err = m.download(from, offered, own)
+		err = m.download(from, offered, own, spareBytes)
 		if errors.Is(err, errFetch) {
 			failure, err = err, nil
 		} else if err == nil {
@@ -72,8 +73,8 @@ func (m *member) fetch(now time.Duration, from string, offered uint64) {
 }
 
 // download runs on the machine's lane.
-func (m *member) download(from string, offered uint64, own *excerpt) error {
-	stream, err := m.node.options.World.Fetch(from, m.number)
+func (m *member) download(from string, offered uint64, own *excerpt, spareBytes int64) error {
+	stream, err := m.node.options.World.Fetch(from, m.number, spareBytes)
 	if err != nil {
 		return fmt.Errorf("%w from %s: %w", errFetch, from, err)
 	}

@@ -21,6 +21,9 @@ import (
 // leastGrowthParts: however short of room a node is, its log may grow by one such part of the usual between two rounds.
 const leastGrowthParts = 8
 
+// damagedLogParts: a damaged log is kept for people to study only if it takes at most one such part of the free room.
+const damagedLogParts = 4
+
 // copyUnapplied returns writes that repeat each member's entries that have not been applied. With the checkpoints
 // that follow, they make all earlier segments needless.
 //
@@ -113,6 +116,30 @@ func (n *Node) hasRoomToFetch() bool {
 		return true
 	}
 	return !n.logNeedsCutting() && !slices.ContainsFunc(n.groups, func(g *group) bool { return g.saving })
+}
+
+// spareForFetch returns how much a snapshot may hold beyond its rows. All seats may fetch at once, and share half of what is to spare.
+func (n *Node) spareForFetch() int64 {
+	var seated int64
+	for _, g := range n.groups {
+		if !g.seatless() {
+			seated++
+		}
+	}
+	needed, _ := n.Room()
+	return max(n.rounds.free-n.rounds.unwritten-needed, 0) / 2 / max(seated, 1)
+}
+
+// releaseDamagedLog empties one that is in the way, once every group has set aside the rows in it, and the new log says so.
+func (n *Node) releaseDamagedLog() {
+	if !n.damagedLogInTheWay || slices.ContainsFunc(n.groups, func(g *group) bool { return g.busy != "" }) {
+		return
+	}
+	n.damagedLogInTheWay = false
+	n.write(nil, func(time.Duration, []wal.Entry) {
+		n.options.Log.Warn("emptying the damaged log to make room; its rows are set aside")
+		n.run(CheckpointLane, func(time.Duration) error { return wal.EmptyDamaged(n.options.Folder) }, nil)
+	})
 }
 
 // withRoomNeeded adds advice to the error of a write, if the disk is short of room.

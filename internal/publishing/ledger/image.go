@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ import (
 // on, and may be ahead of it. Replay gives each entry the version that it had
 // before, and rows merge by highest version, so they come out the same.
 type image struct {
+	// backlogRatio is the most bytes of backlogs for each byte of rows.
+	backlogRatio float64
+
 	ledger      *Ledger
 	incarnation int
 	summary     summary
@@ -77,8 +81,10 @@ func (l *Ledger) Freeze() group.Image {
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
 	}
-	return &image{ledger: l, incarnation: l.incarnation, summary: frozen, copies: l.copies, sum: frozen.lineageSum(), damaged: l.versionDamaged()}
+	return &image{ledger: l, backlogRatio: math.MaxFloat32, incarnation: l.incarnation, summary: frozen, copies: l.copies, sum: frozen.lineageSum(), damaged: l.versionDamaged()}
 }
+
+func (m *image) Limit(ratio float64) { m.backlogRatio = ratio }
 
 func (m *image) Save(w io.Writer) error {
 	m.ledger.dropping.RLock()
@@ -97,7 +103,7 @@ func (m *image) Save(w io.Writer) error {
 	}
 	for i := 0; i < len(m.copies) && err == nil; i++ {
 		err = writeSection(w, func(w io.Writer) error {
-			frontier, err := m.copies[i].Save(w)
+			frontier, err := m.copies[i].SaveWithin(w, m.backlogRatio)
 			m.frontiers = append(m.frontiers, frontier)
 			return err
 		})

@@ -102,6 +102,13 @@ type registrar struct {
 	readmitted map[string]row.Version
 }
 
+// IsRegistered reports whether the register has a relay, in any state.
+func (l *Refusals) IsRegistered(relay string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.register[relay].State != Unregistered
+}
+
 // Register applies a log entry's transitions.
 func (l *Refusals) Register(transitions []Transition) {
 	l.mu.Lock()

@@ -27,6 +27,38 @@ func ReadStopped(folder disk.FS) (*Remains, error) { return readRemains(folder, 
 // entries rise in index, but may have gaps, and may include some that a lost frame replaced.
 func ReadDamaged(folder disk.FS) (*Remains, error) { return readRemains(folder, damagedPrefix, true) }
 
+// EmptyDamaged frees the room of the log that Open last quarantined. Its files stay, to show that a log was lost.
+func EmptyDamaged(folder disk.FS) error {
+	return eachDamaged(folder, folder.Create, disk.File.Sync)
+}
+
+// DamagedBytes returns the size of the log that Open last quarantined.
+func DamagedBytes(folder disk.FS) (total int64, err error) {
+	err = eachDamaged(folder, folder.Open, func(file disk.File) error {
+		size, err := file.Size()
+		total += size
+		return err
+	})
+	return total, err
+}
+
+func eachDamaged(folder disk.FS, open func(string) (disk.File, error), use func(disk.File) error) error {
+	names, err := folder.List()
+	for _, name := range names {
+		if !strings.HasPrefix(name, damagedPrefix+SegmentPrefix) {
+			continue
+		}
+		file, err := open(name)
+		if err == nil {
+			err = errors.Join(use(file), file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
 // Read returns an entry's data. It is safe for concurrent use.
 func (r *Remains) Read(e Entry) ([]byte, error) { return r.log.Read(e) }
 
