@@ -21,7 +21,8 @@ func TestTheDemoOutlivesAnOperatorsCommandsAndSlips(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	demo := exec.CommandContext(ctx, binary, "demo", "--port", "0")
+	// Under the race detector the demo needs over three cores, and with fewer its trainer never catches up.
+	demo := exec.CommandContext(ctx, plainBinary, "demo", "--port", "0")
 	demo.Env, demo.Stderr = append(os.Environ(), "TMPDIR="+t.TempDir()), os.Stderr
 	output, err := demo.StdoutPipe()
 	check(err)
