@@ -17,6 +17,8 @@ type changes struct {
 	Use        use         `json:",omitzero"`
 	Survived   survived    `json:",omitzero"`
 	Salvages   salvages    `json:",omitzero"`
+	// ComparedFrom is above every version that a member may have guessed; see changes_digest.go. It is zero until the first round.
+	ComparedFrom row.Version `json:",omitempty"`
 }
 
 // use says when the group was last used: when a writer was opened or published, a table was dropped, or a salvage was loaded.
@@ -53,7 +55,7 @@ func changesOf(saved *summary) changes {
 	if !saved.RecordsSalvages {
 		c.Salvages = salvages{UnknownUpTo: last, DeletedByOthers: c.Deleted}
 	}
-	if c.Use == (use{}) {
+	if c.Use == (use{}) && c.ComparedFrom == 0 {
 		c.Use.ByOthers = c.Written
 		c.Use.ByOtherSalvages = c.Written
 		for _, w := range saved.Writers {

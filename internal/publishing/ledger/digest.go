@@ -24,6 +24,8 @@ const (
 	withWriters = 1
 	// withClocks takes its place in a round in which clocksDigest counts as well.
 	withClocks = 2
+	// withChanges takes its place in a round in which changes.digest counts as well.
+	withChanges = 3
 )
 
 // digesting is the ledger's part in a comparison of the members. One entry begins
@@ -63,7 +65,7 @@ func (l *Ledger) BeginDigest(round uint64) []byte {
 		largest = max(largest, bytes)
 	}
 	entry := binary.LittleEndian.AppendUint64([]byte{kindBeginDigest}, round)
-	return append(entry, byte(row.RangeBits(int(largest), stepBytes)), withClocks)
+	return append(entry, byte(row.RangeBits(int(largest), stepBytes)), withChanges)
 }
 
 func (l *Ledger) beginDigest(body []byte) error {
@@ -73,6 +75,10 @@ func (l *Ledger) beginDigest(body []byte) error {
 	if l.dueAt == len(l.copies) {
 		l.catchUpDigest() // or a member that is slower than its leader might never finish a round
 	}
+	comparesChanges := len(body) == 10 && body[9] >= withChanges
+	if comparesChanges {
+		l.setChanges(l.changes.afterRoundBegins(l.version))
+	}
 	if l.exact {
 		l.running = group.Digest{Round: binary.LittleEndian.Uint64(body), Sum: uint64(l.version)}
 		if len(body) == 10 && body[9] >= withWriters {
@@ -81,14 +87,16 @@ func (l *Ledger) beginDigest(body []byte) error {
 		if len(body) == 10 && body[9] >= withClocks {
 			l.running.Sum += l.clocksDigest()
 		}
+		if comparesChanges {
+			l.running.Sum += l.changes.digest()
+		}
 		l.dueAt, l.due, l.hurried = 0, row.Range{Bits: int(body[8])}, false
 		l.planPiece(0, 0)
 	}
 	return nil
 }
 
-// clocksDigest covers what decides which rows a publish or an expiry changes. The
-// rest of changes is left out: members that loaded older images have guessed it, each in its own way.
+// clocksDigest covers what decides which rows a publish or an expiry changes.
 func (l *Ledger) clocksDigest() uint64 {
 	sum := history.Sum(0).With(uint64(l.changes.Rewritten), uint64(l.changes.ClosedAt))
 	total := uint64(sum)

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/publishing/expiry"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func expectAnotherDigest(t *testing.T, damage func(fixture)) {
@@ -25,8 +24,19 @@ func TestMembersWhoseExpiryClocksOrOverridesDifferHaveDifferentDigests(t *testin
 }
 
 func TestMembersWhoseLastUseDiffersHaveDifferentDigests(t *testing.T) {
-	if knownbug.StillFails(t, "the digests are the same") {
-		return
-	}
 	expectAnotherDigest(t, func(f fixture) { f.changes.Use.ByOthers++ })
+}
+
+func TestMembersThatGuessedTheirChangesAgreeWithOnesThatKnow(t *testing.T) {
+	knowing, guessing := newFixture(t), newFixture(t)
+	both := func(do func(fixture)) { do(knowing); do(guessing) }
+	both(func(f fixture) { f.applyAll(SalvageEntry(noon, 1)) })
+	guessing.setChanges(changesOf(&summary{Version: guessing.version}))
+	for round, entry := range [][]byte{TermEntry(1), SalvageEntry(noon, 2), OverrideEntry(noon, 7, 0)} {
+		both(func(f fixture) { f.applyAll(entry); f.Confirm(0) })
+		if begin := knowing.BeginDigest(uint64(round + 1)); knowing.digest(begin) != guessing.digest(begin) {
+			t.Errorf("they differ in round %d: %+v and %+v", round, knowing.changes, guessing.changes)
+		}
+		guessing = guessing.restored(guessing.backUp())
+	}
 }

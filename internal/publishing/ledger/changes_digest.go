@@ -1,0 +1,44 @@
+package ledger
+
+// Members that loaded older images have guessed parts of their changes, each as of its own checkpoint. So sound members can differ in them.
+// But every guess is a version from before the first round that compares them, and a later entry only copies such a version, or replaces it.
+// The digest therefore takes all versions from before that round for the same.
+
+import (
+	"encoding/json"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// afterRoundBegins must be applied by every member, also by one that sits the round out.
+func (c changes) afterRoundBegins(last row.Version) changes {
+	if c.ComparedFrom == 0 {
+		c.ComparedFrom = last + 1
+	}
+	return c
+}
+
+// digest covers what clocksDigest leaves out.
+func (c changes) digest() uint64 {
+	neverGuessed, _ := json.Marshal([]any{c.Survived.Salvaged, c.Salvages.Imported}) // they have only numbers
+	sum := history.Sum(xxh3.Hash(neverGuessed)).With(uint64(c.ComparedFrom), 0)
+	add := func(version row.Version, beside uint64) {
+		if version >= c.ComparedFrom {
+			sum = sum.With(uint64(version), beside)
+		}
+	}
+	for place, version := range []row.Version{
+		c.Written, c.Deleted, c.WrittenBeforeOverride, c.DeletedBeforeOverride, c.ReopenedAt,
+		c.Use.ByOthers, c.Use.ByOtherSalvages, c.Survived.Logged, c.Salvages.DeletedByOthers,
+	} {
+		add(version, uint64(place))
+	}
+	add(c.Use.BySalvage, c.Use.SalvageID)
+	for _, span := range c.Salvages.Spans {
+		add(span.Last, 0) // where it begins may depend on a span that only some members have
+	}
+	return uint64(sum)
+}
