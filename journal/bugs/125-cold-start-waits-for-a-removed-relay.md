@@ -9,3 +9,5 @@
 **Test.** `TestAColdStartHearsARelayThatIsRemovedMeanwhile`.
 
 **Later.** [452](452-needed-relay-called-safe-to-stop.md) was left over.
+
+**Also tried.** The origin was restored from before a relay's removal, with the listed relays emptied and the removed one still running. Status named it as ahead, and `freshet resume` refused.
