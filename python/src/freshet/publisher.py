@@ -74,6 +74,8 @@ class Publisher:
         self.release = release or model or BASE
         self._owner = Owner()
         self._shelter = OrderedShelter()
+        # For each bulk batch that is being queued: its thread, and what signals' handlers have submitted there since.
+        self._overtaken: dict[Receipt, tuple[int, list[Batch]]] = {}
         # tls gains authentication and encryption. It is off by default only because it needs certificates. Give it,
         # or set FRESHET_TLS, whenever the nodes have theirs. For what it costs, see journal/tls-within-the-budget.md.
         self._tls, self._credentials = tls, Credentials(tls)
@@ -200,6 +202,9 @@ class Publisher:
         deadline = self._deadline()
         if batch.paced and batch.table.by_default and self._began_live:
             batch = replace(batch, table=replace(batch.table, by_default=False))
+        for thread, later in list(self._overtaken.values()):
+            if thread == threading.get_ident():
+                later.append(batch)
         receipt = Receipt(batch, deadline)
         try:
             if batch.bulk and not batch.paced:
@@ -219,13 +224,27 @@ class Publisher:
 
     def _queue_paced(self, batch: Batch, receipt: Receipt) -> None:
         """Queues each part once the regions have room for it. The waits for room do not count against the timeout."""
-        done = 0
-        for part in parts_with_room(batch, self._reserve):
-            receipt._deadline = self._deadline()
-            self._shelter.run(partial(self._queue, part, done, receipt, receipt._deadline))
-            done += len(part.ids)
-            if done < len(batch.ids):
-                receipt._wait_for_new_parts()  # A refusal must not wait for the room that the rest would need.
+        later: list[Batch] = []
+
+        def queue(part: Batch, first: int) -> None:
+            if any(other.table.name == part.table.name and np.isin(part.ids, other.ids).any() for other in later):
+                raise FreshetError(
+                    "a signal's handler has published rows that this bulk batch had yet to send, so the batch stops "
+                    f"after {first} rows: publish the rest again if you still want it"
+                )
+            self._queue(part, first, receipt, receipt._deadline)
+
+        try:
+            self._overtaken[receipt] = threading.get_ident(), later
+            done = 0
+            for part in parts_with_room(batch, self._reserve):
+                receipt._deadline = self._deadline()
+                self._shelter.run(partial(queue, part, done))
+                done += len(part.ids)
+                if done < len(batch.ids):
+                    receipt._wait_for_new_parts()  # A refusal must not wait for the room that the rest would need.
+        finally:
+            self._overtaken.pop(receipt, None)
 
     def _reserve(self, request: ReserveRequest) -> ReserveResponse:
         request.load, request.name = self._load, self._stamp.writer

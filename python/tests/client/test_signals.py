@@ -1,6 +1,7 @@
 """Real signals, whose handlers raise or use a client."""
 
 import contextlib
+import dataclasses
 import math
 import queue
 import random
@@ -15,7 +16,7 @@ import numpy as np
 import pytest
 
 import freshet.lane
-from freshet import Batch, FencedError, Publisher, Reader, Receipt
+from freshet import Batch, FencedError, FreshetError, Publisher, Reader, Receipt
 from freshet.direct import Pool
 from freshet.lane import Part
 from freshet.node import Node
@@ -167,3 +168,21 @@ def test_a_refusal_that_a_handler_has_met_is_raised_again_by_the_next_wait():
     waiter.start()
     waiter.join(10)
     assert raised
+
+
+@pytest.mark.parametrize("id", [0, 99, 100])
+def test_the_rest_of_a_bulk_batch_does_not_land_over_a_handlers_publish(publisher, monkeypatch, id):
+    weights, final = np.ones((100, publisher.table("users").dimension)), []
+
+    def halves(batch, _):
+        batch = dataclasses.replace(batch, paced=True)
+        yield batch.some_rows(slice(50))
+        with signalled(lambda: final.extend(publisher.delete("users", [id]))):
+            signal.raise_signal(signal.SIGUSR1)
+        yield batch.some_rows(slice(50, 100))
+
+    monkeypatch.setattr("freshet.publisher.parts_with_room", halves)
+    with pytest.raises(FreshetError, match="handler") if id == 99 else contextlib.nullcontext():
+        publisher.publish("users", np.arange(100), weights, bulk=True)
+    assert final
+    assert publisher._read(publisher.table("users"), id, lambda: True) is None
