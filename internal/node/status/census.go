@@ -84,20 +84,35 @@ func fullest(all ...map[uint32]*report.Census) map[uint32]*report.Census {
 // missedHosts returns those that one of a region's relays has lately known, and that none hears.
 // It leaves out the partitions of which no relay reports, since their hosts may well be running.
 func (m *merger) missedHosts(region config.Region) *report.Trouble {
-	var known map[uint32]*report.Census
-	heard := map[uint32]uint32{}
+	var known, former map[uint32]*report.Census
+	heard, restarted := map[uint32]uint32{}, map[uint32]bool{}
 	for _, node := range region.Relays {
 		if relay := m.relays[node.Name]; relay != nil {
-			known = fullest(known, relay.Census, relay.FormerCensus)
+			known, former = fullest(known, relay.Census), fullest(former, relay.FormerCensus)
 			for _, first := range relay.Partitions {
 				heard[first] = max(heard[first], relay.Census[first].GetHeard())
+				restarted[first] = restarted[first] || len(relay.FormerCensus) > 0
 			}
 		}
 	}
-	missed := &report.Trouble{}
+	missed, _ := shortfall(known, heard)
+	// A former census has no names, so any host that is new to a shard may be one that another shard misses.
+	maps.DeleteFunc(heard, func(first, _ uint32) bool { return !restarted[first] })
+	formerly, newcomers := shortfall(former, heard)
+	if formerly.Count > missed.Count+newcomers {
+		formerly.Count -= missed.Count + newcomers
+		addTrouble(missed, formerly)
+	}
+	return missed
+}
+
+// shortfall sums, shard by shard, how many fewer hosts are heard than a census has known, and how many more.
+func shortfall(known map[uint32]*report.Census, heard map[uint32]uint32) (missed *report.Trouble, more uint32) {
+	missed = &report.Trouble{}
 	for _, first := range slices.Sorted(maps.Keys(heard)) {
 		count := known[first]
 		if knownIn(count) <= heard[first] {
+			more += heard[first] - knownIn(count)
 			continue
 		}
 		example := count.Example
@@ -106,7 +121,7 @@ func (m *merger) missedHosts(region config.Region) *report.Trouble {
 		}
 		addTrouble(missed, &report.Trouble{Count: knownIn(count) - heard[first], Example: example})
 	}
-	return missed
+	return missed, more
 }
 
 // RememberHosts recalls the hosts of the relay's last run, and keeps the present ones in its folder until ctx ends.

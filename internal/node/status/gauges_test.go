@@ -123,6 +123,18 @@ func TestAHostThatOnlyOneRelayMissesIsNotLost(t *testing.T) {
 	}
 }
 
+func TestHostsThatTakeOtherShardsAfterTheirRelaysRestartAreNotLost(t *testing.T) {
+	s := newScene(4)
+	said := newTestRelay("r1").observe(time.Minute, s.state())
+	s.hearOnly("r1", said)
+	for _, before := range []uint32{4, 5} {
+		said.FormerCensus = map[uint32]*report.Census{0: {Heard: before}}
+		if region := merge(testConfig(t), s.origins).Regions[0]; region.HostsReady != 4 || region.Hosts != before {
+			t.Errorf("status has %d of %d hosts ready, want 4 of %d", region.HostsReady, region.Hosts, before)
+		}
+	}
+}
+
 func TestANodesGaugesFollowItsBoundAndItsTrouble(t *testing.T) {
 	root, holder := t.TempDir(), trust.Identity{Cluster: "test", Role: trust.Host, Site: "eu"}
 	authority, err := trust.OpenAuthority(root, "test")
