@@ -30,6 +30,7 @@ WAYS = {
     "rank 1": sharding_plan.table_wise(1, compute_kernel="fused"),
     "row": sharding_plan.row_wise(compute_kernel="fused"),
     "column": sharding_plan.column_wise([0, 1], compute_kernel="fused"),
+    "host's rows": sharding_plan.table_row_wise(0),
     "copied": sharding_plan.data_parallel(),
 }
 
@@ -48,12 +49,12 @@ class Case:
 MIXED, BY_ROW = ("MEAN", "SUM"), ("row", "row")
 CASES = {
     "order": [
-        *(Case((way, way), ()) for way in WAYS if way != "copied"),  # TorchRec cannot run that one on the CPU.
+        *(Case((way, way), ()) for way in WAYS if way not in ("copied", "host's rows")),  # which TorchRec cannot run here
         Case(("rank 0", "rank 1"), ()),
         Case(("rank 1", "rank 0"), (), refusal=r"in the order \['second', 'first'\]"),
     ],
     "means": [
-        *(Case((way, way), MIXED) for way in WAYS),
+        *(Case((way, way), MIXED, refusal="not row_wise" if way == "host's rows" else "") for way in WAYS),
         Case(("rank 0", "rank 1"), MIXED, weighted=True),
         Case(("rank 0", "row"), MIXED),
         Case((), MIXED),
