@@ -4,7 +4,7 @@
 
 **Cause.** The first forward pass is taken to show the last update's weights.
 
-**Fix.** The mirror samples the weights after a step, and again at the pass. If they differ, its thread holds the copy back. If by the next step they have moved back toward the first sample, the mirror raises and asks for blocks. Counts of edits would miss `.data`.
+**Fix.** The mirror samples the weights after a step, and again at the pass. If they differ, its thread holds the copy back. If by the next step they have moved at least a quarter of the way back toward the first sample, the mirror raises and asks for blocks. Counts of edits would miss `.data`.
 
 Putting the copy itself off until the next step was built first. It never published noise, but starved wrappers that edit before and after their inner step, and any trainer that edits, begins a pass and waits: 17 tests failed.
 

@@ -4,7 +4,7 @@
 
 **Cause.** TorchRec cannot build a grid on the CPU, so no test has one. An export holds its weights. Python ignores what `atexit` raises.
 
-**Fix.** `attach` refuses `grid_shard`. `table_row_wise` cannot be built on the CPU either, and stays accepted untested, since the default planner picks it.
+**Fix.** `attach` refuses `grid_shard`. `table_row_wise` does run on the CPU, so bags that are sharded so are now compared with their trainer, as is the default planner's plan. FBGEMM runs Adam, LAMB and LARS only on a GPU. They stay untested; if one moved other rows than its batch's, the sweep and a flush would still find them.
 
 The lookups of a model that is exported with parameters are marked, and raise outside a Ranker. Raising only once a newer tower exists was rejected: that would first show in production. Earlier exports have no mark.
 

@@ -294,6 +294,16 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 438: [A damaged log filled a disk of the documented size](438-damaged-log-fills-the-disk.md)
 - 448: [A returning node filled its disk with snapshots](448-snapshots-fill-a-returning-node.md)
 - 452: [Status called a relay safe to stop that a cold start still needed](452-needed-relay-called-safe-to-stop.md)
+- 467: [A waiting delete landed on a row over which the table had grown back](467-waiting-delete-after-regrowth.md)
+- 468: [A tower that its model had merged was merged again](468-model-merges-its-tower.md)
+- 469: [A flush in eval mode changed the trainer's model](469-flush-changes-the-trainer.md)
+- 470: [An evaluation published BatchNorm's reset statistics](470-reset-statistics-published.md)
+- 471: [An evaluation published a moving average of rows under max_norm](471-average-published-under-max-norm.md)
+- 472: [Two lasting edits were taken for noise](472-two-edits-taken-for-noise.md)
+- 473: [A mirror raised when an evaluator let go of the model](473-evaluator-lets-go.md)
+- 474: [A train method that needs its mode raised TypeError](474-train-needs-its-mode.md)
+- 476: [A flush undid another writer's deletes in a table with a ttl](476-flush-undoes-a-delete.md)
+- 477: [A flush that was tried again in atexit still failed the program](477-retried-flush-fails-the-program.md)
 - 453: [A flag's size with a comma was read as ten times as much](453-comma-in-a-flags-size.md)
 - 454: [A test of rescues raced with the frontier](454-rescue-test-races-with-the-frontier.md)
 - 466: [A test of the demo starved under the race detector](466-demo-test-starves.md)

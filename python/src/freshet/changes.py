@@ -40,6 +40,9 @@ class Copy(Protocol):
 class Snapshot(Protocol):
     """A dense table's weights, as they were at one safe moment."""
 
+    #: Whether its module was in eval mode, in which some layers have other weights.
+    in_eval: bool
+
     def read(self) -> Weights:
         """Returns them as a matrix of one row."""
 
@@ -158,15 +161,18 @@ class Changes:
         self.grow(int(rows.max(initial=-1)) + 1)
         self._weights[rows[self.never_seen(rows)]] = _MOVED
 
-    def forget_all_but(self, pages: Iterable[Ids]) -> None:
-        """Given all the ids that the origin has, takes the other rows for unpublished."""
+    def published_but_not_in(self, pages: Iterable[Ids]) -> Positions:
+        """Given all the ids that the origin has, returns the rows that it has had and lost."""
         own = self.ids(np.arange(len(self._values)))
         by_id, is_held = np.argsort(own, kind="stable"), np.zeros(len(own), np.bool_)
         in_order = own[by_id]
         for ids in pages if len(own) else []:
             rows = by_id.take(np.searchsorted(in_order, ids), mode="clip")
             is_held[rows[own[rows] == ids]] = True
-        self._values[~is_held] = 0
+        return np.flatnonzero(~is_held & (self._values != 0))
+
+    def note_gone(self, rows: Positions) -> None:
+        self._values[rows] = 0
 
     def differs(self, rows: Positions, weights: Weights) -> bool:
         """Whether any of the rows has moved since it was last seen."""

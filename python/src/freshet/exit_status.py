@@ -10,20 +10,26 @@ from freshet.leaving import why_the_program_ends
 
 #: An attribute of the errors that must not be ignored.
 _MARK = "_fails_the_program"
+#: The numbers of the mirrors whose last failure was ignored.
+_failed: set[int] = set()
 
 
 @contextlib.contextmanager
-def failing_the_program_if_ignored() -> Iterator[None]:
-    """Python only prints what is raised in atexit, in __del__, or in a generator that is dropped."""
+def failing_the_program_if_ignored(mirror: int) -> Iterator[None]:
+    """Python only prints what is raised in atexit, in __del__, or in a generator that is dropped.
+
+    A later success of the same mirror makes up for it.
+    """
     try:
         yield
     except Exception as failure:
         if why_the_program_ends():
-            _fail_at_the_end()
-        vars(failure)[_MARK] = True
+            _fail_at_the_end(mirror)
+        vars(failure)[_MARK] = mirror
         if not isinstance(sys.unraisablehook, _IgnoredErrorHook):
             sys.unraisablehook = _IgnoredErrorHook()
         raise
+    _failed.discard(mirror)
 
 
 class _IgnoredErrorHook:
@@ -32,19 +38,21 @@ class _IgnoredErrorHook:
 
     def __call__(self, ignored: Any) -> None:
         if hasattr(ignored.exc_value, _MARK):
-            _fail_at_the_end()
+            _fail_at_the_end(getattr(ignored.exc_value, _MARK))
         self._next_hook(ignored)
 
 
-def _fail_at_the_end() -> None:
+def _fail_at_the_end(mirror: int) -> None:
     """Only os._exit can change the status by then, and it skips all other cleaning up.
 
     So it is called as late as can be: sys is the last module that Python clears, after atexit and the program's files.
     """
+    _failed.add(mirror)
     if not hasattr(sys, "_freshet_failure"):
         vars(sys)["_freshet_failure"] = _ExitWhenFreed()
 
 
 class _ExitWhenFreed:
-    def __del__(self, exit: Callable[[int], None] = os._exit) -> None:
-        exit(1)
+    def __del__(self, exit: Callable[[int], None] = os._exit, failed: set[int] = _failed) -> None:
+        if failed:  # This module's globals are gone by now.
+            exit(1)

@@ -53,7 +53,12 @@ _LINGER = 10.0
 #: More RuntimeErrors than this, while leaving, are not from the ends of a DataLoader's workers.
 _MOST_WORKERS = 256
 
+_numbers = itertools.count()
 _log = logging.getLogger("freshet")
+
+
+class _ExpiredError(FreshetError):
+    """A flush has found rows of the model gone from a table with a ttl. Trying again does not help."""
 
 
 class RowSource(Protocol):
@@ -149,6 +154,7 @@ class Mirror:
     ) -> None:
         """Nothing runs, and the model is not touched, until _start."""
         self._owner = Owner()
+        self._number = next(_numbers)
         self._release = publisher.release
         self._lag_reporter = publisher._lag_reporter
         self._device = device
@@ -190,7 +196,7 @@ class Mirror:
             if failure is None:
                 self.close()
         elif failure is None or is_request_to_stop(failure):
-            with failing_the_program_if_ignored():
+            with failing_the_program_if_ignored(self._number):
                 self._close_through_signals(failure)
         else:
             _log.warning("the block was left by %r, so the model's last changes are not published", failure)
@@ -258,7 +264,7 @@ class Mirror:
         moment, and raises if the model has changed since.
         """
         self._owner.check("mirror")
-        with failing_the_program_if_ignored():
+        with failing_the_program_if_ignored(self._number):
             if not self._flush(timeout, None):
                 raise left_out(None)
 
@@ -269,7 +275,7 @@ class Mirror:
         While an exception is being handled, it publishes what is known to be whole, and raises if that is not all.
         """
         self._owner.check("mirror")
-        with failing_the_program_if_ignored():
+        with failing_the_program_if_ignored(self._number):
             self._close(timeout)
 
     def _close(self, timeout: float | None) -> None:
@@ -370,6 +376,8 @@ class Mirror:
                 try:
                     self._complete = self._flush(None, request_to_stop)
                     break
+                except _ExpiredError:
+                    raise
                 except BaseException as error:
                     stops += not isinstance(error, RuntimeError)
                     if stops > 1 or tries > _MOST_WORKERS or self._sender.failure:
@@ -393,11 +401,13 @@ class Mirror:
         whole = leaving is None or (is_a_chosen_exit(leaving) and not self._is_mid_update())
         seconds_left = _Countdown(timeout, self._sender)
         with self._sender.flushing():
-            if whole and not interrupted and not self._options.leave_expired:
+            if whole and not interrupted and self._options.expired_rows == "publish":
                 self._sender.ask_for_expired_rows()
             copied = interrupted or not whole or self._copy_everything(seconds_left)
             if not copied or not self._sender.wait(self._sender.ask_for_round(confirm=True), seconds_left):
                 raise TimeoutError("some rows are still unpublished: `freshet status` may say why")
+        if whole and not interrupted and self._options.expired_rows == "refuse":
+            self._check_none_expired(seconds_left)
         if (whole and not interrupted) or self._is_all_published():
             return True
         _log.warning("an update may have been cut short, so tables keep the last whole weights that they had")
@@ -407,6 +417,20 @@ class Mirror:
                 "were before it: have the handler set a flag, and flush or close between two updates"
             )
         return False
+
+    def _check_none_expired(self, seconds_left: Callable[[], float]) -> None:
+        sender = self._sender
+        if not any(sender.may_expire(queue.changes) for queue in self._embeddings.values()):
+            return
+        sender.ask_for_expired_rows()
+        if not sender.wait(sender.ask_for_round(), seconds_left):
+            raise TimeoutError("the origin has not said which rows have expired: `freshet status` may say why")
+        for table, ids in sender.expired.items():
+            raise _ExpiredError(
+                f"all changes are published, but table {table!r} lacks {len(ids)} of the model's rows, such as "
+                f'{ids[0]}, which have expired or were deleted: attach with expired_rows="leave" if rankers may do '
+                'without such rows, or with expired_rows="publish" to bring them back'
+            )
 
     def _is_all_published(self) -> bool:
         """Compares the model with what was published, and publishes nothing. The sender must be idle."""
@@ -472,12 +496,16 @@ class Mirror:
 
     @contextlib.contextmanager
     def _reading(self, embeddings: list[RowSource]) -> Iterator[None]:
+        with self._failing_on_refusal(), self._device.in_order():
+            for source in embeddings:
+                source.look()
+            yield
+
+    @contextlib.contextmanager
+    def _failing_on_refusal(self) -> Iterator[None]:
         """A model that can no longer be followed ends the publishing."""
         try:
-            with self._device.in_order():
-                for source in embeddings:
-                    source.look()
-                yield
+            yield
         except ValueError as error:
             self._sender.fail(error)
             raise

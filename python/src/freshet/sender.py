@@ -46,6 +46,8 @@ LAYER = np.zeros(1, np.intp)
 OnPublished: TypeAlias = Callable[[Batch, NDArray[np.uint64]], None]
 #: What becomes of the origin's rows whose ids lie beyond the end of the model's table.
 ExtraRows: TypeAlias = Literal["refuse", "delete", "keep"]
+#: What a flush does about the model's rows that are gone from a table with a ttl. It cannot tell who deleted them.
+ExpiredRows: TypeAlias = Literal["refuse", "publish", "leave"]
 
 _log = logging.getLogger("freshet")
 
@@ -59,11 +61,13 @@ class Options:
     initial: bool
     extra_rows: ExtraRows
     on_published: OnPublished | None
-    leave_expired: bool
+    expired_rows: ExpiredRows
 
     def __post_init__(self) -> None:
         if self.extra_rows not in get_args(ExtraRows):
             raise ValueError(f"extra_rows is {self.extra_rows!r}: give one of {get_args(ExtraRows)}")
+        if self.expired_rows not in get_args(ExpiredRows):
+            raise ValueError(f"expired_rows is {self.expired_rows!r}: give one of {get_args(ExpiredRows)}")
 
 
 class Description(Protocol):
@@ -73,7 +77,13 @@ class Description(Protocol):
         """Whether it says something else than when it was last published."""
 
     def publish(
-        self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
+        self,
+        publisher: Publisher,
+        values: NDArray[np.uint8],
+        towers: Mapping[Table, int],
+        withdrawn: threading.Event,
+        *,
+        in_eval: bool,
     ) -> None:
         """Returns once the origin has it for these weights. Raises ValueError if the table has another for as many.
 
@@ -129,6 +139,8 @@ class Sender:
         self.surveyed = False
         #: Whether rows of a load wait for the regions to have room.
         self.is_loading = False
+        #: By table, the ids that were found after ask_for_expired_rows, unless they are to be published.
+        self.expired: dict[str, Ids] = {}
         self.failure: Exception | None = None
         #: Once it is set, the publisher queues none of this mirror's rows.
         self.closed = threading.Event()
@@ -259,9 +271,13 @@ class Sender:
         finally:
             self._flushing = before
 
+    def may_expire(self, changes: Changes) -> bool:
+        return changes.may_expire or self._publisher.grid(changes.table.name).has_ttl
+
     def ask_for_expired_rows(self) -> None:
-        """Has the next round find the rows that have expired, so that a flush publishes them again."""
+        """Has the next round find the rows that have expired, and publish them in this flush or else list them."""
         with self._changed:
+            self.expired = {}
             self._must_find_expired = True
 
     def ask_for_round(self, *, confirm: bool = False) -> Callable[[], bool]:
@@ -466,7 +482,7 @@ class Sender:
                 tower.changes = Changes(tower.changes.table)
             layer = HostCopy(LAYER, snapshot.read())  # The first always goes out: the origin's may lack a tag.
             for batch in self._batches(tower.changes, [layer], 1, as_attached=False, flushing=flushing):
-                self._send_tower(tower, batch)
+                self._send_tower(tower, batch, in_eval=snapshot.in_eval)
         for changes, reassignments in reassigned.items():
             assert isinstance(changes, SlotChanges)
             evicted = changes.reassign(reassignments)
@@ -479,8 +495,12 @@ class Sender:
         self._go_on_loading()
 
     def _find_expired(self, changes: Changes) -> None:
-        if changes.may_expire or self._publisher.grid(changes.table.name).has_ttl:
-            changes.forget_all_but(self._list_ids(changes.table))
+        if self.may_expire(changes):
+            gone = changes.published_but_not_in(self._list_ids(changes.table))
+            if self._options.expired_rows == "publish":
+                changes.note_gone(gone)
+            elif len(gone):
+                self.expired[changes.table.name] = changes.ids(gone)
 
     def _list_ids(self, table: Table) -> Iterator[Ids]:
         """A listing is part of comparing, apart from any long wait for the origin."""
@@ -556,6 +576,8 @@ class Sender:
         for copy in map(changes.with_ids, newest_rows(copies, rows)):
             grid = self._publisher.grid(changes.table.name)
             if changes in self._resumed and len(first := changes.never_seen(copy.rows)):
+                # A table may grow back over rows whose deletes still wait. Those may then count as published.
+                self._waiting.drop(changes.table, changes.ids(copy.rows[first]))
                 held = self._origin.read(changes.table, changes.ids(copy.rows[first]))
                 start = time.monotonic()
                 changes.note_held(copy.rows[first], copy.weights[first], held, grid, missing_wait=as_attached)
@@ -565,13 +587,15 @@ class Sender:
             yield from (batch for batch in batches if len(batch.ids))
             start = time.monotonic()
 
-    def _send_tower(self, tower: TowerQueue, batch: Batch) -> None:
+    def _send_tower(self, tower: TowerQueue, batch: Batch, *, in_eval: bool) -> None:
         """Layers cross a link in the order of their publishes, so no other tower may come between these two."""
         assert batch.values is not None
         values = batch.values[0]
         for _ in self._paced(dataclasses.replace(batch, bulk=False)):
             pass  # A tower is one row. It waits for room only while its release is live nowhere.
-        self._retry(lambda: tower.description.publish(self._publisher, values, self._tower_sizes, self.closed))
+        self._retry(
+            lambda: tower.description.publish(self._publisher, values, self._tower_sizes, self.closed, in_eval=in_eval)
+        )
         self._send([batch])
 
     def _send(self, batches: list[Batch]) -> None:

@@ -43,6 +43,12 @@ def test_a_first_publish_that_takes_longer_than_the_bound_fails_no_lookup(eventu
         assert np.array_equal(reader.lookup("second", np.arange(5000)).weights(), second.weight.detach().numpy())
 
 
+def grant_nothing(answer):
+    answer.rows = 0
+    answer.retry_after.FromMilliseconds(100)
+    return answer
+
+
 UNMARKED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the load has the room to read them in")
 
 
@@ -55,18 +61,12 @@ def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, reader, eventu
     optimizer, trained = optim.SGD(items.parameters(), lr=1), torch.tensor([2000, 9000])
     publisher.publish("items", [10_000, 10_001], np.ones((2, 8), np.float32))
 
-    def grant_nothing(origin, request):
-        answer = reserve(origin, request)
-        answer.rows = 0
-        answer.retry_after.FromMilliseconds(100)
-        return answer
-
     def is_served(ids):
         return np.array_equal(reader.lookup("items", ids).weights(), items.weight.detach()[ids])
 
     options = {"every": 0.1, "dense_every": 0.1, "extra_rows": "delete", "on_published": lambda b, _: sent.append(b)}
     with contextlib.ExitStack() as stack, monkeypatch.context() as patch:
-        patch.setattr(OriginReader, "reserve", grant_nothing)
+        patch.setattr(OriginReader, "reserve", lambda origin, request: grant_nothing(reserve(origin, request)))
         mirror = stack.enter_context(
             freshet.torch.attach(publisher, optimizer, {"items": items, "tower": tower}, **options)
         )
@@ -81,3 +81,16 @@ def test_a_tower_does_not_wait_for_rows_that_are_paced(publisher, reader, eventu
         eventually(lambda: is_served(trained))
         assert mirror.behind > 1
     eventually(lambda: is_served(torch.arange(10_000)) and not reader.lookup("items", [10_000, 10_001]).found.any())
+
+
+def test_a_delete_that_waits_spares_a_row_over_which_the_table_has_grown_back(publisher, monkeypatch):
+    items, reserve = nn.Embedding.from_pretrained(torch.ones(5, 8)), OriginReader.reserve
+    publisher.publish("items", range(10), np.ones((10, 8), np.float32))
+    monkeypatch.setattr(OriginReader, "reserve", lambda origin, request: grant_nothing(reserve(origin, request)))
+    with freshet.torch.attach(publisher, [], {"items": items}, extra_rows="delete", every=0) as mirror:
+        items.weight = nn.Parameter(torch.ones(8, 8))
+        mirror.mark("items")
+        time.sleep(1)  # for a round to find that the origin has those rows
+        monkeypatch.undo()
+    held = publisher._origin(lambda: True).list_ids(publisher.table("items"))
+    assert sorted(np.concatenate(list(held))) == list(range(8))

@@ -83,6 +83,11 @@ def dropping_in_a_hook():
     return tower
 
 
+class StrippingAPrefix(DroppingInLoad):
+    def load_state_dict(self, state):
+        return super().load_state_dict({name[len("module.") :]: value for name, value in state.items()})
+
+
 def spectral_norm():
     return nn.utils.spectral_norm(nn.Linear(4, 1))
 
@@ -100,7 +105,7 @@ def test_what_a_call_leaves_in_the_model_ends_with_its_weights(reader, publish, 
         assert torch.equal(copied(X), trained(X))
 
 
-@pytest.mark.parametrize("make", [DroppingInTrain, DroppingInLoad, dropping_in_a_hook])
+@pytest.mark.parametrize("make", [DroppingInTrain, DroppingInLoad, StrippingAPrefix, dropping_in_a_hook])
 def test_a_model_that_was_warmed_up_drops_its_cache(reader, publish, make):
     trained, model = publish(make()), make().eval()
     model(X)
@@ -122,6 +127,29 @@ class Merging(nn.Linear):
 
     def forward(self, x):
         return super().forward(x) + (0 if self.merged else x @ self.update.T)
+
+
+class MergingItsTower(nn.Sequential):
+    """It notes the merge in a list, as PEFT's layers do."""
+
+    def __init__(self):
+        super().__init__(nn.Linear(4, 1))
+        self.merged = []
+
+    def train(self, mode):
+        if mode == bool(self.merged):
+            self[0].bias.data += -1 if mode else 1
+            self.merged[:] = [] if mode else ["default"]
+        return super().train(mode)
+
+
+def test_a_tower_is_loaded_in_the_mode_in_which_it_was_copied(reader, publish):
+    for tower_of in (lambda model: model), (lambda model: model[0]):
+        trained, model = MergingItsTower().eval(), MergingItsTower().eval()
+        scores = trained(X)
+        publish(tower_of(trained))
+        assert torch.equal(trained(X), scores)
+        assert torch.allclose(freshet.torch.Ranker(reader, model, {"tower": tower_of(model)})(X), scores, atol=1e-5)
 
 
 def test_what_eval_does_to_weights_is_done_once_to_each(reader, publish):

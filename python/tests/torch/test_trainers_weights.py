@@ -148,6 +148,42 @@ def test_noise_that_stays_on_through_a_step_is_not_published(publisher, copied):
         raise WrongWeightsError
 
 
+def test_two_edits_that_both_last_raise_nothing(publisher):
+    model = Model()
+    optimizer = optim.SGD(model.parameters())
+    with freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
+        for _ in range(100):
+            model(IDS).backward()
+            model.items.weight.data *= 0.9999
+            optimizer.step()
+            model.items.weight.data *= 1.001
+
+
+def test_a_module_around_the_model_may_let_go_of_it_only_if_it_is_trained_on(publisher):
+    model = Model()
+    optimizer = optim.SGD(model.parameters())
+    mirror = freshet.torch.attach(publisher, optimizer, dict(model.named_children()))
+    around = [nn.Sequential(model) for _ in range(2)]
+    step(model, optimizer)
+    around[0][0] = Model()
+    step(model, optimizer)
+    around[1][0] = Model()
+    with pytest.raises(ValueError, match="no longer holds"), mirror:
+        step(around[1], optim.SGD(around[1].parameters()))
+
+
+@pytest.mark.parametrize("name", ["items", "tower"])
+def test_an_evaluation_is_no_safe_moment_once_buffers_or_renormed_rows_are_edited(publisher, monkeypatch, name):
+    monkeypatch.setattr("freshet.torch.training._SETTLED_AFTER", 0)
+    model = nn.Sequential(nn.Embedding(20, 8, max_norm=50), nn.BatchNorm1d(8))
+    optimizer = optim.SGD(model.parameters())
+    with freshet.torch.attach(publisher, optimizer, {"items": model[0], "tower": model[1]}) as mirror:
+        optimizer.step()
+        (model[0].weight if name == "items" else model[1].running_mean).data += 1
+        model.eval()(IDS)
+        assert mirror._sender.uncopied_since
+
+
 SWAPPED = pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="an edit may be a swap for the evaluation")
 
 
@@ -191,13 +227,19 @@ def test_a_flush_and_a_new_mirror_agree_on_expired_rows(publisher, reader, event
         publisher.publish("expiring", [19], modules["expiring"].weight[19:])  # An idle table's rows do not age.
         return held()
 
-    with freshet.torch.attach(publisher, [], modules) as first:
+    with freshet.torch.attach(publisher, [], modules, expired_rows="publish") as first:
         first.flush()
         eventually(lambda: held_after_training_one() == [19])
     assert held() == list(range(20))
     with freshet.torch.attach(publisher, [], modules) as second:
         pass
     assert second.published == 0
+    third = freshet.torch.attach(publisher, [], modules)
+    third.flush()
+    publisher.delete("expiring", [7])  # which no mirror can tell from an expiry
+    with pytest.raises(freshet.FreshetError, match=r"lacks 1 .* such as 7"):
+        third.close()
+    assert 7 not in held()
 
 
 @pytest.mark.parametrize("ending", ["atexit.register(mirror.close)", "steps = train(); next(steps)"])
@@ -219,3 +261,17 @@ steps = None
     ended = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True, timeout=150, cwd=tmp_path)
     assert "Error" in ended.stderr
     assert (ended.returncode, (tmp_path / "log").read_text()) == (1, "cleaned up")
+
+
+def test_a_failure_in_atexit_that_is_made_good_keeps_the_status():
+    program = """
+import atexit, contextlib
+from freshet.exit_status import failing_the_program_if_ignored
+@atexit.register
+def flush_twice():
+    with contextlib.suppress(TimeoutError), failing_the_program_if_ignored(0):
+        raise TimeoutError
+    with failing_the_program_if_ignored(0):
+        print("flushed")
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], text=True) == "flushed\n"

@@ -32,7 +32,7 @@ def test_a_trained_row_stays_and_an_expired_one_returns_when_it_is_trained(publi
         sent.append(batch.ids.tolist())
 
     with freshet.torch.attach(
-        publisher, optimizer, {"users": users}, every=0.1, on_published=on_published, leave_expired=True
+        publisher, optimizer, {"users": users}, every=0.1, on_published=on_published, expired_rows="leave"
     ) as mirror:
         mirror.flush()
         eventually(lambda: len(served()) == 100)

@@ -49,7 +49,9 @@ class Case:
 MIXED, BY_ROW = ("MEAN", "SUM"), ("row", "row")
 CASES = {
     "order": [
-        *(Case((way, way), ()) for way in WAYS if way not in ("copied", "host's rows")),  # which TorchRec cannot run here
+        *(
+            Case((way, way), ()) for way in WAYS if way not in ("copied", "host's rows")
+        ),  # which TorchRec cannot run here
         Case(("rank 0", "rank 1"), ()),
         Case(("rank 1", "rank 0"), (), refusal=r"in the order \['second', 'first'\]"),
     ],

@@ -47,7 +47,10 @@ class LayersSnapshot:
         weights: Sequence[torch.Tensor],
         integers: Mapping[str, torch.Tensor],
         expected: Mapping[str, torch.Tensor],
+        *,
+        in_eval: bool,
     ) -> None:
+        self.in_eval = in_eval
         self._what = what
         self._expected = [(name, expected.get(name)) for name in integers]
         self._transfer = Transfer([tensor.detach().clone() for tensor in (*integers.values(), *weights)])

@@ -36,17 +36,31 @@ class Holders:
         finally:
             _listening.remove(self)
 
-    def check(self) -> None:
-        if table := self.replaced_table():
+    def note_training(self) -> None:
+        """Gradients still reach the model. So whatever has let go of all of it was no part of it, as an evaluator."""
+        for model, paths in list(self._paths.items()):
+            if self._is_around_the_model(paths) and not any(_at(model, path) is part for part, path in paths.items()):
+                del self._paths[model]
+
+    def _is_around_the_model(self, paths: dict[nn.Module, list[str]]) -> bool:
+        """Whether one child has held all the mirrored modules inside it."""
+        children = {path[0] for path in paths.values()}
+        return len(paths) == len(self.tables) and len(children) == 1 and all(len(path) > 1 for path in paths.values())
+
+    def check(self, *, whole_model_too: bool = False) -> None:
+        """That the whole model is replaced shows only at a step before which it has had no gradient."""
+        if table := self.replaced_table(whole_model_too=whole_model_too):
             raise ValueError(
                 f"the model no longer holds the module for table {table!r}: attach a new mirror. "
                 "To grow an embedding under a mirror, give the same module a larger weight"
             )
 
-    def replaced_table(self) -> str | None:
+    def replaced_table(self, *, whole_model_too: bool = False) -> str | None:
         """A module may be moved or wrapped inside its model."""
         for model, paths in list(self._paths.items()):
             if all(_at(model, path) is part for part, path in paths.items()):
+                continue
+            if self._is_around_the_model(paths) and not whole_model_too:
                 continue
             if gone := set(paths).difference(model.modules()):
                 return self.tables[gone.pop()]

@@ -199,6 +199,11 @@ def _partition(table: Table, id: int, partitions: int) -> int:
     return int(table.partitions(np.array([id], np.uint64), partitions)[0])
 
 
+def eval_tag(tag: bytes) -> bytes:
+    """Stands before the tag of weights that were copied in eval mode."""
+    return xxhash.xxh3_64_digest(b"eval" + tag)
+
+
 def tags_in(row: NDArray[np.float32] | None) -> list[bytes]:
     if row is None or len(row) % 8:
         return []
@@ -216,23 +221,36 @@ class LayoutRow:
         return self._trained_with() != self._recorded
 
     def publish(
-        self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
+        self,
+        publisher: Publisher,
+        values: NDArray[np.uint8],
+        towers: Mapping[Table, int],
+        withdrawn: threading.Event,
+        *,
+        in_eval: bool = False,
     ) -> None:
         """Returns once the origin lists the layout, and has the tag of some weights."""
         self._list(publisher, withdrawn)
-        self._tag(publisher, values, towers, withdrawn)
+        self._tag(publisher, values, towers, withdrawn, in_eval=in_eval)
 
     def _tag(
-        self, publisher: Publisher, values: NDArray[np.uint8], towers: Mapping[Table, int], withdrawn: threading.Event
+        self,
+        publisher: Publisher,
+        values: NDArray[np.uint8],
+        towers: Mapping[Table, int],
+        withdrawn: threading.Event,
+        *,
+        in_eval: bool,
     ) -> None:
         ours = _partition(self._table, 0, publisher._partitions)
         queued = sum(size for table, size in towers.items() if _partition(table, 0, publisher._partitions) == ours)
         tag, kept = self._layout.tag(values), min(max(queued // 64, _FEWEST_TAGS), _MOST_TAGS)
         id = tags_id(self._table, publisher._partitions)
         earlier, tags = record.split(tags_in(self._read(publisher, withdrawn, id)))
-        tags = [other for other in tags if other != tag] + [tag]
+        new = [eval_tag(tag), tag] if in_eval else [tag]
+        tags = [other for other in tags if other not in (tag, eval_tag(tag))] + new
         self._recorded = self._trained_with()
-        pieces = record.join(record.following(earlier, self._recorded), tags[-kept:])
+        pieces = record.join(record.following(earlier, self._recorded), tags[-kept * len(new) :])
         row = np.frombuffer(b"".join(pieces), np.uint8).astype(np.float32)
         batch = _listing(self._table, id, row)
         publisher.submit_batch(dataclasses.replace(batch, withdrawn=withdrawn)).wait()

@@ -181,11 +181,15 @@ class Ranker(ConnectedModule):
         changed = {table: path for table, path in self._paths.items() if moves or self._has_changed(reader, table)}
         if not changed and not moves:
             return
-        template = copy_model(self._template.model, _tower_tensors(self._template.model, changed.values()))
+        last = self._template.model
+        template = copy_model(last, _tower_tensors(last, changed.values()) | tensors_that_modes_may_change(last))
         take_settings(template.model, self.model)
         if moves:
             move_stand_ins(reader, template.modules)
-        towers = {name: load_tower(reader, name, template.model.get_submodule(path)) for name, path in changed.items()}
+        towers = {
+            name: load_tower(reader, name, template.model.get_submodule(path), template.model)
+            for name, path in changed.items()
+        }
         loaded = {name: tower.version for name, tower in towers.items()}
         announce_load(template.model)  # A module around a tower may keep results of it too.
         records = {name: tower.trained_with for name, tower in towers.items()}

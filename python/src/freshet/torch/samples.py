@@ -9,6 +9,8 @@ from torch import nn
 
 #: About how many weights of a tensor are sampled, evenly spread. A smaller tensor is compared whole.
 _WEIGHTS = 4096
+#: An edit is undone once less than this share of it is left. Not all goes if the trainer has also clamped its weights.
+_MOST_LEFT = 0.75
 
 
 class Watched(NamedTuple):
@@ -43,7 +45,7 @@ class Sample:
         return [
             name
             for name, start in earlier._weights.items()
-            if _distance(later._weights[name], start) < _distance(self._weights[name], start)
+            if _distance(later._weights[name], start) < _MOST_LEFT * _distance(self._weights[name], start)
         ]
 
 
@@ -72,7 +74,7 @@ def _some_weights(watched: Watched) -> torch.Tensor:
     if not pieces:
         return torch.empty(0, device="cpu")
     with torch._C._DisableAutocast():
-        return torch.cat([piece.to(pieces[0].device) for piece in pieces]).view(torch.uint8)
+        return torch.cat([piece.to(pieces[0].device) for piece in pieces])
 
 
 def _stride(tensor: torch.Tensor) -> int:

@@ -3,8 +3,7 @@
 import contextlib
 import functools
 import time
-from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import torch
@@ -14,8 +13,8 @@ from freshet.errors import FreshetError
 from freshet.reader import Reader
 from freshet.releases import name_in
 from freshet.torch import loaded_towers, record
-from freshet.torch.layout import LAYOUT_ID, Layout, tags_id, tags_in
-from freshet.torch.modes import out_of_eval
+from freshet.torch.layout import LAYOUT_ID, Layout, eval_tag, tags_id, tags_in
+from freshet.torch.modes import as_the_trainer_was, redo_eval, undo_eval
 from freshet.torch.rounding import check_rounding
 
 #: How long load_dense waits for a tag that its weights have overtaken, and how often it looks.
@@ -37,20 +36,19 @@ def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
     Call it as often as they should be fresh, but not while another thread runs the module.
     If it raises, the module is as it was.
     """
-    tower = load_tower(reader, table, module, around_copy=out_of_eval)
+    if not isinstance(module, nn.Module):
+        raise TypeError(f"got a {type(module).__name__} for table {table!r}: give an nn.Module")
+    undo_eval(module)
+    try:
+        tower = load_tower(reader, table, module, module)
+    finally:
+        redo_eval(module)
     loaded_towers.note(reader, name_in(reader.release, table), tower.trained_with)
     return tower.version
 
 
-def load_tower(
-    reader: Reader,
-    table: str,
-    module: nn.Module,
-    around_copy: Callable[[nn.Module], AbstractContextManager[object]] = contextlib.nullcontext,
-) -> LoadedTower:
-    """As load_dense, for a caller that sees to the module's mode and to its stand-ins' options itself."""
-    if not isinstance(module, nn.Module):
-        raise TypeError(f"got a {type(module).__name__} for table {table!r}: give an nn.Module")
+def load_tower(reader: Reader, table: str, module: nn.Module, model: nn.Module) -> LoadedTower:
+    """As load_dense, for a part of a model that has been through undo_eval. It has no stand-in's options compared."""
     if not reader.table(table).dense:
         raise ValueError(f"table {table!r} is not dense: use a freshet.torch.Embedding or EmbeddingBag")
     layout = Layout(module)
@@ -79,7 +77,7 @@ def load_tower(
             f"{_UNTAGGED}"
         )
     check_rounding(reader.table(table), module, layout.by_name(), weights.numpy())
-    with around_copy(module):
+    with as_the_trainer_was(model, in_eval=eval_tag(tag) in tags):
         _copy_all_or_none(tensors, torch.split(weights, sizes))
         torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
         announce_load(module)
@@ -89,8 +87,12 @@ def load_tower(
 def announce_load(module: nn.Module) -> None:
     """A module that keeps results of its weights drops them when it hears of load_state_dict."""
     if any(map(_listens_for_loads, module.modules())):
-        with torch.no_grad():
-            module.load_state_dict(module.state_dict())
+        try:
+            with torch.no_grad():
+                module.load_state_dict(module.state_dict())
+        except RuntimeError as error:  # One that renames the keys misses them, but only after all parts have heard.
+            if "key(s) in state_dict" not in str(error):
+                raise
 
 
 def _listens_for_loads(module: nn.Module) -> bool:

@@ -20,7 +20,7 @@ from freshet.slots import SlotMap
 from freshet.table import MAX_LAYER_BYTES, Table
 from freshet.torch.copies import LayersSnapshot, copy_range, copy_rows, reshaped
 from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
-from freshet.torch.modes import values_in_training
+from freshet.torch.modes import is_in_eval
 from freshet.torch.record import Facts, Record, options_of
 from freshet.torch.rounding import check_exact
 
@@ -297,7 +297,7 @@ class Layers:
             # Only a wrapper has changed the names, as when a part is compiled.
             self._shapes = shapes
             self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in integers.items()}
-        return LayersSnapshot(self._what, values_in_training(self.module, layout.tensors), integers, self._integers)
+        return LayersSnapshot(self._what, layout.tensors, integers, self._integers, in_eval=is_in_eval(self.module))
 
 
 def track_layers(

@@ -16,7 +16,7 @@ from torch.utils.hooks import RemovableHandle, unserializable_hook
 from freshet.interrupts import in_signal_handler
 from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
-from freshet.sender import ExtraRows, OnPublished, Options
+from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options
 from freshet.torch import moments
 from freshet.torch.holders import Holders
 from freshet.torch.samples import Sample, Watched
@@ -41,10 +41,7 @@ def attach(
     # It halves or quarters a tower's bytes. It is off because a raw input multiplies the error of its weights. Turn it
     # on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
     round_towers: bool = False,
-    # It keeps a ttl's savings through flushes, and spares each a listing of the table. It is off because hosts then
-    # lack rows that the model has. Turn it on if idle ids may score as zeros.
-    # See journal/bugs/200-expiry-and-the-mirror.md.
-    leave_expired: bool = False,
+    expired_rows: ExpiredRows = "refuse",
 ) -> "OptimizerMirror":
     """Publishes modules in the background, each to the table that it is listed under, until the mirror is closed.
 
@@ -61,9 +58,10 @@ def attach(
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
     thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.
     A dense table that would round its module is refused, unless round_towers accepts that.
-    A flush publishes again the rows that a ttl has deleted, unless leave_expired says to leave them so.
+    If a table with a ttl lacks rows of the model, expired_rows says whether a flush is to "refuse" with a FreshetError,
+    to "publish" them again, even if another writer has deleted them, or to "leave" them out.
     """
-    options = Options(every, dense_every, initial, extra_rows, on_published, leave_expired)
+    options = Options(every, dense_every, initial, extra_rows, on_published, expired_rows)
     listed = list(optimizers) if isinstance(optimizers, Iterable) else [optimizers]
     for optimizer in listed:
         if not hasattr(optimizer, "param_groups"):
@@ -126,6 +124,7 @@ class OptimizerMirror(Mirror):
         self._called_since_step: set[nn.Module] = set()  # in a training forward pass
         self._stepped_in_backward = False
         self._as_stepped: Sample | None = None
+        self._rest_as_stepped = Sample({})  # the tensors that a training pass changes too, such as buffers
         #: From a pass on edited weights until the next step: the weights as they were stepped, and at that pass.
         self._edit: tuple[Sample, Sample] | None = None
         self._evaluation_due = 0.0  # from when an evaluation may be a safe moment
@@ -134,6 +133,9 @@ class OptimizerMirror(Mirror):
     def before_step(self, optimizer: Optimizer, has_closure: bool) -> None:
         if self._device.is_recording():
             return
+        if threading.get_ident() == self._trainer and not self._owner.is_elsewhere():
+            with self._failing_on_refusal():
+                self._holders.check(whole_model_too=True)
         if not self._trains_the_model(optimizer):
             if threading.get_ident() == self._trainer:  # The mirrored modules may be a moving average of its model.
                 self._note_training()
@@ -176,7 +178,10 @@ class OptimizerMirror(Mirror):
             _add(self._steppers, optimizer)
             _add(self._steppers_since_backward, optimizer)
             self._stepped_tensors = self._tensors()
-            self._as_stepped = self._sample(lambda: Sample(self._watched()))
+            weights = self._watched()
+            self._as_stepped = self._sample(lambda: Sample(weights))
+            rest = set(self._stepped_tensors).difference(*(each.tensors for each in weights.values()))
+            self._rest_as_stepped = Sample({"": Watched(list(rest), [])} if rest else {})
             self._evaluation_due = time.monotonic() + _SETTLED_AFTER
             self._stepped_in_training_mode = [module for module in self._modules if module.training]
             self._called_since_step.clear()
@@ -224,7 +229,7 @@ class OptimizerMirror(Mirror):
             return
         if not self._has_stepped_tensors() or self._holders.replaced_table():
             return
-        if self._sample(stepped.again).edited_since(stepped):
+        if any(self._sample(each.again).edited_since(each) for each in (stepped, self._rest_as_stepped)):
             return
         self._safe_moment()
         if self._sender.uncopied_since:  # A large table takes many safe moments.
@@ -261,6 +266,7 @@ class OptimizerMirror(Mirror):
             # Optimizers may step during a pass. One with a lower id has only resumed, after one nested in it.
             if backward_pass > self._backward_pass:
                 self._backward_pass = backward_pass
+                self._holders.note_training()
                 self._begin_backward_pass()
 
     def _begin_backward_pass(self) -> None:

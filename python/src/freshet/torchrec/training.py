@@ -18,7 +18,7 @@ from torchrec.distributed.types import ShardedModule, ShardingEnv2D
 from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
 from freshet.releases import name_in
-from freshet.sender import ExtraRows, OnPublished, Options
+from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options
 from freshet.table import Table
 from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
@@ -48,10 +48,7 @@ def attach(
     # It halves or quarters a tower's bytes. It is off because a raw input multiplies the error of its weights. Turn it
     # on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
     round_towers: bool = False,
-    # It keeps a ttl's savings through flushes, and spares each a listing of the table. It is off because hosts then
-    # lack rows that the model has. Turn it on if idle ids may score as zeros.
-    # See journal/bugs/200-expiry-and-the-mirror.md.
-    leave_expired: bool = False,
+    expired_rows: ExpiredRows = "refuse",
     # It lets a planner order the tables freely. It is off because a model that reads .values() would then be served
     # wrongly. Turn it on if the model reads pooled embeddings only by key. See journal/scoring-as-the-trainer.md.
     any_column_order: bool = False,
@@ -64,7 +61,7 @@ def attach(
     If a table is sharded by column, all ranks must attach, end blocks, flush and close together.
     A collection whose columns sharding has reordered is refused, unless any_column_order says that it is read by key.
     """
-    options = Options(every, dense_every, initial, extra_rows, on_published, leave_expired)
+    options = Options(every, dense_every, initial, extra_rows, on_published, expired_rows)
     if not isinstance(tables, Mapping):
         raise TypeError(f"tables is a {type(tables).__name__}: give a dict whose keys are the cluster's tables")
     sources = {publisher.table(name): source for name, source in tables.items()}
@@ -225,7 +222,7 @@ class ShardedMirror(Mirror):
         return super()._copy_everything(seconds_left)
 
     def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
-        self._holders.check()
+        self._holders.check(whole_model_too=True)
         super()._copy_changes(embeddings, towers)
 
     def _join_columns(self, occasion: Occasion) -> None:
