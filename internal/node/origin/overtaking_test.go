@@ -91,6 +91,16 @@ func TestASlowTrainerThatSharesAHotRowIsNotStarvedAndItsStallsAreRefused(t *test
 	}
 }
 
+func TestAStallThatNobodyOvertookDoesNotExcuseTheNext(t *testing.T) {
+	r := newRacetrack()
+	r.landsBehind(time.Millisecond, "items", 1)
+	arrive := r.send("slow", "items", 1)
+	r.now += 3 * time.Second
+	if !arrive() || r.landsBehind(3*time.Second, "items", 1) {
+		t.Error("the first stalled request was refused, or the second was not")
+	}
+}
+
 func TestARefusalExcusesNoRequestThatWasSentBeforeIt(t *testing.T) {
 	r := newRacetrack()
 	first, second := r.send("killed", "items", 1), r.send("killed", "items", 1)

@@ -37,12 +37,10 @@ func (rs *races) judge(request *loggedRequest, isOvertaken func(*loggedRequest) 
 		if request.at-r.overtakenAt > recheckRaceAfter && isOvertaken(request) {
 			r.overtakenAt = request.at
 		}
+		r.noteDelay(request) // only here, or a stall that nothing overtook would excuse the next
 	} else if isOvertaken(request) {
 		rs.enter(request).noteRefusal(request)
 		return false
-	}
-	if r != nil {
-		r.noteDelay(request)
 	}
 	return true
 }
