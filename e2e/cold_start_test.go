@@ -189,12 +189,25 @@ func TestAColdStartHearsARelayThatIsRemovedMeanwhile(t *testing.T) {
 	c.startAll(c.Origins...)
 	c.awaitStatus(removed.Name + ": is running")
 	time.Sleep(8 * time.Second) // for the rest of the change's stages
-	c.awaitWarning("origin_unchecked", "training")
-	for _, warning := range c.status().Warnings {
-		if warning.Code == "relay_unlisted" {
-			t.Errorf("the cold start needs %s, which %s", warning.Subject, warning.Text)
-		}
-	}
 	c.startAll(slow)
 	c.publishUsers(trainer, 2, hundredUsers(0), nil)
+}
+
+func TestARemovedRelayIsNotSafeToStopDuringAColdStart(t *testing.T) {
+	plan := smallest()
+	plan.Copies, plan.Regions = 0, []string{"europe", "asia"}
+	c := start(t, plan)
+	removed := c.addRelay(partition.Shard{Count: 1})
+	c.awaitListedRelays()
+	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(0), nil)
+	c.expectNothingToRepair() // by its end, every relay has saved its seals
+	slow := c.Relays["asia"][0]
+	for _, node := range append(slices.Clone(c.Origins), slow) {
+		node.Kill()
+	}
+	c.must(c.RemoveRelays(removed))
+	c.startAll(c.Origins...)
+	c.awaitStatus(removed.Name + ".*do not stop it yet: the origin may need its word")
+	c.startAll(slow)
+	c.awaitStatus(removed.Name + ".*safe to stop")
 }

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
@@ -56,15 +57,22 @@ func TestTheOriginGrowsAndShrinksWhileItIsUsed(t *testing.T) {
 	c.awaitEqual(trainer)
 }
 
-// Nothing shows whether that relay's file has the new node.
+// Nothing shows whether that relay's file still has the new node.
 func TestNoSeatMovesToANewNodeWhileARelayIsAway(t *testing.T) {
 	c := start(t, smallest())
 	c.expectNothingToRepair() // by its end, the groups have registered the relays
 	away := c.Relays["europe"][0]
-	away.Kill()
 	added, err := c.AddOrigin()
 	c.must(err)
-	c.awaitWarning("origin_empty", added.Name)
+	c.await(func() error {
+		if !strings.Contains(added.Log(1000), "msg=connected peer="+away.Name) {
+			return fmt.Errorf("%s has not called %s", away.Name, added.Name)
+		}
+		return nil
+	})
+	time.Sleep(3 * time.Second) // for the node to take note
+	away.Kill()
+	time.Sleep(3 * time.Second)
 	c.await(func() error {
 		output, err := c.command("rebalance", "--timeout", "10s")
 		if err == nil {

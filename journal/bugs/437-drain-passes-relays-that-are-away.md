@@ -4,7 +4,7 @@
 
 **Cause.** The fix of 136 compared counts of connected relays, so one that was away counted for nothing.
 
-**Fix.** The incoming node names the listed relays that have not called it since it started. The move waits while any of them is in a group's register. The register is in the log, so a change of leader forgets nothing. Excusing suspended relays would only have moved the fault from 1.5 s to 15.
+**Fix.** The incoming node names the listed relays that are not connected to it. The move waits while any of them is in a group's register. The register is in the log, so a change of leader forgets nothing. Excusing suspended relays would only have moved the fault from 1.5 s to 15.
 
 **Test.** `TestNoSeatMovesToANewNodeWhileARelayIsAway`.
 

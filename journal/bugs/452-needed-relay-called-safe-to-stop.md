@@ -6,6 +6,6 @@
 
 **Fix.** Status says "do not stop it yet" while any group is unwitnessed, behind or without a leader.
 
-**Test.** `TestAColdStartHearsARelayThatIsRemovedMeanwhile`.
+**Test.** `TestARemovedRelayIsNotSafeToStopDuringAColdStart`.
 
 **Cost.** None.

@@ -28,13 +28,12 @@ const keepRegisterEvery = 200 * time.Millisecond
 func (o *origin) followRelays(ctx context.Context) {
 	var registerAt time.Duration
 	var known group.Relays
-	called := map[string]bool{}
 	for now := range clock.Ticks(ctx, group.TickEvery) {
 		o.replica.CountLostTime(o.memberClocks.Finding()) // here, since it may wait for the copies' locks
 		registerDue := now >= registerAt
 		if registerDue {
 			registerAt = now + keepRegisterEvery - group.TickEvery/2
-			known = o.describeRelays(called)
+			known = o.describeRelays()
 		}
 		var needed []string
 		regions := sync.OnceValue(o.listedRelays)
@@ -63,13 +62,10 @@ func (o *origin) followRelays(ctx context.Context) {
 	}
 }
 
-// describeRelays first adds the connected relays to those that have called.
-func (o *origin) describeRelays(called map[string]bool) (relays group.Relays) {
-	for name := range o.replica.Testifiers(0) {
-		called[name] = true
-	}
+func (o *origin) describeRelays() (relays group.Relays) {
+	connected := o.replica.Testifiers(0)
 	for _, name := range slices.Sorted(maps.Keys(o.listedRelays())) {
-		if !called[name] {
+		if _, isConnected := connected[name]; !isConnected {
 			relays.Strangers = append(relays.Strangers, name)
 		}
 		if slices.ContainsFunc(o.ledgers, func(l *ledger.Ledger) bool { return l.Refusals().IsRegistered(name) }) {

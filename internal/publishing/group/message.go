@@ -78,7 +78,7 @@ type answer struct {
 	// Warm says that the member could take over at no cost, and Reach how many regions it could then feed.
 	Warm  bool
 	Reach int
-	// Strangers are the listed relays that have not called the node since it started.
+	// Strangers are the listed relays that are not connected to the node.
 	Strangers []string `json:",omitempty"`
 	// Unchecked says that the node does not vouch for the log: it is not checked, or only by hearsay.
 	Unchecked bool `json:",omitempty"`

@@ -67,11 +67,11 @@ func (n *Node) Move(now time.Duration, group int, target seating.Seats, mayCopy 
 }
 
 // Relays is what a node knows of the relays. A relay calls only the origin nodes in its own file,
-// so no seat moves to a node that a registered relay has not called, even while that relay is away.
+// so a seat moves only to a node that every registered relay is connected to. One that is away may return with any file.
 type Relays struct {
 	// Registered are those that the node's groups have ever fed.
 	Registered []string
-	// Strangers are the listed ones that have not called the node since it started.
+	// Strangers are the listed ones that are not connected to the node.
 	Strangers []string
 }
 
