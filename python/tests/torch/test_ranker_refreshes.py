@@ -381,3 +381,12 @@ def test_a_copy_may_take_longer_than_one_lookup_to_load(cluster, publish, monkey
         copied = copy.deepcopy(freshet.torch.Ranker(reader, model, {"tower": model}, every=3600))
         monkeypatch.setattr("freshet.torch.ranker.wait_for_gpus", lambda _: time.sleep(3.1))
         assert torch.equal(copied(X), model(X))
+
+
+def test_a_model_that_sizes_its_embedding_by_a_checkpoint_is_served(reader, publish):
+    class Resizing(nn.Sequential):
+        def _load_from_state_dict(self, state, *_):
+            self.items = nn.Embedding(*state["items.weight"].shape)
+
+    trained, model = publish(nn.Linear(4, 1)), Resizing(nn.Linear(4, 1))
+    assert torch.equal(freshet.torch.Ranker(reader, model, {"tower": model[0]})(X), trained(X))

@@ -177,7 +177,9 @@ def test_a_ranker_that_lists_its_tables_in_another_order_is_refused(publisher, r
     tower = nn.Linear(24, 1)
     eventually(lambda: freshet.torch.load_dense(reader, "tower", tower) and tower.bias.equal(tables["tower"].bias))
     ranker_of(SHARDED_ORDER)
-    with pytest.raises(ValueError, match="'cities' has place_in_collection=1, and its trainer place_in_collection=2"):
+    with pytest.raises(
+        ValueError, match=r"'cities' has place_in_collection=1, and its trainer \w+=2.*any_column_order"
+    ):
         ranker_of(NAMES)
 
 

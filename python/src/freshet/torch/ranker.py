@@ -32,7 +32,7 @@ from freshet.torch.layout import Layout
 from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_settings, wait_for_gpus
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
-from freshet.torch.serving import announce_load, load_tower
+from freshet.torch.serving import announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
@@ -191,7 +191,7 @@ class Ranker(ConnectedModule):
             for name, path in changed.items()
         }
         loaded = {name: tower.version for name, tower in towers.items()}
-        announce_load(template.model)  # A module around a tower may keep results of it too.
+        template = self._told_of_load(template)
         records = {name: tower.trained_with for name, tower in towers.items()}
         for record in records.values():
             check_options(reader, template.modules, record)
@@ -201,6 +201,19 @@ class Ranker(ConnectedModule):
         # A host that is a little behind may have answered the second time.
         if moves or all(version >= self.versions[table] for table, version in loaded.items()):
             self._serve(template, reader, self.versions | loaded)
+
+    def _told_of_load(self, template: ModelCopy) -> ModelCopy:
+        """A module around a tower may keep results of it too. But its own loading may need the embeddings' weights."""
+        if not any(map(listens_for_loads, template.model.modules())):
+            return template
+        told = copy_model(template.model, ())
+        try:
+            announce_load(told.model)
+        except Exception as error:
+            if not self._refresher.serving:
+                _log.warning("the model cannot load its own state_dict, so drops no cache in doing so: %r", error)
+            return template
+        return told
 
     def _serve(self, template: ModelCopy, reader: Reader, versions: dict[str, int]) -> None:
         refresher = self._refresher

@@ -45,7 +45,8 @@ def check_one_matches(table: str, stand_ins: Sequence[Facts], trained: Facts) ->
     if all(differences):
         raise ValueError(
             f"the stand-in for table {table!r} has {differences[0]}: give stand_in a module like the trainer's. "
-            "If it is for another module with the same weight, put both stand-ins in one Ranker"
+            "If it is for another module with the same weight, put both stand-ins in one Ranker. "
+            "If its collection has other tables or another order on purpose, attach with any_column_order=True"
         )
 
 

@@ -86,7 +86,7 @@ def load_tower(reader: Reader, table: str, module: nn.Module, model: nn.Module) 
 
 def announce_load(module: nn.Module) -> None:
     """A module that keeps results of its weights drops them when it hears of load_state_dict."""
-    if any(map(_listens_for_loads, module.modules())):
+    if any(map(listens_for_loads, module.modules())):
         try:
             with torch.no_grad():
                 module.load_state_dict(module.state_dict())
@@ -95,7 +95,7 @@ def announce_load(module: nn.Module) -> None:
                 raise
 
 
-def _listens_for_loads(module: nn.Module) -> bool:
+def listens_for_loads(module: nn.Module) -> bool:
     hooks = [*module._load_state_dict_pre_hooks.values(), *module._load_state_dict_post_hooks.values()]
     hooks = [getattr(hook, "hook", hook) for hook in hooks]  # PyTorch wraps some.
     listeners = [*hooks, type(module)._load_from_state_dict, type(module).load_state_dict]
