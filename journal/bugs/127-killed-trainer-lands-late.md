@@ -16,7 +16,7 @@ That rule has since been [widened](425-killed-trainer-lands-over-an-import.md).
 
 **Tests.** `TestAStalledRequestDoesNotLandOverAWriterThatWasOpenAlready`, and those of `overtaking_test.go`.
 
-**Cost.** A writer that begins to race sends one request twice to each group, or three times on a slow path, and again after each stall. In a busy group, writers of one table count as racing even if they share no row. The leader keeps the ids of 8,192 rows for each group, and compares only if another writer came between. A late request no longer takes the others of its entry with it.
+**Cost.** A writer that begins to race sends one request twice to each group, or three times on a slow path, and again after each stall. In a busy group, writers of one table count as racing even if they share no row. The leader keeps the ids of up to 262,144 rows, or 2 MiB, for each group, and compares only if another writer came between. A late request no longer takes the others of its entry with it.
 
 **Considered.** An index of every row's last write costs a cache miss a row, under the node's lock. A check against the rows' versions as the entry is applied is exact, but costs every member a lookup a row, and starves alike.
 

@@ -333,6 +333,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 464: [Status did not name a host whose seal had halted the origin](464-host-that-halts-the-origin-is-not-named.md)
 - 475: [A signal handler's publish was overwritten by the bulk batch that it interrupted](475-handlers-publish-overwritten-by-a-load.md)
 - 483: [Hosts that took other shards after a relay's restart were counted twice](483-resharded-hosts-counted-twice.md)
+- 487: [A slow trainer sent its batches twice beside a writer of other rows](487-disjoint-writers-send-twice.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

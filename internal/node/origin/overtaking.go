@@ -15,6 +15,7 @@ package origin
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -24,7 +25,10 @@ import (
 const (
 	// These bound a group's memory, and the work for one request. Beyond them, requests for one table are taken to share a row.
 	mostRecentRequests = 256
+	mostRecentRows     = 256 << 10
 	mostRowsCompared   = 8 << 10
+	// A request that was slow to arrive is dear to send again, so it is compared with up to so many rows for each of its own.
+	comparedPerSlowRow = 64
 )
 
 var errOvertaken = fmt.Errorf("since this request was sent, another writer has been opened or may have published its rows: %w", errExpired)
@@ -135,14 +139,36 @@ func (o *overtaking) rowsOvertook(r *loggedRequest) bool {
 	if len(theirs) == 0 {
 		return false
 	}
-	if rows > mostRowsCompared {
-		return true
+	most := mostRowsCompared
+	if r.at-r.sent > leastAllowance && r.rows() <= mostRowsCompared {
+		most = max(most, comparedPerSlowRow*r.rows())
 	}
-	own := make(map[uint64]bool, r.rows())
-	for _, id := range slices.Concat(r.ids, r.deletes) {
-		own[id] = true
+	return rows > most || shareAnID(slices.Concat(r.ids, r.deletes), theirs)
+}
+
+// shareAnID sorts own. A filter of one bit for each of those spares most of theirs the search.
+func shareAnID(own []uint64, theirs [][]uint64) bool {
+	slices.Sort(own)
+	filter := make([]uint64, len(own))
+	place := func(id uint64) (word, bit uint64) {
+		word, rest := bits.Mul64(id*0x9e3779b97f4a7c15, uint64(len(filter)))
+		return word, 1 << (rest >> 58)
 	}
-	return slices.ContainsFunc(slices.Concat(theirs...), func(id uint64) bool { return own[id] })
+	for _, id := range own {
+		word, bit := place(id)
+		filter[word] |= bit
+	}
+	for _, ids := range theirs {
+		for _, id := range ids {
+			if word, bit := place(id); filter[word]&bit == 0 {
+				continue
+			}
+			if _, found := slices.BinarySearch(own, id); found {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // settle says whether the requests that were admitted since its last call have joined the log.
@@ -156,7 +182,7 @@ func (o *overtaking) settle(joined bool) {
 	if o.earlier == nil {
 		o.earlier = map[string]lastWriters{}
 	}
-	for len(o.recent) > mostRecentRequests || o.loggedRows > mostRowsCompared {
+	for len(o.recent) > mostRecentRequests || o.loggedRows > mostRecentRows {
 		oldest := o.recent[0]
 		o.earlier[oldest.table] = o.earlier[oldest.table].followedBy(&oldest)
 		o.loggedRows -= oldest.rows()

@@ -43,7 +43,7 @@ func (r *racetrack) landsBehind(delay time.Duration, table string, ids ...uint64
 }
 
 func TestOnlyARequestThatMayHaveBeenOvertakenIsRefused(t *testing.T) {
-	many := make([]uint64, mostRowsCompared+1)
+	many := make([]uint64, mostRecentRows+1)
 	for name, test := range map[string]struct {
 		table string
 		ids   []uint64
@@ -98,6 +98,24 @@ func TestAStallThatNobodyOvertookDoesNotExcuseTheNext(t *testing.T) {
 	r.now += 3 * time.Second
 	if !arrive() || r.landsBehind(3*time.Second, "items", 1) {
 		t.Error("the first stalled request was refused, or the second was not")
+	}
+}
+
+func TestASlowRequestIsComparedWithManyRows(t *testing.T) {
+	run := func(first, count uint64) (ids []uint64) {
+		for id := range count {
+			ids = append(ids, first+id)
+		}
+		return ids
+	}
+	for firstOfTheirs, want := range map[uint64]bool{3999: false, 4000: true} {
+		r := newRacetrack()
+		arrive := r.send("slow", "items", run(0, 4000)...)
+		r.send("fast", "items", run(firstOfTheirs, 150_000)...)()
+		r.now += 3 * time.Second
+		if lands := arrive(); lands != want {
+			t.Errorf("behind the rows from %d on, it lands: %v", firstOfTheirs, lands)
+		}
 	}
 }
 

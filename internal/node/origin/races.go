@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A racing writer's request may take twice as long as its slowest of the last slowestCountsFor, and at least leastAllowance.
+	// A racing writer's request may take twice as long as its slowest, which counts half after each slowestCountsFor, and at least leastAllowance.
 	leastAllowance   = 100 * time.Millisecond
 	slowestCountsFor = 10 * time.Second
 	// raceEndsAfter is how long a writer is racing after it was last seen to be overtaken.
@@ -66,7 +66,7 @@ func (r *race) excuses(request *loggedRequest) bool {
 
 func (r *race) noteDelay(request *loggedRequest) {
 	if delay := request.at - request.sent; delay >= r.slowest || request.sent-r.slowestAt > slowestCountsFor {
-		r.slowest, r.slowestAt = delay, request.at
+		r.slowest, r.slowestAt = max(delay, r.slowest/2), request.at
 	}
 }
 
