@@ -334,6 +334,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 475: [A signal handler's publish was overwritten by the bulk batch that it interrupted](475-handlers-publish-overwritten-by-a-load.md)
 - 483: [Hosts that took other shards after a relay's restart were counted twice](483-resharded-hosts-counted-twice.md)
 - 487: [A slow trainer sent its batches twice beside a writer of other rows](487-disjoint-writers-send-twice.md)
+- 488: [A warm-up from zero raised `scale_changed`](488-warm-up-raises-scale-changed.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -157,3 +157,15 @@ func TestAScaleWatchNoticesGrowthInSmallStepsOnce(t *testing.T) {
 		t.Errorf("rows that grew 190,000 times were seen to jump %d times", jumps)
 	}
 }
+
+func TestAScaleWatchTakesNoWarmUpFromZeroForGrowth(t *testing.T) {
+	table, rows := row.NewTable("items", row.FP32, 1), stored{}
+	var watch ScaleWatch
+	for step := range 1000 {
+		b := batchOf(table, slices.Repeat([][]float32{{1e-6 * float32(step*step)}}, 50)...)
+		if jump, jumped := watch.Observe(time.Duration(step)*time.Second/2, b, rows.read); jumped {
+			t.Fatalf("at step %d the rows were seen to jump %.0f times", step, jump.Factor)
+		}
+		rows.publish(b)
+	}
+}

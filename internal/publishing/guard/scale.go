@@ -15,6 +15,8 @@ const (
 	// It has also changed scale if most have grown by growthFactor since they were first sampled in a span of growthSpan.
 	// Training takes a new row to ten times its first step, but not to a thousand. mostBaselines rows are remembered.
 	growthFactor, growthSpan, mostBaselines = 1000, 15 * time.Minute, 4096
+	// Growth counts only from a norm of leastBaseline, since a warm-up from zero begins with tiny steps.
+	leastBaseline = 0.01
 	// A minority of rows, such as one rank's, counts once a window of samples have grown that much
 	// and are also outsizeFactor times the largest of the span's first window of rows. A new row that catches up with the others is not.
 	outsizeFactor = 100
@@ -84,7 +86,7 @@ func (g *growth) add(name sampled, oldNorm, norm float64) {
 			g.outsizedBy = norm / baseline
 		}
 	} else if len(g.baselines) < mostBaselines {
-		g.baselines[name] = max(oldNorm, norm)
+		g.baselines[name] = max(oldNorm, norm, leastBaseline)
 		if len(g.baselines) <= window {
 			g.largest = max(g.largest, oldNorm, norm)
 		}
