@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/debounce"
 	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/route"
@@ -59,7 +60,7 @@ func (c *relayCopy) preferred() bool {
 
 func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer) {
 	// A third relay has only what the importer gave it. Each block would come twice, and the second time without its bases.
-	isFed := c.Restored() && !c.importing() && slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return c.deliversImport(now, peer) })
+	isFed := !c.importing() && slices.ContainsFunc(peers, func(peer *replica.Peer) bool { return c.deliversImport(now, peer) })
 	for _, peer := range peers {
 		if !c.IsHolder(peer) {
 			continue
@@ -74,8 +75,13 @@ func (c *relayCopy) subscribeToSiblings(now time.Duration, peers []*replica.Peer
 }
 
 // deliversImport reports whether a sibling imports the partition, and passes it on to this relay beyond doubt.
+//
+// Being behind is no doubt while rows keep coming: with two senders, a relay that joins could be sent only raw rows, and might
+// never catch up. One that has caught up and is still not restored may need something that only another sibling has.
 func (c *relayCopy) deliversImport(now time.Duration, peer *replica.Peer) bool {
-	return c.IsHolder(peer) && peer.Offered().Imports(c.ID) && c.SessionFrom(peer) == failover.CaughtUp &&
+	session := c.SessionFrom(peer)
+	keepsUp := session == failover.CaughtUp && c.Restored() || session == failover.Behind && peer.Gaining(now, frontier.Never)
+	return c.IsHolder(peer) && peer.Offered().Imports(c.ID) && keepsUp &&
 		!peer.Stuck() && peer.Silence(now) <= pingsOfSilence*mux.PingEvery(c.Options.Target)
 }
 
