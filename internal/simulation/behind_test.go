@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/grid"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/knownbug"
 )
@@ -107,12 +108,28 @@ func TestThreeRelaysSendEachOtherNoRawRows(t *testing.T) {
 	w.expectForwarding(w.train)
 }
 
-// The host's network has room for the coded blocks and a third more. The layer needs a twentieth of it to meet the target.
+// No connection in the region has room for the raw rows.
+func TestAChangeOfRelaysFinishesWithLittleRoomInTheRegion(t *testing.T) {
+	t.Parallel()
+	w := newForwardingWorld(t, 6)
+	w.recordRelays()
+	train, rawRate := w.smallSteps(4000)
+	w.membership.file.Tables["many"] = w.rows[len(w.rows)-1].table
+	w.run(3*target, train)
+	w.listRelays("east", 2, 3)
+	for i := range 4 {
+		w.start(w.relay("east", i))
+		w.relay("east", i).sickness = sickness{rate: 0.3 * rawRate, onlyLocal: "east"}
+	}
+	w.awaitStage("east", placement.Settled, train)
+}
+
+// The host's network has room for the coded blocks and a third more. The layer needs a twelfth of it to meet the target.
 func TestALayerThatIsPublishedAtEveryStepLeavesAHostItsRows(t *testing.T) {
 	t.Parallel()
 	w := newForwardingWorld(t, 6)
 	layer := w.rows[len(w.rows)-1]
-	layer.weights, layer.deletes = make([]float32, 1000), 0
+	layer.weights, layer.deletes = make([]float32, 3000), 0
 	trainRows, _ := w.smallSteps(4000)
 	w.run(5*target, trainRows)
 	blocks := w.blockRate(trainRows)
@@ -151,16 +168,14 @@ func TestALargeLayerMeetsTheBoundThoughItsImportMovesToTheSibling(t *testing.T) 
 }
 
 func TestARelayThatRestartsAloneWithItsClockAheadIsNotTakenToShowAFreeze(t *testing.T) {
-	if knownbug.StillFails(t, "was never frozen, and counts") {
-		return
-	}
+	t.Parallel()
 	w := newWorld(t, 0)
 	w.loadWithWallClocks()
 	w.stop(w.named("east-relay-1"))
 	w.named("east-relay-0").wallError = time.Hour
 	w.wipe("east-relay-0")
-	w.run(3 * bound)
 	host := w.named("east-host-0")
+	w.run(3*bound, func() { w.expectReady(host) })
 	if lost := host.replica.Freezes().Epoch(w.clock(host)).LostFor(freeze.Host); lost > 0 {
 		w.fatalf("%s was never frozen, and counts %v as lost", host.Name, lost)
 	}

@@ -12,6 +12,8 @@ The layer also kept its connection full, so it took half of the host's network f
 **Fix.** Forwarded blocks go first, and leave layers a sixteenth. A session that took over 250 ms to send a layer [rests](../../internal/feeding/feed/layer_rest.go) for seven times as long, unless the bound needs the next.
 Layers are no backlog of rows. With only the first of these, the tester's script still reached 112 s. With all, it reached 37 s under a bound of 45, and nothing was refused.
 
-**Test.** `TestALayerThatIsPublishedAtEveryStepLeavesAHostItsRows`. It used to tell the relay what the network carries, as a budget does. It now limits the host's card, and tells nobody.
+**Test.** `TestALayerThatIsPublishedAtEveryStepLeavesAHostItsRows`. It used to tell the relay what the network carries, as a budget does. It now limits the host's card to the same rate, and tells nobody.
+That alone passed without the fix, since the layer was a quarter of a turn. So the layer is three times as large, and without the fix the host refuses for 40 s of 48.
+The old form still fails, and no cluster can be in its state: `socket.awaitTurn` gives every connection inside a site an unlimited rate. A finite one selects the division by deadlines, for which only feeds between sites report their rows' needs.
 
 **Cost.** A layer that is slow to send and often published reaches hosts later, by a quarter of the target at most.

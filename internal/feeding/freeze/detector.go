@@ -82,6 +82,8 @@ type Detector struct {
 	steppedJump duration
 	// overdueJump is the larger of those that have lasted for ProofTimeout.
 	overdueJump duration
+	// lead is nil until the node has heard the origin.
+	lead atomic.Pointer[Lead]
 
 	mu      sync.Mutex
 	senders map[string]*sender
@@ -129,6 +131,7 @@ func (d *Detector) tick(now time.Duration) {
 	jump.SeenAt = d.ownJumpAt // a second step does not make a refusing node ready again
 	d.ownJump.store(jump.By)
 	d.usualOffset.store(d.medianOffset(now))
+	d.chooseLead(now)
 
 	stepped := d.largestStep(now)
 	d.steppedJump.store(stepped.By)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // expectNoAlarm has only one sender go on speaking, so that nobody contradicts it.
@@ -78,4 +79,39 @@ func TestASenderThatRestartsWithoutARebootAndWithAJump(t *testing.T) {
 		m.run(contradictionTimeout)
 		m.expectAged(name, c.want)
 	}
+}
+
+func TestARestartedRelaysJumpCountsOnlyIfTheOriginsClockShowsOneToo(t *testing.T) {
+	for name, c := range map[string]struct{ frozen, wrongBy, want time.Duration }{
+		"its clock is wrong":   {wrongBy: time.Hour},
+		"this node was frozen": {frozen: time.Hour, want: time.Hour},
+		"both":                 {frozen: time.Minute, wrongBy: time.Hour, want: time.Hour + time.Minute},
+	} {
+		m := newMachine(t)
+		m.freeze(c.frozen)
+		// It hears this node before it hears the origin.
+		for _, lead := range []Lead{{}, {c.wrongBy, time.Second}, {c.wrongBy, time.Second}} {
+			reading := m.reading("a", 2, c.wrongBy)
+			reading.Tier, reading.Lead = OwnRegion, lead
+			m.ObserveSender(m.Epoch(m.boot), reading)
+			m.run(time.Second)
+		}
+		m.expectJump(name, new(Clock), 0, c.want)
+		m.run(contradictionTimeout)
+		m.expectAged(name, c.want)
+	}
+}
+
+// No mark comes, as in a cut.
+func TestALookupThatTheNetworkDelaysMakesNoJumpOfTheNext(t *testing.T) {
+	if knownbug.StillFails(t, "after a late lookup, the jump is 4s") {
+		return
+	}
+	m, caller := newMachine(t), new(Clock)
+	for range 50 {
+		m.run(100 * time.Millisecond)
+		m.expectJump("at first", caller, 0, 0)
+	}
+	m.expectJump("in a late lookup", caller, -4*time.Second, 0)
+	m.expectJump("after a late lookup", caller, 0, 0)
 }

@@ -25,6 +25,8 @@ type Reading struct {
 	// Upstream says that the sender is nearer to the origin than this node is. A sibling is not.
 	Upstream   bool
 	Boot, Wall time.Duration
+	// Lead is the sender's word on its own wall clock.
+	Lead Lead
 	// The clocks were read between these two times of this node's. After may be frontier.Never.
 	After, Before time.Duration
 }
@@ -35,6 +37,9 @@ type sender struct {
 	upstream    bool
 	heardAt     time.Duration
 	wall        Clock
+	// ourLead is over its wall clock, if it is an origin node's. originWall is the origin's, as it passes that on; see origin_clock.go.
+	ourLead    Lead
+	originWall Clock
 	// metAfter is for ObserveSender to return.
 	metAfter time.Duration
 	// step is the jump that its wall clock last showed, if it is a relay's that was known before.
@@ -96,8 +101,13 @@ func (d *Detector) ObserveSender(epoch Epoch, reading Reading) (metAfter time.Du
 	if s.jump > 0 && reading.Wall-reading.Boot <= s.leadWithoutJump+d.tolerance {
 		d.dropJumpOf(s) // its wall clock has gone back again
 	}
+	if d.originShowsNoJump(s, reading) && s.jump > 0 {
+		d.acceptAsWrong(&s.wall)
+		d.dropJumpOf(s)
+	}
 	d.compareBootClocks(s, reading)
 	if reading.Tier == Origin {
+		d.measureLead(s, reading)
 		return frontier.Never
 	}
 	return s.metAfter
@@ -134,7 +144,7 @@ func (d *Detector) sameBootClock(s *sender, reading Reading) bool {
 // all of a node's senders may have restarted while it was frozen.
 //
 // If that clock shows a jump, marks settle nothing for now, since they have not come past a comparison of boot clocks.
-// The jump is dropped once that clock goes back or another upstream sender shows none, and otherwise believed.
+// The jump is dropped once that clock goes back, or the origin's or another upstream sender's shows none, and otherwise believed.
 func (d *Detector) meet(s *sender, reading Reading, jump Jump) {
 	now := reading.Before
 	if jump.By > s.jump && d.knowsUpstream() {

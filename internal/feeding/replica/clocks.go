@@ -23,6 +23,8 @@ type peerClocks struct {
 	epoch freeze.Epoch
 	// sentWall is the last wall time of the connection's opening that was sent, or zero. Only Next uses it.
 	sentWall time.Duration
+	// sentLead went with it.
+	sentLead freeze.Lead
 	remote   atomic.Pointer[wire.Clocks]
 	// receiver follows the remote's wall clock, for the marks that it is sent.
 	receiver freeze.Clock
@@ -105,12 +107,18 @@ func (p *Peer) writeClocks(frame *wire.Frame) {
 		return
 	}
 	wall := p.node.options.Wall() - mux.SinceOpening(frame.Ping)
-	if (wall - p.clocks.sentWall).Abs() <= p.node.freezes.Tolerance() {
+	var lead freeze.Lead
+	if p.Local() {
+		lead = p.node.freezes.Lead()
+	}
+	changed := max((wall - p.clocks.sentWall).Abs(), (lead.Most - p.clocks.sentLead.Most).Abs())
+	if changed <= p.node.freezes.Tolerance() && lead.Known() == p.clocks.sentLead.Known() {
 		return
 	}
-	p.clocks.sentWall = wall
+	p.clocks.sentWall, p.clocks.sentLead = wall, lead
 	boot := p.SentAt(0) + p.clocks.epoch.LostFor(p.tier())
 	frame.Clocks = &wire.Clocks{BootUs: boot.Microseconds(), WallUs: wall.Microseconds(), Corrections: p.clocks.epoch.Corrections()}
+	frame.Clocks.LeadUs, frame.Clocks.LeadSlackUs = lead.Most.Microseconds(), lead.Slack.Microseconds()
 }
 
 // readClocks comes before the frame's messages. After an error the connection must be closed.
@@ -129,7 +137,7 @@ func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Du
 			Name: p.Remote.Name, Incarnation: p.Remote.Incarnation,
 			Tier: p.tier(), Upstream: p.direction == Upstream || !p.Local(),
 			Boot: freeze.Micros(opened.BootUs) + since, Wall: freeze.Micros(opened.WallUs) + since,
-			After: pingSent, Before: now,
+			Lead: leadOf(opened), After: pingSent, Before: now,
 		})
 		p.clocks.metAfter.Store(&metAfter)
 	}
@@ -137,6 +145,11 @@ func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Du
 		return ErrFrozen
 	}
 	return nil
+}
+
+func leadOf(clocks *wire.Clocks) freeze.Lead {
+	ahead, behind := freeze.Micros(clocks.LeadUs), freeze.Micros(-clocks.LeadUs)
+	return freeze.Lead{Most: ahead - behind, Slack: freeze.Micros(clocks.LeadSlackUs)}
 }
 
 // sendsMarks reports whether the node trusts the peer for its proofs of freshness. No other peer's clock may age those.
