@@ -1,13 +1,18 @@
 # After flipped bits a node or region stayed mute
 
-**Open.**
+**Fixed in part.** A node whose copies hang now exits. One that is mute in another way is still not noticed.
 
 **Found by** a model that read the journal for known faults.
 
 **How it showed.** In 5 of 68 rounds of `TestRandomFlipsGiveNoWrongAnswer`. [More](../random-flips.md).
+It did not repeat in 50 more rounds before any fix: 5,000 flips, 31 crashes, 147 repairs, and no wrong answer among 95.7 million.
 
-**Cause.** Not traced. A flip can land in any state of a process, and no node watches for its own silence.
+**Cause.** Those five were not traced. In two, lookups timed out, as they would behind a lock with a flipped bit. No node watched for that, and `/livez` takes no lock.
 
-**What was tried, and what is left.** It was not played again.
+**Fix.** A node's tick takes every copy's lock. If one lasts for 2 minutes in which the process runs, the node [exits](../../internal/network/link/ticks.go) with its stacks, so that its supervisor starts it again.
 
-**Test.** It has no expected failure.
+**What is left.** A flip in memory that nothing checks, such as a table's name, can make a node refuse for good. So can one in the runtime, or in the tables of TLS.
+
+**Tests.** `TestANodeIsHungOnlyOnceATickNeverEnds`. `TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName` is expected to fail.
+
+**Cost.** A host that exits so saves no rows.

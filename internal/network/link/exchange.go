@@ -206,11 +206,7 @@ func (x *Exchange) Run(ctx context.Context, listener net.Listener) error {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 
-	tasks.Go(func() {
-		for now := range clock.Ticks(ctx, x.tickEvery()) {
-			x.tick(now)
-		}
-	})
+	tasks.Go(func() { x.keepTicking(ctx, hungAfter, crashAsHung) })
 	tasks.Go(func() { x.throttle.run(ctx) })
 	tasks.Go(func() { x.dialAll(ctx) })
 	for {
