@@ -70,7 +70,7 @@ Three shared cores restored 120,000 rows in 4.6 s. At that rate for each core, 1
 - **One minute takes 250 to 265 s, against a target of 120.** The served error falls a thousandfold in about 115 s. A small rest then waits, as it seems, for its deadlines.
   Neither going ahead of the margin nor keeping the mark through notes removed that tail, so its cause is not known. In each run the dead node led again after about 135 s. No run was made without the death.
 - A restored row is marked even if its region holds an older, good value. At most 51,000 of a minute's 120,000 rows can have crossed, so marking only those should more than halve the 115 s.
-- The mark is not in checkpoints, nor on the wire. A leader that has loaded one, and a relay that feeds another region, send such rows by their deadlines.
+- The mark is not on the wire. A relay that feeds another region sends such rows by their deadlines. At first it was in no checkpoint either.
 - In `chaos`, a clock that jumps hours ahead has all later rollbacks refused, so it draws most of them early.
 
 No test was replaced or deleted. The lab's check that no row expires early now passes over the rows that were published before a rollback's end, since that may have deleted them.

@@ -10,7 +10,10 @@
 
 **Fix.** A point that the history lacks falls back to its whole minute, which the command prints. One clock that is ahead [no longer dates any version](164-rollback-after-a-wrong-clock.md). After most were ahead together, the times before can be restored, and their history is kept meanwhile.
 
-**Left.** In that last case the times after the error are refused, until the one that the clocks showed: all those changes fall in one period of the undo log. `TestATimeAfterClocksThatWereAheadIsFit` is expected to fail. Nobody has traced the bad rows that wait for their deadlines, and they have no expected failure.
+**Left.** In that last case the times after the error are refused, until the one that the clocks showed: all those changes fall in one period of the undo log. `TestATimeAfterClocksThatWereAheadIsFit` is expected to fail.
+
+**Bad rows that wait for their deadlines.** A restored row lost its place at the front in a checkpoint, and so under a leader that had loaded one. A bit of its saved entry now keeps it: `TestARestoredRowStaysFirstThroughACheckpoint`.
+Older versions refuse such a checkpoint. That this was the lab's tail is a guess, since its run was not repeated. A relay that feeds another region still cannot tell a restored row: `TestARelaySendsARestoredRowFirstToTheRegionThatItFeeds` is expected to fail.
 
 **Test.** `TestARollbackFindsARestorePointOfTheLongerHistoryThatWasKept`.
 

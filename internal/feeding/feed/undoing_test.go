@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestARestoredRowStaysFirstWhenItsBadValueTurnsOutToHaveCrossed(t *testing.T) {
@@ -30,4 +31,53 @@ func TestARestoredRowStaysFirstWhenItsBadValueTurnsOutToHaveCrossed(t *testing.T
 	if first, _ := p.feed.order.queue.Pop(now, math.Inf(1)); first.Ticket != restored {
 		t.Error("an ordinary row went first")
 	}
+}
+
+// restoreOneOfMany has every row wait, and then a rollback restore one of them. It returns that row's key.
+func (p deltaPair) restoreOneOfMany(now time.Duration) row.Key {
+	p.from.Timeline.Add(frontier.Mark{Version: p.from.Rows.Frontier, AsOf: now})
+	p.publishAt(now, 0, deltaRows)
+	restored := row.Row{Key: deltaTable.Key(50), Version: p.from.Rows.Frontier + 1, Value: make([]byte, deltaTable.Width())}
+	p.from.Merge(p.from.Rows.Table(deltaTable), restored, Arrival{Now: now, Born: now, Importance: priority.Undoing})
+	return restored.Key
+}
+
+func expectFirst(t *testing.T, f *Feed, now time.Duration, key row.Key) {
+	t.Helper()
+	f.order.requeue(now, false)
+	first, found := f.order.queue.Pop(now, math.Inf(1))
+	if !found {
+		t.Fatal("no row is waiting")
+	}
+	if f.partition.row(f.backlog.At(first.Ticket).Ref).Key != key {
+		t.Error("an ordinary row went first")
+	}
+}
+
+func TestARestoredRowStaysFirstThroughACheckpoint(t *testing.T) {
+	p, options := newDeltaPair(t), Options{Policy: priority.Priority, Delta: true}
+	p.feed.Close()
+	p.publish(0, 100)
+	p.feed = p.from.NewFeed(options)
+	key := p.restoreOneOfMany(time.Second)
+	saved, _ := p.feed.SaveBacklog(nil, 0)
+	p.feed.Close()
+	p.feed = p.from.NewFeed(options)
+	if err := p.feed.LoadBacklog(saved); err != nil {
+		t.Fatal(err)
+	}
+	expectFirst(t, p.feed, time.Second, key)
+}
+
+// Nothing in a block says that a rollback has restored its rows.
+func TestARelaySendsARestoredRowFirstToTheRegionThatItFeeds(t *testing.T) {
+	if knownbug.StillFails(t, "an ordinary row went first") {
+		return
+	}
+	r := newRegion(t)
+	onward := r.relay.NewFeed(Options{Policy: priority.Priority, Delta: true})
+	r.relay.Timeline.Add(frontier.Mark{Version: r.relay.Rows.Frontier, AsOf: time.Second})
+	key := r.restoreOneOfMany(time.Second)
+	r.imported.drain()
+	expectFirst(t, onward, time.Second, key)
 }
