@@ -46,9 +46,39 @@ func TestAFullLinkBetweenRegionsMeetsTheBoundWhileItsSenderIsReplaced(t *testing
 	}
 }
 
+// The east's link to the west has room for all that the west needs, once it has bases. See journal/bugs/261-healthy-hosts-of-a-mesh-refuse.md.
+func TestARegionThatLosesAFullLinkFromTheOriginMeetsTheBoundByItsNeighbour(t *testing.T) {
+	if knownbug.StillFails(t, "the west refused for .* after it lost its link") {
+		return
+	}
+	const fromOrigin, betweenRegions = 3400, 3400
+	w, train := newFullMesh(t, fromOrigin, betweenRegions)
+	if w.refusalInTheWest(train) > 0 {
+		t.Fatal("the west refuses with its link, so the test shows nothing")
+	}
+	w.cuts[[2]string{home, "west"}]++
+	w.cuts[[2]string{"west", home}]++
+	refused := w.refusalInTheWest(train)
+	w.run(6*bound, train)
+	if w.refusalInTheWest(train) > 0 {
+		t.Fatal("the west refuses long after the cut, so the test shows nothing")
+	}
+	if refused > 0 {
+		t.Fatalf("the west refused for %v after it lost its link", refused)
+	}
+}
+
 // refusalInAFullMesh returns for how long a host refuses in the west, which the east feeds one partition. There are no faults.
-// The rates are each connection's bytes a second.
-func refusalInAFullMesh(t *testing.T, fromOrigin, betweenRegions float64, change bool) (refused time.Duration) {
+func refusalInAFullMesh(t *testing.T, fromOrigin, betweenRegions float64, change bool) time.Duration {
+	w, train := newFullMesh(t, fromOrigin, betweenRegions)
+	if change {
+		w.listRelays("east", 2, 3)
+	}
+	return w.refusalInTheWest(train)
+}
+
+// newFullMesh returns two regions under a steady load, and their trainer. The rates are each connection's bytes a second.
+func newFullMesh(t *testing.T, fromOrigin, betweenRegions float64) (*world, func()) {
 	const rowCount, rowsInStep, weights = 200, 4, 256
 	w := twoRegions(t, true)
 	w.options.Policy, w.options.Delta, w.options.FeedMemory = priority.Priority, true, 1<<30
@@ -82,9 +112,10 @@ func refusalInAFullMesh(t *testing.T, fromOrigin, betweenRegions float64, change
 	w.run(bound, train)
 	w.rate, w.meshRate = fromOrigin, betweenRegions
 	w.run(bound, train)
-	if change {
-		w.listRelays("east", 2, 3)
-	}
+	return w, train
+}
+
+func (w *world) refusalInTheWest(train func()) (refused time.Duration) {
 	host := w.named("west-host-0")
 	w.run(3*bound, train, func() {
 		if host.serving.Ready(w.clock(host)) != nil {

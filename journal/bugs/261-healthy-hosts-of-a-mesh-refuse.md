@@ -6,8 +6,9 @@
 
 **How it showed.** `lab uneven-mesh --size 32MB --shards 1` refused 5,478 rows on cores that were 56% busy.
 
-**Cause.** Not traced. It may be [a change of sender](264-mesh-refuses-during-a-change-of-relays.md), since a new sender has no bases.
+**Cause.** That run was not traced. Its one fault is that a region loses its link from the origin. In the simulation such a region refuses for a while, though its neighbour's link then carries it.
+Probably that is [a change of sender](264-mesh-refuses-during-a-change-of-relays.md) again, since the new sender has no bases.
 
 **What was tried, and what is left.** It was not played again.
 
-**Test.** It has no expected failure of its own.
+**Test.** `TestARegionThatLosesAFullLinkFromTheOriginMeetsTheBoundByItsNeighbour` is expected to fail.

@@ -1,6 +1,6 @@
 # Hosts refuse just after a cut of 8 minutes
 
-**Open.**
+**Open.** It has shown only under a bound of a real minute or less.
 
 **Found by** a model that read the journal for known faults.
 
@@ -8,6 +8,7 @@
 
 **Cause.** Resuming takes 3 or 4 real seconds, which the lab multiplies by its speed. [More](refusals-after-a-cut-of-8-minutes.md).
 
-**What was tried, and what is left.** A run at real speed would show it or rule it out. None was made.
+**What was tried, and what is left.** The same run at speed 3 refused nothing, on cores that were 93% busy. Its stalest row was 854 s old, of 900.
+So the default bound has the margin. A short one does not, since the twelfth of it that is kept for resuming is then too little.
 
-**Test.** It has no expected failure.
+**Test.** `TestAFullLinkOutlastsItsCutUnderAShortBound` is expected to fail. Its host refuses only if the cut breaks the connections.
