@@ -95,7 +95,7 @@ func (l *Load) nextPart(ctx context.Context, b Batch, done int) (Batch, error) {
 		if err != nil {
 			return Batch{}, err
 		}
-		count, err := l.reserve(ctx, b.Table, writes-done, width)
+		count, err := l.Reserve(ctx, b.Table, writes-done, width)
 		if err != nil {
 			return Batch{}, err
 		}
@@ -105,7 +105,7 @@ func (l *Load) nextPart(ctx context.Context, b Batch, done int) (Batch, error) {
 		part.Importance = someRows(b.Importance, writes, done, count)
 	} else {
 		deletes := b.Deletes[done-writes:]
-		count, err := l.reserve(ctx, b.Table, len(deletes), 0)
+		count, err := l.Reserve(ctx, b.Table, len(deletes), 0)
 		if err != nil {
 			return Batch{}, err
 		}
@@ -144,8 +144,8 @@ func someRows[T any](column []T, rows, first, count int) []T {
 	return column[first*width:][:count*width]
 }
 
-// reserve waits until at least one of the rows may be published, and returns how many may.
-func (l *Load) reserve(ctx context.Context, table string, rows, rowBytes int) (int, error) {
+// Reserve waits until at least one of some rows may be published, and returns how many may. It is for rows that are in no Batch.
+func (l *Load) Reserve(ctx context.Context, table string, rows, rowBytes int) (int, error) {
 	if rows == 0 {
 		return 0, nil
 	}

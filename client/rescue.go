@@ -70,6 +70,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		total.Doubtful += counts.Doubtful
 		total.Conflicting += counts.Conflicting
 		total.Unknown += counts.Unknown
+		total.WithholdsRows = total.WithholdsRows || counts.WithholdsRows
 	}
 	return total, nil
 }

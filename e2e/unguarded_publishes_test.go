@@ -21,6 +21,16 @@ func TestMaxMoveHoldsBetweenPublishesThatAreInFlightTogether(t *testing.T) {
 	}
 }
 
+// randomItems returns new rows that no coding makes much smaller.
+func randomItems(rows int) client.Batch {
+	items, weights := bulk(0, rows), make([]float32, rows*128)
+	for i := range weights {
+		weights[i] = float32(rand.NormFloat64())
+	}
+	items.Values = client.Encode(nil, client.FP16, weights)
+	return items
+}
+
 // The rows need about three bounds of the link.
 func TestABulkPublishFailsNoLookup(t *testing.T) {
 	const rows = 16_000
@@ -30,12 +40,8 @@ func TestABulkPublishFailsNoLookup(t *testing.T) {
 	publisher := c.publisher("trainer")
 	c.publishNorm(publisher, 0, 8, 1)
 	c.awaitRegionRows(8)
-	reader, load := c.reader("europe"), bulk(0, rows)
-	weights := make([]float32, rows*128)
-	for i := range weights {
-		weights[i] = float32(rand.NormFloat64())
-	}
-	load.Table, load.Values, load.Bulk = "items", client.Encode(nil, client.FP16, weights), true
+	reader, load := c.reader("europe"), randomItems(rows)
+	load.Bulk = true
 	go func() { _, _ = publisher.Publish(c.ctx, load) }() // the loop below waits for its rows
 	for c.status().Regions[0].Rows < rows+8 {
 		if _, err := reader.Lookup(c.ctx, "users", usersOfNorm(0, 8, 1).IDs); err != nil {

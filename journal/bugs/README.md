@@ -335,6 +335,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 483: [Hosts that took other shards after a relay's restart were counted twice](483-resharded-hosts-counted-twice.md)
 - 487: [A slow trainer sent its batches twice beside a writer of other rows](487-disjoint-writers-send-twice.md)
 - 488: [A warm-up from zero raised `scale_changed`](488-warm-up-raises-scale-changed.md)
+- 484: [A publisher whose first bulk batch met an empty cluster is never paced](484-first-bulk-load-never-ends.md)
+- 486: [Rolling back one live release makes the region of another refuse](486-rollback-beside-a-trained-release.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

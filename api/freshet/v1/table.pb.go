@@ -891,7 +891,9 @@ type RescueResponse struct {
 	Conflicting uint64 `protobuf:"varint,8,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
 	// Deletes that were left out. The group has written those rows since, and has loaded another
 	// salvage, so they may be rows that the salvaged history knew to be deleted again.
-	Unknown       uint64 `protobuf:"varint,9,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown uint64 `protobuf:"varint,9,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// The group is closed, or awaits an override. Some region then gets no rows, so waiting would make no room for them.
+	WithholdsRows bool `protobuf:"varint,10,opt,name=withholds_rows,json=withholdsRows,proto3" json:"withholds_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +982,13 @@ func (x *RescueResponse) GetUnknown() uint64 {
 		return x.Unknown
 	}
 	return 0
+}
+
+func (x *RescueResponse) GetWithholdsRows() bool {
+	if x != nil {
+		return x.WithholdsRows
+	}
+	return false
 }
 
 type ReopenRequest struct {
@@ -1494,7 +1503,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x0eDOUBTFUL_MERGE\x10\x01\x12\x11\n" +
 	"\rDOUBTFUL_TAKE\x10\x02\x12\x13\n" +
 	"\x0fDOUBTFUL_REBASE\x10\x03B\v\n" +
-	"\t_frontierJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\xf6\x01\n" +
+	"\t_frontierJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\x9d\x02\n" +
 	"\x0eRescueResponse\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\x04R\tunchanged\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x14\n" +
@@ -1505,7 +1514,9 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"superseded\x12\x1a\n" +
 	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\x12 \n" +
 	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x18\n" +
-	"\aunknown\x18\t \x01(\x04R\aunknownJ\x04\b\a\x10\b\"`\n" +
+	"\aunknown\x18\t \x01(\x04R\aunknown\x12%\n" +
+	"\x0ewithholds_rows\x18\n" +
+	" \x01(\bR\rwithholdsRowsJ\x04\b\a\x10\b\"`\n" +
 	"\rReopenRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12#\n" +

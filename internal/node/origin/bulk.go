@@ -78,8 +78,13 @@ func (b *bulkService) reserveForRollback(ctx context.Context, release string, wa
 	if !b.followTerm() {
 		return nil, asStatus(group.ErrNotLeader)
 	}
-	wanted.Urgent = b.origin.replica.Catalog().IsLive(release)
-	return b.grant(ctx, b.origin.replica.Catalog().ModelOfRelease(release), wanted)
+	known := b.origin.replica.Catalog()
+	model := known.ModelOfRelease(release)
+	wanted.Urgent = known.IsLive(release)
+	wanted.BesideTraining = slices.ContainsFunc(known.ReleaseNames(), func(other string) bool {
+		return other != release && known.IsLive(other) && known.ModelOfRelease(other) == model
+	})
+	return b.grant(ctx, model, wanted)
 }
 
 func (b *bulkService) grant(ctx context.Context, model partition.Model, wanted pacing.Request) (*freshetv1.ReserveResponse, error) {

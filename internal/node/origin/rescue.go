@@ -32,11 +32,14 @@ func (o *origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 	if err == nil && !batch.RescueIntact(request) {
 		err = batch.ErrDamaged // rows that were left out may have been misjudged
 	}
+	if l := o.ledgers[int(request.Group)]; err == nil {
+		response.WithholdsRows = l.Closed() || len(l.Refusals().Ahead(clock.Now())) > 0
+	}
 	return response, asStatus(err)
 }
 
 func (o *origin) salvagedRows(ctx context.Context, request *freshetv1.RescueRequest) (batch.Batch, error) {
-	// Lost rows never wait for room, whichever release they belong to.
+	// The import waits for room itself, whichever release the rows belong to.
 	rows := &freshetv1.Rows{Table: request.Table, Ids: request.Ids, Values: request.Values, Deletes: request.Deletes, Paced: true, NamesRelease: new(true)}
 	b, err := o.batch(ctx, rows)
 	if err == nil {

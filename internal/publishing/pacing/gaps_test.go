@@ -60,3 +60,17 @@ func TestALoadThatBeginsWhileHostsServeWithoutTheirRelaysWaits(t *testing.T) {
 		t.Errorf("in a minute the load got %.0f s of the link", got)
 	}
 }
+
+func TestALaterBatchOfAFirstLoadIsPacedOnceARegionHasTheEarlierOnes(t *testing.T) {
+	const many = 1 << 30
+	for age, paced := range map[time.Duration]bool{time.Second: true, 10 * time.Second: false} {
+		p, later := New(), time.Hour+10*time.Second
+		p.Reserve(time.Hour, Request{Load: 1, ClusterEmpty: true})
+		p.Reserve(time.Hour, Request{Load: 1, Rows: 100, RowBytes: rowBytes})
+		p.Observe(target, bound, behind(later, age, 0))
+		p.Reserve(later, Request{Load: 1})
+		if rows, _ := p.Reserve(later, Request{Load: 1, Rows: many, RowBytes: rowBytes}); (rows < many) != paced {
+			t.Errorf("with the region %v behind, the second batch got %d rows", age, rows)
+		}
+	}
+}

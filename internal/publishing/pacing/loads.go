@@ -30,6 +30,8 @@ type Request struct {
 	Share   float64
 	// Urgent says that the rows undo bad training, whose writers are stopped. They may use up the margin for a cut; see urgentWindow.
 	Urgent bool
+	// BesideTraining says that the rows are a rollback's, and that another release of the model is live, whose writers go on.
+	BesideTraining bool
 	// BytesPublished, if it is known, is all that the load has published, under this leader and earlier ones.
 	BytesPublished *int
 }
@@ -80,6 +82,10 @@ func (l Load) Remaining() (remaining time.Duration, known bool) {
 func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy string) {
 	load := p.loadOf(now, request)
 	load.hear(now, request.Progress)
+	// A publisher announces its load again for each batch, for as long as it runs. By then it may be adding to a model that is served.
+	if request.Rows == 0 && load.Rows > 0 && now-load.began > reportLag && p.someRegionIsCurrent(now) {
+		load.First = false
+	}
 	rows = request.Rows
 	if !load.First && rows > 0 {
 		load.waiting = true
@@ -88,7 +94,7 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 		if request.Urgent {
 			regions = withoutCutOff(regions)
 		}
-		room, tightest := p.room(now, regions, load, request.Urgent)
+		room, tightest := p.room(now, regions, load, request)
 		if request.Standby {
 			room, tightest = p.standbyRoom(now, regions, request, room, tightest)
 		}
@@ -107,6 +113,10 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 	}
 	load.Rows += int64(rows)
 	return rows, pacedBy
+}
+
+func (p *Pacer) someRegionIsCurrent(now time.Duration) bool {
+	return slices.ContainsFunc(p.regionsInService(), func(region Region) bool { return now-region.CompleteAt < reportLag })
 }
 
 // Knows reports whether a load has made a request before.

@@ -148,7 +148,7 @@ func (p *Pacer) regionsInService() []Region {
 }
 
 // room returns the bytes that each of the regions can take now, and the region that can take the fewest.
-func (p *Pacer) room(now time.Duration, regions []Region, load *Load, urgent bool) (bytes float64, tightest string) {
+func (p *Pacer) room(now time.Duration, regions []Region, load *Load, request Request) (bytes float64, tightest string) {
 	bytes = math.Inf(1)
 	if p.unbounded {
 		return bytes, ""
@@ -157,7 +157,11 @@ func (p *Pacer) room(now time.Duration, regions []Region, load *Load, urgent boo
 		unpaid := max(0, p.paidUntil[region.Name]-now)
 		burst := (p.bound/burstsInBound - overdrive*unpaid).Seconds() * region.BytesPerSecond
 		window := p.window(now, region)
-		if urgent {
+		if request.BesideTraining {
+			// Restored rows go ahead of the backlog, so however short that is, it waits for all of them.
+			region.BacklogAt = 0
+			window = p.window(now, region)
+		} else if request.Urgent {
 			window = p.urgentWindow(now, region, load.began)
 		}
 		if free := min(window, burst); free < bytes {

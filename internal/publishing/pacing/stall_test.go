@@ -43,3 +43,12 @@ func TestALoadIsStalledOnlyBehindARegionThatIsNotCatchingUp(t *testing.T) {
 		t.Errorf("on a full link that leaves it a little, the load was stalled after %v", got)
 	}
 }
+
+func TestARollbackBesideAnotherLiveReleaseKeepsThatWithinTheLimit(t *testing.T) {
+	const age = 8 * time.Minute
+	regions := func(now time.Duration) []Region { return behind(now, age, 6*time.Minute) }
+	got := secondsGranted(New(), time.Hour, time.Hour+age, bound, Request{Urgent: true, BesideTraining: true}, regions)
+	if left := (Limit(target, bound) - age).Seconds(); got > left || got < left/2 {
+		t.Errorf("while one row waited, %.0f s of the link went ahead of it", got)
+	}
+}

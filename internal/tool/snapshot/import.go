@@ -163,13 +163,11 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		}
 		defer run.publisher.Close()
 	}
-	if run.publisher != nil && !m.Unpaced {
-		run.pace, err = m.Origin.BeginLoad(ctx, client.LoadOptions{Name: m.Name, Progress: m.Progress.imported})
-		if err != nil {
+	defer run.endPacing()
+	if run.publisher != nil {
+		if err := run.beginPacing(ctx); err != nil {
 			return nil, fmt.Errorf("nothing was published: %w", err)
 		}
-		defer run.pace.End()
-		m.Progress.follow(run.pace)
 	}
 	if err := run.recordLoad(ctx, files, false); err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
@@ -283,6 +281,24 @@ func (m *importer) announceTower(ctx context.Context, rows fileRows, differing c
 		return err
 	}
 	return m.tag(ctx, rows.block, value)
+}
+
+// beginPacing has the cluster pace the import from now on, unless the operator has said not to.
+func (m *importer) beginPacing(ctx context.Context) (err error) {
+	if m.Unpaced {
+		return nil
+	}
+	m.pace, err = m.Origin.BeginLoad(ctx, client.LoadOptions{Name: m.Name, Progress: m.Progress.imported})
+	if err == nil {
+		m.Progress.follow(m.pace)
+	}
+	return err
+}
+
+func (m *importer) endPacing() {
+	if m.pace != nil {
+		m.pace.End()
+	}
 }
 
 // parts yields a batch's rows as the regions have room for them.

@@ -137,7 +137,7 @@ func (s *Salvage) id() uint64 {
 }
 
 // announceSalvage tells every group of a salvage, even one for which it has no rows. It may know that
-// some were deleted, and then an older salvage must not bring them back unasked.
+// some were deleted, and then an older salvage must not bring them back unasked. It begins pacing if the regions are being fed.
 func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
 	m.salvageID = files.salvage.id()
 	inUse := slices.IndexFunc(files.tables, func(table client.Table) bool { return !table.Retired })
@@ -146,8 +146,11 @@ func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
 	}
 	request := &freshetv1.RescueRequest{Table: files.tables[inUse].Name, SalvageId: m.salvageID}
 	batch.SumRescue(request)
-	_, err := callWithTimeout(ctx, m.Origin.Rescue, request)
-	return err
+	answer, err := callWithTimeout(ctx, m.Origin.Rescue, request)
+	if err != nil || answer.WithholdsRows {
+		return err
+	}
+	return m.beginPacing(ctx)
 }
 
 // reportFrontiers follows a salvage's rows. It tells each group how far they went, so that `freshet reopen` can tell whether a release is whole,
@@ -231,8 +234,45 @@ func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest
 
 // rescueChunk has the origin take those rows of a salvage that are newer than its own.
 func (m *importer) rescueChunk(ctx context.Context, salvage *Salvage, rows fileRows) error {
-	request := m.newRescue(salvage, slice{rows.table, rows.source.listed.partition})
-	request.Ids, request.Versions, request.Values = rows.IDs, rows.versions, rows.Values
+	part := func(first, count int) *freshetv1.RescueRequest {
+		request, width := m.newRescue(salvage, slice{rows.table, rows.source.listed.partition}), len(rows.Values)/max(1, len(rows.IDs))
+		request.Ids, request.Versions = rows.IDs[first:][:count], rows.versions[first:][:count]
+		request.Values = rows.Values[first*width:][:count*width]
+		return request
+	}
+	lost, err := m.rowsToPace(ctx, part(0, len(rows.IDs)))
+	if lost == 0 && err == nil {
+		return m.rescuePart(ctx, rows, part(0, len(rows.IDs)))
+	}
+	for done := 0; done < len(rows.IDs) && err == nil; {
+		count := len(rows.IDs) - done
+		if lost > 0 {
+			granted, err := m.pace.Reserve(ctx, rows.table.Name, lost, len(rows.Values)/len(rows.IDs))
+			if err != nil {
+				return err
+			}
+			count = count * granted / lost // rows are in order of key, so the lost ones are spread evenly
+			lost -= granted
+		}
+		err = m.rescuePart(ctx, rows, part(done, count))
+		done += count
+	}
+	return err
+}
+
+// rowsToPace returns how many of a request's rows must wait for room. As a rule the origin has most, and those need none.
+func (m *importer) rowsToPace(ctx context.Context, request *freshetv1.RescueRequest) (int, error) {
+	if m.pace == nil || request.DryRun {
+		return 0, nil
+	}
+	request.DryRun = true
+	batch.SumRescue(request)
+	counts, err := callWithTimeout(ctx, m.Origin.Rescue, request)
+	return min(int(counts.GetChanged()+counts.GetAdded()), len(request.Ids)), err
+}
+
+// rescuePart sends a request for some of a chunk's rows, and counts its outcome.
+func (m *importer) rescuePart(ctx context.Context, rows fileRows, request *freshetv1.RescueRequest) error {
 	batch.SumRescue(request)
 	if err := rows.check(); err != nil {
 		return err

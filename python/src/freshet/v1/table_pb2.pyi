@@ -171,7 +171,7 @@ class RescueRequest(_message.Message):
     def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., frontier: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class RescueResponse(_message.Message):
-    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting", "unknown")
+    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting", "unknown", "withholds_rows")
     UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     CHANGED_FIELD_NUMBER: _ClassVar[int]
     ADDED_FIELD_NUMBER: _ClassVar[int]
@@ -180,6 +180,7 @@ class RescueResponse(_message.Message):
     DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
     CONFLICTING_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+    WITHHOLDS_ROWS_FIELD_NUMBER: _ClassVar[int]
     unchanged: int
     changed: int
     added: int
@@ -188,7 +189,8 @@ class RescueResponse(_message.Message):
     doubtful: int
     conflicting: int
     unknown: int
-    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ..., unknown: _Optional[int] = ...) -> None: ...
+    withholds_rows: bool
+    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ..., unknown: _Optional[int] = ..., withholds_rows: bool = ...) -> None: ...
 
 class ReopenRequest(_message.Message):
     __slots__ = ("group", "force", "void_releases")
