@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-
-	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
 
 // submitPaced is Submit for a Bulk batch that has no grant. It queues each part once the regions have room for it.
@@ -19,16 +17,17 @@ func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) 
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.life, cancel)()
-	// The origin forgets a load that has been silent, and takes one that begins with rows for another leader's.
-	p.hasLoaded.Store(true)
-	if _, err := p.load.call(waiting, &freshetv1.ReserveRequest{}); err != nil {
+	// Each batch is a load of its own, since one that begins in an empty cluster is never paced.
+	load, err := p.origin.BeginLoad(waiting, LoadOptions{Name: p.writer})
+	if err != nil {
 		return nil, err
 	}
+	defer load.End()
 
 	whole := &Receipt{rows: len(b.IDs) + len(b.Deletes), bytes: len(b.Values), grid: *b.RoundedTo}
 	for done := 0; done < whole.rows && err == nil; {
 		var part *Receipt
-		if part, err = p.submitPart(ctx, waiting, b, done); err != nil {
+		if part, err = p.submitPart(ctx, waiting, load, b, done); err != nil {
 			break
 		}
 		whole.add(part, done)
@@ -43,8 +42,8 @@ func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) 
 	return whole, nil
 }
 
-func (p *Publisher) submitPart(ctx, waiting context.Context, b Batch, done int) (*Receipt, error) {
-	part, err := p.load.nextPart(waiting, b, done)
+func (p *Publisher) submitPart(ctx, waiting context.Context, load *Load, b Batch, done int) (*Receipt, error) {
+	part, err := load.nextPart(waiting, b, done)
 	if err != nil {
 		return nil, err
 	}

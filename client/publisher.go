@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -87,9 +86,7 @@ type Publisher struct {
 	life   context.Context
 	stop   context.CancelFunc
 	active sync.WaitGroup
-	// load paces all Bulk batches. hasLoaded says that the origin has heard of it.
-	load      *Load
-	hasLoaded atomic.Bool
+	writer string
 }
 
 // NewPublisher opens a writer, given the address of one or more origin nodes.
@@ -106,7 +103,7 @@ func NewPublisher(ctx context.Context, origins []string, writer string, options 
 		return nil, errors.Join(fmt.Errorf("open writer %q: %w", writer, publishError(err)), origin.Close())
 	}
 	life, stop := context.WithCancel(context.Background())
-	p := &Publisher{origin: origin, life: life, stop: stop, load: origin.newLoad(LoadOptions{Name: writer})}
+	p := &Publisher{origin: origin, life: life, stop: stop, writer: writer}
 	for group := range origin.shape.Groups {
 		l := &lane{group: group, writer: writer, epoch: epoch, stampSum: batch.NewStamp(writer, epoch).Checksum, changed: make(chan struct{})}
 		p.lanes = append(p.lanes, l)
@@ -126,9 +123,6 @@ func (p *Publisher) Close() error {
 	}
 	p.stop()
 	p.active.Wait()
-	if p.hasLoaded.Load() {
-		p.load.End()
-	}
 	return p.origin.Close()
 }
 

@@ -38,7 +38,10 @@ func TestABulkPublishFailsNoLookup(t *testing.T) {
 	plan.Binary, plan.Budget, plan.Settings = plainBinary, 1e6, settings+"\nstaleness: {target: 7s, bound: 10s}"
 	c := start(t, plan)
 	publisher := c.publisher("trainer")
-	c.publishNorm(publisher, 0, 8, 1)
+	seed := usersOfNorm(0, 8, 1)
+	seed.Bulk = true // it meets an empty cluster, which must not exempt the next one
+	_, err := publisher.Publish(c.ctx, seed)
+	c.must(err)
 	c.awaitRegionRows(8)
 	reader, load := c.reader("europe"), randomItems(rows)
 	load.Bulk = true

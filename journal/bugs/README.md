@@ -117,7 +117,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 132: [`replace` gave seats to a node that was down, and hung](132-seats-for-a-node-that-is-down.md)
 - 133: [`verify` may never end](133-verify-never-ends.md)
 - 134: [A group can wait again after a good `resume`](134-waits-again-after-a-resume.md)
-- 135: [A thousand trainers that open together can unseat the origin's leaders](135-many-openings.md)
+- 135: [Many trainers that open together, or many publishes that time out, can stall the origin](135-many-openings.md)
 - 136: [`drain` stranded a shard whose relays did not know the new nodes](136-drain-strands-a-shard.md)
 - 137: [A group on two voters raised no warning](137-two-voters-no-warning.md)
 - 138: [After a crash, the log grew to 3.5 times the checkpoints](138-log-grows-after-a-crash.md)
@@ -337,6 +337,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 488: [A warm-up from zero raised `scale_changed`](488-warm-up-raises-scale-changed.md)
 - 484: [A publisher whose first bulk batch met an empty cluster is never paced](484-first-bulk-load-never-ends.md)
 - 486: [Rolling back one live release makes the region of another refuse](486-rollback-beside-a-trained-release.md)
+- 489: [A publisher whose first bulk batch met an empty cluster was never paced](489-one-load-for-all-bulk-batches.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

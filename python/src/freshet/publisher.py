@@ -42,6 +42,7 @@ from freshet.v1.publish_pb2 import PublishToGroupResponse, Stamp
 _OTHER_NODES_TIMEOUT = 5.0
 #: How long a new publisher waits for one origin node before it asks another too. Trainers may start in thousands.
 _NEXT_NODE_AFTER = 0.25
+_END_LOAD_TIMEOUT = 1.0
 
 _T = TypeVar("_T")
 
@@ -89,7 +90,6 @@ class Publisher:
         self._router = Router(self._leaders, description.groups)
         self._lanes = self._router.lanes
         self._partitions = description.partitions
-        self._load = secrets.randbits(64)  # by which the origin paces all bulk batches
         try:
             self._stamp = self._open(writer)
             self._lag_reporter = LagReporter(self._leaders, self._stamp)
@@ -225,6 +225,7 @@ class Publisher:
     def _queue_paced(self, batch: Batch, receipt: Receipt) -> None:
         """Queues each part once the regions have room for it. The waits for room do not count against the timeout."""
         later: list[Batch] = []
+        load = secrets.randbits(64)  # Each batch has its own, since one that begins in an empty cluster is never paced.
 
         def queue(part: Batch, first: int) -> None:
             if any(other.table.name == part.table.name and np.isin(part.ids, other.ids).any() for other in later):
@@ -237,7 +238,7 @@ class Publisher:
         try:
             self._overtaken[receipt] = threading.get_ident(), later
             done = 0
-            for part in parts_with_room(batch, self._reserve):
+            for part in parts_with_room(batch, lambda request: self._reserve(load, request, self._deadline())):
                 receipt._deadline = self._deadline()
                 self._shelter.run(partial(queue, part, done))
                 done += len(part.ids)
@@ -245,10 +246,15 @@ class Publisher:
                     receipt._wait_for_new_parts()  # A refusal must not wait for the room that the rest would need.
         finally:
             self._overtaken.pop(receipt, None)
+        sheltered(partial(self._end_load, load))
 
-    def _reserve(self, request: ReserveRequest) -> ReserveResponse:
-        request.load, request.name = self._load, self._stamp.writer
-        origin = OriginReader(self._leaders, self._partitions, len(self._lanes), lambda: True, self._deadline())
+    def _end_load(self, load: int) -> None:
+        with contextlib.suppress(FreshetError, TimeoutError):  # The origin also forgets a load that falls silent.
+            self._reserve(load, ReserveRequest(finished=True), time.monotonic() + _END_LOAD_TIMEOUT)
+
+    def _reserve(self, load: int, request: ReserveRequest, deadline: float) -> ReserveResponse:
+        request.load, request.name = load, self._stamp.writer
+        origin = OriginReader(self._leaders, self._partitions, len(self._lanes), lambda: True, deadline)
         return sheltered(partial(origin.reserve, request))
 
     def _read(self, table: Table, id: int, wanted: Callable[[], bool]) -> NDArray[np.float32] | None:
