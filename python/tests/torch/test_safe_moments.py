@@ -465,17 +465,20 @@ def test_an_optimizer_is_found_from_the_thread_that_runs_its_backward_pass():
     assert running_optimizer(threading.get_ident()) is None
 
 
-def test_a_step_fails_no_compilation_in_another_thread(publisher):
+def test_the_hooks_stand_still_while_another_thread_compiles(publisher):
     model, compiling = Model(), threading.Event()
     optimizer, other = optim.SGD(model.parameters()), nn.Linear(1, 1)
 
     def backend(graph, _):
+        hooks = list(nn.modules.module._global_forward_pre_hooks)
         compiling.set()
         time.sleep(0.5)
+        assert list(nn.modules.module._global_forward_pre_hooks) == hooks
         return graph.forward
 
     with attach(publisher, optimizer, model)[0], concurrent.futures.ThreadPoolExecutor() as pool:
+        optimizer.step()  # The compiler sees the hook, which the next forward pass would take away.
         called = pool.submit(torch.compile(lambda x: other(x), backend=backend), torch.ones(1))
-        compiling.wait()
-        optimizer.step()
+        assert compiling.wait(60)
+        model(IDS)
         called.result()
