@@ -78,17 +78,17 @@ func (o *Origin) Drop(ctx context.Context, table string) error {
 	if err := o.checkRetired(ctx, table); err != nil {
 		return fmt.Errorf("nothing was dropped: %w", err)
 	}
-	if err := o.dropInEveryGroup(ctx, table); err != nil {
+	if err := o.dropInEveryGroup(ctx, &freshetv1.DropRequest{Table: table}); err != nil {
 		return fmt.Errorf("%s may have been dropped in part, so drop it again before it is used: %w", table, err)
 	}
 	return nil
 }
 
-func (o *Origin) dropInEveryGroup(ctx context.Context, table string) error {
+func (o *Origin) dropInEveryGroup(ctx context.Context, what *freshetv1.DropRequest) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	for group := range o.shape.Groups {
 		calls.Go(func() error {
-			_, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Drop, &freshetv1.DropRequest{Table: table, Group: uint32(group)})
+			_, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Drop, &freshetv1.DropRequest{Table: what.Table, Release: what.Release, Group: uint32(group)})
 			return err
 		})
 	}

@@ -4,14 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 )
-
-// dropsAtOnce is how many calls a retirement has in flight.
-const dropsAtOnce = 512
 
 // These calls are for operators; see docs/releases.md. Each may be made again after any failure. [Status] lists the releases.
 
@@ -39,17 +35,11 @@ func (o *Origin) PromoteRelease(ctx context.Context, request *freshetv1.PromoteR
 
 // RetireRelease ends a release, and deletes its rows for good.
 func (o *Origin) RetireRelease(ctx context.Context, request *freshetv1.RetireReleaseRequest) error {
-	retiring, err := callReleases(ctx, o, freshetv1.ReleaseServiceClient.RetireRelease, request)
+	_, err := callReleases(ctx, o, freshetv1.ReleaseServiceClient.RetireRelease, request)
 	if err != nil {
 		return err
 	}
-	// Each drop ends the sessions that feed the model's live release too, so they must come close together.
-	drops, dropping := errgroup.WithContext(ctx)
-	drops.SetLimit(max(dropsAtOnce/o.shape.Groups, 1))
-	for _, table := range retiring.Tables {
-		drops.Go(func() error { return o.dropInEveryGroup(dropping, table) })
-	}
-	if err := drops.Wait(); err != nil {
+	if err := o.dropInEveryGroup(ctx, &freshetv1.DropRequest{Release: request.Name}); err != nil {
 		return fmt.Errorf("release %s has ended, but still holds rows: retire it again: %w", request.Name, err)
 	}
 	_, err = callReleases(ctx, o, freshetv1.ReleaseServiceClient.RetireRelease, &freshetv1.RetireReleaseRequest{Name: request.Name, Dropped: true})

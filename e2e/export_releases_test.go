@@ -156,3 +156,15 @@ func TestAnExportFromDuringAnImportLeavesThatImportUnfinished(t *testing.T) {
 	c.mustCommand("import", export)
 	c.checkCommandRefused("may lack rows", "release", "complete", "v2")
 }
+
+func TestAnExportFromDuringAFirstImportDeletesNothingUnasked(t *testing.T) {
+	c, export := startForRankers(t), t.TempDir()
+	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "the first"})
+	c.must(err)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.mustCommand("export", export)
+	c.mustCommand("import", c.checkpointOf(1, 300, 4))
+	load.End()
+	c.checkCommandRefused("lacks 200 rows", "import", export)
+	c.mustCommand("import", export, "--others", "delete")
+}

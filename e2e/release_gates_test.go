@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -197,4 +198,20 @@ func TestWhatACutOffRegionVouchesFor(t *testing.T) {
 		return nil
 	})
 	c.awaitRanking(1, c.reader("europe").Live) // the hosts still do
+}
+
+// Each version that drops a table ends the sessions that feed the live release.
+func TestARetirementDropsAllItsTablesAtOneVersion(t *testing.T) {
+	plan := smallest()
+	plan.Settings = strings.Replace(settings, "groups: 3", "groups: 1", 1)
+	c := start(t, plan)
+	c.train(newTrainer(c.publisher("trainer")))
+	c.mustCommand("release", "create", "v2")
+	c.mustCommand("release", "complete", "v2", "--force")
+	c.awaitCommand("release", "promote", "v2", "--force")
+	c.mustCommand("release", "retire", "base", "--force")
+	versions := regexp.MustCompile(`dropping a table.* version=(\d+)`).FindAllStringSubmatch(c.leaderOf(0).Log(1000), -1)
+	if len(versions) < 2 || versions[0][1] != versions[len(versions)-1][1] {
+		t.Errorf("the tables were dropped at %q", versions)
+	}
 }

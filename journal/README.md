@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [A copy is named by release and partition](a-copys-id.md)
 - [Pacing bulk work](pacing-bulk-work.md)
 - [Rolling back](rolling-back.md)
+- [Leads in restores and releases that were no loss](leads-in-restores.md)
 - [Origin nodes agree on the time](agreed-time.md)
 - [Releases](releases.md)
 - [Proving a release again after an override](proving-releases-after-an-override.md)

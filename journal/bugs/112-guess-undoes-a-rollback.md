@@ -13,3 +13,5 @@
 **Test.** `TestAGuessFollowsARollback`.
 
 **What failed.** The first fix also refused a log with an unknown kind of entry. A member with such an entry then never rejoined, which five tests of the group showed. `Apply` changes no row for one either, so it is passed over again. A new kind that changes rows must be added to both by hand.
+
+`TestAGuessKnowsEveryKindOfEntry` fails for a new kind that a guess would pass over.

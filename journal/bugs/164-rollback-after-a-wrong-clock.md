@@ -11,7 +11,7 @@
 **Fix.** All leaders go by [an agreed time](../agreed-time.md), which follows most origin nodes' clocks. If that is stepped, the times that it misdated are refused.
 
 **Tests.** `TestARollbackToWhenALeadersClockWasWrongIsExact` and `TestAfterAllClocksWereWrongOnlyTheTimesBeforeAreRestored` on real processes, and those of `agreedtime`.
-They replace an expected failure in the ledger's rig, which asked of the log what no log can show.
+They replace `TestARollbackToWhenAClockWasSlowIsExactOrRefused`, an expected failure in the ledger's rig, which asked of the log what no log can show.
 
 **Cost.** Each origin node calls each other twice a second, and once more before its first Raft message. A publish reads the boot clock where it read the wall clock.
 

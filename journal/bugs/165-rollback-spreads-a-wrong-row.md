@@ -13,5 +13,6 @@
 The first fix still used such a page, since refusing seemed to lose the rows for certain. But that also covered a leader whose followers were merely down, or a few milliseconds behind. A reader now waits up to 5 s for a second.
 
 **Test.** `TestARollbackOutvotesAWrongRowInOneMembersHistory`, `TestAPageNeedsASecondThatAgrees` and `TestARollbackReadsTheHistoryOfAMemberThatHasMovedAndIsRefusedWithoutIt`.
+The second was `TestAPageNeedsASecondThatAgreesUnlessItIsTheOnlyOne`. It and the third used to require that one copy is enough.
 
 **Cost.** Each page crosses the training site once. A running rollback that is left with one copy waits or fails, until it is run again with the flag. With one copy and a silent node, each page waits 5 s for that node.

@@ -327,6 +327,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 443: [A loading release is rolled back into its import, and goes live in part](443-rollback-while-loading.md)
 - 444: [Retiring a first release still blocks `export --at --model`](444-export-at-with-model.md)
 - 449: [A cut-off host answers from a part of the live release](449-cut-host-and-a-second-completion.md)
+- 460: [`promote` accepts a release whose import was interrupted while it was live](460-interrupted-import-into-a-live-release.md)
 - 461: [An import from the same path strikes out an unfinished one](461-same-path-ends-another-import.md)
 - 462: [One publish to a resumed backup proves a lost release whole](462-resumed-log-proves-a-lost-release.md)
 - 463: [An export from the middle of an import can be completed in a new cluster](463-export-from-the-middle-of-an-import.md)
@@ -338,6 +339,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 484: [A publisher whose first bulk batch met an empty cluster is never paced](484-first-bulk-load-never-ends.md)
 - 486: [Rolling back one live release makes the region of another refuse](486-rollback-beside-a-trained-release.md)
 - 489: [A publisher whose first bulk batch met an empty cluster was never paced](489-one-load-for-all-bulk-batches.md)
+- 465: [An export from during a model's first import counts as whole](465-export-during-a-first-import.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -241,7 +241,9 @@ type Completion struct {
 	// A rescue or an import is unfinished, so the origin may lack rows even if the release is complete.
 	Unproved bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	// Like versions, for the last time that it was completed again, or imported into while it was live nowhere.
-	Filled        []uint64 `protobuf:"fixed64,6,rep,packed,name=filled,proto3" json:"filled,omitempty"`
+	Filled []uint64 `protobuf:"fixed64,6,rep,packed,name=filled,proto3" json:"filled,omitempty"`
+	// An import into it is unfinished, or the cluster's first load is running.
+	Importing     bool `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *Completion) GetFilled() []uint64 {
 		return x.Filled
 	}
 	return nil
+}
+
+func (x *Completion) GetImporting() bool {
+	if x != nil {
+		return x.Importing
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -495,9 +504,11 @@ func (x *ListResponse) GetTerms() []*RescueRequest_Term {
 }
 
 type DropRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Group uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// In place of a table: all those of a release that has ended.
+	Release       string `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,6 +555,13 @@ func (x *DropRequest) GetGroup() uint32 {
 		return x.Group
 	}
 	return 0
+}
+
+func (x *DropRequest) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
 }
 
 type DropResponse struct {
@@ -1441,7 +1459,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
 	"\x06Guards\x12\x19\n" +
 	"\bmax_norm\x18\x01 \x01(\x01R\amaxNorm\x12\x19\n" +
-	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xa8\x01\n" +
+	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xc6\x01\n" +
 	"\n" +
 	"Completion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
@@ -1449,7 +1467,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x1a\n" +
 	"\bunproved\x18\x05 \x01(\bR\bunproved\x12\x16\n" +
-	"\x06filled\x18\x06 \x03(\x06R\x06filled\"\x9b\x01\n" +
+	"\x06filled\x18\x06 \x03(\x06R\x06filled\x12\x1c\n" +
+	"\timporting\x18\a \x01(\bR\timporting\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -1464,10 +1483,11 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\x06R\x04next\x12\x13\n" +
 	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x124\n" +
-	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\"9\n" +
+	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\"S\n" +
 	"\vDropRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\rR\x05group\"(\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\tR\arelease\"(\n" +
 	"\fDropResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\"T\n" +
 	"\rExpireRequest\x12\x14\n" +

@@ -26,15 +26,11 @@ func (r Release) checkLoaded(name string) error {
 }
 
 // BeginLoad records that an import is about to write some tables, given by their full names.
-// Nothing is recorded of a complete release that every region serves, since no switch is left to hold back.
 func (e Edit) BeginLoad(load string, tables []string) error {
 	for name, shortNames := range byRelease(tables) {
 		release, err := e.inUse(name)
 		if err != nil {
 			return err
-		}
-		if release.State == Complete && e.draft.isLiveEverywhere(name) {
-			continue
 		}
 		unfinished := slices.Concat(release.Loads[load], shortNames)
 		slices.Sort(unfinished)
@@ -61,7 +57,7 @@ func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
 		if len(release.Loads[load]) == 0 {
 			delete(release.Loads, load)
 		}
-		if release.State == Complete {
+		if e.draft.AwaitsSwitch(name) {
 			release.Latest = versions
 		}
 		if release.State == Complete && !e.draft.IsLive(name) {
@@ -73,10 +69,8 @@ func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
 
 // AwaitsSwitch reports whether a release is complete, and some region could still switch to it.
 func (c *Catalog) AwaitsSwitch(name string) bool {
-	return c.HasReleases() && c.Releases[name].State == Complete && !c.isLiveEverywhere(name)
+	return c.HasReleases() && c.Releases[name].State == Complete && len(c.LiveIn(name)) < len(c.Regions())
 }
-
-func (c *Catalog) isLiveEverywhere(name string) bool { return len(c.LiveIn(name)) == len(c.Regions()) }
 
 // FinishRollback is FinishLoad for the rows that a rollback has restored.
 func (e Edit) FinishRollback(name string, versions []row.Version) {

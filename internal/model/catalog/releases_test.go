@@ -116,3 +116,13 @@ func TestAnOriginOnABackupUndoesNoSwitch(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportThatIsInterruptedWhileItsReleaseIsLiveHoldsALaterSwitchBack(t *testing.T) {
+	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	region := c.Regions()[0]
+	c = edited(t, c, func(e Edit) error { return e.BeginLoad("checkpoint", []string{"items"}) })
+	c = edited(t, c, func(e Edit) error { return e.Promote("v2", region, true, false) })
+	if _, err := c.Edit(0, func(e Edit) error { return e.Promote(BaseRelease, region, true, false) }); err == nil {
+		t.Error("half of an import went live")
+	}
+}

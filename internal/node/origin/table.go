@@ -1,9 +1,9 @@
 package origin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -54,6 +54,7 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 	if names == nil {
 		names = []string{catalog.BaseRelease}
 	}
+	isFirstLoad := slices.ContainsFunc(o.bulk.report(), (*freshetv1.LoadStatus).GetFirst)
 	for _, name := range names {
 		release, _ := known.Release(name)
 		if release.State.Ended() {
@@ -61,6 +62,7 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 		}
 		completion := &freshetv1.Completion{Release: name, Model: release.Model.String(), Complete: release.State == catalog.Complete}
 		completion.Unproved = !o.isRescueOver() || len(release.Loads) > 0
+		completion.Importing = isFirstLoad || len(release.Loads) > 0
 		for _, version := range release.Versions {
 			completion.Versions = append(completion.Versions, uint64(version))
 		}
@@ -130,20 +132,41 @@ func (o *origin) List(ctx context.Context, request *freshetv1.ListRequest) (*fre
 
 // Drop is part of the TableService.
 func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*freshetv1.DropResponse, error) {
-	table, err := o.operatorsTable(ctx, request.Table)
-	if err := cmp.Or(err, o.checkGroup(request.Group)); err != nil {
+	if err := o.checkGroup(request.Group); err != nil {
 		return nil, invalid(err)
 	}
-	if !table.Retired {
-		return nil, status.Errorf(codes.FailedPrecondition, "table: %q is in use on %s: first give it `retired: true` in the configuration", table.Name, o.self.Name)
+	tables, err := o.tablesToDrop(ctx, request)
+	if err != nil || len(tables) == 0 { // the catalog forgets those of old releases
+		return &freshetv1.DropResponse{}, err
 	}
 	if err := o.checkNotBehind(int(request.Group)); err != nil {
 		return nil, err
 	}
-	entry, err := ledger.DropEntry(o.time.now(), table.ID())
+	entry, err := ledger.DropEntry(o.time.now(), tables...)
 	if err != nil {
 		return nil, asStatus(err)
 	}
 	version, err := o.proposeAndWait(ctx, int(request.Group), entry)
 	return &freshetv1.DropResponse{Version: version}, asStatus(err)
+}
+
+func (o *origin) tablesToDrop(ctx context.Context, request *freshetv1.DropRequest) ([]row.Table, error) {
+	if request.Release != "" {
+		if err := o.groups.barrier(ctx, int(request.Group)); err != nil {
+			return nil, asStatus(err)
+		}
+		known := o.replica.Catalog()
+		if release, _ := known.Release(request.Release); !release.State.Ended() {
+			return nil, status.Errorf(codes.FailedPrecondition, "release: %q has not ended: use `freshet release retire`", request.Release)
+		}
+		return slices.Sorted(maps.Values(known.TablesOf(request.Release))), nil
+	}
+	table, err := o.operatorsTable(ctx, request.Table)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	if !table.Retired {
+		return nil, status.Errorf(codes.FailedPrecondition, "table: %q is in use on %s: first give it `retired: true` in the configuration", table.Name, o.self.Name)
+	}
+	return []row.Table{table.ID()}, nil
 }

@@ -123,11 +123,6 @@ func OpenEntry(wall time.Time, stamp Stamp) ([]byte, error) {
 	return stamp.begin(kindOpen, wall, head{})
 }
 
-// DropEntry returns the entry that deletes all of a table's rows in a group.
-func DropEntry(wall time.Time, table row.Table) ([]byte, error) {
-	return Stamp{}.begin(kindDrop, wall, head{Table: table})
-}
-
 // PublishEntry checks a batch, and returns the entry that publishes it in a group.
 func PublishEntry(wall time.Time, stamp Stamp, b batch.Batch, shape partition.Shape, group int) ([]byte, error) {
 	return PublishEntryAfter(0, wall, stamp, b, shape, group)

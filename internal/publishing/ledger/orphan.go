@@ -79,7 +79,7 @@ func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, err
 // since the folder's format keeps a later version's log out.
 func (g *guesser) take(entry []byte) {
 	switch kind, body := entry[0], entry[1:]; kind {
-	case kindPublish, kindOpen, kindDrop, kindExpire:
+	case kindPublish, kindOpen, kindExpire:
 		if p, err := parsePublish(body); err == nil {
 			g.takeRows(kind, p)
 		}
@@ -87,6 +87,8 @@ func (g *guesser) take(entry []byte) {
 		if p, err := parseFlaggedPublish(body); err == nil {
 			g.takeRows(kindPublish, p)
 		}
+	case kindDrop, kindDropTables:
+		g.takeDrop(entry)
 	case kindRestore:
 		g.takeRestore(body)
 	case kindStop:
@@ -129,20 +131,31 @@ func (g *guesser) isStopped(p publish) bool {
 	return false
 }
 
+// nextVersion rounds up, so that the group's row supersedes a guess only if it is later for sure.
+func (g *guesser) nextVersion(second int64) row.Version {
+	return g.version.Next(time.Unix(second+1, 0))
+}
+
+func (g *guesser) takeDrop(entry []byte) {
+	second, tables, err := parseDrop(entry)
+	if err != nil {
+		return
+	}
+	g.setVersion(g.nextVersion(second))
+	for _, held := range g.copies {
+		held.CommitDrop(g.now, g.version, tables...)
+	}
+}
+
 func (g *guesser) takeRows(kind byte, p publish) {
-	// Rounded up, so that the group's row supersedes a guess only if it is later for sure.
-	version, stamped := g.version.Next(time.Unix(p.Second+1, 0)), len(p.writer) > 0
+	version, stamped := g.nextVersion(p.Second), len(p.writer) > 0
 	switch {
 	case kind == kindOpen:
 		if g.whole {
 			g.writers.opened[string(p.writer)] = max(g.writers.opened[string(p.writer)], p.Epoch)
 		}
 		return
-	case kind == kindDrop && p.Table.Valid():
-		for _, held := range g.copies {
-			held.CommitDrop(g.now, version, p.Table)
-		}
-	case kind != kindDrop && xxh3.Hash(p.rows) == p.Fingerprint && !g.isStopped(p) && (!stamped || g.writers.admits(p)) && g.sortWrites(p) == nil:
+	case xxh3.Hash(p.rows) == p.Fingerprint && !g.isStopped(p) && (!stamped || g.writers.admits(p)) && g.sortWrites(p) == nil:
 		for i, held := range g.copies {
 			if kind == kindExpire { // a row that this log has written may have been too young by then
 				g.writes[i] = slices.DeleteFunc(g.writes[i], func(write exporter.Write) (written bool) {

@@ -24,6 +24,8 @@ const (
 	wasUnfinished releaseState = "unfinished"
 	wasLoading    releaseState = "loading"
 	wasComplete   releaseState = "complete"
+	// wasImporting is wasComplete, with an import under way. A model's first release is complete before it has any row.
+	wasImporting releaseState = "importing"
 )
 
 // liveSource is a Source that has a running origin behind it.
@@ -52,6 +54,8 @@ func (e Export) releaseOf(s slice, asOf uint64) (model string, _ releaseState) {
 		return c.Model, wasUnfinished
 	case !c.Complete, len(c.Versions) > 0 && asOf < c.Versions[partition.ID(s.partition).Group(len(c.Versions))]:
 		return c.Model, wasLoading
+	case c.Importing:
+		return c.Model, wasImporting
 	case c.Unproved:
 		return c.Model, ""
 	default:
@@ -71,8 +75,8 @@ func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids
 	for _, c := range present.completions {
 		loading, unproved := files.partsOf(c)
 		switch {
-		case c.Release == c.Model || m.Others == Keep: // a model's first release is never loading
-		case loading && c.Complete:
+		case m.Others == Keep:
+		case loading && c.Complete && c.Release != c.Model:
 			return fmt.Errorf("the export was made while release %s was loading, so it has only a part of it, and that release is complete now: "+
 				"go back to a later export%s", c.Release, files.remedyWithout(c.Release))
 		case m.Others == Auto:
@@ -94,7 +98,11 @@ func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unprove
 			isOwn := s.listed.Table == table.Name
 			loading = loading || s.listed.Release == wasLoading || s.listed.Release == wasUnfinished
 			isEarly := len(release.Filled) > 0 && s.listed.First < release.Filled[partition.ID(s.listed.partition).Group(len(release.Filled))]
-			if (!isOwn || isEarly || s.listed.Release != wasComplete) && !slices.Contains(unproved, table) {
+			isWhole := isOwn && !isEarly && s.listed.Release == wasComplete
+			if release.Release == release.Model { // a first release is never loading, so even an older export has all of it
+				isWhole = s.listed.Release != wasImporting
+			}
+			if !isWhole && !slices.Contains(unproved, table) {
 				unproved = append(unproved, table)
 			}
 		}

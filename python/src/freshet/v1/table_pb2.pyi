@@ -41,20 +41,22 @@ class Guards(_message.Message):
     def __init__(self, max_norm: _Optional[float] = ..., max_move: _Optional[float] = ...) -> None: ...
 
 class Completion(_message.Message):
-    __slots__ = ("release", "model", "complete", "versions", "unproved", "filled")
+    __slots__ = ("release", "model", "complete", "versions", "unproved", "filled", "importing")
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     MODEL_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
     UNPROVED_FIELD_NUMBER: _ClassVar[int]
     FILLED_FIELD_NUMBER: _ClassVar[int]
+    IMPORTING_FIELD_NUMBER: _ClassVar[int]
     release: str
     model: str
     complete: bool
     versions: _containers.RepeatedScalarFieldContainer[int]
     unproved: bool
     filled: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ..., filled: _Optional[_Iterable[int]] = ...) -> None: ...
+    importing: bool
+    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ..., filled: _Optional[_Iterable[int]] = ..., importing: bool = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("table", "partition", "without_values", "for_rescue")
@@ -88,12 +90,14 @@ class ListResponse(_message.Message):
     def __init__(self, ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., next: _Optional[int] = ..., as_of: _Optional[int] = ..., checksum: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ...) -> None: ...
 
 class DropRequest(_message.Message):
-    __slots__ = ("table", "group")
+    __slots__ = ("table", "group", "release")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_FIELD_NUMBER: _ClassVar[int]
     table: str
     group: int
-    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ...) -> None: ...
+    release: str
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., release: _Optional[str] = ...) -> None: ...
 
 class DropResponse(_message.Message):
     __slots__ = ("version",)
