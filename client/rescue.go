@@ -46,7 +46,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
 			Terms: request.Terms, Highest: request.Highest, Doubtful: request.Doubtful, DryRun: request.DryRun,
 			SalvageId: request.SalvageId, Guessed: request.Guessed, Restamped: request.Restamped, DeleteUnknown: request.DeleteUnknown,
-			Frontier: request.Frontier,
+			Frontier: request.Frontier, OtherCluster: request.OtherCluster,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])

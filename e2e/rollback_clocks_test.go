@@ -37,6 +37,7 @@ func TestAfterAllClocksWereWrongOnlyTheTimesBeforeAreRestored(t *testing.T) {
 	c.publishUsers(trainer, 1, hundredUsers(0), nil)
 	wanted, before := trainer.model(), c.awaitRestorePoint()
 	c.publishUsers(trainer, 2, hundredUsers(50), nil)
+	time.Sleep(clocksCompared)
 	c.must(clocks.Set(time.Hour))
 	time.Sleep(clocksCompared)
 	c.publishUsers(trainer, 3, hundredUsers(20), nil)

@@ -92,3 +92,28 @@ func TestARegionIsReadyForARolledBackReleaseOnlyWithTheRestoredRows(t *testing.T
 	c.must(c.SetBudget(c.ctx, "europe", 1e9))
 	c.awaitStatus(`v2 +complete +ready`)
 }
+
+func TestAnExportOfAMomentBeforeACompletionLeavesItsImportUnfinished(t *testing.T) {
+	c, export := startForRankersWithHistory(t), t.TempDir()
+	c.fillRelease("v2", 2)
+	c.fillRelease("v3", 3)
+	c.mustCommand("release", "complete", "v3") // too soon
+	halfWay, releases := c.awaitRestorePoint(), []string{"v2", "v3"}
+	for _, release := range releases {
+		c.mustCommand("import", c.checkpointOf(2, 200, 8), "--release", release)
+		c.mustCommand("release", "complete", release)
+	}
+	c.mustCommand("export", export, "--at", halfWay)
+
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	for _, release := range releases {
+		c.mustCommand("release", "create", release, "--table", "items=fp16:8")
+		c.awaitTableKnown("items@"+release, c.Origins)
+	}
+	c.mustCommand("import", export)
+	for _, release := range releases {
+		c.checkCommandRefused("may lack rows", "release", "complete", release)
+	}
+}

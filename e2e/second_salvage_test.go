@@ -130,3 +130,17 @@ func TestALateSalvageReplacesAnEarlierOnesRowsAndNoneOfATrainers(t *testing.T) {
 		c.must(c.originHas(c.origin(), trainer, "users", slices.Concat(ids, added)))
 	}
 }
+
+func TestANewClusterKnowsAnOlderSalvageOfTheOldOneForOlder(t *testing.T) {
+	c := start(t, smallest())
+	trainer, ids := newTrainer(c.publisher("trainer")), hundredUsers(0)
+	c.publishUsers(trainer, 1, ids, nil)
+	older := c.salvageEuropeOnceEqual(trainer)
+	c.publishUsers(trainer, 2, ids[:50], ids[50:])
+	newer := c.salvageEuropeOnceEqual(trainer)
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.mustCommand("import", newer)
+	c.chooseForDoubtful("import", older, "rebase")
+	c.must(c.originHas(c.origin(), trainer, "users", ids))
+}

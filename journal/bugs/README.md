@@ -340,6 +340,10 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 486: [Rolling back one live release makes the region of another refuse](486-rollback-beside-a-trained-release.md)
 - 489: [A publisher whose first bulk batch met an empty cluster was never paced](489-one-load-for-all-bulk-batches.md)
 - 465: [An export from during a model's first import counts as whole](465-export-during-a-first-import.md)
+- 478: [With `bound: off` in any model, a dead host blocks `promote` for ever](478-dead-host-blocks-promote.md)
+- 479: [An export of a moment in the middle of an import goes live in part in a new cluster](479-export-of-a-moment-in-an-import.md)
+- 480: [One slow clock in a cold start makes every earlier restore point unfit](480-slow-clock-in-a-cold-start.md)
+- 481: [In a new cluster, `--doubtful rebase` lets an older salvage overwrite a newer](481-older-salvage-in-a-new-cluster.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

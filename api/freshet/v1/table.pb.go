@@ -730,7 +730,7 @@ type RescueRequest struct {
 	// The rows were read from a log without its checkpoint, so all that differ are in doubt.
 	Guessed bool `protobuf:"varint,13,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// The history that the salvaged copies had followed, oldest first, and the
-	// highest version that they had of it. Both are empty for another cluster's rows.
+	// highest version that they had of it.
 	Terms   []*RescueRequest_Term `protobuf:"bytes,6,rep,name=terms,proto3" json:"terms,omitempty"`
 	Highest uint64                `protobuf:"fixed64,7,opt,name=highest,proto3" json:"highest,omitempty"`
 	// The version that the last override of that history gave to all rows, or 0.
@@ -742,8 +742,10 @@ type RescueRequest struct {
 	DryRun bool `protobuf:"varint,9,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Set in a request that follows all of the table's rows: the version up to which the salvage had every change of the group's.
 	Frontier *uint64 `protobuf:"fixed64,22,opt,name=frontier,proto3,oneof" json:"frontier,omitempty"`
+	// The salvage is another cluster's, so its versions can be compared only with other salvages'.
+	OtherCluster bool `protobuf:"varint,23,opt,name=other_cluster,json=otherCluster,proto3" json:"other_cluster,omitempty"`
 	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
-	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown, and then any frontier.
+	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown, then any frontier, and then 1 if other_cluster.
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
 	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -883,6 +885,13 @@ func (x *RescueRequest) GetFrontier() uint64 {
 		return *x.Frontier
 	}
 	return 0
+}
+
+func (x *RescueRequest) GetOtherCluster() bool {
+	if x != nil {
+		return x.OtherCluster
+	}
+	return false
 }
 
 func (x *RescueRequest) GetChecksum() uint64 {
@@ -1495,7 +1504,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"$\n" +
 	"\x0eExpireResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xc0\x05\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xe5\x05\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1513,7 +1522,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bdoubtful\x18\x14 \x01(\x0e2\".freshet.v1.RescueRequest.DoubtfulR\bdoubtful\x12%\n" +
 	"\x0edelete_unknown\x18\x15 \x01(\bR\rdeleteUnknown\x12\x17\n" +
 	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1f\n" +
-	"\bfrontier\x18\x16 \x01(\x06H\x00R\bfrontier\x88\x01\x01\x12\x1a\n" +
+	"\bfrontier\x18\x16 \x01(\x06H\x00R\bfrontier\x88\x01\x01\x12#\n" +
+	"\rother_cluster\x18\x17 \x01(\bR\fotherCluster\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x1a,\n" +
 	"\x04Term\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +

@@ -112,7 +112,7 @@ func salvageOf(request *freshetv1.RescueRequest) ledger.Salvage {
 	for _, term := range request.Terms[max(0, len(request.Terms)-history.MaxTerms):] {
 		from.Terms = append(from.Terms, history.Term{ID: term.Id, After: row.Version(term.After)})
 	}
-	return ledger.Salvage{ID: request.SalvageId, Position: from, Guessed: request.Guessed}
+	return ledger.Salvage{ID: request.SalvageId, Position: from, Guessed: request.Guessed, OtherCluster: request.OtherCluster}
 }
 
 // checksumRescue adds a checksum to the entry that publishes the lost rows, and then follows them back to the request's checksum.

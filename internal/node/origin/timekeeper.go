@@ -87,7 +87,7 @@ func (k *timekeeper) checkRestorePoint(at time.Time) error {
 // ReadTime is part of the TimeService.
 func (k *timekeeper) ReadTime(context.Context, *report.ReadTimeRequest) (*report.ReadTimeResponse, error) {
 	agreed := k.clock.Load()
-	response := &report.ReadTimeResponse{Wall: int64(clock.Wall()), StepCount: agreed.Steps.Count}
+	response := &report.ReadTimeResponse{Wall: int64(clock.Wall()), StepCount: agreed.Steps.Count, GuessedAt: int64(agreed.GuessedAt)}
 	if agreed.Set {
 		response.Agreed = int64(agreed.At(clock.Now()))
 	}
@@ -174,7 +174,7 @@ func readTime(ctx context.Context, others *siblings, node config.Node) (agreedti
 	answer, err := report.NewTimeServiceClient(connection).ReadTime(ctx, &report.ReadTimeRequest{})
 	reading := agreedtime.Reading{
 		Asked: asked, Answered: clock.Now(), Wall: time.Duration(answer.GetWall()), Agreed: time.Duration(answer.GetAgreed()),
-		Steps: agreedtime.Steps{Count: answer.GetStepCount()},
+		Steps: agreedtime.Steps{Count: answer.GetStepCount()}, GuessedAt: time.Duration(answer.GetGuessedAt()),
 	}
 	for _, step := range answer.GetRecentSteps() {
 		reading.Steps.Recent = append(reading.Steps.Recent, agreedtime.Step{From: time.Duration(step.From), To: time.Duration(step.To)})

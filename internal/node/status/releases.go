@@ -86,7 +86,11 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 // mayServePartOf reports whether a host that is cut off may go by an early completion of a release that has been filled since.
 func (m *member) mayServePartOf(now time.Duration, known *catalog.Catalog, name string) bool {
 	release, said := known.Releases[name], m.report.Releases
-	mayAnswer := m.lost(now) && now-m.heard < known.AnyBound() && serves(m.report, release.Model) && said.GetRevision() >= release.Created
+	bound := known.Bound // with none, no wait would make such a host refuse
+	if release.Model != partition.BaseModel {
+		bound = known.Models[release.Model].Bound
+	}
+	mayAnswer := m.lost(now) && now-m.heard < bound && serves(m.report, release.Model) && said.GetRevision() >= release.Created
 	hadAll := said.GetRevision() >= release.Changed && slices.Contains(said.GetHeld(), name)
 	return len(release.Filled) > 0 && mayAnswer && !hadAll
 }

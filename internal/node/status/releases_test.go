@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -32,6 +33,7 @@ func TestARelayReportsItsWorstHostsReleasesAndMemory(t *testing.T) {
 func TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackUntilItsBound(t *testing.T) {
 	known := &catalog.Catalog{Releases: map[string]catalog.Release{"v2": {State: catalog.Complete, Created: 1, Changed: 3, Filled: []row.Version{9}}}}
 	known.Bound = 15 * time.Minute
+	known.Models = map[partition.Model]catalog.ModelSettings{"unbounded": {}}
 	hosts := knownHosts{"cut off": &member{report: &report.Host{Releases: &report.Releases{Revision: 2, Held: []string{"v2"}}}}}
 	for now, want := range map[time.Duration]int{14 * time.Minute: 0, 16 * time.Minute: 1} {
 		hosts := maps.Clone(hosts)

@@ -29,6 +29,8 @@ type Reading struct {
 	// Agreed is zero if the node has no such time yet.
 	Agreed time.Duration
 	Steps  Steps
+	// GuessedAt is that of its Clock.
+	GuessedAt time.Duration
 }
 
 // offsets are those from our boot clock that a reading allows.
@@ -45,9 +47,11 @@ func (o offsets) nearest(offset time.Duration) time.Duration {
 // Clock is one node's agreed time. It is a value.
 type Clock struct {
 	// Set is false until the node has heard from another.
-	Set    bool
-	Steps  Steps
-	offset time.Duration
+	Set   bool
+	Steps Steps
+	// GuessedAt is the time that it was first set to, from whichever clocks answered. It is zero once most have agreed.
+	GuessedAt time.Duration
+	offset    time.Duration
 }
 
 // At returns the time since 1970, for a reading of the boot clock. The clock must be Set.
@@ -74,10 +78,14 @@ func (c Clock) Following(readings []Reading, nodes int) Clock {
 	switch majority := nodes/2 + 1; {
 	case !c.Set && len(readings) >= min(2, nodes):
 		// Of two middle clocks it takes the earlier, since versions never fall.
-		return Clock{Set: true, Steps: c.Steps, offset: most[(len(most)-1)/2]}
+		offset := most[(len(most)-1)/2]
+		return Clock{Set: true, Steps: c.Steps, GuessedAt: readings[0].Asked + offset, offset: offset}
 	case c.Set && len(readings) >= majority:
 		demanded := offsets{least[len(least)-majority], most[majority-1]}
-		return c.movedTo(demanded.nearest(c.offset), readings)
+		c = c.movedTo(demanded.nearest(c.offset), readings)
+		if demanded.most-demanded.least <= Tolerance {
+			c.GuessedAt = 0
+		}
 	}
 	return c
 }
@@ -87,7 +95,7 @@ func (c Clock) joining(readings []Reading) (Clock, bool) {
 	own := readings[0].offsetsOf(readings[0].Wall).most
 	for _, r := range readings[1:] {
 		if r.Agreed != 0 && (!c.Set || r.Steps.Count > c.Steps.Count) {
-			return Clock{Set: true, Steps: later(c.Steps, r.Steps), offset: r.offsetsOf(r.Agreed).nearest(own)}, true
+			return Clock{Set: true, Steps: later(c.Steps, r.Steps), GuessedAt: r.GuessedAt, offset: r.offsetsOf(r.Agreed).nearest(own)}, true
 		}
 	}
 	return c, false
@@ -99,6 +107,10 @@ func (c Clock) movedTo(offset time.Duration, readings []Reading) Clock {
 		return r.Agreed != 0 && (r.offsetsOf(r.Agreed).nearest(offset)-offset).Abs() <= Tolerance/2
 	}
 	if (offset-c.offset).Abs() > Tolerance && !slices.ContainsFunc(readings[1:], hadIt) {
+		if c.GuessedAt != 0 { // the error began with the guess, so the times before are as good as they were
+			c.Steps = c.Steps.with(Step{From: c.GuessedAt + offset - c.offset, To: c.GuessedAt})
+			c.GuessedAt = 0
+		}
 		now := readings[0].Answered
 		c.Steps = c.Steps.with(Step{From: c.At(now), To: now + offset})
 	}

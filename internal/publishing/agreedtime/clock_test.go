@@ -32,6 +32,7 @@ func (w *world) run(d time.Duration) {
 					now := w.elapsed - asking.frozenFor
 					r := Reading{Asked: now - time.Millisecond, Answered: now + time.Millisecond, Wall: noon + w.elapsed + n.wrongBy, Steps: n.Steps}
 					if n.Set {
+						r.GuessedAt = n.GuessedAt
 						r.Agreed = n.At(w.elapsed - n.frozenFor)
 					}
 					readings = append(readings, r)
@@ -84,6 +85,16 @@ func TestOneWrongClockMovesNoNodesTime(t *testing.T) {
 			w.expectRight(0)
 		}
 	}
+}
+
+func TestAWrongGuessInAColdStartSpoilsNoEarlierRestorePoint(t *testing.T) {
+	w := &world{t: t}
+	w.run(10 * time.Minute)
+	w.nodes = [3]node{{wrongBy: -10 * time.Second}, {}, {down: true}}
+	w.run(2 * time.Minute)
+	w.nodes[2].down = false
+	w.expectRight(2)
+	w.expectFit(map[time.Duration]bool{9: true, 11: false, 13: true})
 }
 
 func TestAFrozenNodeCatchesUpAndSpoilsNoRestorePoint(t *testing.T) {

@@ -55,6 +55,9 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 	if r.Frontier != nil {
 		words = append(words, r.GetFrontier())
 	}
+	if r.OtherCluster {
+		words = append(words, 1)
+	}
 	return hashWords(words)
 }
 

@@ -31,6 +31,8 @@ const (
 	// kindSalvage is followed by 8 bytes each: the wall clock in seconds, and Salvage.ID. After a table's last rows, it also has
 	// that table, a frontier, and the salvage's position: its highest version, and each term's id and after.
 	kindSalvage = 70
+	// kindForeignSalvage is that longer form for another cluster's salvage, whose frontier proves no release of this one whole.
+	kindForeignSalvage = 73
 	// Stored logs may have these two kinds, which held hints for merging. They changed no row and took no version.
 	kindRetiredSources, kindRetiredForgotten = 42, 43
 )
@@ -39,8 +41,10 @@ const (
 type Salvage struct {
 	// ID tells one salvage from another.
 	ID uint64
-	// Position is how far its copies had got. It is zero if that is not known, or if they are another cluster's.
+	// Position is how far its copies had got. It is zero if that is not known.
 	Position history.Position
+	// OtherCluster says that it shares no version with the group.
+	OtherCluster bool
 	// Guessed says that the rows are from a log without its checkpoint, and so may include publishes that were refused.
 	Guessed bool
 }
@@ -91,10 +95,13 @@ func SalvagedEntry(wall time.Time, from Salvage, table row.Table, frontier row.V
 		words = append(words, term.ID, uint64(term.After))
 	}
 	entry, _ := binary.Append(SalvageEntry(wall, from.ID), binary.LittleEndian, words) // words have a fixed size
+	if from.OtherCluster {
+		entry[0] = kindForeignSalvage
+	}
 	return entry
 }
 
-func (l *Ledger) applySalvage(now time.Duration, body []byte) (uint64, error) {
+func (l *Ledger) applySalvage(now time.Duration, kind byte, body []byte) (uint64, error) {
 	words := make([]uint64, len(body)/8)
 	_, _ = binary.Decode(body, binary.LittleEndian, words) // it is long enough
 	followsTable := len(words) >= 5 && len(words)%2 == 1
@@ -113,7 +120,9 @@ func (l *Ledger) applySalvage(now time.Duration, body []byte) (uint64, error) {
 		for term := range slices.Chunk(words[5:], 2) {
 			from.Position.Terms = append(from.Position.Terms, history.Term{ID: term[0], After: row.Version(term[1])})
 		}
-		c.Survived = c.Survived.afterSalvage(table, frontier)
+		if kind == kindSalvage {
+			c.Survived = c.Survived.afterSalvage(table, frontier)
+		}
 		c.Salvages = c.Salvages.afterImport(from, table, frontier)
 	}
 	l.setChanges(c)
@@ -173,7 +182,10 @@ type parting struct {
 }
 
 func (c changes) partingFrom(from Salvage, ours history.Position, table row.Table) parting {
-	fork := history.LastShared(from.Position, ours)
+	var fork row.Version
+	if !from.OtherCluster {
+		fork = history.LastShared(from.Position, ours)
+	}
 	p := parting{from: from, fork: fork, interrupted: fork, covered: c.Salvages.coveredByOthers(from, table)}
 	for i, term := range ours.Terms {
 		last := ours.Highest

@@ -127,7 +127,33 @@ func (m Import) checkSalvage(files *contents) error {
 	if len(m.Renames) > 0 {
 		return errors.New("--rename: a salvage can be merged only into the tables that it was read from")
 	}
+	if m.Doubtful == freshetv1.RescueRequest_DOUBTFUL_REBASE && !m.hasSameGroups(files.salvage) {
+		return errors.New("--doubtful rebase: the salvage is of a cluster with other partitions or groups, so this one cannot tell whether an earlier salvage was newer: choose merge or take")
+	}
 	return nil
+}
+
+func (m Import) isForeign(salvage *Salvage) bool {
+	return !salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID()))
+}
+
+// hasSameGroups reports whether each of the origin's groups gets its rows from one log of a salvage.
+func (m Import) hasSameGroups(salvage *Salvage) bool {
+	if !m.isForeign(salvage) {
+		return true
+	}
+	byGroup := map[int]history.Position{}
+	for p, salvaged := range salvage.Partitions {
+		if len(salvaged.Position.Terms) == 0 {
+			continue
+		}
+		group := partition.ID(p).Group(m.Origin.Groups())
+		if other, found := byGroup[group]; found && history.LastShared(other, salvaged.Position) == 0 {
+			return false
+		}
+		byGroup[group] = salvaged.Position
+	}
+	return len(salvage.Partitions) == m.Origin.Partitions()
 }
 
 // id is the same whenever one salvage is read, so that its import may be repeated, and followed by its redelete.
@@ -156,7 +182,7 @@ func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
 // reportFrontiers follows a salvage's rows. It tells each group how far they went, so that `freshet reopen` can tell whether a release is whole,
 // and an older salvage is known for one. A table whose rows are left in doubt, with no choice made, has not been imported.
 func (m *importer) reportFrontiers(ctx context.Context, files *contents) error {
-	if m.DryRun || !files.salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
+	if m.DryRun || !m.hasSameGroups(files.salvage) {
 		return nil
 	}
 	for i, table := range files.tables {
@@ -218,16 +244,14 @@ func (m *importer) publishAsSalvaged(ctx context.Context, batches []client.Batch
 
 // newRescue returns a request for one of a salvage's slices, with no rows yet.
 func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest {
+	position := salvage.partitionOf(s).Position
 	request := &freshetv1.RescueRequest{
 		Table: s.table.Name, SalvageId: m.salvageID, Guessed: salvage.partitionOf(s).Guessed,
 		Doubtful: m.Doubtful, DryRun: m.DryRun || s.table.Retired,
+		Highest: uint64(position.Highest), Restamped: uint64(position.Restamped), OtherCluster: m.isForeign(salvage),
 	}
-	if salvage.ClusterID.Matches(clusterid.ID(m.Origin.ClusterID())) {
-		position := salvage.partitionOf(s).Position
-		request.Highest, request.Restamped = uint64(position.Highest), uint64(position.Restamped)
-		for _, term := range position.Terms {
-			request.Terms = append(request.Terms, &freshetv1.RescueRequest_Term{Id: term.ID, After: uint64(term.After)})
-		}
+	for _, term := range position.Terms {
+		request.Terms = append(request.Terms, &freshetv1.RescueRequest_Term{Id: term.ID, After: uint64(term.After)})
 	}
 	return request
 }

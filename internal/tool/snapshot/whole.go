@@ -20,7 +20,7 @@ import (
 type releaseState string
 
 const (
-	// wasUnfinished is wasLoading, with an import or a rescue under way.
+	// wasUnfinished is wasLoading, while an import or a rescue may have been under way.
 	wasUnfinished releaseState = "unfinished"
 	wasLoading    releaseState = "loading"
 	wasComplete   releaseState = "complete"
@@ -50,17 +50,22 @@ func (e Export) releaseOf(s slice, asOf uint64) (model string, _ releaseState) {
 		return "", ""
 	}
 	switch c := e.completions[at]; {
-	case !c.Complete && c.Unproved:
+	case !c.Complete && (c.Unproved || !e.At.IsZero()), isBefore(c.Versions, s.partition, asOf):
 		return c.Model, wasUnfinished
-	case !c.Complete, len(c.Versions) > 0 && asOf < c.Versions[partition.ID(s.partition).Group(len(c.Versions))]:
+	case !c.Complete:
 		return c.Model, wasLoading
-	case c.Importing:
+	case c.Importing, isBefore(c.Filled, s.partition, asOf):
 		return c.Model, wasImporting
 	case c.Unproved:
 		return c.Model, ""
 	default:
 		return c.Model, wasComplete
 	}
+}
+
+// isBefore compares a partition's version with that of its group, if there are any.
+func isBefore(byGroup []uint64, p int, version uint64) bool {
+	return len(byGroup) > 0 && version < byGroup[partition.ID(p).Group(len(byGroup))]
 }
 
 // checkReleasesStayWhole keeps the invariant.
@@ -97,7 +102,7 @@ func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unprove
 			}
 			isOwn := s.listed.Table == table.Name
 			loading = loading || s.listed.Release == wasLoading || s.listed.Release == wasUnfinished
-			isEarly := len(release.Filled) > 0 && s.listed.First < release.Filled[partition.ID(s.listed.partition).Group(len(release.Filled))]
+			isEarly := isBefore(release.Filled, s.listed.partition, s.listed.First)
 			isWhole := isOwn && !isEarly && s.listed.Release == wasComplete
 			if release.Release == release.Model { // a first release is never loading, so even an older export has all of it
 				isWhole = s.listed.Release != wasImporting
@@ -113,7 +118,7 @@ func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unprove
 // partialTables names those that an export fills with only a part of a release. Their import stays on record as unfinished.
 func (c *contents) partialTables() (names []string) {
 	for _, s := range c.sources {
-		if s.listed == nil || s.listed.Release != wasUnfinished {
+		if s.listed == nil || s.listed.Release != wasUnfinished && s.listed.Release != wasImporting {
 			continue
 		}
 		for _, table := range c.tablesFilledBy(s) {

@@ -64,6 +64,7 @@ type ReadTimeResponse struct {
 	Agreed        int64                    `protobuf:"varint,2,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	StepCount     uint64                   `protobuf:"varint,3,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
 	RecentSteps   []*ReadTimeResponse_Step `protobuf:"bytes,4,rep,name=recent_steps,json=recentSteps,proto3" json:"recent_steps,omitempty"`
+	GuessedAt     int64                    `protobuf:"varint,5,opt,name=guessed_at,json=guessedAt,proto3" json:"guessed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +127,13 @@ func (x *ReadTimeResponse) GetRecentSteps() []*ReadTimeResponse_Step {
 	return nil
 }
 
+func (x *ReadTimeResponse) GetGuessedAt() int64 {
+	if x != nil {
+		return x.GuessedAt
+	}
+	return 0
+}
+
 type ReadTimeResponse_Step struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -184,13 +192,15 @@ const file_time_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"time.proto\x12\x11freshet.report.v1\"\x11\n" +
-	"\x0fReadTimeRequest\"\xd6\x01\n" +
+	"\x0fReadTimeRequest\"\xf5\x01\n" +
 	"\x10ReadTimeResponse\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x16\n" +
 	"\x06agreed\x18\x02 \x01(\x03R\x06agreed\x12\x1d\n" +
 	"\n" +
 	"step_count\x18\x03 \x01(\x04R\tstepCount\x12K\n" +
-	"\frecent_steps\x18\x04 \x03(\v2(.freshet.report.v1.ReadTimeResponse.StepR\vrecentSteps\x1a*\n" +
+	"\frecent_steps\x18\x04 \x03(\v2(.freshet.report.v1.ReadTimeResponse.StepR\vrecentSteps\x12\x1d\n" +
+	"\n" +
+	"guessed_at\x18\x05 \x01(\x03R\tguessedAt\x1a*\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to2b\n" +

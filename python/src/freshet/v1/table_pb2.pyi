@@ -122,7 +122,7 @@ class ExpireResponse(_message.Message):
     def __init__(self, rows: _Optional[int] = ...) -> None: ...
 
 class RescueRequest(_message.Message):
-    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "frontier", "checksum")
+    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "frontier", "other_cluster", "checksum")
     class Doubtful(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         DOUBTFUL_UNSPECIFIED: _ClassVar[RescueRequest.Doubtful]
@@ -155,6 +155,7 @@ class RescueRequest(_message.Message):
     DELETE_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     FRONTIER_FIELD_NUMBER: _ClassVar[int]
+    OTHER_CLUSTER_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     table: str
     group: int
@@ -171,8 +172,9 @@ class RescueRequest(_message.Message):
     delete_unknown: bool
     dry_run: bool
     frontier: int
+    other_cluster: bool
     checksum: int
-    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., frontier: _Optional[int] = ..., checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., frontier: _Optional[int] = ..., other_cluster: bool = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class RescueResponse(_message.Message):
     __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting", "unknown", "withholds_rows")
