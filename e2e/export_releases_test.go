@@ -159,7 +159,7 @@ func TestAnExportFromDuringAnImportLeavesThatImportUnfinished(t *testing.T) {
 
 func TestAnExportFromDuringAFirstImportDeletesNothingUnasked(t *testing.T) {
 	c, export := startForRankers(t), t.TempDir()
-	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "the first"})
+	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "the first", Progress: func() float64 { return 0.5 }})
 	c.must(err)
 	c.mustCommand("import", c.checkpointOf(1, 100, 4))
 	c.mustCommand("export", export)

@@ -54,7 +54,9 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 	if names == nil {
 		names = []string{catalog.BaseRelease}
 	}
-	isFirstLoad := slices.ContainsFunc(o.bulk.report(), (*freshetv1.LoadStatus).GetFirst)
+	isFirstLoad := slices.ContainsFunc(o.bulk.report(), func(load *freshetv1.LoadStatus) bool {
+		return load.First && load.Progress != nil && load.GetProgress() < 1 // one that cannot tell stays listed after its last row
+	})
 	for _, name := range names {
 		release, _ := known.Release(name)
 		if release.State.Ended() {
