@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func startForRankersWithHistory(t *testing.T) cluster {
@@ -116,4 +117,19 @@ func TestAnExportOfAMomentBeforeACompletionLeavesItsImportUnfinished(t *testing.
 	for _, release := range releases {
 		c.checkCommandRefused("may lack rows", "release", "complete", release)
 	}
+}
+
+func TestAnExportOfAMomentInTheFirstImportDeletesNothingUnasked(t *testing.T) {
+	if knownbug.StillFails(t, "want a refusal") {
+		return
+	}
+	c, export := startForRankersWithHistory(t), t.TempDir()
+	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "the first", Progress: func() float64 { return 0.5 }})
+	c.must(err)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	halfWay := c.awaitRestorePoint()
+	c.mustCommand("import", c.checkpointOf(1, 300, 4))
+	load.End()
+	c.mustCommand("export", export, "--at", halfWay)
+	c.checkCommandRefused("lacks 200 rows", "import", export)
 }

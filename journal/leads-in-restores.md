@@ -10,3 +10,4 @@ Models that tried to break the fixes left these leads. Each was followed by read
 | A model that only a late region knows is served empty after a rescue. | A first release has no completion to prove, so its rows go back to the backup's like any others that nobody has salvaged. The region sets them aside first, and status says so. |
 | A second rescue mixes histories in one `set-aside-N`. | It can, if the first one's folder was neither renamed nor deleted. But each partition is a file with its own history, none is overwritten, and a salvage judges each by itself. |
 | After an upgrade, a table that was retired for `base` refuses v2's trainer. | True, with a clear error: that is the fix by which `retired` reaches the live release. The changelog's step now comes before the upgrade. |
+| `--doubtful keep` proves an empty release whole. | No: on the real programs, `reopen` refused. |

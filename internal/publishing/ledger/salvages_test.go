@@ -133,3 +133,16 @@ func TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother(t *testing.T
 	}
 	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
 }
+
+func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(TermEntry(TermID(8, true)), nil)
+	resumed := f.mustApply(changeOfRow(afterTheLoss, 1, 2))
+	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	f.reload()
+	for version, want := range map[row.Version]Survival{f.fork: Whole, f.lostAt(1): Unsalvaged, resumed: Whole} {
+		if got := f.SurvivalOf(table, version); got != want {
+			t.Errorf("version %d: got %v, want %v", version, got, want)
+		}
+	}
+}
