@@ -146,3 +146,26 @@ func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeAddsARowThoughAnotherWasDeletedBeforeTheOverride(t *testing.T) {
+	if knownbug.StillFails(t, "row 3 is judged") {
+		return
+	}
+	f := newForked(t)
+	f.mustApply(TermEntry(TermID(8, true)), nil)
+	f.mustApply(changeOfRow(afterTheLoss, 1, 0))
+	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
+	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
+}
+
+func TestAMergeSparesARowThatATrainerGaveItsOwnBytesOnABackup(t *testing.T) {
+	if knownbug.StillFails(t, "row 1 is judged") {
+		return
+	}
+	f := newForked(t)
+	f.mustApply(TermEntry(TermID(8, true)), nil)
+	entry, err := changeOfRow(afterTheLoss, 1, 1)
+	f.mustApply(WithFlags(entry, SkipUnchanged), err)
+	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
+	f.expectJudged(f.writtenAt(1, 1), f.salvageUpTo(1), Conflicting, true)
+}
