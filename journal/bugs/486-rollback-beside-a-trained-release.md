@@ -10,6 +10,8 @@
 
 **Fix.** While another release of the model is live, a rollback may have in flight only what each region's age leaves of the limit. It still waits for no region that is cut off.
 Giving it an import's room was tried first, and 64 lookups still failed. That room is refilled while the backlog is short, and restored rows go ahead of the backlog.
+Now no lookup fails in three runs of three. But the margin is thin: the age reaches 29 s of 30, where an import takes it to 20, and that is not traced.
+Having restored rows give way whenever deadlines need over three quarters of the link gained one second, and was not kept.
 
 **Test.** `TestARollbackBesideAnotherLiveReleaseKeepsThatWithinTheLimit`.
 

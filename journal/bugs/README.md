@@ -346,6 +346,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 479: [An export of a moment in the middle of an import goes live in part in a new cluster](479-export-of-a-moment-in-an-import.md)
 - 480: [One slow clock in a cold start makes every earlier restore point unfit](480-slow-clock-in-a-cold-start.md)
 - 481: [In a new cluster, `--doubtful rebase` lets an older salvage overwrite a newer](481-older-salvage-in-a-new-cluster.md)
+- 492: [A rollback waits for a region that has returned past the bound](492-rollback-behind-a-returned-region.md)
 - 493: [New kinds of entry kept the old Raft protocol](493-new-entries-under-an-old-protocol.md)
 - 494: [An export of a moment in the first import counts as whole](494-export-of-a-moment-in-the-first-import.md)
 - 495: [A stored salvage entry became malformed](495-stored-salvage-entry.md)

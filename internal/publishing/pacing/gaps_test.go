@@ -74,3 +74,12 @@ func TestALaterBatchOfAFirstLoadIsPacedOnceARegionHasTheEarlierOnes(t *testing.T
 		}
 	}
 }
+
+func TestARegionThatHasReturnedPastTheBoundHoldsNoRollbackBack(t *testing.T) {
+	regions := func(now time.Duration) []Region {
+		return append(keepingUp(now), Region{Name: "asia", CompleteAt: time.Hour - 2*bound, BytesPerSecond: linkRate})
+	}
+	if got := secondsGranted(New(), time.Hour, time.Hour+10*time.Minute, bound, Request{Urgent: true}, regions); got < 600 {
+		t.Errorf("in 600 s the rollback got %.0f s of the link", got)
+	}
+}

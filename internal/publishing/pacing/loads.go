@@ -92,7 +92,7 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 		size := float64(request.RowBytes + rowOverhead)
 		regions := p.regionsPacing(now, load)
 		if request.Urgent {
-			regions = withoutCutOff(regions)
+			regions = p.onlyHealthy(now, regions)
 		}
 		room, tightest := p.room(now, regions, load, request)
 		if request.Standby {

@@ -134,11 +134,11 @@ func (p *Pacer) regionsPacing(now time.Duration, load *Load) []Region {
 	return p.regionsInService()
 }
 
-// withoutCutOff leaves out the regions that are cut off, if any other is serving. That one must not serve bad rows for their sake.
-func withoutCutOff(regions []Region) []Region {
-	connected := slices.DeleteFunc(slices.Clone(regions), func(region Region) bool { return region.CutOff })
-	if slices.ContainsFunc(connected, func(region Region) bool { return !region.OutOfService }) {
-		return connected
+// onlyHealthy leaves out the regions that are cut off or past the bound, if any other is serving. That one must not serve bad rows for their sake.
+func (p *Pacer) onlyHealthy(now time.Duration, regions []Region) []Region {
+	healthy := slices.DeleteFunc(slices.Clone(regions), func(region Region) bool { return region.CutOff || now-region.CompleteAt > p.bound })
+	if slices.ContainsFunc(healthy, func(region Region) bool { return !region.OutOfService }) {
+		return healthy
 	}
 	return regions
 }
