@@ -7,7 +7,7 @@
 **Fix.** That group is not counted. The three small cases:
 
 - Ranks meet at a barrier before they exchange columns. A flush waits there only for its timeout, and the next call resumes the same barrier.
-- The global forward hook comes and goes only under PyTorch's lock for compiling. The error itself was not reproduced: adding or removing the hook while the backend ran raised nothing.
+- The global forward hook comes and goes only under PyTorch's lock for compiling. The error itself was not reproduced: adding the hook while the backend ran raised nothing.
 - The search of the heap keeps only types, within one call that no other thread can interrupt.
 
 The reads of the origin also run where no signal reaches them, as the clients' other calls do.

@@ -306,6 +306,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 477: [A flush that was tried again in atexit still failed the program](477-retried-flush-fails-the-program.md)
 - 490: [A Ranker raised for a model with its own loading](490-model-with-its-own-loading.md)
 - 491: [A collection with only some of the trainer's tables was refused with no remedy](491-collection-with-fewer-tables.md)
+- 496: [An export lost the mode in which its tower was copied](496-export-loses-the-mode.md)
 - 453: [A flag's size with a comma was read as ten times as much](453-comma-in-a-flags-size.md)
 - 454: [A test of rescues raced with the frontier](454-rescue-test-races-with-the-frontier.md)
 - 466: [A test of the demo starved under the race detector](466-demo-test-starves.md)

@@ -296,7 +296,7 @@ func (m *importer) missingDescription(ctx context.Context, table client.Table, s
 	writes := append(live.toHold(table, live.all()), live.toDescribe(table, value)...)
 	for _, l := range live.all() {
 		if ours := tagOf(l, value); slices.Contains(saved, ours) {
-			tagging, err := m.toTag(ctx, table, ours)
+			tagging, err := m.toTag(ctx, table, ours, slices.Contains(saved, ours.inEval()))
 			return append(writes, tagging...), err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -51,6 +52,15 @@ func tagOf(l moduleLayout, value []byte) (s tag) {
 	return s
 }
 
+// inEval returns the second tag of weights that a mirror has copied in eval mode. Rankers load them in that mode.
+func (s tag) inEval() (second tag) {
+	binary.BigEndian.PutUint64(second[:], xxh3.Hash(append([]byte("eval"), s[:]...)))
+	return second
+}
+
+// evalSuffix follows the layout that an export notes for such weights.
+const evalSuffix = ",eval"
+
 // decodeTags returns none for a row that holds no tags.
 func decodeTags(format client.Format, value []byte) []tag {
 	if len(value) == 0 {
@@ -81,7 +91,7 @@ func (m *importer) tag(ctx context.Context, b *block, value []byte) error {
 	if err != nil || len(layouts) == 0 || m.publisher == nil {
 		return err
 	}
-	writes, err := m.toTag(ctx, b.table, tagOf(layouts[0], value))
+	writes, err := m.toTag(ctx, b.table, tagOf(layouts[0], value), strings.HasSuffix(b.layoutNote(), evalSuffix))
 	if err != nil {
 		return err
 	}
@@ -93,14 +103,17 @@ func (m *importer) tag(ctx context.Context, b *block, value []byte) error {
 var recordMark = tag([]byte("trained\x01"))
 
 // toTag returns the write that adds a tag and voids any record, unless the origin needs neither.
-func (m *importer) toTag(ctx context.Context, table client.Table, ours tag) ([]client.Batch, error) {
+func (m *importer) toTag(ctx context.Context, table client.Table, ours tag, inEval bool) ([]client.Batch, error) {
 	id := tagsID(table, m.ids.partitions)
 	live, err := readLayer(ctx, m.Origin, table, id)
 	tags := decodeTags(table.Format, live)
-	if err != nil || slices.Contains(tags, ours) && tags[0] != recordMark {
+	if err != nil || slices.Contains(tags, ours) && (!inEval || slices.Contains(tags, ours.inEval())) && tags[0] != recordMark {
 		return nil, err
 	}
 	tags = slices.DeleteFunc(tags, func(other tag) bool { return other == ours || other == recordMark })
+	if inEval {
+		tags = append(tags, ours.inEval())
+	}
 	tags = append(tags[max(0, len(tags)-mostTags+1):], ours)
 	return []client.Batch{exactLayer(table, id, encodeTags(table.Format, tags))}, nil
 }
@@ -139,16 +152,21 @@ func (e Export) taggedLayout(ctx context.Context, table client.Table, pages []*f
 	}
 	list, err := readLayouts(ctx, origin, table)
 	for _, l := range list.all() {
-		if slices.Contains(decodeTags(table.Format, tags), tagOf(l, pages[at].Values)) {
+		switch live, ours := decodeTags(table.Format, tags), tagOf(l, pages[at].Values); {
+		case slices.Contains(live, ours.inEval()):
+			return hex.EncodeToString(l[:]) + evalSuffix, nil
+		case slices.Contains(live, ours):
 			return hex.EncodeToString(l[:]), nil
 		}
 	}
 	return "", err
 }
 
+func (b *block) layoutNote() string { return b.source.header.Metadata[layoutKey+b.weights.Name] }
+
 // exportedLayout returns the layout that an export has noted for a block, if any.
 func (b *block) exportedLayout() []moduleLayout {
-	noted, err := hex.DecodeString(b.source.header.Metadata[layoutKey+b.weights.Name])
+	noted, err := hex.DecodeString(strings.TrimSuffix(b.layoutNote(), evalSuffix))
 	if err != nil || len(noted) != len(moduleLayout{}) || b.layer != 0 || b.table.Dimension > 0 {
 		return nil
 	}

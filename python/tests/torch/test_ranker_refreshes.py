@@ -3,6 +3,7 @@
 import copy
 import os
 import signal
+import subprocess
 import time
 import weakref
 from concurrent.futures import ThreadPoolExecutor
@@ -150,6 +151,16 @@ def test_a_tower_is_loaded_in_the_mode_in_which_it_was_copied(reader, publish):
         publish(tower_of(trained))
         assert torch.equal(trained(X), scores)
         assert torch.allclose(freshet.torch.Ranker(reader, model, {"tower": tower_of(model)})(X), scores, atol=1e-5)
+
+
+def test_an_export_keeps_the_mode_of_its_tower(cluster, publish, eventually, tmp_path):
+    trained, loaded = publish(Merging().eval()), Merging().eval()
+    subprocess.run(["freshet", "export", tmp_path, "--config", cluster.config], check=True)
+    with Cluster([{"name": "tower", "format": "fp32", "dense": True}]) as new:
+        subprocess.run(["freshet", "import", tmp_path, "--config", new.config], check=True)
+        with freshet.Reader(new.relay_addresses) as reader:
+            eventually(lambda: freshet.torch.load_dense(reader, "tower", loaded))
+    assert torch.allclose(loaded(X), trained(X), atol=1e-4)
 
 
 def test_what_eval_does_to_weights_is_done_once_to_each(reader, publish):

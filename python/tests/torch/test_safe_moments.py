@@ -477,8 +477,7 @@ def test_the_hooks_stand_still_while_another_thread_compiles(publisher):
         return graph.forward
 
     with attach(publisher, optimizer, model)[0], concurrent.futures.ThreadPoolExecutor() as pool:
-        optimizer.step()  # The compiler sees the hook, which the next forward pass would take away.
         called = pool.submit(torch.compile(lambda x: other(x), backend=backend), torch.ones(1))
         assert compiling.wait(60)
-        model(IDS)
+        optimizer.step()
         called.result()

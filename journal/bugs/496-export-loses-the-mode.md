@@ -1,0 +1,11 @@
+# An export lost the mode in which its tower was copied
+
+**Fixed.** Found by a model that tested the fix of 468, which caused it. In a new cluster, a merged LoRA tower was merged again.
+
+**Cause.** An import makes tags anew, and knew nothing of the second.
+
+**Fix.** The export notes it after the layout, and the import publishes it too. So does that of a salvage whose row of tags has it, which no test shows.
+
+**Test.** `test_an_export_keeps_the_mode_of_its_tower`.
+
+**Cost.** Earlier versions take such a tower for one with no layout.
