@@ -10,6 +10,7 @@
 Each verdict begins comparisons, which fill the way back. [More](narrow-way-back-again.md).
 
 **Fix.** A resend ends the excuse only once echoes have stopped altogether, as on a path that loses every large packet. Heavy loss still counts by itself.
+The seed then held in one run. Both regions still refused for about 90 s of its 137, among 45 faults.
 
 **Tests.** `TestARelayThatReadsSlowlyForItsWayBackIsNotFoundSickForOneResend` and `TestAFullWayBackExcusesLateEchoesThatKeepComingThoughBytesAreSentAgain`.
 
