@@ -1,18 +1,19 @@
 # What the fixes cost on the hot paths
 
-Publishes gained a count of each message's requests, a check of the disk's room for each write of the log, and a look at the writer's successors.
-Lookups gained a loop around their read. A Python `submit` from the main thread now runs on another.
+Publishes gained a count of each message's requests, a check of the disk's room for each write of the log, a reading of the agreed time, and a look at the writers that may have overtaken them.
+Lookups gained a loop around their read. A Python `submit` from the main thread runs on another. A mirror samples the weights twice in each step that has no block.
 
-We timed `8527f21f` against `172943cd` alternately, three times each, on 32 cores of an AMD EPYC whose host had other tenants. Each cell is the median, and the range.
+We timed `f88698e2` against `172943cd` alternately, three times each, on 32 cores of an AMD EPYC whose host had other tenants. Each cell is the median, and the range.
 
-| | `172943cd` | `8527f21f` |
+| | `172943cd` | `f88698e2` |
 |---|---|---|
-| `BenchmarkPublish`, µs of CPU a row | 9.9 (8.4 to 14.9) | 9.8 (8.2 to 11.4) |
-| `BenchmarkLookup/1`, µs | 42 (35 to 44) | 48 (36 to 49) |
-| `BenchmarkLookup/1000`, µs | 832 (643 to 1,011) | 796 (745 to 1,118) |
-| Python, batches of 20,000, million rows a second | 1.21 (0.76 to 1.28) | 1.02 (0.99 to 1.02) |
-| Python, batches of 64, thousand rows a second | 21.1 (20.5 to 23.8) | 22.3 (16.9 to 23.6) |
+| `BenchmarkPublish`, µs of CPU a row | 9.7 (8.5 to 11.1) | 8.7 (8.1 to 9.2) |
+| `BenchmarkLookup/1`, µs | 39 (37 to 44) | 32 (32 to 34) |
+| `BenchmarkLookup/1000`, µs | 616 (568 to 743) | 653 (578 to 749) |
+| Python, batches of 20,000, million rows a second | 1.15 (0.98 to 1.18) | 1.09 (1.09 to 1.18) |
+| what a mirror adds to a step of 3.5 ms, ms | 1.0 (0.4 to 1.1) | 2.1 (2.1 to 2.1) |
 
-The Python rows are from `python/bench/publishing.py --table-rows 100000 --precisions exact --seconds 3`.
+The last two are from `python/bench/publishing.py --table-rows 100000 --precisions exact --seconds 3`, and `python/bench/torch_step.py --kinds sparse --rows 20000 --seconds 4` on four threads.
 
-All the ranges overlap, and they are wide. A lookup of one row and Python's large batches may each have lost 15%; runs this short cannot tell. Later commits were not timed.
+Only the mirror's cost stands out from the noise: about a millisecond a step on the CPU. On a GPU such a step also waits for the device, which has not been timed. Nor have the changes to feeds, or publishes under `max_move`.
+Nothing was done to make a lookup of one row faster. An earlier timing, of `8527f21f`, had it slower: 48 µs (36 to 49) against 42 (35 to 44). It had Python's batches of 64 at 22.3 thousand rows a second against 21.1.
