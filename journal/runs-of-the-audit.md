@@ -3,6 +3,16 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## Some scenarios at 672c13b4, 1e4635ec and f88698e2
+
+| commit | seed | held | failed |
+|---|---|---|---|
+| `672c13b4` | 847202 | `releases`, `rollbacks`, `two-models`, `restore-salvage` | `restore-relays`: 221 rows were not rescued |
+| `1e4635ec` | 847202 | `together`, `wandering-seats`, `clocks`, `python`, `upgrade` | `restore-relays`: 3 rows were not rescued, and 65 answers lacked a row |
+| `f88698e2` | 321069 | `override-merge`, `restore-salvage`, `origin-chaos`, `cold-starts`, `chaos-mesh`, `lost-history`, `elections` | `restore-host`: 1 row was not rescued |
+
+The second failure is traced to bugs [497](bugs/497-merge-misses-a-publish-of-the-same-bytes.md) and [498](bugs/498-override-hides-which-tombstones-are-left.md). The third looks like 498, and was not traced.
+
 ## The whole audit at 0a896ec2
 
 Each of the 106 scenarios was played once, on a new seed, with 3,476 faults and flipped bits. 33.8 million rows were acknowledged, and 1.27 billion checked. The tester wrote none of the product.

@@ -1,6 +1,6 @@
 # After a wrong clock, a rollback or `export --at` takes the wrong minute, and succeeds
 
-**Fixed.**
+**Fixed in part.**
 
 **Found by** models that read the design, the documents and the journal.
 
@@ -17,3 +17,5 @@ They replace `TestARollbackToWhenAClockWasSlowIsExactOrRefused`, an expected fai
 
 **Limits.** Clocks that are mostly wrong together, and are set right while the origin is down, leave no trace unless versions stall: that looks like a longer outage.
 A batch that crosses the minute is still undone in part, since at that moment the origin did have only a part of it.
+
+`TestATimeOfWrongClocksIsUnfitThoughTheyWereSetWhileAllWereDown` is expected to fail for what is left.

@@ -1,6 +1,6 @@
 # A mirror follows an embedding that the model has replaced
 
-**Fixed.** Found by a model that tested the adapters. The block succeeded while all 150 rows differed.
+**Fixed in part.** Found by a model that tested the adapters. The block succeeded while all 150 rows differed.
 
 **Cause.** Nothing leads from a module to its parent.
 
@@ -9,3 +9,5 @@
 **Test.** `test_a_module_that_the_model_has_replaced_raises`.
 
 **Cost.** A few reads of attributes at each safe moment. Moving a mirrored module to another parent is refused too.
+
+No test shows what is left.

@@ -1,6 +1,6 @@
 # A Ranker keeps a tower that it reaches by a computed name or a later global
 
-**Fixed.** Found by a model that tested the limits which the manual admitted. Versions moved on, and scores did not.
+**Fixed in part.** Found by a model that tested the limits which the manual admitted. Versions moved on, and scores did not.
 
 **Cause.** The search for ways back to the original runs once, and cannot follow computed names.
 
@@ -11,3 +11,5 @@ A forward hook came first: it missed plain reads, and broke `torch.jit.script`. 
 **Test.** `test_a_call_that_reaches_the_original_raises`, `test_a_weight_that_a_later_global_holds_raises`.
 
 **Cost.** The first call searches the model once more.
+
+`test_a_weight_that_a_global_gets_after_a_call_raises` is expected to fail for what is left.

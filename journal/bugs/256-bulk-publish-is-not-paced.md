@@ -8,7 +8,7 @@
 
 **Cause.** The origin asks for no grant in a live release, and the clients asked for none.
 
-**Fix.** Both clients check and round a bulk batch whole, and then queue each part as the origin grants it room. All of a publisher's bulk batches are one load, so a first load into an empty cluster still goes at once.
+**Fix.** Both clients check and round a bulk batch whole, and then queue each part as the origin grants it room. Since 489, each bulk batch is a load of its own.
 A salvage has each chunk counted first, and waits for room only for the rows that the origin lacks. While a group is closed or awaits an override it does not wait, since no room would come.
 The origin still takes `bulk` rows with no grant from other clients, as it takes any plain publish.
 

@@ -16,5 +16,3 @@ A count of names had found three. The fourth had kept its name, and lost its fai
 
 **Tests.** `TestEveryTestIsInASuite` holds every file of tests, and every Go test's name, against the suites. It exempts the GPU's tests, and the chart's, which one command runs whole.
 `TestCIRunsEverySuite` holds the suites against `.ci/run`. They failed with the Python file in its old place, with a stray name under the tag `s3`, and with `deploy` left out. They take about 8 s.
-
-**Not covered.** `internal/storage/store` has assembly, and the suite `purego` does not list it.

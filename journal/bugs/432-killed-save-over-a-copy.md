@@ -9,3 +9,5 @@
 **Test.** `TestAFolderOfTwoSavesOrHalfOfOneIsRefused`; the expected failure `TestAKilledSaveSoonAfterASlowCopyIsRefused`.
 
 **Cost.** A copy that stalled needs the flag.
+
+A reviewer did not accept that no fix exists: refusing all such folders is one, and its cost is allowed.

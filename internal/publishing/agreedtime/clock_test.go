@@ -138,3 +138,16 @@ func TestATimeAfterClocksThatWereAheadIsFit(t *testing.T) {
 	w.runAllWrongBy(0, 2*time.Minute)
 	w.expectFit(map[time.Duration]bool{3: true})
 }
+
+func TestATimeOfWrongClocksIsUnfitThoughTheyWereSetWhileAllWereDown(t *testing.T) {
+	if knownbug.StillFails(t, "finds minute 1 fit: true") {
+		return
+	}
+	w := &world{t: t}
+	w.runAllWrongBy(-time.Hour, 2*time.Minute)
+	for i, n := range w.nodes {
+		w.nodes[i].Clock = Clock{Steps: n.Steps}
+	}
+	w.runAllWrongBy(0, time.Minute)
+	w.expectFit(map[time.Duration]bool{1: false})
+}

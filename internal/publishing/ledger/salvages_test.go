@@ -169,3 +169,17 @@ func TestAMergeSparesARowThatATrainerGaveItsOwnBytesOnABackup(t *testing.T) {
 	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
 	f.expectJudged(f.writtenAt(1, 1), f.salvageUpTo(1), Conflicting, true)
 }
+
+func TestALogProvesNoLostVersionThoughItsClockWasBehind(t *testing.T) {
+	if knownbug.StillFails(t, "a lost version is proved") {
+		return
+	}
+	f := newForked(t)
+	f.mustApply(TermEntry(TermID(8, true)), nil)
+	f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
+	f.mustApply(changeOfRow(afterTheLoss, 1, 3))
+	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	if f.SurvivalOf(table, f.lostAt(1)) == Whole {
+		t.Error("a lost version is proved")
+	}
+}

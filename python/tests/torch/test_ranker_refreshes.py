@@ -260,6 +260,17 @@ def test_a_weight_that_a_later_global_holds_raises(reader, publish, monkeypatch,
             ranker(X)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="globals are searched only up to the first call")
+def test_a_weight_that_a_global_gets_after_a_call_raises(reader, publish, monkeypatch):
+    model = BareWeight(publish(nn.Linear(4, 1)))
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model[0]}, every=3600)
+    monkeypatch.setitem(globals(), "serving_weight", torch.ones(1, 4))
+    ranker(X)
+    monkeypatch.setitem(globals(), "serving_weight", model[0].weight)
+    with pytest.raises(ValueError, match="tied to the model"):
+        ranker(X)
+
+
 @pytest.mark.parametrize("kind", [ByName, WeightByName, WeightsByName])
 def test_a_call_that_reaches_the_original_raises(reader, publish, monkeypatch, kind):
     publish(nn.Linear(4, 1))
