@@ -95,7 +95,7 @@ func TestKeepingARegionsRowsDeletesNoneThatTheBackupHas(t *testing.T) {
 	origin := c.origin()
 	c.must(c.passesWithin(20*time.Second, func() error { return c.originHas(origin, trainer, "items", items) }))
 
-	said, _ := c.command("import", rescued)
+	said, _ := c.command("import", rescued, "--unpaced") // the link stays full for longer than the test
 	t.Logf("import says:\n%s", said)
 	if err := c.originHas(origin, trainer, "items", items); err != nil {
 		t.Errorf("the backup had them all, but after the import, %v", err)

@@ -25,15 +25,16 @@ def train(model, optimizer):
         optimizer.step()
 
 
-model, ranker = Model(), Model()
+model = Model()
 optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
 runpy.run_path(sys.argv[1], {"model": model, "optimizer": optimizer, "train": train})
 
 every_row = torch.arange(100).reshape(-1, 1)
-while not torch.allclose(ranker(every_row), model(every_row), atol=0.01):  # the rows are served as fp16
+scores = Model()(every_row)
+while not torch.allclose(scores, model(every_row), atol=0.01):  # the rows are served as fp16
     time.sleep(0.1)
     try:
-        runpy.run_path(sys.argv[2], {"freshet": freshet, "ranker": ranker})
+        scores = runpy.run_path(sys.argv[2], {"freshet": freshet, "model": Model(), "user_ids": every_row})["scores"]
     except freshet.FreshetError as error:
         if "no weights of table" not in str(error):  # which only says that they are on their way
             raise

@@ -15,3 +15,5 @@ The origin still takes `bulk` rows with no grant from other clients, as it takes
 **Tests.** `TestABulkPublishFailsNoLookup`, `TestASalvageIntoAServingClusterFailsNoLookup` and `test_a_bulk_publish_that_outlasts_the_bound_and_the_timeout_fails_no_lookup`.
 
 **Cost.** A bulk batch takes two more round trips, needs group 0 to have a leader, and blocks for as long as the links need. A paced salvage sends each chunk to the origin twice. Its deletes, a few bytes each, are not paced.
+
+Two tests of rescues then timed out, since their imports waited as they now should: `TestKeepingARegionsRowsDeletesNoneThatTheBackupHas` behind an overfilled link, and `TestPublishesToABackupDoNotProveALostRelease` for a silent region (459). Both give `--unpaced`, which is the workload that they had.
