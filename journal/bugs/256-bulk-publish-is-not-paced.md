@@ -16,4 +16,4 @@ The origin still takes `bulk` rows with no grant from other clients, as it takes
 
 **Cost.** A bulk batch takes two more round trips, needs group 0 to have a leader, and blocks for as long as the links need. A paced salvage sends each chunk to the origin twice. Its deletes, a few bytes each, are not paced.
 
-Two tests of rescues then timed out, since their imports waited as they now should: `TestKeepingARegionsRowsDeletesNoneThatTheBackupHas` behind an overfilled link, and `TestPublishesToABackupDoNotProveALostRelease` for a silent region (459). Both give `--unpaced`, which is the workload that they had.
+`TestKeepingARegionsRowsDeletesNoneThatTheBackupHas` then timed out, since its salvage rightly waited behind an overfilled link. It gives `--unpaced`, which is the workload that it had.
