@@ -66,10 +66,11 @@ func TestOneNodesShortTTLExpiresNothing(t *testing.T) {
 	c.awaitStatus(c.Origins[0].Name + ` +\S+ +up +\d`) // it leads a group
 	publisher := c.publisher("trainer")
 	c.publishNorm(publisher, 0, 300, 1)
-	c.inBackground(func() error {
+	stopTraining := c.inBackground(func() error {
 		_, err := publisher.Publish(c.ctx, usersOfNorm(0, 10, 1))
 		return err
 	})
+	defer stopTraining() // before the test's end cancels a publish
 	c.awaitExpiry(func(e *freshetv1.ExpiryStatus) bool { return e.GetTrained().AsDuration() >= 4*time.Second })
 	rows, err := c.origin().Read(c.ctx, "users", usersOfNorm(0, 300, 1).IDs)
 	c.must(err)
