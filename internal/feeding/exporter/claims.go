@@ -248,6 +248,7 @@ func (c *Copy) SetWitnesses(now time.Duration, witnesses []replica.Doubt, halted
 	c.Lock()
 	defer c.Unlock()
 	c.witnesses, c.halted = witnesses, halted
+	c.KeepsTombstones = halted // a salvage will be judged by them, and no writer can add to them meanwhile
 	c.SetDoubts(now, witnesses)
 	c.EndOutboundIf(func(out *replica.Outbound) bool { return c.mayNotVouchFor(out.Peer.Remote.Site) })
 }

@@ -36,6 +36,7 @@ func TestAFlippedWatermarkOfACopyIsNoticedEvenOnceItHasMovedOn(t *testing.T) {
 	for name, watermark := range map[string]func(*rowset.Set) *row.Version{
 		"frontier":  func(s *rowset.Set) *row.Version { return &s.Frontier },
 		"horizon":   func(s *rowset.Set) *row.Version { return &s.Horizon },
+		"purged":    func(s *rowset.Set) *row.Version { return &s.Purged },
 		"restamped": func(s *rowset.Set) *row.Version { return &s.Restamped },
 		"dropped":   func(s *rowset.Set) *row.Version { return &s.Table(deltaTable).Dropped },
 	} {

@@ -18,9 +18,7 @@ func (p *Partition) Restamp(version row.Version) {
 		table.Restamp(version)
 		p.Changed += table.Bytes()
 	}
-	p.Rows.Advance(version)
-	p.Rows.RaiseHorizon(version)
-	p.Rows.RaiseRestamped(version)
+	p.Rows.NoteOverride(version)
 	// A mark made since the loss says that nothing newer than what is left had been published, which is false.
 	p.Timeline.Clear()
 }

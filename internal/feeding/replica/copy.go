@@ -53,6 +53,8 @@ type Copy struct {
 	leaving    leaving
 	lastCopy   lastCopy
 	upkeep     upkeep
+	// KeepsTombstones stops their sweep, however old they are.
+	KeepsTombstones bool
 	// partialLayer is what the last session with another site left for the next.
 	partialLayer feed.PartialLayer
 }

@@ -62,7 +62,7 @@ const sweptRows = 8 << 10
 // sweepTombstones drops those that are durable and two bounds old. A receiver
 // that still lacks one is then long past serving, and can afford to compare all its rows.
 func (c *Copy) sweepTombstones(now time.Duration) {
-	if now < c.upkeep.nextSweep {
+	if now < c.upkeep.nextSweep || c.KeepsTombstones {
 		return
 	}
 	// A verification counts only if the horizon has not passed the frontier that its sender had when it began.

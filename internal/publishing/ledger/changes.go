@@ -8,6 +8,8 @@ type changes struct {
 	Written, Deleted row.Version
 	// These are what they were at the last override, which raised the versions of the rows, and the horizon.
 	WrittenBeforeOverride, DeletedBeforeOverride row.Version `json:",omitempty"`
+	// BeforeRestart is the last version before the group's last restart. No publish since has left alone a row that is so old.
+	BeforeRestart row.Version `json:",omitempty"`
 	// Rewritten is the last override since which no publish has left alone a row that still has the override's version.
 	Rewritten row.Version `json:",omitempty"`
 	// ClosedAt is the last override, if the group has yet to be reopened; see closed.go. Otherwise it is zero.

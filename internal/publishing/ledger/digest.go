@@ -98,7 +98,7 @@ func (l *Ledger) beginDigest(body []byte) error {
 
 // clocksDigest covers what decides which rows a publish or an expiry changes.
 func (l *Ledger) clocksDigest() uint64 {
-	sum := history.Sum(0).With(uint64(l.changes.Rewritten), uint64(l.changes.ClosedAt))
+	sum := history.Sum(0).With(uint64(l.changes.Rewritten), uint64(l.changes.ClosedAt)).With(uint64(l.changes.BeforeRestart), 0)
 	total := uint64(sum)
 	for table, clock := range l.clocks.save() {
 		if len(clock.Markers) == 0 {

@@ -21,6 +21,7 @@ func TestMembersWhoseExpiryClocksOrOverridesDifferHaveDifferentDigests(t *testin
 	expectAnotherDigest(t, func(f fixture) { f.clocks.set(table, expiry.Clock{TTL: 1}) })
 	expectAnotherDigest(t, func(f fixture) { f.changes.Rewritten++ })
 	expectAnotherDigest(t, func(f fixture) { f.changes.ClosedAt++ })
+	expectAnotherDigest(t, func(f fixture) { f.changes.BeforeRestart++ })
 }
 
 func TestMembersWhoseLastUseDiffersHaveDifferentDigests(t *testing.T) {

@@ -251,9 +251,9 @@ type lastChange struct {
 }
 
 func (c changes) lastChange(rows *rowset.Set, table *rowset.Table, key row.Key) lastChange {
-	forgotten := min(rows.Horizon, c.Deleted) // the last delete that may have left no tombstone
-	if rows.Horizon == rows.Restamped {
-		forgotten = min(rows.Horizon, c.DeletedBeforeOverride)
+	forgotten := min(rows.Purged, c.Deleted) // the last delete that may have left no tombstone
+	if fromOlderImage := rows.Purged == rows.Restamped; fromOlderImage {
+		forgotten = min(rows.Purged, c.DeletedBeforeOverride)
 	}
 	if table != nil {
 		if slot, present := table.Find(key); present {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -148,9 +149,6 @@ func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {
 }
 
 func TestAMergeAddsARowThoughAnotherWasDeletedBeforeTheOverride(t *testing.T) {
-	if knownbug.StillFails(t, "row 3 is judged") {
-		return
-	}
 	f := newForked(t)
 	f.mustApply(TermEntry(TermID(8, true)), nil)
 	f.mustApply(changeOfRow(afterTheLoss, 1, 0))
@@ -158,12 +156,55 @@ func TestAMergeAddsARowThoughAnotherWasDeletedBeforeTheOverride(t *testing.T) {
 	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
 }
 
-func TestAMergeSparesARowThatATrainerGaveItsOwnBytesOnABackup(t *testing.T) {
-	if knownbug.StillFails(t, "row 1 is judged") {
-		return
-	}
+func TestAGroupKeepsItsTombstonesUntilItIsReopened(t *testing.T) {
 	f := newForked(t)
+	var now time.Duration
+	waitAnHour := func() {
+		for _, held := range f.copies {
+			held.Saved(f.version)
+		}
+		for range 360 {
+			now += 10 * time.Second
+			f.node.Tick(now)
+		}
+	}
 	f.mustApply(TermEntry(TermID(8, true)), nil)
+	for id := range uint64(20) {
+		f.mustApply(changeOfRow(afterTheLoss, 10+id, 0))
+	}
+	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	waitAnHour()
+	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
+	f.mustApply(f.ReopenEntry(), nil)
+	waitAnHour()
+	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Conflicting, true)
+}
+
+func TestOnlyARowsFirstWriteAfterARestartTakesAVersionForItsOwnBytes(t *testing.T) {
+	f := newFixture(t)
+	writeSameBytes := func(sequence uint64) uint64 {
+		return uint64(f.mustApply(WithFlags(f.entry(stamp(1, sequence), 1), SkipUnchanged), nil))
+	}
+	f.apply(stamp(1, 0), 0, nil)
+	first := writeSameBytes(1)
+	for n, term := range [][]byte{RegisteringTermEntry(TermID(4, false)), append(TermEntry(TermID(8, true)), keepsRegister)} {
+		f.mustApply(term, nil) // an election, and a restart in a stored log
+		writeSameBytes(2 + uint64(n))
+		f.expect(1, first)
+	}
+	f.mustApply(RegisteringTermEntry(TermID(16, true)), nil)
+	if writeSameBytes(3); !slices.Equal(f.Unchanged().Versions, []uint64{first}) {
+		t.Errorf("a retry from before the restart is told %+v, want version %d", f.Unchanged(), first)
+	}
+	renewed := writeSameBytes(4)
+	writeSameBytes(5)
+	f.expect(1, renewed)
+}
+
+func TestAMergeSparesARowThatATrainerGaveItsOwnBytesOnABackup(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(RegisteringTermEntry(TermID(8, true)), nil)
+	f.reload()
 	entry, err := changeOfRow(afterTheLoss, 1, 1)
 	f.mustApply(WithFlags(entry, SkipUnchanged), err)
 	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)

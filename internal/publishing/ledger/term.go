@@ -14,9 +14,19 @@ const kindTerm = 15
 // TermEntry returns the entry with which a leader names its term. The id must be random.
 func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{kindTerm}, id) }
 
-// RegisteringTermEntry is TermEntry with one more byte, which says that the leader keeps a register of relays. A log
-// whose first version follows such an entry has never fed a relay without seals.
-func RegisteringTermEntry(id uint64) []byte { return append(TermEntry(id), 1) }
+// These are the flags of a term. Every new one has both. An older entry must be replayed as it was first applied.
+const (
+	// keepsRegister says that the leader keeps a register of relays. A log whose
+	// first version follows such an entry has never fed a relay without seals.
+	keepsRegister = 1 << iota
+	// renewsAfterRestart has each row's next write take a version, if the term follows a restart; see unchanged.go.
+	renewsAfterRestart
+)
+
+// RegisteringTermEntry is TermEntry with one more byte, which has the flags.
+func RegisteringTermEntry(id uint64) []byte {
+	return append(TermEntry(id), keepsRegister|renewsAfterRestart)
+}
 
 // TermID makes a random number into an id, which is never zero. It is even for a term that is after
 // a restart, in the sense of group.Options.TermEntry. An earlier version of Freshet made only odd ones.
@@ -38,10 +48,19 @@ func (l *Ledger) nameTerm(body []byte) error {
 	if len(body) != 8 && len(body) != 9 {
 		return errMalformed
 	}
-	if keepsRegister := len(body) == 9; keepsRegister && l.version == 0 {
+	term := history.Term{ID: binary.LittleEndian.Uint64(body)}
+	var flags byte
+	if len(body) == 9 {
+		flags = body[8]
+	}
+	if flags&keepsRegister != 0 && l.version == 0 {
 		l.refusals.Register(nil)
 	}
-	l.setHistory(l.history, binary.LittleEndian.Uint64(body))
+	if c := l.changes; flags&renewsAfterRestart != 0 && followsRestart(term) {
+		c.BeforeRestart = l.version
+		l.setChanges(c)
+	}
+	l.setHistory(l.history, term.ID)
 	l.refusals.EndTerm()
 	return nil
 }

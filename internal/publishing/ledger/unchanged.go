@@ -15,7 +15,7 @@ import (
 // with. If not, the write loses to the row's version, whatever the comparison would have said.
 //
 // Two writes are never left alone. One is a row's first after an expiry.Marker, or the row would expire while it is trained.
-// The other is a row's first after an override. The rows that the override went on without
+// The other is a row's first after an override, or after a restart, which may have been on a backup. The rows that the group went on without
 // may yet come back, and only its version can show them that the row has been published since.
 
 // Flags are what an entry says about a publish, beside its stamp and rows.
@@ -71,14 +71,14 @@ func (l *Ledger) removeUnchanged(at int, version, renewUpTo row.Version) {
 
 // renewUpTo returns the version up to which a publish writes rows even if they have its bytes.
 func (l *Ledger) renewUpTo(p publish) row.Version {
-	return max(l.changes.Rewritten, l.ExpiryClock(p.Table).RenewUpTo())
+	return max(l.changes.Rewritten, l.changes.BeforeRestart, l.ExpiryClock(p.Table).RenewUpTo())
 }
 
 // answerRetry finds the rows that the original left alone, without any record of what it did: a row that is older than
 // the original was left alone by it. A row that has been written since gets the publish's own version.
 //
 // It does so whatever the retry's flags, since the table's precision may have changed.
-// And the original may have come before the last marker of expiry, so a retry renews nothing.
+// And the original may have come before the last marker of expiry or the last restart, so a retry renews nothing.
 func (l *Ledger) answerRetry(version row.Version) (err error) {
 	for at := range l.copies {
 		if damaged := l.withCopy(at, func() { l.removeUnchanged(at, version, l.changes.Rewritten) }); damaged {

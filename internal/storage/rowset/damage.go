@@ -118,7 +118,7 @@ func (d *damage) note(table *Table, slot store.Slot) {
 
 // Damaged reports whether a row has failed a check, or the set's own versions have, or are out of order.
 func (s *Set) Damaged() bool {
-	if s.Frontier^s.Horizon^s.Restamped != s.parity {
+	if s.Frontier^s.Horizon^s.Purged^s.Restamped != s.parity {
 		return true
 	}
 	return s.damage.found.Load() || s.Frontier > s.Ceiling() || s.Horizon > s.Frontier || s.Restamped > s.Horizon
@@ -183,6 +183,6 @@ func (s *Set) DiscardDamaged(forget func(*Table, store.Slot)) (rows int) {
 		}
 	}
 	s.damage = damage{discards: s.damage.discards + 1}
-	s.Frontier, s.Horizon, s.Restamped, s.parity = 0, 0, 0, 0
+	s.Frontier, s.Horizon, s.Purged, s.Restamped, s.parity = 0, 0, 0, 0, 0
 	return rows
 }

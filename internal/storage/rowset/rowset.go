@@ -10,15 +10,17 @@ import (
 
 // Set is a partition's rows.
 //
-// Invariants: Restamped <= Horizon <= Frontier <= Ceiling, and none of them falls unless memory was damaged; see damage.go.
+// Invariants: Purged, Restamped <= Horizon <= Frontier <= Ceiling, and none of them falls unless memory was damaged; see damage.go.
 type Set struct {
 	// Frontier: the set holds every change up to this version, and maybe newer ones.
 	Frontier row.Version
 	// Horizon: a row that was deleted at or below this version may have left no tombstone.
 	Horizon row.Version
+	// Purged is the same, but is left where it was when the set itself applies an override, which drops no tombstone.
+	Purged row.Version
 	// Restamped is the version that the last override gave to every row, or zero.
 	Restamped row.Version
-	// parity is the XOR of those three, so they must be changed only by Advance, RaiseHorizon and RaiseRestamped.
+	// parity is the XOR of those four, so they must be changed only by Advance, RaiseHorizon, RaiseRestamped and NoteOverride.
 	// Each of these changes it by the difference, which keeps a flipped bit in view.
 	parity row.Version
 	// ceiling is kept twice. If a flipped bit raised it, the set would seem to hold
@@ -83,7 +85,17 @@ func (s *Set) Advance(frontier row.Version) {
 }
 
 // RaiseHorizon moves the horizon up to a version, unless it is there already.
-func (s *Set) RaiseHorizon(version row.Version) { s.setWatermark(&s.Horizon, max(s.Horizon, version)) }
+func (s *Set) RaiseHorizon(version row.Version) {
+	s.setWatermark(&s.Horizon, max(s.Horizon, version))
+	s.setWatermark(&s.Purged, max(s.Purged, version))
+}
+
+// NoteOverride moves the frontier and the horizon up to the version that the set's own rows have just been given.
+func (s *Set) NoteOverride(version row.Version) {
+	s.Advance(version)
+	s.setWatermark(&s.Horizon, max(s.Horizon, version))
+	s.RaiseRestamped(version)
+}
 
 // RaiseRestamped notes the version of an override, unless a later one is known.
 func (s *Set) RaiseRestamped(version row.Version) {
