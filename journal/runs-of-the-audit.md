@@ -12,6 +12,7 @@ It is in [audit/](../audit/README.md), and was written from the documents and th
 | `f88698e2` | 321069 | `override-merge`, `restore-salvage`, `origin-chaos`, `cold-starts`, `chaos-mesh`, `lost-history`, `elections` | `restore-host`: 1 row was not rescued |
 
 The second failure is traced to bugs [497](bugs/497-merge-misses-a-publish-of-the-same-bytes.md) and [498](bugs/498-override-hides-which-tombstones-are-left.md). The third looks like 498, and was not traced.
+With the fixes of those two, both seeds held, once each.
 
 ## The whole audit at 0a896ec2
 
