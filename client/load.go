@@ -31,9 +31,10 @@ type Load struct {
 	options LoadOptions
 	pacedBy atomic.Pointer[string]
 
-	// turn lets one caller ask at a time, and guards nextCall.
-	turn     *semaphore.Weighted
-	nextCall time.Time
+	// turn lets one caller ask at a time, and guards what follows.
+	turn         *semaphore.Weighted
+	nextCall     time.Time
+	bytesGranted uint64
 }
 
 // LoadOptions say how a load appears in the cluster's status.
@@ -159,10 +160,11 @@ func (l *Load) Reserve(ctx context.Context, table string, rows, rowBytes int) (i
 		case <-ctx.Done():
 			return 0, fmt.Errorf("wait for room on the links: %w", ctx.Err())
 		}
-		granted, err := l.call(ctx, &freshetv1.ReserveRequest{Table: table, Rows: uint32(rows), RowBytes: uint32(rowBytes)})
+		granted, err := l.call(ctx, &freshetv1.ReserveRequest{Table: table, Rows: uint32(rows), RowBytes: uint32(rowBytes), BytesGranted: new(l.bytesGranted)})
 		if err != nil {
 			return 0, err
 		}
+		l.bytesGranted += granted.Bytes
 		l.nextCall = time.Now().Add(granted.RetryAfter.AsDuration())
 		if granted.PacedBy != "" {
 			l.pacedBy.Store(&granted.PacedBy)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -110,5 +111,27 @@ func TestAnImportWaitsNeitherInAnEmptyClusterNorForARegionPastTheBound(t *testin
 	c.mustCommand("import", path)
 	if warnings := fmt.Sprint(c.status().Warnings); !strings.Contains(warnings, "its hosts are refusing lookups") {
 		t.Errorf("the import ended before europe had passed the bound: %s", warnings)
+	}
+}
+
+// A region that nobody has heard never shows that earlier grants have crossed, so the new leader must not assume more than there were.
+func TestASmallLoadGoesOnUnderANewLeaderBesideAnUnheardRegion(t *testing.T) {
+	plan := smallest()
+	plan.Copies = 0
+	c := start(t, plan)
+	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(0), nil)
+	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "small"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.stopAll(c.Processes()...)
+	c.startAll(c.Origins...)
+	c.resume()
+	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
+	defer cancel()
+	for range 3 {
+		if rows, err := load.Reserve(ctx, "users", 100, 32); rows != 100 {
+			t.Fatalf("the load got room for %d rows (%v)", rows, err)
+		}
 	}
 }

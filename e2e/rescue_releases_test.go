@@ -128,7 +128,7 @@ func TestPublishesToABackupDoNotProveALostRelease(t *testing.T) {
 	c.stopAll(region...)
 	c.restartOn(backups, c.Origins...)
 	c.resume()
-	c.mustCommand("import", c.checkpointOf(3, 100, 4), "--unpaced") // or it would wait for the silent region
+	c.mustCommand("import", c.checkpointOf(3, 100, 4))
 	c.startAll(region...)
 	c.awaitStatus(`(?s)europe-relay-1: holds publishes that the origin has lost, in groups 0, 1, 2.*europe-relay-2: holds publishes that the origin has lost, in groups 0, 1, 2`)
 	c.overrideWithoutReopening()

@@ -40,7 +40,10 @@ type ReserveRequest struct {
 	// The rows' table. A release that is live nowhere is held to its share of the links, and to the nodes' memory.
 	Table string `protobuf:"bytes,7,opt,name=table,proto3" json:"table,omitempty"`
 	// The rows are changes that training has made. Those are paced only while their release is live nowhere.
-	Training      bool `protobuf:"varint,8,opt,name=training,proto3" json:"training,omitempty"`
+	Training bool `protobuf:"varint,8,opt,name=training,proto3" json:"training,omitempty"`
+	// The sum of `bytes` in the load's answers so far. A new leader allows for those still being on their way.
+	// Without it, that leader grants nothing until the regions have caught up.
+	BytesGranted  *uint64 `protobuf:"varint,9,opt,name=bytes_granted,json=bytesGranted,proto3,oneof" json:"bytes_granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +134,13 @@ func (x *ReserveRequest) GetTraining() bool {
 	return false
 }
 
+func (x *ReserveRequest) GetBytesGranted() uint64 {
+	if x != nil && x.BytesGranted != nil {
+		return *x.BytesGranted
+	}
+	return 0
+}
+
 type ReserveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many of the rows may be published now.
@@ -141,7 +151,9 @@ type ReserveResponse struct {
 	// The table's release is live in some region, so its trainer need not ask again until a publish is refused.
 	Live bool `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	// The load has had no room for two bounds, and the region in paced_by is not catching up. Only an operator can change that.
-	Stalled       bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// What the granted rows take on a link.
+	Bytes         uint64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +221,13 @@ func (x *ReserveResponse) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *ReserveResponse) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 // LoadStatus describes a load that is running.
@@ -306,7 +325,7 @@ var File_freshet_v1_bulk_proto protoreflect.FileDescriptor
 const file_freshet_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x15freshet/v1/bulk.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xe5\x01\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\xa1\x02\n" +
 	"\x0eReserveRequest\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -315,15 +334,18 @@ const file_freshet_v1_bulk_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\x01H\x00R\bprogress\x88\x01\x01\x12\x1a\n" +
 	"\bfinished\x18\x06 \x01(\bR\bfinished\x12\x14\n" +
 	"\x05table\x18\a \x01(\tR\x05table\x12\x1a\n" +
-	"\btraining\x18\b \x01(\bR\btrainingB\v\n" +
-	"\t_progress\"\xaa\x01\n" +
+	"\btraining\x18\b \x01(\bR\btraining\x12(\n" +
+	"\rbytes_granted\x18\t \x01(\x04H\x01R\fbytesGranted\x88\x01\x01B\v\n" +
+	"\t_progressB\x10\n" +
+	"\x0e_bytes_granted\"\xc0\x01\n" +
 	"\x0fReserveResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12:\n" +
 	"\vretry_after\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"retryAfter\x12\x19\n" +
 	"\bpaced_by\x18\x03 \x01(\tR\apacedBy\x12\x12\n" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12\x18\n" +
-	"\astalled\x18\x05 \x01(\bR\astalled\"\xcc\x01\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x04R\x05bytes\"\xcc\x01\n" +
 	"\n" +
 	"LoadStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

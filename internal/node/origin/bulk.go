@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -106,6 +107,7 @@ func (b *bulkService) grant(ctx context.Context, model partition.Model, wanted p
 	}
 	rows, pacedBy := pacer.Reserve(clock.Now(), wanted)
 	response := &freshetv1.ReserveResponse{Rows: uint32(rows), PacedBy: pacedBy, Live: !wanted.Standby, Stalled: pacer.Stalled(wanted.Load)}
+	response.Bytes = uint64(rows) * uint64(wanted.LinkBytesPerRow())
 	if rows < wanted.Rows {
 		response.RetryAfter = durationpb.New(pacer.RetryAfter())
 	}
@@ -135,6 +137,9 @@ func pacingRequest(request *freshetv1.ReserveRequest) (pacing.Request, error) {
 		return wanted, errors.New("name: give at most 128 bytes")
 	}
 	wanted.Name = strings.Join(strings.FieldsFunc(request.Name, unicode.IsControl), " ") // it goes to operators' terminals
+	if request.BytesGranted != nil {
+		wanted.BytesPublished = new(int(min(request.GetBytesGranted(), math.MaxInt)))
+	}
 	if request.Progress != nil {
 		wanted.Progress = request.GetProgress()
 		if inRange := wanted.Progress >= 0 && wanted.Progress <= 1; !inRange {

@@ -16,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/publishing/expiry"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/pacing"
 )
 
 const (
@@ -167,11 +168,20 @@ func (g *groupSweep) reserve(ctx context.Context, table expiringTable, rows int)
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
 	request := &freshetv1.ReserveRequest{Load: uint64(table.id), Name: fmt.Sprintf("expiry of %.100s", table.name), Table: table.name, Rows: uint32(rows)}
+	request.BytesGranted = new(g.estimateDeletes(table.id) * uint64(pacing.Request{}.LinkBytesPerRow()))
 	err = g.origin.leaders.Do(ctx, 0, func(ctx context.Context, leader *grpc.ClientConn) (err error) {
 		granted, err = freshetv1.NewBulkServiceClient(leader).Reserve(ctx, request)
 		return err
 	})
 	return granted, err
+}
+
+// estimateDeletes returns about how many of a table's rows have expired in all groups, going by those that this node leads.
+func (g *groupSweep) estimateDeletes(table row.Table) uint64 {
+	led := max(len(*g.origin.terms.Load()), 1)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.expired[table] * uint64(g.origin.shape.Groups) / uint64(led)
 }
 
 func (g *groupSweep) noteProgress(table row.Table, progress sweepProgress) {

@@ -36,6 +36,9 @@ type Request struct {
 	BytesPublished *int
 }
 
+// LinkBytesPerRow returns what each of the rows takes on a link.
+func (r Request) LinkBytesPerRow() int { return r.RowBytes + rowOverhead }
+
 // Load is an import, or a model's first publish.
 type Load struct {
 	Name string
@@ -89,7 +92,7 @@ func (p *Pacer) Reserve(now time.Duration, request Request) (rows int, pacedBy s
 	rows = request.Rows
 	if !load.First && rows > 0 {
 		load.waiting = true
-		size := float64(request.RowBytes + rowOverhead)
+		size := float64(request.LinkBytesPerRow())
 		regions := p.regionsPacing(now, load)
 		if request.Urgent {
 			regions = p.onlyHealthy(now, regions)
@@ -150,12 +153,11 @@ func (p *Pacer) loadOf(now time.Duration, request Request) *Load {
 	if known := p.loads[request.Load]; known != nil {
 		return known
 	}
-	if request.BytesPublished != nil {
+	if request.Urgent && request.BytesPublished != nil { // it may have had more than a window
 		p.grants = append(p.grants, grant{by: now, bytes: float64(*request.BytesPublished)})
 	} else if request.Rows > 0 && !p.tookOver {
 		// A load's first request is for no rows. So this one began under another leader, or has long been silent.
-		p.assumeFullWindow(now)
-		p.tookOver = true
+		p.assumeEarlierGrants(now, request.BytesPublished)
 	}
 	start := milestone{now, request.Progress}
 	load := &Load{Name: request.Name, First: request.ClusterEmpty, began: now, heard: now, since: start, next: start}

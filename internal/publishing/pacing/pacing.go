@@ -76,7 +76,7 @@ type Pacer struct {
 	// paidUntil is, by region, when a link that ran at overdrive would have carried all that was granted.
 	paidUntil map[string]time.Duration
 	loads     map[uint64]*Load
-	// tookOver: assumeFullWindow has been called.
+	// tookOver: assumeEarlierGrants has allowed for all that an earlier leader can have granted.
 	tookOver bool
 	standby  standby
 }
@@ -210,15 +210,22 @@ func (p *Pacer) widestWindow(region Region) float64 {
 	return half.Seconds()*usableShare*region.BytesPerSecond - p.grantedAfter(region.CompleteAt)
 }
 
-// assumeFullWindow stands in for the grants of an earlier leader, which may have filled the narrowest window just now.
-func (p *Pacer) assumeFullWindow(now time.Duration) {
+// assumeEarlierGrants stands in for an earlier leader's grants to a load. Those may have filled
+// the narrowest window just now, unless the load is known to have published less than that.
+func (p *Pacer) assumeEarlierGrants(now time.Duration, published *int) {
 	regions := p.regionsInService()
 	if len(regions) == 0 {
+		p.tookOver = true
 		return
 	}
 	bytes := math.Inf(1)
 	for _, region := range regions {
 		bytes = min(bytes, p.window(now, region))
+	}
+	if published != nil && float64(*published) < bytes {
+		bytes = float64(*published)
+	} else {
+		p.tookOver = true
 	}
 	p.grants = append(p.grants, grant{by: now, bytes: max(0, bytes)})
 }

@@ -37,7 +37,7 @@ func (p *Pacer) standbyRoom(now time.Duration, regions []Region, request Request
 		for _, region := range regions {
 			inFlight = max(inFlight, p.grantedAfter(region.CompleteAt))
 		}
-		linkBytesPerMemoryByte := float64(request.RowBytes+rowOverhead) / float64(request.RowBytes+RowMemoryOverhead)
+		linkBytesPerMemoryByte := float64(request.LinkBytesPerRow()) / float64(request.RowBytes+RowMemoryOverhead)
 		free := p.standby.memory*linkBytesPerMemoryByte - inFlight
 		if free < bytes {
 			bytes, tightest = free, "memory in "+p.standby.site

@@ -26,3 +26,14 @@ func TestALoadFromUnderAnotherLeaderWaitsForWhatThatOneMayHaveGranted(t *testing
 		t.Errorf("the other model's pacer granted %d rows", rows)
 	}
 }
+
+func TestALongLoadThatFallsSilentIsChargedForItsPastOnlyOnce(t *testing.T) {
+	p, request := New(), Request{Load: 1, Rows: 100, RowBytes: 256, BytesPublished: new(1 << 40)}
+	for i, want := range []int{0, 100, 100} {
+		now := time.Hour + time.Duration(i)*2*forgetAfter
+		p.Observe(target, bound, keepingUp(now-time.Second))
+		if rows, _ := p.Reserve(now, request); rows != want {
+			t.Errorf("request %d got %d rows, want %d", i, rows, want)
+		}
+	}
+}

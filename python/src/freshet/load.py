@@ -34,6 +34,7 @@ class Load:
         self._closed = closed
         self._id = secrets.randbits(64)
         self._granted = 0
+        self._bytes_granted = 0
         self._is_listed = False  # in the cluster's status
         self._live = {BASE}  # the releases that are believed to be live in some region
         self._began = self._told_at = time.monotonic()
@@ -71,7 +72,9 @@ class Load:
         request.table, request.training = batch.table.name, not batch.bulk and batch.values is not None
         if self._granted < self._model_rows():
             request.progress = self._granted / self._model_rows()
+        request.bytes_granted = self._bytes_granted
         answer = self._origin.reserve(request)
+        self._bytes_granted += answer.bytes
         if answer.live:
             self._live.add(batch.table.release)
         if batch.values is not None:

@@ -13,9 +13,12 @@ def parts_with_room(batch: Batch, reserve: Callable[[ReserveRequest], ReserveRes
     # The origin forgets a load that has been silent, and takes one that begins with rows for another leader's.
     reserve(ReserveRequest())
     row_bytes = 0 if batch.values is None else batch.values.shape[1]
-    done = 0
+    done = bytes_granted = 0
     while done < len(batch.ids):
-        answer = reserve(ReserveRequest(table=batch.table.name, rows=len(batch.ids) - done, row_bytes=row_bytes))
+        request = ReserveRequest(table=batch.table.name, rows=len(batch.ids) - done, row_bytes=row_bytes)
+        request.bytes_granted = bytes_granted
+        answer = reserve(request)
+        bytes_granted += answer.bytes
         if answer.rows:
             yield batch.some_rows(slice(done, done + answer.rows))
             done += answer.rows

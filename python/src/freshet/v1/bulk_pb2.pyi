@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ReserveRequest(_message.Message):
-    __slots__ = ("load", "name", "rows", "row_bytes", "progress", "finished", "table", "training")
+    __slots__ = ("load", "name", "rows", "row_bytes", "progress", "finished", "table", "training", "bytes_granted")
     LOAD_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
@@ -18,6 +18,7 @@ class ReserveRequest(_message.Message):
     FINISHED_FIELD_NUMBER: _ClassVar[int]
     TABLE_FIELD_NUMBER: _ClassVar[int]
     TRAINING_FIELD_NUMBER: _ClassVar[int]
+    BYTES_GRANTED_FIELD_NUMBER: _ClassVar[int]
     load: int
     name: str
     rows: int
@@ -26,21 +27,24 @@ class ReserveRequest(_message.Message):
     finished: bool
     table: str
     training: bool
-    def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ..., table: _Optional[str] = ..., training: bool = ...) -> None: ...
+    bytes_granted: int
+    def __init__(self, load: _Optional[int] = ..., name: _Optional[str] = ..., rows: _Optional[int] = ..., row_bytes: _Optional[int] = ..., progress: _Optional[float] = ..., finished: bool = ..., table: _Optional[str] = ..., training: bool = ..., bytes_granted: _Optional[int] = ...) -> None: ...
 
 class ReserveResponse(_message.Message):
-    __slots__ = ("rows", "retry_after", "paced_by", "live", "stalled")
+    __slots__ = ("rows", "retry_after", "paced_by", "live", "stalled", "bytes")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
     PACED_BY_FIELD_NUMBER: _ClassVar[int]
     LIVE_FIELD_NUMBER: _ClassVar[int]
     STALLED_FIELD_NUMBER: _ClassVar[int]
+    BYTES_FIELD_NUMBER: _ClassVar[int]
     rows: int
     retry_after: _duration_pb2.Duration
     paced_by: str
     live: bool
     stalled: bool
-    def __init__(self, rows: _Optional[int] = ..., retry_after: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., live: bool = ..., stalled: bool = ...) -> None: ...
+    bytes: int
+    def __init__(self, rows: _Optional[int] = ..., retry_after: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., paced_by: _Optional[str] = ..., live: bool = ..., stalled: bool = ..., bytes: _Optional[int] = ...) -> None: ...
 
 class LoadStatus(_message.Message):
     __slots__ = ("name", "rows", "progress", "remaining", "paced_by", "first")
