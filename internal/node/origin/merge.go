@@ -169,7 +169,15 @@ func (o *origin) proposeInTime(node *group.Node, now time.Duration, e *mergedEnt
 			return err
 		}
 	}
-	return node.Propose(now, e.group, e.entry, o.answerEach(e.proposals, answered))
+	if !o.overtakings[e.group].hasStraggler {
+		return node.Propose(now, e.group, e.entry, o.answerEach(e.proposals, answered))
+	}
+	done := make(chan struct{})
+	if err := node.Propose(now, e.group, e.entry, o.answerEach(e.proposals, func() { close(done); answered() })); err != nil {
+		return err
+	}
+	o.overtakings[e.group].stragglersAnswered = done
+	return nil
 }
 
 func (o *origin) checkInTime(now time.Duration, p proposal) error {

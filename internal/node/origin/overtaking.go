@@ -5,7 +5,8 @@ package origin
 // that is alive sends it again. Two things overtake a request, if they join the log after it was sent:
 //
 //   - another writer's request for one of its rows;
-//   - another writer's opening. That writer may go on to read the rows, and leave alone those that it agrees with.
+//   - another writer's opening, once a read of the group has followed it. That writer may leave alone the rows that it agrees with.
+//     With no read it has seen nothing, so a crowd of trainers that open together need not send their first batches twice.
 //
 // By itself that would starve a trainer which shares a hot row with a faster one, or which runs while many others open.
 // So a writer that sends again after a refusal is *racing* against that kind of thing. Its requests may then land
@@ -39,8 +40,13 @@ type overtaking struct {
 	recent             []loggedRequest
 	logged, loggedRows int
 	// earlier stands, by table, for those that recent has no room for.
-	earlier  map[string]lastWriters
-	openings lastWriters
+	earlier map[string]lastWriters
+	// openingsBeforeRead is openings as of the last read.
+	openings, openingsBeforeRead lastWriters
+	// A straggler is a request that joins the log behind an opening which it was sent before. A read must not miss it.
+	// hasStraggler says that the next entry has one. stragglersAnswered, unless nil, is closed once the last such entry is answered.
+	hasStraggler       bool
+	stragglersAnswered <-chan struct{}
 
 	againstRows, againstOpenings races
 
@@ -115,13 +121,25 @@ func (o *overtaking) admit(now time.Duration, request *freshetv1.PublishToGroupR
 			return errOvertaken
 		}
 		// Both are asked, so that one refusal begins both races.
-		passesOpenings, passesRows := o.againstOpenings.judge(&r, o.openings.overtook), o.againstRows.judge(&r, o.rowsOvertook)
+		passesOpenings, passesRows := o.againstOpenings.judge(&r, o.openingOvertook), o.againstRows.judge(&r, o.rowsOvertook)
 		if !passesOpenings || !passesRows {
 			return errOvertaken
 		}
+		o.hasStraggler = o.hasStraggler || o.openings.overtook(&r)
 	}
 	o.recent = append(o.recent, r)
 	return nil
+}
+
+// beginRead notes that the group's rows are about to be read. The read must wait for the result, unless that is nil.
+func (o *overtaking) beginRead() (stragglersAnswered <-chan struct{}) {
+	o.openingsBeforeRead = o.openings
+	return o.stragglersAnswered
+}
+
+// openingOvertook asks about the rows too, so that a race for those excuses no request from before an opening.
+func (o *overtaking) openingOvertook(r *loggedRequest) bool {
+	return o.openingsBeforeRead.overtook(r) || o.openings.overtook(r) && o.rowsOvertook(r)
 }
 
 func (o *overtaking) rowsOvertook(r *loggedRequest) bool {
@@ -189,5 +207,5 @@ func (o *overtaking) settle(joined bool) {
 		o.recent[0] = loggedRequest{}
 		o.recent = o.recent[1:]
 	}
-	o.logged = len(o.recent)
+	o.logged, o.hasStraggler = len(o.recent), false
 }

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -136,6 +137,7 @@ func TestAnOpeningShutsOutEarlierRequestsAndStarvesNobody(t *testing.T) {
 		if err := r.admit(r.now, &freshetv1.PublishToGroupRequest{Stamp: &freshetv1.Stamp{Writer: "import"}}); err != nil {
 			t.Fatal(err)
 		}
+		r.beginRead()
 		r.now += time.Second
 		return arrive()
 	}
@@ -153,6 +155,22 @@ func TestAnOpeningShutsOutEarlierRequestsAndStarvesNobody(t *testing.T) {
 	r.now += time.Millisecond
 	if r.followTerm(r.now, 2); arrive() {
 		t.Error("a request from before the leader's term has landed")
+	}
+}
+
+func TestTrainersThatOpenTogetherSendTheirFirstBatchesOnce(t *testing.T) {
+	r, refused := newRacetrack(), 0
+	for i := range uint64(1000) {
+		arrive := r.send(fmt.Sprint("trainer-", i), "items", i)
+		if err := r.admit(r.now, &freshetv1.PublishToGroupRequest{Stamp: &freshetv1.Stamp{Writer: fmt.Sprint("trainer-", i+1)}}); err != nil {
+			t.Fatal(err)
+		}
+		if !arrive() {
+			refused++
+		}
+	}
+	if refused > 0 {
+		t.Errorf("%d first batches were refused", refused)
 	}
 }
 

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
 func TestAStalledRequestDoesNotLandOverASuccessorWithAnotherName(t *testing.T) {
@@ -23,32 +26,14 @@ func TestAStalledRequestDoesNotLandOverAWriterThatWasOpenAlready(t *testing.T) {
 
 func overtakeAStalledRequest(t *testing.T, openEarly bool) {
 	_, address := startOrigin(t)
-	open := func(writer string, options ...grpc.DialOption) *client.Publisher {
-		publisher, err := client.NewPublisher(t.Context(), []string{address}, writer, options...)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { publisher.Close() })
-		return publisher
-	}
 	var successor *client.Publisher
 	if openEarly {
-		successor = open("successor")
+		successor = openWriter(t, address, "successor")
 	}
-	held := make(chan *freshetv1.PublishToGroupRequest, 100)
-	hold := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-		stream, err := open(ctx, d, c, method, options...)
-		return holdingStream{stream, held}, err
-	}
-	if _, err := open("killed", grpc.WithChainStreamInterceptor(hold)).Submit(t.Context(), items(1, 1)); err != nil {
-		t.Fatal(err)
-	}
-	late := <-held
-	late.Expires.Milliseconds += 3_600_000 // so that a slow machine does not pass the test
-	late.LifetimeMs += 3_600_000
+	late := stalledRequest(t, address)
 	time.Sleep(time.Second)
 	if !openEarly {
-		successor = open("successor")
+		successor = openWriter(t, address, "successor")
 	}
 	if _, err := successor.Publish(t.Context(), items(1, 1)); err != nil {
 		t.Fatal(err)
@@ -56,4 +41,86 @@ func overtakeAStalledRequest(t *testing.T, openEarly bool) {
 	if err := deliver(t, publishService(t, address), late); status.Code(err) != codes.Aborted {
 		t.Errorf("the stalled request got %v", err)
 	}
+}
+
+// An import that finds a row right does not publish it.
+func TestAStalledRequestDoesNotLandAfterASuccessorHasReadItsRow(t *testing.T) {
+	_, address := startOrigin(t)
+	service := publishService(t, address)
+	late := stalledBeforeAnOpening(t, address)
+	if _, err := service.Read(t.Context(), &freshetv1.ReadRequest{Table: "items", Ids: late.Rows.Ids}); err != nil {
+		t.Fatal(err)
+	}
+	if err := deliver(t, service, late); status.Code(err) != codes.Aborted {
+		t.Errorf("the stalled request got %v", err)
+	}
+}
+
+// The read begins when the request has joined the log, and is not yet committed.
+func TestAReadWaitsForAStalledRequestThatHasJoinedTheLog(t *testing.T) {
+	nodes := make(chan *origin, 3)
+	_, address := startWatchedOrigin(t, func(o *origin) { nodes <- o })
+	origins := []*origin{<-nodes, <-nodes, <-nodes}
+	for range 10 { // a change of leader refuses the request
+		late := stalledBeforeAnOpening(t, address)
+		for _, o := range origins {
+			number := int(late.Group)
+			if _, leads := (*o.terms.Load())[late.Group]; !leads {
+				continue
+			}
+			entry, err := o.entry(t.Context(), late)
+			if err != nil {
+				continue
+			}
+			var isAnswered atomic.Bool
+			p := proposal{group: number, entry: entry, request: late, done: func(ledger.Outcome) { isAnswered.Store(true) }}
+			var awaited <-chan struct{}
+			o.groups.do(func(node *group.Node, now time.Duration) {
+				err = o.proposeInTime(node, now, &mergedEntry{group: number, proposals: []proposal{p}, entry: entry}, func() {})
+				awaited = o.overtakings[number].beginRead()
+			})
+			if err != nil {
+				continue
+			}
+			if awaited == nil {
+				t.Fatal("the read waits for nothing")
+			}
+			if <-awaited; !isAnswered.Load() {
+				t.Error("the read goes ahead of the request")
+			}
+			return
+		}
+	}
+	t.Fatal("the request never joined the log")
+}
+
+// stalledBeforeAnOpening returns a request that was sent before another writer was opened, and has not arrived.
+func stalledBeforeAnOpening(t *testing.T, address string) *freshetv1.PublishToGroupRequest {
+	late := stalledRequest(t, address)
+	openWriter(t, address, "successor")
+	return late
+}
+
+func stalledRequest(t *testing.T, address string) *freshetv1.PublishToGroupRequest {
+	held := make(chan *freshetv1.PublishToGroupRequest, 100)
+	hold := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		stream, err := open(ctx, d, c, method, options...)
+		return holdingStream{stream, held}, err
+	}
+	if _, err := openWriter(t, address, "killed", grpc.WithChainStreamInterceptor(hold)).Submit(t.Context(), items(1, 1)); err != nil {
+		t.Fatal(err)
+	}
+	late := <-held
+	late.Expires.Milliseconds += 3_600_000 // so that a slow machine does not pass the test
+	late.LifetimeMs += 3_600_000
+	return late
+}
+
+func openWriter(t *testing.T, address, writer string, options ...grpc.DialOption) *client.Publisher {
+	publisher, err := client.NewPublisher(t.Context(), []string{address}, writer, options...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { publisher.Close() })
+	return publisher
 }
