@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +80,30 @@ func TestRelaysOnEmptyFoldersAreNoWitnessesThoughTheLogHasNeverSeenThem(t *testi
 	c.resume()
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.awaitEqual(trainer)
+}
+
+func TestABackupFromBeforeTheFirstPublishDoesNotPassForANewCluster(t *testing.T) {
+	plan := smallest()
+	plan.Copies = 0
+	c := start(t, plan)
+	for _, relay := range c.Relays["europe"] {
+		c.await(func() error {
+			entry := fmt.Sprintf(`{"Relay":%q,"From":{"State":1},"To":1,"Sealed":true}`, relay.Name)
+			if holders := c.originsWithBytesOnDisk([]byte(entry)); len(holders) < len(c.Origins) {
+				return fmt.Errorf("only %v have logged that %s has a seal", holders, relay.Name)
+			}
+			return nil
+		})
+	}
+	backups := c.backUpOrigin()
+	for _, node := range c.Processes() {
+		node.Kill()
+	}
+	c.startAll(c.Processes()...) // relays that have their folders need no operator
+	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(0), nil)
+
+	c.restartOn(backups, c.Processes()...)
+	c.awaitStatus(`empty or damaged folders of europe-relay-\d`)
 }
 
 func TestARunningHostThatIsAheadStopsPublishesAfterAResume(t *testing.T) {

@@ -43,6 +43,7 @@ func TestALostEditIsUndoneThoughNoOverrideIsNeeded(t *testing.T) {
 		node.SetFlag("--config", c.ConfigPath)
 	}
 	c.restartOn(backups, c.Origins...)
+	c.resume() // the relays cannot show that nothing was published
 	for _, node := range c.Serving("europe") {
 		c.awaitReadyz(node)
 	}

@@ -65,8 +65,9 @@ type Testifier struct {
 	HasSeal, HasVersions bool
 	// AskedAt and AnsweredAt are those of the last question that it has answered, or zero; see [Node.AskForClaims].
 	AskedAt, AnsweredAt time.Duration
-	// Saved is a version of which its folder had the seal by then.
-	Saved row.Version
+	// Saved is a version of which its folder had the seal by then. HasSavedSeal tells a seal of version zero from none.
+	Saved        row.Version
+	HasSavedSeal bool
 }
 
 func (n *Node) claimHooks() replica.PeerHooks {
@@ -201,11 +202,12 @@ func (n *Node) Testifiers(group int) map[string]Testifier {
 	isDirectSeal := func(kept history.Thrice[Testimony]) bool { return kept.Get().Kind == wire.Claim_KIND_SEALED }
 	n.eachTestifier(func(name string, relay *testifier) {
 		all[name] = Testifier{
-			HasSeal:     slices.ContainsFunc(relay.byGroup[group], isDirectSeal),
-			HasVersions: relay.hasVersions,
-			AskedAt:     relay.answered.at,
-			AnsweredAt:  relay.answeredAt,
-			Saved:       relay.answered.seals[group].Version,
+			HasSeal:      slices.ContainsFunc(relay.byGroup[group], isDirectSeal),
+			HasVersions:  relay.hasVersions,
+			AskedAt:      relay.answered.at,
+			AnsweredAt:   relay.answeredAt,
+			Saved:        relay.answered.seals[group].Version,
+			HasSavedSeal: relay.answered.seals[group] != history.Seal{},
 		}
 	})
 	return all

@@ -187,7 +187,7 @@ func (l *Refusals) survey(now time.Duration, relays Relays) (wait Wait, allJudge
 		case l.register[name].State == Suspended:
 		case !connected, !answered && now-l.start.askedAt >= stuckAfter:
 			wait.Absent = append(wait.Absent, name)
-		case answered && l.mayHaveLostSeals(relay):
+		case answered && l.mayHaveLostSeals(name, relay):
 			wait.Emptied = append(wait.Emptied, name)
 			allJudged = allJudged && judged
 		case !judged:
@@ -202,10 +202,12 @@ func (l *Refusals) survey(now time.Duration, relays Relays) (wait Wait, allJudge
 
 // mayHaveLostSeals reports whether a relay's folder may have been emptied or damaged. That the log has never seen
 // the relay proves nothing: the log may be a backup from before the relay first connected.
-func (l *Refusals) mayHaveLostSeals(relay exporter.Testifier) bool {
+func (l *Refusals) mayHaveLostSeals(name string, relay exporter.Testifier) bool {
 	switch {
-	case relay.HasSeal, l.past.position.Highest == 0:
+	case relay.HasSeal:
 		return false
+	case l.past.position.Highest == 0:
+		return l.register[name].Sealed // otherwise the cluster is still being set up
 	case l.register == nil && len(l.keys) == 0:
 		return !relay.HasVersions // the folders are from before there were seals
 	}

@@ -55,8 +55,8 @@ func TestAColdStartLastsWhileAnyoneIsAheadEvenWithoutASeal(t *testing.T) {
 	}
 }
 
-// The log is a backup from before the group's first version, and the relay has lost its folder.
-func TestAnEmptiedRelayIsNoWitnessToALogWithNoVersion(t *testing.T) {
+// The log is a backup from the cluster's first seconds, before the relay had saved a seal. The relay has lost its folder since.
+func TestAnEmptiedRelayIsNoWitnessToALogFromBeforeItsFirstSeal(t *testing.T) {
 	if knownbug.StillFails(t, "the cold start has ended") {
 		return
 	}

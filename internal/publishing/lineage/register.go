@@ -65,6 +65,8 @@ type Registration struct {
 	State RelayState
 	// Recall is the version that made it Returning.
 	Recall row.Version `json:",omitempty"`
+	// Sealed says that it saved a seal before the log had a version. So if it shows none, it has lost its folder.
+	Sealed bool `json:",omitempty"`
 }
 
 type register map[string]Registration
@@ -81,6 +83,8 @@ type Transition struct {
 	Relay string
 	From  Registration
 	To    RelayState
+	// Sealed goes into the new entry.
+	Sealed bool `json:",omitempty"`
 }
 
 // TakesVersion reports whether the log must issue a version just before it applies these transitions.
@@ -125,7 +129,7 @@ func (l *Refusals) Register(transitions []Transition) {
 		case t.To == Returning:
 			l.register[t.Relay] = Registration{State: Returning, Recall: l.past.position.Highest}
 		default:
-			l.register[t.Relay] = Registration{State: t.To}
+			l.register[t.Relay] = Registration{State: t.To, Sealed: t.Sealed}
 		}
 	}
 }
@@ -182,9 +186,27 @@ func (l *Refusals) keepRegister(now time.Duration, relays Relays) (askSince time
 			askSince = max(askSince, now-pause, 1)
 		}
 	}
+	if l.past.position.Highest == 0 && !l.registerFirstSeals(relays) {
+		askSince = max(askSince, now-askAgainAfter, 1)
+	}
 	r.absentSince, r.returningSince = absentSince, returningSince
 	r.spareSince, r.neededSince = spareSince, neededSince
 	return askSince
+}
+
+// registerFirstSeals has the log record the relays that have saved a seal. It reports whether all that are connected have.
+func (l *Refusals) registerFirstSeals(relays Relays) (allSaved bool) {
+	allSaved = true
+	for _, name := range slices.Sorted(maps.Keys(relays.Connected)) {
+		switch entry := l.register[name]; {
+		case entry.State != Active || entry.Sealed:
+		case relays.Connected[name].HasSavedSeal:
+			l.registrar.due = append(l.registrar.due, Transition{Relay: name, From: entry, To: Active, Sealed: true})
+		default:
+			allSaved = false
+		}
+	}
+	return allSaved
 }
 
 func (l *Refusals) nextState(name string, longSpare, longNeeded bool, relays Relays) RelayState {
