@@ -10,18 +10,30 @@ import (
 // Members is how an origin node finds out that it was frozen. It has no sender, but the other members
 // of its groups run on, and their answers have readings of their boot clocks. No relay's clock counts: a relay may lie.
 //
+// A member that has restarted during the freeze has no boot clock to compare. But its wall clock is then further ahead than before.
+// That may also be a wrong clock, so the time is only *suspected*. It is lost unless a member that ran on soon shows otherwise.
+//
 // The zero value is ready, and it is safe for concurrent use.
 type Members struct {
 	mu     sync.Mutex
 	clocks map[string]memberClock
-	found  Finding
+	// lastHeard names the member with whose wall clock that of a new member is compared.
+	lastHeard string
+	found     Finding
 }
 
 // memberClock says that at some time one process's clock was ahead of this node's by at most lead.
 type memberClock struct {
 	process  uint64
 	lead, at time.Duration
+	// wallLead is lead for its wall clock.
+	wallLead time.Duration
+	// suspected is the time that this node may have lost before suspectedAt. Until that is settled, the process checks nothing.
+	suspected, suspectedAt time.Duration
 }
+
+// suspectFor is long enough for every member in reach to answer several times.
+const suspectFor = 2 * time.Second
 
 // Finding is what the members' clocks have shown so far.
 type Finding struct {
@@ -31,7 +43,7 @@ type Finding struct {
 	CheckedAt time.Duration
 }
 
-// Observe takes a reading, of which only the names, Boot and the two times count. It returns the time that it shows to be lost.
+// Observe takes a reading, of which only the names, the clocks and the two times count. It returns the time that it shows to be lost.
 func (m *Members) Observe(reading Reading) (lost time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -39,21 +51,37 @@ func (m *Members) Observe(reading Reading) (lost time.Duration) {
 		return 0 // it may be from before that freeze, which the next reading would then show again
 	}
 	now := reading.Before
-	least, most := reading.Boot-now, reading.Boot-reading.After
-	if known, met := m.clocks[reading.Name]; met && known.process == reading.Incarnation {
-		allowed := known.lead + 2*frontier.Drift(now-known.at)
-		if least > allowed+minTolerance {
-			lost = min(least-known.lead, maxJump)
-			m.count(now, lost)
-		} else {
-			most = min(most, allowed)
+	next := memberClock{process: reading.Incarnation, lead: reading.Boot - reading.After, wallLead: reading.Wall - reading.After, at: now}
+	known, met := m.clocks[reading.Name]
+	if !met {
+		known = m.clocks[m.lastHeard]
+	}
+	if known.suspectedAt > m.found.CheckedAt {
+		next.suspected, next.suspectedAt = known.suspected, known.suspectedAt
+	}
+	drift := 2 * frontier.Drift(now-known.at)
+	bootAhead, wallAhead := reading.Boot-now-known.lead, reading.Wall-now-known.wallLead
+	switch {
+	case len(m.clocks) == 0:
+		m.clocks = map[string]memberClock{}
+	case !met || known.process != reading.Incarnation:
+		if wallAhead > drift+minTolerance {
+			next.suspected, next.suspectedAt = min(max(next.suspected, 0)+wallAhead, maxJump), now
+		}
+	case bootAhead > drift+minTolerance:
+		lost = min(bootAhead, maxJump)
+	default:
+		next.lead = min(next.lead, known.lead+drift)
+		if next.suspected <= minTolerance {
 			m.found.CheckedAt = max(m.found.CheckedAt, reading.After)
+		} else if now-next.suspectedAt >= suspectFor {
+			lost, next.suspected = next.suspected, 0
 		}
 	}
-	if m.clocks == nil {
-		m.clocks = map[string]memberClock{}
+	if lost > 0 {
+		m.count(now, lost)
 	}
-	m.clocks[reading.Name] = memberClock{process: reading.Incarnation, lead: most, at: now}
+	m.clocks[reading.Name], m.lastHeard = next, reading.Name
 	return lost
 }
 
@@ -63,6 +91,8 @@ func (m *Members) count(now, lost time.Duration) {
 	m.found.FoundAt = now
 	for name, other := range m.clocks {
 		other.lead += lost
+		other.wallLead += lost
+		other.suspected -= lost
 		m.clocks[name] = other
 	}
 }

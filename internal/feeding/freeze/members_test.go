@@ -9,7 +9,8 @@ import (
 
 // answerOf is a member's reading, asked for at a time on this node's clock, by which that clock is behind.
 func answerOf(name string, process uint64, askedAt, delay, behind time.Duration) Reading {
-	return Reading{Name: name, Incarnation: process, Boot: 100*time.Hour + askedAt + delay/2 + behind, After: askedAt, Before: askedAt + delay}
+	read := askedAt + delay/2 + behind
+	return Reading{Name: name, Incarnation: process, Boot: 100*time.Hour + read, Wall: 500_000*time.Hour + read, After: askedAt, Before: askedAt + delay}
 }
 
 func TestMembersShowAFreezeOnceAndNothingElse(t *testing.T) {
@@ -35,14 +36,54 @@ func TestMembersShowAFreezeOnceAndNothingElse(t *testing.T) {
 }
 
 func TestAFreezeIsSeenThoughTheOtherMembersRestartMeanwhile(t *testing.T) {
+	for _, names := range [][]string{{"a"}, {"a", "b"}, {"new"}} {
+		var m Members
+		m.Observe(answerOf("a", 1, time.Second, 0, 0))
+		m.Observe(answerOf("b", 1, time.Second, 0, 0))
+		for now := 2 * time.Second; now <= 10*time.Second; now += time.Second {
+			for _, name := range names {
+				m.Observe(answerOf(name, 2, now, time.Millisecond, time.Hour))
+				if found := m.Finding(); found.Lost == 0 && found.CheckedAt > time.Second {
+					t.Fatalf("beside %v, the clock has missed an hour, and counts as checked", names)
+				}
+			}
+		}
+		if found := m.Finding(); (found.Lost-time.Hour).Abs() > minTolerance || found.CheckedAt != 10*time.Second {
+			t.Errorf("beside %v, after a freeze of an hour: %+v", names, found)
+		}
+	}
+}
+
+func TestARestartIsNoFreeze(t *testing.T) {
+	for name, test := range map[string]struct {
+		wrongBy     time.Duration
+		thirdRunsOn bool
+	}{"a right clock": {}, "a clock that is behind": {wrongBy: -time.Hour}, "a clock that is ahead": {time.Hour, true}} {
+		var m Members
+		m.Observe(answerOf("a", 1, time.Second, 0, 0))
+		m.Observe(answerOf("b", 1, time.Second, 0, 0))
+		for now := 2 * time.Second; now <= 10*time.Second; now += time.Second {
+			m.Observe(answerOf("a", 2, now, time.Millisecond, test.wrongBy))
+			if test.thirdRunsOn && now < 5*time.Second {
+				m.Observe(answerOf("b", 1, now, time.Millisecond, 0))
+			}
+		}
+		if found := m.Finding(); found.Lost != 0 || found.CheckedAt != 10*time.Second {
+			t.Errorf("after a restart with %s: %+v", name, found)
+		}
+	}
+}
+
+func TestAFreezeIsSeenThoughAnotherMemberWasFrozenToo(t *testing.T) {
 	if knownbug.StillFails(t, "counts as checked") {
 		return
 	}
 	var m Members
-	m.Observe(answerOf("a", 1, time.Second, 0, 0))
-	m.Observe(answerOf("a", 2, 2*time.Second, 0, time.Hour))
-	m.Observe(answerOf("a", 2, 3*time.Second, 0, time.Hour))
-	if found := m.Finding(); found.Lost == 0 && found.CheckedAt > time.Second {
-		t.Error("the clock has missed an hour, and counts as checked")
+	m.Observe(answerOf("frozen", 1, time.Second, 0, 0))
+	m.Observe(answerOf("running", 1, time.Second, 0, 0))
+	m.Observe(answerOf("frozen", 1, 2*time.Second, 0, 0))
+	checkedAt := m.Finding().CheckedAt
+	if lost := m.Observe(answerOf("running", 1, 2*time.Second, 0, time.Hour)); lost > 0 && checkedAt > time.Second {
+		t.Error("the clock has missed an hour, and counts as checked until the third member answers")
 	}
 }

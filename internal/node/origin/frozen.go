@@ -15,7 +15,7 @@ import (
 
 // hearClock is group.Options.HeardClock.
 func (o *origin) hearClock(now time.Duration, heard group.ClockReading) {
-	reading := freeze.Reading{Name: heard.Node, Incarnation: heard.Run, Boot: heard.Read, After: heard.AskedAt, Before: now}
+	reading := freeze.Reading{Name: heard.Node, Incarnation: heard.Run, Boot: heard.Read, Wall: heard.Wall, After: heard.AskedAt, Before: now}
 	if o.memberClocks.Observe(reading) > 0 {
 		clockRenewals.Add(1)
 	}

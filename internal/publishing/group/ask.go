@@ -112,11 +112,11 @@ func (g *group) sendQuestion(node string, q *question) {
 	}
 }
 
-// ClockReading is what the clock of one run of another node read, at some moment after AskedAt on this node's.
+// ClockReading is what the clocks of one run of another node read, at some moment after AskedAt on this node's.
 type ClockReading struct {
-	Node          string
-	Run           uint64
-	AskedAt, Read time.Duration
+	Node                string
+	Run                 uint64
+	AskedAt, Read, Wall time.Duration
 }
 
 // AskForClocks has Options.HeardClock called soon, by asking the members of each group in turn, one group a tick.

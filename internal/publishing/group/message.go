@@ -57,6 +57,8 @@ type answer struct {
 	Start, Run uint64
 	// AskedAt is the question's At, and At the time on the clock of the node that answers.
 	AskedAt, At time.Duration `json:",omitempty"`
+	// Wall is that node's wall clock, as a time since 1970.
+	Wall time.Duration `json:",omitempty"`
 	// Membership is the newest that the node knows to be committed.
 	Membership membership `json:"Roster"`
 	// ID is zero if the node has no member. Lost then says that it once had one.

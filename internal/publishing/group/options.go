@@ -93,7 +93,7 @@ type Options struct {
 	CheckedChanged func(group int, checked bool)
 	// HeardClock, if set, is called for each answer of another node. It must not call the node.
 	HeardClock func(now time.Duration, reading ClockReading)
-	// Wall reads the wall clock. No promise rests on it.
+	// Wall reads the wall clock. No promise of this package rests on it.
 	Wall func() time.Time
 }
 

@@ -60,6 +60,7 @@ func (g *group) answerQuestion(now time.Duration, from string, q *question) {
 	reply := func(now time.Duration, confirmed bool) {
 		a := g.standing(now)
 		a.Start, a.AskedAt, a.Confirmed = q.Start, q.At, confirmed
+		a.Wall = time.Duration(g.node.options.Wall().UnixNano())
 		a.At = now
 		if m := g.member; m != nil && q.Log != nil {
 			a.LogCheck = m.proof.checkLogOf(from, q)
@@ -118,7 +119,7 @@ func (g *group) takeAnswer(now time.Duration, from string, a *answer) {
 	g.answers[from] = h
 	g.node.answeredAt = now
 	if tell := g.node.options.HeardClock; tell != nil {
-		tell(now, ClockReading{Node: from, Run: a.Run, AskedAt: a.AskedAt, Read: a.At})
+		tell(now, ClockReading{Node: from, Run: a.Run, AskedAt: a.AskedAt, Read: a.At, Wall: a.Wall})
 	}
 	g.learnChecked(from, h)
 	g.meetSurvivor(from, h)
