@@ -2,6 +2,8 @@ package origin
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/network/leader"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // slowStream takes some time to send each request that has rows.
@@ -45,6 +48,42 @@ func TestAPublishThatIsSlowerThanItsFirstExpiryGetsThrough(t *testing.T) {
 	if _, err := publisher.Publish(ctx, items(1, 1)); err != nil {
 		t.Error(err)
 	}
+}
+
+// The path carries 20 publishes a second. Each of the callers' turns comes when its time is nearly up, so the path carries them in vain.
+func TestCallersThatTimeOutLeaveTheOthersHalfOfThePath(t *testing.T) {
+	if knownbug.StillFails(t, "publishes succeeded") {
+		return
+	}
+	_, address := startOrigin(t)
+	slow := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		stream, err := open(ctx, d, c, method, options...)
+		return narrowStream{stream, 50 * time.Millisecond}, err
+	}
+	publisher := openWriter(t, address, "hurried", grpc.WithChainStreamInterceptor(slow))
+	var callers sync.WaitGroup
+	var succeeded atomic.Int32
+	for range 500 {
+		time.Sleep(10 * time.Millisecond)
+		callers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			if _, err := publisher.Publish(ctx, items(1, 1)); err == nil {
+				succeeded.Add(1)
+			}
+		})
+	}
+	if callers.Wait(); succeeded.Load() < 50 {
+		t.Errorf("%d publishes succeeded, where the path had room for 100", succeeded.Load())
+	}
+}
+
+// narrowStream takes some time for each request with rows, also for those that share a message.
+type narrowStream slowStream
+
+func (s narrowStream) SendMsg(message any) error {
+	request, _ := message.(*freshetv1.PublishToGroupRequest)
+	return slowStream{s.ClientStream, s.delay * time.Duration(1+len(request.GetMore()))}.SendMsg(message)
 }
 
 // The node wakes after the deadline, and each refusal gives it a newer reading of the leader's clock.

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // newLeader returns a leader in term 1, and the one version that it has issued.
@@ -166,6 +167,22 @@ func TestNoNumberOfRelaysHaltsAGroupInServiceWithoutASeal(t *testing.T) {
 		t.Errorf("the relays that say they are ahead are %v, want all three", ahead)
 	}
 	f.restored(f.backUp()).expectHalted(time.Hour, false)
+}
+
+// The relays have just shown good seals, so their folders are not from before there were any.
+func TestNoNumberOfRelaysHaltsAnIdleGroupWithoutASeal(t *testing.T) {
+	if knownbug.StillFails(t, "halted is the origin is behind") {
+		return
+	}
+	earlier := newSealingLeader(t)
+	good, forged := earlier.seal(wire.Claim_KIND_SEALED), earlier.seal(wire.Claim_KIND_SEALED)
+	forged.Version++
+	f := earlier.restored(earlier.backUp())
+	for _, relay := range []string{"first", "second"} {
+		f.hearOfSeals(time.Second, relay, good)
+		f.hearOfSeals(2*time.Second, relay, forged)
+	}
+	f.expectHalted(time.Minute, false)
 }
 
 func TestHearsayHaltsABackupFromBeforeThereWereSeals(t *testing.T) {
