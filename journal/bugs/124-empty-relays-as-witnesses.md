@@ -10,4 +10,14 @@
 
 **Cost.** An origin that has a cold start before some listed relay has ever connected needs `freshet resume`.
 
-**Open.** A backup from before a group's first version still passes for a new cluster beside empty relays: `TestAnEmptiedRelayIsNoWitnessToALogWithNoVersion`. The fix would be to drop `Highest == 0` from `mayHaveLostSeals`. Every new cluster whose origin restarts before all its relays have run would then need `freshet resume`. That has not been tried.
+## A backup from before the first publish
+
+**Cause.** A log with no version took any relay for a witness, so that a new cluster could restart before its relays had run.
+
+**Fix.** Relays are sent a seal of version zero already. While the log has no version, the leader asks them until they have saved it, and the register then marks them `Sealed`. Such a relay with no seal is no witness.
+
+**Test.** `TestABackupFromBeforeTheFirstPublishDoesNotPassForANewCluster`. `TestALostEditIsUndoneThoughNoOverrideIsNeeded` relied on the bug, and now runs `freshet resume`.
+
+**Cost.** One more field in the register, and up to one more entry for each relay and group. A cluster with no rows needs `freshet resume` if a relay loses its folder in a cold start.
+
+**Open.** A backup from before any relay has saved a seal, which takes seconds once it has connected, still passes: `TestAnEmptiedRelayIsNoWitnessToALogFromBeforeItsFirstSeal`. Closing that would make every new cluster need `freshet resume` whose origin restarts before all its relays have run.

@@ -12,4 +12,16 @@ Finding out is not enough, since a relay or a caller may come first. So a new co
 
 **Cost.** A relay's first marks on a new connection come up to half a second later. The first plain `Publish` after a change of leader waits for one more round trip.
 
-**Open.** One member's answer counts as a check. A member that has restarted meanwhile, or was frozen too, shows nothing: `TestAFreezeIsSeenThoughTheOtherMembersRestartMeanwhile`. The third shows it when it answers. Taking every new process whose clock is ahead for a freeze was considered: a pod that moves to an older machine would then age all marks by days. Wall clocks could stand in, as they do for relays.
+## Members that restart meanwhile
+
+**Cause.** A new process has no boot clock to compare, and its second answer counted as a check all the same.
+
+**Fix.** Answers also have the member's wall clock. If a new process's is further ahead than the last one's was, that time is suspected, and the process checks nothing. A member that ran on settles it either way. If none answers within 2 s, the time counts as lost.
+
+Taking every new process whose boot clock is ahead for a freeze was considered: a pod that moves to an older machine would then age all marks by days.
+
+**Tests.** `TestAFreezeIsSeenThoughTheOtherMembersRestartMeanwhile` and `TestARestartIsNoFreeze`.
+
+**Cost.** A field in members' answers. If a member restarts with its wall clock ahead while no other is in reach, the node ages its old marks by that much, so a region that is behind may refuse early.
+
+**Open.** One member's answer counts as a check, and one that was frozen too shows nothing: `TestAFreezeIsSeenThoughAnotherMemberWasFrozenToo`. Nor does one that restarts with its wall clock behind by the length of the freeze. The third shows it when it answers. Waiting for all members would delay the marks after every death of a node.

@@ -10,7 +10,7 @@
 
 **Fix.** Each listed node has [a ReplicaSet, a claim and a Secret of its own](../a-set-for-each-node.md). A group that has a key, is past its cold start and has published again halts only for a good seal.
 
-**What remains.** Until that publish the word of two relays still counts. Their folders may be from before there were seals, and the origin on a backup: see `TestStoredMarksWithoutSealsHaltARestoredGroup`. Thieves send the same bytes, so we chose to keep the rows and lose the time. This has no expected failure, since it would contradict that test.
+**What remains.** Until that publish the word of two relays still counts. Their folders may be from before there were seals, and the origin on a backup: see `TestStoredMarksWithoutSealsHaltARestoredGroup`. Thieves send the same bytes, so we chose to keep the rows and lose the time. `TestNoNumberOfRelaysHaltsAnIdleGroupWithoutASeal` is expected to fail. Its relays show good seals first, so it does not contradict that test. But remembering that they did would be no fix, since thieves can lie from their first message.
 
 **Cost.** Two honest relays that have lost their seals, and come back after an operator has resumed a backup, now stop only their regions.
 
