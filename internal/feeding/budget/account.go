@@ -1,9 +1,6 @@
 package budget
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// Window is the span over which a budget is promised.
@@ -143,12 +140,3 @@ func (a *account) room() float64 {
 }
 
 func (a *account) allows(bytes float64) bool { return a.pace > 0 && a.room() >= bytes }
-
-// read returns how long to wait after reading some bytes, to stay within the intake.
-func (a *account) read(bytes float64) time.Duration {
-	if a.next == 0 {
-		return math.MaxInt64
-	}
-	a.readUntil = max(a.readUntil, a.now-burst) + time.Duration(bytes/(Intake*a.next)*float64(time.Second))
-	return max(0, a.readUntil-a.now)
-}

@@ -35,6 +35,10 @@ type Flow struct {
 	served  recent
 	watch   progressWatch
 
+	// bytesRead is all that Read has been told of. The flow counts as one that is being slowed until slowedUntil.
+	bytesRead   uint64
+	slowedUntil time.Duration
+
 	// The turn in progress is for turnBytes of payload, and began when the kernel had been given writtenBefore.
 	turnBytes     int
 	writtenBefore uint64
@@ -100,20 +104,6 @@ func (f *Flow) Close() {
 		f.link.accepted--
 		f.limiter.countUnanswered()
 	}
-}
-
-// Read returns how long to wait after reading some bytes from the socket. The
-// kernel acknowledges whatever arrives, so where the way back is much narrower
-// than the way in, TCP's flow control has to slow the far end.
-func (f *Flow) Read(now time.Duration, bytes int) (wait time.Duration) {
-	f.limiter.advance(now)
-	if f.starves() { // acknowledgements need no turn, and could take all of the share
-		bytes *= starvedReading
-	}
-	for _, l := range f.limits() {
-		wait = max(wait, l.read(float64(bytes)))
-	}
-	return wait
 }
 
 func (f *Flow) limits() []*limit {

@@ -57,6 +57,17 @@ func (a *account) earning() float64 {
 	return max(rate, min(a.rate, a.own))
 }
 
+// settled is the rate less the gains that are still in their first gap.
+func (a *account) settled() float64 {
+	rate := a.rate
+	for _, gained := range a.gains {
+		if a.now-gained.at < gained.gap {
+			rate -= gained.rate
+		}
+	}
+	return max(rate, a.own)
+}
+
 // mayFly reports whether the flow's accounts allow it more bytes in flight.
 func (f *Flow) mayFly() bool {
 	return !slices.ContainsFunc(f.limits(), func(l *limit) bool {

@@ -19,6 +19,8 @@ type Counters struct {
 	ReceiveWindow int // what the far end may send though nothing is read
 	Segment       int // the payload of a full segment
 	Header        int // the Ethernet, IP and TCP headers of a segment
+
+	RoundTrip time.Duration // the shortest of late
 }
 
 const (

@@ -98,30 +98,6 @@ func spareRate(rate float64, flows int) float64 {
 	return max(rate-connectionRate*float64(flows-1), rate/float64(flows))
 }
 
-// ReceiveBuffer returns how many bytes the kernel should hold for the flow's reader, or zero to leave that to it.
-//
-// Where the link in is much wider than the link out, [Flow.Read] slows the far end, but only once the kernel's
-// buffer is full. On a thin budget the usual buffer is many seconds of reading, and every ping would wait behind it.
-// A node without a lease reads far more slowly still, so its buffer goes by its share. Otherwise each vote
-// that would renew the lease would have lapsed by the time it was read.
-func (f *Flow) ReceiveBuffer() int {
-	const (
-		lopsided    = 3
-		roundTrip   = 100 * time.Millisecond // for which the buffer must not limit the link
-		usualBuffer = 128 << 10
-		grownBuffer = 512 << 10 // a node that is due more reads even the 6 MB to which a buffer grows in about a second
-	)
-	rate, enough := f.link.budget/8, float64(usualBuffer)
-	if f.limiter.share.Fraction == 0 {
-		rate, enough = f.link.next, grownBuffer
-	}
-	bytes := Intake * rate * roundTrip.Seconds()
-	if f.limiter.reverse[f.site] < lopsided*f.link.budget || bytes >= enough {
-		return 0
-	}
-	return int(bytes)
-}
-
 // starves reports whether some flow of the link has waited for a round.
 func (f *Flow) starves() bool {
 	return slices.ContainsFunc(f.limiter.flows, func(other *Flow) bool { return other.link == f.link && other.isStarved() })

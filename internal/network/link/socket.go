@@ -43,6 +43,8 @@ type socket struct {
 	cipher *cipher // nil without TLS
 	// mayRead, unless zero, is how many bytes the socket reads in all. It holds a caller until that has said who it is.
 	mayRead uint64
+	// largestBuffer is the largest size that resizeBuffer has found the receive buffer to have.
+	largestBuffer int
 }
 
 // ownCounts is what the process itself can count of a connection.
@@ -127,11 +129,13 @@ func (s *socket) watch() {
 
 // resizeBuffer sets the kernel's receive buffer, or with zero leaves its size to the kernel again.
 func (s *socket) resizeBuffer(bytes int) {
+	s.largestBuffer = max(s.largestBuffer, bufferSize(s.conn))
 	if bytes > 0 {
 		_ = s.conn.SetReadBuffer(bytes) // without it the connection is only slower to answer
-	} else if !releaseBuffer(s.conn) {
+	} else if !releaseBuffer(s.conn, s.largestBuffer) {
 		s.fail(errors.New("the link's budgets or this node's share have changed, and it needs a larger buffer"))
 	}
+	fitWindow(s.conn)
 }
 
 // interrupt ends reads and writes in progress. The descriptor stays open until

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -42,10 +43,33 @@ func tuneForDistance(conn *net.TCPConn) {
 	})
 }
 
-// releaseBuffer has the kernel size the receive buffer again, from its usual start. Before Linux 5.14 that fails.
-func releaseBuffer(conn *net.TCPConn) bool {
-	return conn.SetReadBuffer(batch) == nil && control(conn, func(fd int) error {
-		return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0)
+// bufferSize returns the size of the receive buffer, or zero.
+func bufferSize(conn *net.TCPConn) (bytes int) {
+	control(conn, func(fd int) (err error) {
+		bytes, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		return err
+	})
+	return bytes
+}
+
+// fitWindow lets the window grow to the receive buffer's size. The kernel lowers the window's limit
+// while a buffer is small, and does not raise it when the process enlarges that.
+func fitWindow(conn *net.TCPConn) {
+	size := bufferSize(conn)
+	control(conn, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, size) })
+}
+
+// releaseBuffer has the kernel size the receive buffer again, from the largest size that it has had. Before Linux 5.14 that fails.
+//
+// The kernel grows a buffer only after a round trip that brought more than any before it. From a smaller start none ever would.
+// SO_RCVBUF stops at net.core.rmem_max, but for a low-water mark the kernel makes room as far as it would by itself.
+func releaseBuffer(conn *net.TCPConn, largest int) bool {
+	return control(conn, func(fd int) error {
+		return errors.Join(
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, largest),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
+		)
 	})
 }
 
@@ -76,6 +100,7 @@ func kernelCounters(conn *net.TCPConn) (budget.Counters, bool) {
 		ReceiveWindow: int(info.Rcv_ssthresh),
 		Segment:       int(info.Snd_mss),
 		Header:        headerBytes(conn, info),
+		RoundTrip:     time.Duration(info.Min_rtt) * time.Microsecond,
 	}, true
 }
 

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -47,5 +48,43 @@ func TestTheKernelsCountersIncludeRetransmissionsAndHeaders(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatalf("one segment of %d bytes is being sent again and again, and the counters are %+v", payload, now)
 		}
+	}
+}
+
+// The kernel would not grow it again, and a long link would stay at the rate that a small window allows.
+func TestABufferThatWasSmallForAWhileGetsItsWindowAndItsSizeBack(t *testing.T) {
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.DialTCP("tcp4", nil, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newSocket(t.Context())
+	defer s.Close()
+	if err := errors.Join(s.attach(conn), conn.SetReadBuffer(1<<20)); err != nil {
+		t.Fatal(err)
+	}
+	grown := bufferSize(conn)
+	s.resizeBuffer(8 << 10)
+	// The kernel does this by itself, if a small buffer meets a segment of a new size.
+	control(conn, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, 5000) })
+	s.resizeBuffer(batch)
+	var window int
+	control(conn, func(fd int) (err error) {
+		window, err = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP)
+		return err
+	})
+	if window < batch {
+		t.Errorf("a buffer of %d bytes has a window of at most %d", batch, window)
+	}
+	s.resizeBuffer(0)
+	if s.ctx.Err() != nil {
+		return // before Linux 5.14 it connects again
+	}
+	if size := bufferSize(conn); size < grown {
+		t.Errorf("the buffer has %d bytes, and had %d", size, grown)
 	}
 }

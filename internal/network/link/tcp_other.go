@@ -16,6 +16,10 @@ func tuneForDistance(*net.TCPConn) {}
 
 func kernelCounters(*net.TCPConn) (budget.Counters, bool) { return budget.Counters{}, false }
 
-func releaseBuffer(*net.TCPConn) bool { return false }
+func bufferSize(*net.TCPConn) int { return 0 }
+
+func fitWindow(*net.TCPConn) {}
+
+func releaseBuffer(*net.TCPConn, int) bool { return false }
 
 func readTCPState(*net.TCPConn) (tcpState, bool) { return tcpState{}, false }
