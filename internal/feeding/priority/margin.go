@@ -24,6 +24,8 @@ const (
 	marginStep = updateEvery / 4
 	// marginKeep is how much of the sums an update keeps.
 	marginKeep = 0.85
+	// leastResumption is how long dialling and comparing take after a cut, however short the bound is.
+	leastResumption = 6 * time.Second
 )
 
 // SetCut says how long a cut of its link a receiver should be able to outlast. The default is none.
@@ -37,7 +39,7 @@ func (p *Planner) wantedMargin() tick {
 		return 0
 	}
 	// After the cut no row leaves until the connections are back, and each session has made its comparison.
-	resumption := bound / 12
+	resumption := max(bound/12, p.tick(leastResumption))
 	longestWait := max(lastCall(bound)-p.tick(p.cut)-resumption, ticksInTarget/10)
 	return max(0, deadline(bound)-longestWait)
 }

@@ -49,3 +49,16 @@ func TestASlightlyThinLinkKeepsMostOfItsMargin(t *testing.T) {
 		t.Errorf("a partition's worst row waits %.0f s on average, so the cut would take it past the last call", usualWorst)
 	}
 }
+
+// The lab needs up to 4 s to resume, and a dial that was lost in the cut holds up the next for over a second.
+func TestAShortBoundLeavesSecondsToResumeAfterTheCut(t *testing.T) {
+	for _, bound := range []time.Duration{20 * time.Second, 30 * time.Second, 45 * time.Second} {
+		planner, cut := NewPlanner(bound*2/3, bound), bound*8/15
+		planner.SetCut(cut)
+		ticks := planner.tick(bound)
+		longestWait := deadline(ticks) - planner.wantedMargin()
+		if left := time.Duration(lastCall(ticks)-longestWait)*planner.tickLength - cut; left < 5*time.Second {
+			t.Errorf("under a bound of %v, the oldest row has %v left after the cut", bound, left)
+		}
+	}
+}
