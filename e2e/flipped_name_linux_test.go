@@ -6,14 +6,9 @@ import (
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
-// Nothing checks the list of tables, so the host neither repairs it nor exits.
 func TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName(t *testing.T) {
-	if knownbug.StillFails(t, "still runs, and does not answer") {
-		return
-	}
 	c, _ := startWithUsers(t)
 	node := c.Hosts[0]
 	host, err := client.DialHost(c.ctx, node.Address, c.As(trust.Reader))

@@ -26,6 +26,8 @@ const (
 	saveCatalogEvery = 250 * time.Millisecond
 	// checkSignatureEvery is how often it looks whether the authority behind the catalog's signature has been retired.
 	checkSignatureEvery = time.Second
+	// checkCatalogEvery is how often it looks for a flipped bit in the catalog.
+	checkCatalogEvery = time.Second
 )
 
 // CatalogConfirmed reports whether the node knows all that the origin had recorded when the node started, whatever disk it started on.
@@ -112,6 +114,17 @@ func (c *catalogCache) keepSigned(ctx context.Context) {
 	for range clock.Ticks(ctx, checkSignatureEvery) {
 		c.node.ReplaceVoidSignature()
 	}
+}
+
+// awaitDamage returns an error, which stops the node, once its catalog is no longer the one that it learned. No sender would
+// replace that one, so the node would miss a table for good. The file has the origin's own bytes, and a new start reads those.
+func (c *catalogCache) awaitDamage(ctx context.Context) error {
+	for range clock.Ticks(ctx, checkCatalogEvery) {
+		if c.node.CatalogDamaged() {
+			return errors.New("the list of tables and relays has been damaged in memory: start this node again, and check its machine's memory")
+		}
+	}
+	return nil
 }
 
 // save returns once the disk has a catalog that is as new as the node's was at the call.
