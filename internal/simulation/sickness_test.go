@@ -24,6 +24,8 @@ type sickness struct {
 	onlyLocal string
 	// lockedOut has the origin refuse its subscriptions.
 	lockedOut bool
+	// cpu, unless nil, limits the rows that it takes in and sends.
+	cpu *processor
 }
 
 func (s sickness) rateWith(other *node) float64 {
