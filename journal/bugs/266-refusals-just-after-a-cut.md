@@ -1,6 +1,6 @@
 # Hosts refuse just after a cut of 8 minutes
 
-**Open.** It has shown only under a bound of a real minute or less.
+**Fixed in part.** A bound of about 20 s or less has no room for the default cut and for resuming too.
 
 **Found by** a model that read the journal for known faults.
 
@@ -8,7 +8,12 @@
 
 **Cause.** Resuming takes 3 or 4 real seconds, which the lab multiplies by its speed. [More](refusals-after-a-cut-of-8-minutes.md).
 
-**What was tried, and what is left.** The same run at speed 3 refused nothing, on cores that were 93% busy. Its stalest row was 854 s old, of 900.
-So the default bound has the margin. A short one does not, since the twelfth of it that is kept for resuming is then too little.
+**What was tried.** The same run at speed 3 refused nothing, on cores that were 93% busy. Its stalest row was 854 s old, of 900.
+So the default bound has the margin. A short one did not, since only a twelfth of it was kept for resuming.
 
-**Test.** `TestAFullLinkOutlastsItsCutUnderAShortBound` is expected to fail. Its host refuses only if the cut breaks the connections.
+**Fix.** At least 6 s are kept. Under a bound of less than 72 s cold rows leave earlier, which may cost readers up to the usual 12%.
+
+**What is left.** The simulation's bound is 6 s, and its link is already sending the oldest rows first. Its host is 1.5 s old before a cut of 3.2 s.
+Resuming takes 0.9 s, and the rows that fell due 1.2 more, so it reaches 6.4 s. Only a quicker resumption could help that.
+
+**Tests.** `TestAShortBoundLeavesSecondsToResumeAfterTheCut`. `TestAFullLinkOutlastsItsCutUnderAShortBound` is expected to fail. Its host refuses only if the cut breaks the connections.

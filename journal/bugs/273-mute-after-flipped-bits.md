@@ -1,6 +1,6 @@
 # After flipped bits a node or region stayed mute
 
-**Fixed in part.** A node whose copies hang now exits. One that is mute in another way is still not noticed.
+**Fixed in part.** A node whose copies hang now exits, and so does a relay or host whose catalog is damaged. One that is mute in another way is still not noticed.
 
 **Found by** a model that read the journal for known faults.
 
@@ -11,8 +11,11 @@ It did not repeat in 50 more rounds before any fix: 5,000 flips, 31 crashes, 147
 
 **Fix.** A node's tick takes every copy's lock. If one lasts for 2 minutes in which the process runs, the node [exits](../../internal/network/link/ticks.go) with its stacks, so that its supervisor starts it again.
 
-**What is left.** A flip in memory that nothing checks, such as a table's name, can make a node refuse for good. So can one in the runtime, or in the tables of TLS.
+A flip in a table's name made a host refuse that table for good, since no sender replaces a catalog of the same revision.
+A relay or host now hashes its catalog each second, and stops cleanly if the hash has changed.
 
-**Tests.** `TestANodeIsHungOnlyOnceATickNeverEnds`. `TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName` is expected to fail.
+**What is left.** A flip in memory that nothing checks can make a node refuse for good: the runtime, the tables of TLS, or an origin node's catalog.
 
-**Cost.** A host that exits so saves no rows.
+**Tests.** `TestANodeIsHungOnlyOnceATickNeverEnds` and `TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName`. What is left shows only by chance, in `TestRandomFlipsGiveNoWrongAnswer`.
+
+**Cost.** A host that exits as hung saves no rows. The catalog is encoded once a second, which was not timed.
