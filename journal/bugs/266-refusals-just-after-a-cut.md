@@ -12,6 +12,7 @@
 So the default bound has the margin. A short one did not, since only a twelfth of it was kept for resuming.
 
 **Fix.** At least 6 s are kept. Under a bound of less than 72 s cold rows leave earlier, which may cost readers up to the usual 12%.
+The lab's run was not repeated, so the gain is worked out, and not measured.
 
 **What is left.** The simulation's bound is 6 s, and its link is already sending the oldest rows first. Its host is 1.5 s old before a cut of 3.2 s.
 Resuming takes 0.9 s, and the rows that fell due 1.2 more, so it reaches 6.4 s. Only a quicker resumption could help that.

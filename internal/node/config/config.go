@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/route"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -192,6 +193,17 @@ func (c *Config) BudgetsTo(to string) map[string]float64 {
 	return budgets
 }
 
+// CapacitiesTo is BudgetsTo, as far as the site may acknowledge that on each link back. It is what the links can carry.
+func (c *Config) CapacitiesTo(to string) map[string]float64 {
+	capacities := c.BudgetsTo(to)
+	for from, back := range c.Budgets(to) {
+		if forth, linked := capacities[from]; linked {
+			capacities[from] = min(forth, budget.Intake*back)
+		}
+	}
+	return capacities
+}
+
 // Sites returns where each site's machines are.
 func (c *Config) Sites() []sites.Site {
 	all := []sites.Site{{Name: c.Origin.Site, Networks: c.Origin.Networks, Nodes: Addresses(c.Origin.Nodes)}}
@@ -209,7 +221,7 @@ func (c *Config) Topology() route.Topology {
 		Origin: c.Origin.Site, Nodes: len(c.Origin.Nodes), Egress: float64(c.Origin.Egress),
 	}
 	for _, region := range c.Regions {
-		routed, holders := route.Region{Name: region.Name, Inbound: c.BudgetsTo(region.Name)}, region.Relays.Holders(c.Shape())
+		routed, holders := route.Region{Name: region.Name, Inbound: c.CapacitiesTo(region.Name)}, region.Relays.Holders(c.Shape())
 		routed.Relays, routed.Preferred = numberPreferred(holders, func(relay placement.Relay) string { return relay.Name })
 		routed.Shards, routed.ShardOf = numberPreferred(holders, shardOf)
 		topology.Regions = append(topology.Regions, routed)

@@ -174,7 +174,8 @@ func (s *rollbackService) crossingTimes(bytes int, share float64) map[string]*du
 	cluster := s.origin.watcher.Current()
 	times := map[string]*durationpb.Duration{}
 	budgets := cluster.Budgets(cluster.Origin.Site)
-	for region, bitsPerSecond := range budgets {
+	for region := range budgets {
+		bitsPerSecond := cluster.CapacitiesTo(region)[cluster.Origin.Site]
 		if egress := float64(cluster.Origin.Egress); egress > 0 {
 			bitsPerSecond = min(bitsPerSecond, egress/float64(len(budgets)))
 		}

@@ -17,7 +17,7 @@ var boundAhead = problem{"bound_ahead", warning}
 func (m *merger) warnOfBacklog(region *freshetv1.RegionStatus) {
 	var backlogBytes uint64
 	var bytesPerSecond float64
-	for from, budget := range m.cluster.BudgetsTo(region.Name) {
+	for from, budget := range m.cluster.CapacitiesTo(region.Name) {
 		bytesPerSecond += budget / 8
 		for _, part := range m.parts(from, region.Name) {
 			backlogBytes += part.BacklogBytes

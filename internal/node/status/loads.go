@@ -106,9 +106,10 @@ func (m *merger) inflowOf(region string) (in inflow) {
 		if link.To != region {
 			continue
 		}
-		widest = max(widest, float64(link.Budget))
+		capacity := m.cluster.CapacitiesTo(region)[link.From]
+		widest = max(widest, capacity)
 		if link.From == m.cluster.Origin.Site {
-			direct = float64(link.Budget)
+			direct = capacity
 		}
 		for _, part := range m.parts(link.From, link.To) {
 			in.used += float64(part.UsedBitsPerSecond)

@@ -69,6 +69,17 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 	}
 }
 
+func TestALoadIsPacedByWhatTheWayBackLetsALinkCarry(t *testing.T) {
+	cluster := &config.Config{
+		Partitions: 1, Groups: 1, Origin: config.Origin{Site: "training"},
+		Regions: []config.Region{{Name: "europe", Relays: placement.List{{Name: "europe-1"}}}},
+		Links:   []config.Link{{From: "training", To: "europe", Budget: 20e6}, {From: "europe", To: "training", Budget: 200e3}},
+	}
+	if got, _ := pacingRegions(time.Hour, cluster, nil); got[0].BytesPerSecond != 300e3 {
+		t.Errorf("a region that can take in 300 KB a second is %+v", got[0])
+	}
+}
+
 func TestRegionsDivideTheEgressAndAreUnheardByANewOrigin(t *testing.T) {
 	cluster := &config.Config{Partitions: 1, Groups: 1, Origin: config.Origin{Site: "training", Egress: 8000}}
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
