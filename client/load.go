@@ -60,8 +60,10 @@ func (o *Origin) newLoad(options LoadOptions) *Load {
 }
 
 // End takes the load out of the cluster's status.
-func (l *Load) End() {
-	ctx, cancel := context.WithTimeout(context.Background(), endLoadTimeout)
+func (l *Load) End() { l.end(context.Background()) }
+
+func (l *Load) end(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, endLoadTimeout)
 	defer cancel()
 	_, _ = l.call(ctx, &freshetv1.ReserveRequest{Finished: true})
 }

@@ -22,7 +22,7 @@ func (p *Publisher) submitPaced(ctx context.Context, b Batch) (*Receipt, error) 
 	if err != nil {
 		return nil, err
 	}
-	defer load.End()
+	defer load.end(waiting)
 
 	whole := &Receipt{rows: len(b.IDs) + len(b.Deletes), bytes: len(b.Values), grid: *b.RoundedTo}
 	for done := 0; done < whole.rows && err == nil; {

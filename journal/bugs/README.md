@@ -317,6 +317,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 499: [An import stalls after a change of leader, beside a region that nobody has heard](499-import-stalls-beside-an-unheard-region.md)
 - 500: [A surviving relay at times fills under half of its link](500-sibling-fills-half-its-link.md)
 - 509: [A paced load makes hosts refuse behind a very narrow way back](509-pacer-ignores-the-way-back.md)
+- 510: [A dead region held up every bulk batch](510-dead-region-holds-every-bulk-batch.md)
+- 511: [A bulk publish outlasted its deadline](511-bulk-publish-outlasts-its-deadline.md)
 - 425: [A killed trainer's request landed over an import](425-killed-trainer-lands-over-an-import.md)
 - 426: [One rescue of empty terms took 3.2 GB](426-rescue-with-many-terms.md)
 - 433: [A Python trainer could spin for ever on a refused batch](433-stored-refusal-passes-for-an-interrupt.md)

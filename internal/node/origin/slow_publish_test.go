@@ -119,3 +119,24 @@ func TestEmptyAnswersHaveTheirChecksums(t *testing.T) {
 		}
 	}
 }
+
+// The origin stops answering once the load has begun.
+func TestABulkPublishMakesNoCallThatOutlastsItsContext(t *testing.T) {
+	_, address := startOrigin(t)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	stall := func(call context.Context, method string, request, reply any, c *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if asked, _ := request.(*freshetv1.ReserveRequest); asked.GetRows() > 0 {
+			giveUp()
+			<-call.Done()
+		} else if asked.GetFinished() && call.Err() == nil {
+			t.Error("the publish waits for the origin after its context has ended")
+		}
+		return invoke(call, method, request, reply, c, options...)
+	}
+	batch := items(1, 1)
+	batch.Bulk = true
+	if _, err := openWriter(t, address, "loader", grpc.WithChainUnaryInterceptor(stall)).Publish(ctx, batch); err == nil {
+		t.Error("the publish succeeded")
+	}
+}

@@ -83,3 +83,19 @@ func TestARegionThatHasReturnedPastTheBoundHoldsNoRollbackBack(t *testing.T) {
 		t.Errorf("in 600 s the rollback got %.0f s of the link", got)
 	}
 }
+
+func TestADeadRegionHoldsBackOnlyTheFirstOfARunOfLoads(t *testing.T) {
+	const many = 1 << 30
+	for _, cutOff := range []bool{true, false} {
+		p := New()
+		for i, second := range []time.Duration{0, 3, 6, 7, 60} {
+			now := time.Hour + second*time.Second
+			p.Observe(target, bound, []Region{{Name: "asia", OutOfService: true, CutOff: cutOff, CompleteAt: now, BytesPerSecond: linkRate}})
+			p.Reserve(now, Request{Load: uint64(i)})
+			rows, _ := p.Reserve(now, Request{Load: uint64(i), Rows: many, RowBytes: rowBytes})
+			if wantAll := cutOff && (second == 6 || second == 7); (rows == many) != wantAll {
+				t.Errorf("cut off: %v: the load of second %d got %d rows", cutOff, second, rows)
+			}
+		}
+	}
+}

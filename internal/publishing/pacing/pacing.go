@@ -71,6 +71,7 @@ type Pacer struct {
 	regions   []Region
 	// lastInService has each region as it was when it last may have been serving.
 	lastInService map[string]Region
+	absences      map[string]absence
 	// grants go back for one bound.
 	grants []grant
 	// paidUntil is, by region, when a link that ran at overdrive would have carried all that was granted.
@@ -99,6 +100,7 @@ func (p *Pacer) Observe(target, bound time.Duration, regions []Region) {
 	for i, region := range regions {
 		p.regions[i] = p.bridgeGap(region)
 	}
+	p.followAbsences()
 }
 
 // bridgeGap takes a region that seems out of service for one that has had no rows since its last good report, until that would
@@ -129,7 +131,7 @@ func (p *Pacer) RetryAfter() time.Duration {
 // even if their reports did not yet say so. A script may well start a load the moment that the hosts are ready.
 func (p *Pacer) regionsPacing(now time.Duration, load *Load) []Region {
 	if now-load.began < reportLag {
-		return p.regions
+		return slices.DeleteFunc(slices.Clone(p.regions), p.isSurelyAbsent)
 	}
 	return p.regionsInService()
 }

@@ -68,6 +68,9 @@ class OriginReader:
         """Asks how many rows of a load the regions have room for."""
         return self._ask(0, Node.reserve, request, lambda asked, answer: answer.rows <= asked.rows)
 
+    def _call_timeout(self) -> float:
+        return min(_TIMEOUT, self._deadline - time.monotonic())
+
     def _ask(
         self,
         group: int,
@@ -77,7 +80,7 @@ class OriginReader:
     ) -> _Answer:
         while (leader := self._leaders.wait_for(group, self._deadline)) and self._wanted():
             try:
-                answer = sheltered(lambda: call(leader, request, _TIMEOUT).result())
+                answer = sheltered(lambda: call(leader, request, self._call_timeout()).result())
                 if intact(request, answer):
                     return answer
             except ValueError:

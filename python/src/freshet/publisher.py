@@ -246,11 +246,11 @@ class Publisher:
                     receipt._wait_for_new_parts()  # A refusal must not wait for the room that the rest would need.
         finally:
             self._overtaken.pop(receipt, None)
-        sheltered(partial(self._end_load, load))
+        sheltered(partial(self._end_load, load, receipt._deadline))
 
-    def _end_load(self, load: int) -> None:
+    def _end_load(self, load: int, deadline: float) -> None:
         with contextlib.suppress(FreshetError, TimeoutError):  # The origin also forgets a load that falls silent.
-            self._reserve(load, ReserveRequest(finished=True), time.monotonic() + _END_LOAD_TIMEOUT)
+            self._reserve(load, ReserveRequest(finished=True), min(deadline, time.monotonic() + _END_LOAD_TIMEOUT))
 
     def _reserve(self, load: int, request: ReserveRequest, deadline: float) -> ReserveResponse:
         request.load, request.name = load, self._stamp.writer

@@ -2,12 +2,16 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from freshet import Publisher, Reader
 from freshet.local import Cluster
+from freshet.node import Node
+from freshet.origin import OriginReader
+from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 
 TABLES = [{"name": "live", "format": "fp32", "dimension": 4}, {"name": "backfill", "format": "fp32", "dimension": 64}]
 SETTINGS = {"staleness": {"target": "7s", "bound": "10s"}, "partitions": 6, "groups": 3}
@@ -39,3 +43,11 @@ def test_a_bulk_publish_that_outlasts_the_bound_and_the_timeout_fails_no_lookup(
         publisher.timeout = 1
         with pytest.raises(TimeoutError):
             publisher.publish("backfill", ids, weights, bulk=True)
+
+
+def test_a_request_for_room_does_not_outlast_the_timeout(monkeypatch):
+    reserve = Mock(return_value=Mock(result=ReserveResponse))
+    monkeypatch.setattr(Node, "reserve", reserve)
+    OriginReader(Mock(), 6, 3, lambda: True, time.monotonic() + 0.5).reserve(ReserveRequest())
+    _, _, timeout = reserve.call_args.args
+    assert timeout <= 0.5
