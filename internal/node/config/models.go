@@ -115,11 +115,18 @@ func (c *Config) AllModels() []Model {
 	return append([]Model{base}, c.Models...)
 }
 
-// RecordedModel returns a model as the origin has recorded it. The catalog has no target for the base model, so that one's staleness is the file's.
+// RecordedModel returns a model as the origin has recorded it. The catalog has no target for the base model, so that is the file's.
+// If the file has another bound too, its target counts only as far as it leaves the usual part of the recorded one.
 func (c *Config) RecordedModel(recorded *catalog.Catalog, name partition.Model) Model {
 	model := Model{Name: name, Staleness: c.Staleness, Share: recorded.ShareOf(name)}
-	if name != partition.BaseModel {
+	switch {
+	case name != partition.BaseModel:
 		model.Staleness = Staleness{Target: recorded.Models[name].Target, Bound: recorded.Models[name].Bound}
+	case recorded == nil || recorded.Bound == c.Staleness.Bound:
+	case recorded.Bound == 0:
+		model.Staleness.Bound = 0
+	default:
+		model.Staleness = Staleness{Target: min(c.Staleness.Target, recorded.Bound/3*2), Bound: recorded.Bound}
 	}
 	return model
 }
