@@ -1,11 +1,11 @@
 package e2e
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func startForRankersWithHistory(t *testing.T) cluster {
@@ -119,17 +119,47 @@ func TestAnExportOfAMomentBeforeACompletionLeavesItsImportUnfinished(t *testing.
 	}
 }
 
+// killFirstImport leaves the origin with a part of a checkpoint.
+func (c cluster) killFirstImport() (checkpoint string) {
+	checkpoint = c.checkpointOf(1, 70_000, 4) // two chunks, of which the second waits for minutes
+	importing := c.launch("import", checkpoint, "--rate", "1kbps", "--unpaced")
+	c.await(func() error {
+		for name := range c.model() {
+			if name.table == "items" {
+				return nil
+			}
+		}
+		return errors.New("the import has published no row")
+	})
+	c.must(importing.Process.Kill())
+	_ = importing.Wait() // it was killed
+	return checkpoint
+}
+
 func TestAnExportOfAMomentInTheFirstImportDeletesNothingUnasked(t *testing.T) {
-	if knownbug.StillFails(t, "want a refusal") {
-		return
-	}
-	c, export := startForRankersWithHistory(t), t.TempDir()
-	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "the first", Progress: func() float64 { return 0.5 }})
-	c.must(err)
-	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c, killed, past, whole := startForRankersWithHistory(t), t.TempDir(), t.TempDir(), t.TempDir()
+	checkpoint := c.killFirstImport()
 	halfWay := c.awaitRestorePoint()
-	c.mustCommand("import", c.checkpointOf(1, 300, 4))
-	load.End()
-	c.mustCommand("export", export, "--at", halfWay)
-	c.checkCommandRefused("lacks 200 rows", "import", export)
+	c.mustCommand("export", killed)
+	c.mustCommand("import", checkpoint)
+	after := c.awaitRestorePoint()
+	c.mustCommand("export", past, "--at", halfWay)
+	c.refusedRollback("still being filled", "--to", halfWay)
+	c.mustCommand("export", whole, "--at", after)
+	for _, export := range []string{killed, past} {
+		c.checkCommandRefused("the export lacks", "import", export)
+	}
+	c.mustCommand("import", c.checkpointOf(1, 70_100, 4))
+	c.mustCommand("import", whole)
+}
+
+func TestAnOperatorCanGiveUpAKilledFirstImport(t *testing.T) {
+	c := startForRankers(t)
+	c.killFirstImport()
+	c.mustCommand("release", "complete", "base", "--force")
+	completions, err := c.origin().Completions(c.ctx)
+	c.must(err)
+	if imports := completions[0].FirstImports; len(imports) != 1 || imports[0].Ended == nil {
+		t.Errorf("the first imports are %v", imports)
+	}
 }

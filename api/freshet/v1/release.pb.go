@@ -189,7 +189,9 @@ type RecordLoadRequest struct {
 	// The full names of the tables that it writes.
 	Tables []string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
 	// All its rows have been acknowledged.
-	Finished      bool `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"`
+	Finished bool `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"`
+	// Those of the tables for which it has no rows.
+	WithoutRows   []string `protobuf:"bytes,4,rep,name=without_rows,json=withoutRows,proto3" json:"without_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *RecordLoadRequest) GetFinished() bool {
 		return x.Finished
 	}
 	return false
+}
+
+func (x *RecordLoadRequest) GetWithoutRows() []string {
+	if x != nil {
+		return x.WithoutRows
+	}
+	return nil
 }
 
 type RecordLoadResponse struct {
@@ -805,11 +814,12 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\x03 \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +
 	"\rtightest_site\x18\x04 \x01(\tR\ftightestSiteB\r\n" +
-	"\v_room_bytes\"[\n" +
+	"\v_room_bytes\"~\n" +
 	"\x11RecordLoadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x1a\n" +
-	"\bfinished\x18\x03 \x01(\bR\bfinished\"\x14\n" +
+	"\bfinished\x18\x03 \x01(\bR\bfinished\x12!\n" +
+	"\fwithout_rows\x18\x04 \x03(\tR\vwithoutRows\"\x14\n" +
 	"\x12RecordLoadResponse\"B\n" +
 	"\x16CompleteReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -76,7 +76,7 @@ func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
 func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type ListTablesRequest struct {
@@ -243,7 +243,9 @@ type Completion struct {
 	// Like versions, for the last time that it was completed again, or imported into while it was live nowhere.
 	Filled []uint64 `protobuf:"fixed64,6,rep,packed,name=filled,proto3" json:"filled,omitempty"`
 	// An import into it is unfinished, or the cluster's first load is running.
-	Importing     bool `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`
+	Importing bool `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`
+	// The newest imports into empty tables. Only a model's first release has any.
+	FirstImports  []*FirstImport `protobuf:"bytes,8,rep,name=first_imports,json=firstImports,proto3" json:"first_imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,68 @@ func (x *Completion) GetImporting() bool {
 	return false
 }
 
+func (x *Completion) GetFirstImports() []*FirstImport {
+	if x != nil {
+		return x.FirstImports
+	}
+	return nil
+}
+
+// FirstImport says between which versions a table had only some of its first rows.
+type FirstImport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each group's version before the first row.
+	Began []uint64 `protobuf:"fixed64,1,rep,packed,name=began,proto3" json:"began,omitempty"`
+	// Each group's version after the last row. There are none until the import has finished.
+	Ended         []uint64 `protobuf:"fixed64,2,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstImport) Reset() {
+	*x = FirstImport{}
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstImport) ProtoMessage() {}
+
+func (x *FirstImport) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstImport.ProtoReflect.Descriptor instead.
+func (*FirstImport) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FirstImport) GetBegan() []uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *FirstImport) GetEnded() []uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -343,7 +407,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +419,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +432,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRequest) GetTable() string {
@@ -426,7 +490,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +502,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +515,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListResponse) GetIds() []uint64 {
@@ -515,7 +579,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +591,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +604,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -573,7 +637,7 @@ type DropResponse struct {
 
 func (x *DropResponse) Reset() {
 	*x = DropResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +649,7 @@ func (x *DropResponse) String() string {
 func (*DropResponse) ProtoMessage() {}
 
 func (x *DropResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +662,7 @@ func (x *DropResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropResponse.ProtoReflect.Descriptor instead.
 func (*DropResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DropResponse) GetVersion() uint64 {
@@ -620,7 +684,7 @@ type ExpireRequest struct {
 
 func (x *ExpireRequest) Reset() {
 	*x = ExpireRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +696,7 @@ func (x *ExpireRequest) String() string {
 func (*ExpireRequest) ProtoMessage() {}
 
 func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +709,7 @@ func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpireRequest) GetTable() string {
@@ -679,7 +743,7 @@ type ExpireResponse struct {
 
 func (x *ExpireResponse) Reset() {
 	*x = ExpireResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +755,7 @@ func (x *ExpireResponse) String() string {
 func (*ExpireResponse) ProtoMessage() {}
 
 func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +768,7 @@ func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireResponse.ProtoReflect.Descriptor instead.
 func (*ExpireResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExpireResponse) GetRows() uint64 {
@@ -754,7 +818,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +830,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +843,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -927,7 +991,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1003,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1016,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -1031,7 +1095,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1107,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1120,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReopenRequest) GetGroup() uint32 {
@@ -1091,7 +1155,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1167,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1180,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReopenResponse) GetWasClosed() bool {
@@ -1143,7 +1207,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1219,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1232,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -1197,7 +1261,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1273,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1286,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -1259,7 +1323,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1335,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1348,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holding) GetNode() string {
@@ -1328,7 +1392,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1404,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1417,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -1410,7 +1474,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[19]
+	mi := &file_freshet_v1_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1486,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[19]
+	mi := &file_freshet_v1_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1499,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -1468,7 +1532,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
 	"\x06Guards\x12\x19\n" +
 	"\bmax_norm\x18\x01 \x01(\x01R\amaxNorm\x12\x19\n" +
-	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xc6\x01\n" +
+	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\x84\x02\n" +
 	"\n" +
 	"Completion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
@@ -1477,7 +1541,11 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x1a\n" +
 	"\bunproved\x18\x05 \x01(\bR\bunproved\x12\x16\n" +
 	"\x06filled\x18\x06 \x03(\x06R\x06filled\x12\x1c\n" +
-	"\timporting\x18\a \x01(\bR\timporting\"\x9b\x01\n" +
+	"\timporting\x18\a \x01(\bR\timporting\x12<\n" +
+	"\rfirst_imports\x18\b \x03(\v2\x17.freshet.v1.FirstImportR\ffirstImports\"9\n" +
+	"\vFirstImport\x12\x14\n" +
+	"\x05began\x18\x01 \x03(\x06R\x05began\x12\x14\n" +
+	"\x05ended\x18\x02 \x03(\x06R\x05ended\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -1596,63 +1664,65 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_freshet_v1_table_proto_goTypes = []any{
 	(RescueRequest_Doubtful)(0), // 0: freshet.v1.RescueRequest.Doubtful
 	(*ListTablesRequest)(nil),   // 1: freshet.v1.ListTablesRequest
 	(*ListTablesResponse)(nil),  // 2: freshet.v1.ListTablesResponse
 	(*Guards)(nil),              // 3: freshet.v1.Guards
 	(*Completion)(nil),          // 4: freshet.v1.Completion
-	(*ListRequest)(nil),         // 5: freshet.v1.ListRequest
-	(*ListResponse)(nil),        // 6: freshet.v1.ListResponse
-	(*DropRequest)(nil),         // 7: freshet.v1.DropRequest
-	(*DropResponse)(nil),        // 8: freshet.v1.DropResponse
-	(*ExpireRequest)(nil),       // 9: freshet.v1.ExpireRequest
-	(*ExpireResponse)(nil),      // 10: freshet.v1.ExpireResponse
-	(*RescueRequest)(nil),       // 11: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),      // 12: freshet.v1.RescueResponse
-	(*ReopenRequest)(nil),       // 13: freshet.v1.ReopenRequest
-	(*ReopenResponse)(nil),      // 14: freshet.v1.ReopenResponse
-	(*ExplainRequest)(nil),      // 15: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 16: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 17: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 18: freshet.v1.RegionHolding
-	nil,                         // 19: freshet.v1.ListTablesResponse.GuardsEntry
-	(*RescueRequest_Term)(nil),  // 20: freshet.v1.RescueRequest.Term
-	(*Table)(nil),               // 21: freshet.v1.Table
-	(*durationpb.Duration)(nil), // 22: google.protobuf.Duration
+	(*FirstImport)(nil),         // 5: freshet.v1.FirstImport
+	(*ListRequest)(nil),         // 6: freshet.v1.ListRequest
+	(*ListResponse)(nil),        // 7: freshet.v1.ListResponse
+	(*DropRequest)(nil),         // 8: freshet.v1.DropRequest
+	(*DropResponse)(nil),        // 9: freshet.v1.DropResponse
+	(*ExpireRequest)(nil),       // 10: freshet.v1.ExpireRequest
+	(*ExpireResponse)(nil),      // 11: freshet.v1.ExpireResponse
+	(*RescueRequest)(nil),       // 12: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),      // 13: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),       // 14: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),      // 15: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),      // 16: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),     // 17: freshet.v1.ExplainResponse
+	(*Holding)(nil),             // 18: freshet.v1.Holding
+	(*RegionHolding)(nil),       // 19: freshet.v1.RegionHolding
+	nil,                         // 20: freshet.v1.ListTablesResponse.GuardsEntry
+	(*RescueRequest_Term)(nil),  // 21: freshet.v1.RescueRequest.Term
+	(*Table)(nil),               // 22: freshet.v1.Table
+	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	21, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	22, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
 	4,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
-	19, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
-	20, // 3: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	20, // 4: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	0,  // 5: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	17, // 6: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	18, // 7: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	17, // 8: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	22, // 9: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	3,  // 10: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
-	1,  // 11: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	5,  // 12: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	7,  // 13: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	9,  // 14: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
-	11, // 15: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	13, // 16: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	15, // 17: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 18: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	6,  // 19: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	8,  // 20: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	10, // 21: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
-	12, // 22: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	14, // 23: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	16, // 24: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
+	5,  // 3: freshet.v1.Completion.first_imports:type_name -> freshet.v1.FirstImport
+	21, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	21, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	0,  // 6: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
+	18, // 7: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	19, // 8: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	18, // 9: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	23, // 10: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	3,  // 11: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
+	1,  // 12: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	6,  // 13: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	8,  // 14: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	10, // 15: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	12, // 16: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	14, // 17: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	16, // 18: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 19: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	7,  // 20: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	9,  // 21: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	11, // 22: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	13, // 23: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	15, // 24: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	17, // 25: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }
@@ -1661,14 +1731,14 @@ func file_freshet_v1_table_proto_init() {
 		return
 	}
 	file_freshet_v1_directory_proto_init()
-	file_freshet_v1_table_proto_msgTypes[10].OneofWrappers = []any{}
+	file_freshet_v1_table_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

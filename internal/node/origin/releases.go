@@ -127,7 +127,7 @@ func (s *releaseService) expectedBytes(model partition.Model, shapes map[string]
 
 // RecordLoad is part of the ReleaseService.
 func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) (_ *freshetv1.RecordLoadResponse, err error) {
-	if err := s.origin.groups.barrier(ctx, 0); err != nil || !s.origin.ledgers[0].Catalog().HasReleases() {
+	if err := s.recordFirstImport(ctx, request); err != nil || !s.origin.ledgers[0].Catalog().HasReleases() {
 		return &freshetv1.RecordLoadResponse{}, asStatus(err)
 	}
 	var versions []row.Version
@@ -148,6 +148,12 @@ func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.Reco
 
 // CompleteRelease is part of the ReleaseService.
 func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1.CompleteReleaseRequest) (*freshetv1.CompleteReleaseResponse, error) {
+	if request.Force {
+		filled := &freshetv1.RecordLoadRequest{Tables: fullNames(s.origin.replica.Catalog(), request.Name), Finished: true}
+		if err := s.recordFirstImport(ctx, filled); err != nil {
+			return nil, asStatus(err)
+		}
+	}
 	versions, err := s.takeVersions(ctx)
 	if err != nil {
 		return nil, asStatus(err)

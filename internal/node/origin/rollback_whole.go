@@ -33,12 +33,16 @@ func (s *rollbackService) checkNotCutBack(ctx context.Context, r ledger.Rollback
 	}
 	recorded, _ := known.Release(r.Release)
 	isLater := func(filled row.Version) bool { return !to.After(filled.Time()) }
-	if recorded.State != catalog.Loading && !slices.ContainsFunc(recorded.Filled, isLater) {
+	first, wasImporting := s.origin.firstImportAt(r.Release, to)
+	if recorded.State != catalog.Loading && !slices.ContainsFunc(recorded.Filled, isLater) && !wasImporting {
 		return nil
 	}
 	total, err := s.count(ctx, r)
 	if err != nil || total.Deleted == 0 {
 		return err
+	}
+	if wasImporting && first.Ended == nil {
+		return refusal("release %s was still being filled at %s, by an import that has not finished, and lacked %d rows: add --force to delete them", r.Release, formatTime(to), total.Deleted)
 	}
 	return refusal("release %s was still being filled at %s, and lacked %d rows: choose a later time, or add --force to delete them", r.Release, formatTime(to), total.Deleted)
 }

@@ -65,12 +65,8 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 		completion := &freshetv1.Completion{Release: name, Model: release.Model.String(), Complete: release.State == catalog.Complete}
 		completion.Unproved = !o.isRescueOver() || len(release.Loads) > 0
 		completion.Importing = isFirstLoad || len(release.Loads) > 0
-		for _, version := range release.Versions {
-			completion.Versions = append(completion.Versions, uint64(version))
-		}
-		for _, version := range release.Filled {
-			completion.Filled = append(completion.Filled, uint64(version))
-		}
+		completion.Versions, completion.Filled = describeVersions(release.Versions), describeVersions(release.Filled)
+		completion.FirstImports = o.describeFirstImports(name)
 		all = append(all, completion)
 	}
 	return all

@@ -23,7 +23,7 @@ func TestAGuessKnowsEveryKindOfEntry(t *testing.T) {
 	harmless := []string{
 		"kindMerged", "kindRetryQuery", "kindExpiryClock", "kindGrids", "kindRollback", "kindTerm", "kindOverride", "kindWitness", "kindRegister",
 		"kindKey", "kindSalvage", "kindReopen", "kindRetiredSources", "kindRetiredForgotten", "kindNotes", "kindBeginDigest", "kindStepDigest",
-		"kindForeignSalvage",
+		"kindForeignSalvage", "kindImport",
 	}
 	known := slices.Concat(kindsIn(t, "orphan.go", "take"), harmless)
 	for _, kind := range kindsIn(t, "ledger.go", "Apply") {

@@ -19,14 +19,8 @@ var errHasRows = errors.New("the table has rows")
 // findEmptyTables fills wasEmpty for the files' larger tables. It must follow the opening
 // of the writer, after which no publish of an earlier run can arrive.
 func (m *importer) findEmptyTables(ctx context.Context, files *contents) error {
-	rows := map[client.Table]int64{}
-	for _, s := range files.sources {
-		for _, b := range s.blocks {
-			rows[b.table] += b.rows
-		}
-	}
 	m.wasEmpty = map[client.Table]bool{}
-	for table, count := range rows {
+	for table, count := range files.rowsByTable() {
 		if table.Dimension == 0 || count < int64(m.ids.partitions)*rowsWorthAListing {
 			continue
 		}
@@ -37,6 +31,16 @@ func (m *importer) findEmptyTables(ctx context.Context, files *contents) error {
 		m.wasEmpty[table] = err == nil
 	}
 	return nil
+}
+
+func (c *contents) rowsByTable() map[client.Table]int64 {
+	rows := map[client.Table]int64{}
+	for _, s := range c.sources {
+		for _, b := range s.blocks {
+			rows[b.table] += b.rows
+		}
+	}
+	return rows
 }
 
 // checkEmpty returns errHasRows unless a slice's first page is empty, and is also its last.

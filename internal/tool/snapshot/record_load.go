@@ -38,7 +38,11 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 		partial = files.partialTables()
 		m.note("these tables were exported while their release was loading, so import the rest of it before you complete it", partial)
 	}
+	rows := files.rowsByTable()
 	for _, table := range files.tables {
+		if rows[table] == 0 {
+			request.WithoutRows = append(request.WithoutRows, table.Name)
+		}
 		if !slices.Contains(partial, table.Name) {
 			request.Tables = append(request.Tables, table.Name)
 		}

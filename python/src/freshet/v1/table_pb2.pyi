@@ -41,7 +41,7 @@ class Guards(_message.Message):
     def __init__(self, max_norm: _Optional[float] = ..., max_move: _Optional[float] = ...) -> None: ...
 
 class Completion(_message.Message):
-    __slots__ = ("release", "model", "complete", "versions", "unproved", "filled", "importing")
+    __slots__ = ("release", "model", "complete", "versions", "unproved", "filled", "importing", "first_imports")
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     MODEL_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
@@ -49,6 +49,7 @@ class Completion(_message.Message):
     UNPROVED_FIELD_NUMBER: _ClassVar[int]
     FILLED_FIELD_NUMBER: _ClassVar[int]
     IMPORTING_FIELD_NUMBER: _ClassVar[int]
+    FIRST_IMPORTS_FIELD_NUMBER: _ClassVar[int]
     release: str
     model: str
     complete: bool
@@ -56,7 +57,16 @@ class Completion(_message.Message):
     unproved: bool
     filled: _containers.RepeatedScalarFieldContainer[int]
     importing: bool
-    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ..., filled: _Optional[_Iterable[int]] = ..., importing: bool = ...) -> None: ...
+    first_imports: _containers.RepeatedCompositeFieldContainer[FirstImport]
+    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ..., filled: _Optional[_Iterable[int]] = ..., importing: bool = ..., first_imports: _Optional[_Iterable[_Union[FirstImport, _Mapping]]] = ...) -> None: ...
+
+class FirstImport(_message.Message):
+    __slots__ = ("began", "ended")
+    BEGAN_FIELD_NUMBER: _ClassVar[int]
+    ENDED_FIELD_NUMBER: _ClassVar[int]
+    began: _containers.RepeatedScalarFieldContainer[int]
+    ended: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, began: _Optional[_Iterable[int]] = ..., ended: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("table", "partition", "without_values", "for_rescue")
