@@ -35,6 +35,9 @@ func (l *Ledger) applyCatalog(now time.Duration, body []byte) error {
 	if err != nil {
 		return errMalformed
 	}
+	c := l.changes
+	c.Survived = c.Survived.afterCatalog(l.completionsIn(l.Catalog()), l.completionsIn(l.Catalog().Merge(proposed)))
+	l.setChanges(c)
 	l.record(now, proposed)
 	return nil
 }

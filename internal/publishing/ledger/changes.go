@@ -76,6 +76,9 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 	if len(p.writer) > 0 || hasRows && !ofLastSalvage {
 		c.Use.ByOthers = version
 	}
+	if len(p.writer) == 0 && !hasRows {
+		c.Survived = c.Survived.afterTaking(version)
+	}
 	if hasRows && p.rescue {
 		c.Salvages = c.Salvages.afterRescue(c.Written, version)
 	}

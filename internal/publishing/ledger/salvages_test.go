@@ -2,12 +2,15 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/knownbug"
 )
@@ -137,11 +140,12 @@ func TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother(t *testing.T
 
 func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {
 	f := newForked(t)
+	backedUp := f.mustApply(OpenEntry(noon, Stamp{}))
 	f.mustApply(TermEntry(TermID(8, true)), nil)
-	resumed := f.mustApply(changeOfRow(afterTheLoss, 1, 2))
+	resumed := f.mustApply(OpenEntry(afterTheLoss, Stamp{}))
 	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
 	f.reload()
-	for version, want := range map[row.Version]Survival{f.fork: Whole, f.lostAt(1): Unsalvaged, resumed: Whole} {
+	for version, want := range map[row.Version]Survival{backedUp: Whole, f.lostAt(1): Unsalvaged, resumed: Whole} {
 		if got := f.SurvivalOf(table, version); got != want {
 			t.Errorf("version %d: got %v, want %v", version, got, want)
 		}
@@ -212,15 +216,32 @@ func TestAMergeSparesARowThatATrainerGaveItsOwnBytesOnABackup(t *testing.T) {
 }
 
 func TestALogProvesNoLostVersionThoughItsClockWasBehind(t *testing.T) {
-	if knownbug.StillFails(t, "a lost version is proved") {
-		return
-	}
 	f := newForked(t)
+	logCompletion := func(release string, version row.Version) {
+		known := cmp.Or(f.Catalog(), &catalog.Catalog{})
+		next, err := known.Edit(0, func(edit catalog.Edit) error {
+			shapes := map[string]catalog.Shape{"items": {Format: row.FP16, Dimension: 2}}
+			return errors.Join(edit.Create(partition.BaseModel, release, shapes, 0), edit.Complete(release, []row.Version{version}))
+		})
+		f.mustApply(CatalogEntry(next), err)
+	}
+	own, lost := f.mustApply(OpenEntry(noon, Stamp{})), f.lostAt(1)
+	logCompletion("own", own)
 	f.mustApply(TermEntry(TermID(8, true)), nil)
 	f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
 	f.mustApply(changeOfRow(afterTheLoss, 1, 3))
-	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
-	if f.SurvivalOf(table, f.lostAt(1)) == Whole {
-		t.Error("a lost version is proved")
+	for range mostTaken {
+		f.mustApply(OpenEntry(afterTheLoss, Stamp{}))
 	}
+	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	check := func(when string) {
+		f.reload()
+		if f.SurvivalOf(table, lost) == Whole || f.SurvivalOf(table, own) != Whole {
+			t.Errorf("%s, the lost completion is %v, and the log's own %v", when, f.SurvivalOf(table, lost), f.SurvivalOf(table, own))
+		}
+	}
+	check("before the regions hand it back")
+	logCompletion("lost", lost)
+	logCompletion("later", own)
+	check("afterwards")
 }

@@ -7,10 +7,15 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-const mostSkippedSpans = 64
+const (
+	mostSkippedSpans = 64
+	// mostTaken is how many versions may be taken between a completion's own and its record, if the log is to prove it.
+	mostTaken = 128
+)
 
 // survived is a value, like the changes that it is part of. Its slice and its map are only ever replaced.
 type survived struct {
@@ -18,6 +23,11 @@ type survived struct {
 	Logged row.Version `json:",omitempty"`
 	// Skipped has the versions that the log passed over at its last restarts. If it was restored then, a lost log may have issued them.
 	Skipped []versionSpan `json:",omitempty"`
+	// Taken has the last versions that were issued for no row and no writer, as a completion's are.
+	Taken []row.Version `json:",omitempty"`
+	// NotTaken has those of the catalog's completions that were not among them when the group logged it. They
+	// may be a lost log's, though this one has versions on both sides of them: its clocks may have been behind.
+	NotTaken []row.Version `json:",omitempty"`
 	// Salvaged has, for each table of which a salvage was imported, the version up to which that had every change.
 	Salvaged map[row.Table]row.Version `json:",omitempty"`
 }
@@ -40,6 +50,35 @@ func (c changes) loggedUpTo(last row.Version) row.Version {
 func (s survived) afterRestart(last, first row.Version) survived {
 	s.Skipped = slices.Concat(s.Skipped[max(0, len(s.Skipped)+1-mostSkippedSpans):], []versionSpan{{last + 1, first - 1}})
 	return s
+}
+
+func (s survived) afterTaking(version row.Version) survived {
+	s.Taken = slices.Concat(s.Taken[max(0, len(s.Taken)+1-mostTaken):], []row.Version{version})
+	return s
+}
+
+// took reports whether a completion's version is this log's own, given those of the catalog that the group has logged.
+func (s survived) took(version row.Version, logged []row.Version) bool {
+	return slices.Contains(s.Taken, version) || slices.Contains(logged, version) && !slices.Contains(s.NotTaken, version)
+}
+
+// afterCatalog takes in the completions of the group's last catalog, and of its next.
+func (s survived) afterCatalog(last, next []row.Version) survived {
+	s.NotTaken = slices.DeleteFunc(slices.Clone(next), func(version row.Version) bool { return s.took(version, last) })
+	return s
+}
+
+// completionsIn lists the group's versions at which a catalog's releases were completed.
+func (l *Ledger) completionsIn(logged *catalog.Catalog) (versions []row.Version) {
+	for _, name := range logged.ReleaseNames() {
+		release := logged.Releases[name]
+		for _, byGroup := range [][]row.Version{release.Versions, release.Latest} {
+			if l.group < len(byGroup) {
+				versions = append(versions, byGroup[l.group])
+			}
+		}
+	}
+	return versions
 }
 
 func (s survived) logHad(version row.Version) bool {
@@ -68,10 +107,11 @@ const (
 
 // SurvivalOf may be called at any time.
 func (l *Ledger) SurvivalOf(table row.Table, version row.Version) Survival {
+	logged := l.completionsIn(l.Catalog()) // first, since applyCatalog changes it last
 	c := l.currentChanges()
 	frontier, salvaged := c.Survived.Salvaged[table]
 	switch {
-	case c.Survived.logHad(version), version <= frontier, version > c.ClosedAt:
+	case c.Survived.logHad(version) && c.Survived.took(version, logged), version <= frontier, version > c.ClosedAt:
 		return Whole
 	case salvaged:
 		return PartlySalvaged

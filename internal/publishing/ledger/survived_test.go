@@ -14,7 +14,8 @@ import (
 
 func TestOnlyTheLogOrASalvageProvesACompletion(t *testing.T) {
 	f := newFixture(t)
-	logged := f.mustApply(changeOfRow(noon, 1, 1))
+	logged := f.mustApply(OpenEntry(noon, Stamp{}))
+	f.mustApply(changeOfRow(noon, 1, 1))
 	lost, later := logged.Next(noon.Add(time.Minute)), noon.Add(time.Hour)
 	expect := func(version row.Version, want Survival) {
 		t.Helper()
