@@ -99,6 +99,9 @@ func (b *bucket) expect(pattern string, arguments ...string) {
 func (b *bucket) upload(checkpoint string) {
 	files, err := filepath.Glob("../internal/tool/snapshot/testdata/checkpoints/" + checkpoint + "/*")
 	b.must(err)
+	if filepath.Base(files[0]) == ".metadata" { // a save writes that last
+		files = append(files[1:], files[0])
+	}
 	for _, file := range files {
 		contents, err := os.ReadFile(file)
 		b.must(err)

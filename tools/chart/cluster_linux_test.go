@@ -130,6 +130,7 @@ func TestTheRenderedPodsMakeAClusterThatOutlivesTheirAddresses(t *testing.T) {
 	console := c.pods["freshet-console"]
 	model := os.DirFS(filepath.Join(checkout, "internal/tool/snapshot/testdata/checkpoints/trainer-distcp"))
 	must(t, os.CopyFS(filepath.Join(console.root, "tmp/model"), model))
+	must(t, os.Chtimes(filepath.Join(console.root, "tmp/model/.metadata"), time.Time{}, time.Now())) // a save writes that last
 
 	c.schedule("")
 	for _, p := range c.pods {

@@ -19,9 +19,6 @@ import (
 // timeGrain is how coarsely a file system or a store may record when a file was written.
 const timeGrain = time.Second
 
-// mostSlowdown is how many times as slowly as its earlier files a copy may write the next, and still be taken for one copy.
-const mostSlowdown = 4
-
 var (
 	// partialName matches what download tools call a file, or put beside it, until they have all of it. It captures the file's name.
 	partialName = regexp.MustCompile(`(?i)^(.*\.(?:safetensors|distcp|metadata))[._]+(?:part|partial|incomplete|crdownload|download|aria2|st|gstmp|tmp)$`)
@@ -74,31 +71,16 @@ func (f *fileSet) checkTimes() error {
 	return nil
 }
 
-// checkListedLast relies on a save writing its index or .metadata last. If only some of the files are newer than that, a later
-// save has replaced those and then stopped. If all are, they may be of a copy that began with the list, and then came at one pace.
+// checkListedLast relies on a save writing its index or .metadata last. A file that is newer may be of a later save that has stopped.
+// A copy can leave the very same times, so only the operator can tell.
 func checkListedLast(list string, sources []*source) error {
 	listed, err := paths.Modified(list)
 	if err != nil || len(sources) == 0 {
 		return err
 	}
-	const remedy = "so a later save into this folder has not finished: import a whole save. " +
-		"If the files are a copy of one, which gave them new times, add --ignore-times"
-	sorted := slices.SortedFunc(slices.Values(sources), byTime)
-	first, last := sorted[0], sorted[len(sorted)-1]
-	if last.first.Modified.Sub(listed) <= timeGrain {
-		return nil
-	}
-	if !first.first.Modified.After(listed) {
-		return fmt.Errorf("%s was written after %s, and %s before it, "+remedy, last.path, list, first.path)
-	}
-	var copied int64
-	for i, next := range sorted[1:] {
-		before := sorted[i].first
-		copied += before.Size
-		atThatPace := before.Modified.Sub(listed).Seconds() * float64(next.first.Size) / float64(copied)
-		if pause := next.first.Modified.Sub(before.Modified); (pause - timeGrain).Seconds() > mostSlowdown*atThatPace {
-			return fmt.Errorf("%s was written %v after %s, and both after %s, "+remedy, next.path, pause.Round(time.Second), sorted[i].path, list)
-		}
+	if last := slices.MaxFunc(sources, byTime); last.first.Modified.Sub(listed) > timeGrain {
+		return fmt.Errorf("%s was written after %s, so a later save into this folder may not have finished: import a whole save. "+
+			"If the files are a copy of one, which gave them new times, add --ignore-times", last.path, list)
 	}
 	return nil
 }
