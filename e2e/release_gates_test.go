@@ -215,3 +215,30 @@ func TestARetirementDropsAllItsTablesAtOneVersion(t *testing.T) {
 		t.Errorf("the tables were dropped at %q", versions)
 	}
 }
+
+func TestARegionThatIsPutBackFollowsALaterPromotionInAllRegions(t *testing.T) {
+	plan := smallest()
+	plan.Settings, plan.Regions = rankerSettings, []string{"asia", "europe"}
+	c := start(t, plan)
+	awaitLive := func(want string) {
+		c.await(func() error {
+			got := ""
+			for _, release := range c.describe(c.Origins[0]).Releases {
+				got += fmt.Sprint(release.Name, release.LiveIn)
+			}
+			if got != want {
+				return fmt.Errorf("got %s, want %s", got, want)
+			}
+			return nil
+		})
+	}
+	c.fillRelease("v2", 2)
+	c.mustCommand("release", "complete", "v2")
+	c.awaitCommand("release", "promote", "v2", "--region", "asia")
+	withAsia, err := os.ReadFile(c.ConfigPath)
+	c.must(errors.Join(err, c.RemoveRegion("asia")))
+	awaitLive("base[europe]v2[]")
+	c.mustCommand("release", "promote", "base", "--when-ready") // since some node's file may still list asia
+	c.must(errors.Join(os.WriteFile(c.ConfigPath+".new", withAsia, 0o644), os.Rename(c.ConfigPath+".new", c.ConfigPath), c.SpreadConfig()))
+	awaitLive("base[asia europe]v2[]")
+}

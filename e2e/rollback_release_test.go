@@ -119,13 +119,14 @@ func TestAnExportOfAMomentBeforeACompletionLeavesItsImportUnfinished(t *testing.
 	}
 }
 
-// killFirstImport leaves the origin with a part of a checkpoint.
-func (c cluster) killFirstImport() (checkpoint string) {
+// killImport leaves a table with a part of a checkpoint, whose weights are 1.
+func (c cluster) killImport(table string, flags ...string) (checkpoint string) {
 	checkpoint = c.checkpointOf(1, 70_000, 4) // two chunks, of which the second waits for minutes
-	importing := c.launch("import", checkpoint, "--rate", "1kbps", "--unpaced")
+	before := c.model()
+	importing := c.launch(append([]string{"import", checkpoint, "--rate", "1kbps", "--unpaced"}, flags...)...)
 	c.await(func() error {
-		for name := range c.model() {
-			if name.table == "items" {
+		for name, now := range c.model() {
+			if name.table == table && now.version > before[name].version {
 				return nil
 			}
 		}
@@ -138,7 +139,7 @@ func (c cluster) killFirstImport() (checkpoint string) {
 
 func TestAnExportOfAMomentInTheFirstImportDeletesNothingUnasked(t *testing.T) {
 	c, killed, past, whole := startForRankersWithHistory(t), t.TempDir(), t.TempDir(), t.TempDir()
-	checkpoint := c.killFirstImport()
+	checkpoint := c.killImport("items")
 	halfWay := c.awaitRestorePoint()
 	c.mustCommand("export", killed)
 	c.mustCommand("import", checkpoint)
@@ -155,11 +156,24 @@ func TestAnExportOfAMomentInTheFirstImportDeletesNothingUnasked(t *testing.T) {
 
 func TestAnOperatorCanGiveUpAKilledFirstImport(t *testing.T) {
 	c := startForRankers(t)
-	c.killFirstImport()
+	c.killImport("items")
 	c.mustCommand("release", "complete", "base", "--force")
 	completions, err := c.origin().Completions(c.ctx)
 	c.must(err)
-	if imports := completions[0].FirstImports; len(imports) != 1 || imports[0].Ended == nil {
-		t.Errorf("the first imports are %v", imports)
+	if imports := completions[0].Fillings; len(imports) != 1 || imports[0].Ended == nil {
+		t.Errorf("the imports on record are %v", imports)
 	}
+}
+
+func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {
+	c := startForRankersWithHistory(t)
+	c.mustCommand("release", "create", "v2")
+	c.mustCommand("import", c.checkpointOf(2, 70_000, 4), "--release", "v2")
+	before := c.awaitRestorePoint()
+	checkpoint := c.killImport("items@v2", "--release", "v2")
+	halfWay := c.awaitRestorePoint()
+	c.refusedRollback("has not finished", "--release", "v2", "--to", halfWay)
+	c.mustCommand("import", checkpoint, "--release", "v2")
+	c.refusedRollback("only a part of that import", "--release", "v2", "--to", halfWay)
+	c.mustCommand("rollback", "--release", "v2", "--to", before)
 }

@@ -244,8 +244,8 @@ type Completion struct {
 	Filled []uint64 `protobuf:"fixed64,6,rep,packed,name=filled,proto3" json:"filled,omitempty"`
 	// An import into it is unfinished, or the cluster's first load is running.
 	Importing bool `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`
-	// The newest imports into empty tables. Only a model's first release has any.
-	FirstImports  []*FirstImport `protobuf:"bytes,8,rep,name=first_imports,json=firstImports,proto3" json:"first_imports,omitempty"`
+	// The newest imports into tables that were empty, or live nowhere.
+	Fillings      []*Filling `protobuf:"bytes,8,rep,name=fillings,proto3" json:"fillings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,15 +329,15 @@ func (x *Completion) GetImporting() bool {
 	return false
 }
 
-func (x *Completion) GetFirstImports() []*FirstImport {
+func (x *Completion) GetFillings() []*Filling {
 	if x != nil {
-		return x.FirstImports
+		return x.Fillings
 	}
 	return nil
 }
 
-// FirstImport says between which versions a table had only some of its first rows.
-type FirstImport struct {
+// Filling says between which versions a release had only a part of an import.
+type Filling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each group's version before the first row.
 	Began []uint64 `protobuf:"fixed64,1,rep,packed,name=began,proto3" json:"began,omitempty"`
@@ -347,20 +347,20 @@ type FirstImport struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FirstImport) Reset() {
-	*x = FirstImport{}
+func (x *Filling) Reset() {
+	*x = Filling{}
 	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FirstImport) String() string {
+func (x *Filling) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FirstImport) ProtoMessage() {}
+func (*Filling) ProtoMessage() {}
 
-func (x *FirstImport) ProtoReflect() protoreflect.Message {
+func (x *Filling) ProtoReflect() protoreflect.Message {
 	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -372,19 +372,19 @@ func (x *FirstImport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FirstImport.ProtoReflect.Descriptor instead.
-func (*FirstImport) Descriptor() ([]byte, []int) {
+// Deprecated: Use Filling.ProtoReflect.Descriptor instead.
+func (*Filling) Descriptor() ([]byte, []int) {
 	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *FirstImport) GetBegan() []uint64 {
+func (x *Filling) GetBegan() []uint64 {
 	if x != nil {
 		return x.Began
 	}
 	return nil
 }
 
-func (x *FirstImport) GetEnded() []uint64 {
+func (x *Filling) GetEnded() []uint64 {
 	if x != nil {
 		return x.Ended
 	}
@@ -1532,7 +1532,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
 	"\x06Guards\x12\x19\n" +
 	"\bmax_norm\x18\x01 \x01(\x01R\amaxNorm\x12\x19\n" +
-	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\x84\x02\n" +
+	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xf7\x01\n" +
 	"\n" +
 	"Completion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
@@ -1541,9 +1541,9 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x1a\n" +
 	"\bunproved\x18\x05 \x01(\bR\bunproved\x12\x16\n" +
 	"\x06filled\x18\x06 \x03(\x06R\x06filled\x12\x1c\n" +
-	"\timporting\x18\a \x01(\bR\timporting\x12<\n" +
-	"\rfirst_imports\x18\b \x03(\v2\x17.freshet.v1.FirstImportR\ffirstImports\"9\n" +
-	"\vFirstImport\x12\x14\n" +
+	"\timporting\x18\a \x01(\bR\timporting\x12/\n" +
+	"\bfillings\x18\b \x03(\v2\x13.freshet.v1.FillingR\bfillings\"5\n" +
+	"\aFilling\x12\x14\n" +
 	"\x05began\x18\x01 \x03(\x06R\x05began\x12\x14\n" +
 	"\x05ended\x18\x02 \x03(\x06R\x05ended\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
@@ -1671,7 +1671,7 @@ var file_freshet_v1_table_proto_goTypes = []any{
 	(*ListTablesResponse)(nil),  // 2: freshet.v1.ListTablesResponse
 	(*Guards)(nil),              // 3: freshet.v1.Guards
 	(*Completion)(nil),          // 4: freshet.v1.Completion
-	(*FirstImport)(nil),         // 5: freshet.v1.FirstImport
+	(*Filling)(nil),             // 5: freshet.v1.Filling
 	(*ListRequest)(nil),         // 6: freshet.v1.ListRequest
 	(*ListResponse)(nil),        // 7: freshet.v1.ListResponse
 	(*DropRequest)(nil),         // 8: freshet.v1.DropRequest
@@ -1695,7 +1695,7 @@ var file_freshet_v1_table_proto_depIdxs = []int32{
 	22, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
 	4,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
 	20, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
-	5,  // 3: freshet.v1.Completion.first_imports:type_name -> freshet.v1.FirstImport
+	5,  // 3: freshet.v1.Completion.fillings:type_name -> freshet.v1.Filling
 	21, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
 	21, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
 	0,  // 6: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful

@@ -62,6 +62,9 @@ func (c *Catalog) mergeSwitches(ours, theirs Switch) Switch {
 	if ours.Live == "" || ended(ours.Live) || theirs.Revision > ours.Revision && !ended(theirs.Live) {
 		merged.Live, merged.Revision = theirs.Live, theirs.Revision
 	}
+	if theirs.Revision > ours.Revision {
+		merged.Was = theirs.Was
+	}
 	if max(theirs.Revision, theirs.NextRevision) > max(ours.Revision, ours.NextRevision) {
 		merged.Next, merged.NextRevision = theirs.Next, theirs.NextRevision
 	}

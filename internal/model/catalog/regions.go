@@ -20,6 +20,17 @@ func (c *Catalog) CheckChosen(region string, models ...partition.Model) error {
 	return nil
 }
 
+// ChooseForAll follows a promotion in all present regions. One that was removed is then like a new one, if it is put back.
+func (e Edit) ChooseForAll(model partition.Model) {
+	for _, region := range e.draft.Regions() {
+		if key := switchKey(model, region); e.draft.Switches[key].Was != "" {
+			own := e.draft.Switches[key]
+			own.Was, own.Revision = "", e.revision
+			e.draft.Switches[key] = own
+		}
+	}
+}
+
 // amendSwitches has a draft follow the regions that the files add and remove.
 func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 	for _, model := range c.ModelNames() {

@@ -78,3 +78,15 @@ func TestARegionThatIsPutBackServesWhatItServed(t *testing.T) {
 		t.Errorf("asia has %+v", got)
 	}
 }
+
+func TestAPromotionInAllRegionsHoldsForOneThatIsPutBackAfterARestore(t *testing.T) {
+	canary := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	canary = edited(t, canary, func(e Edit) error { return e.Promote("v2", "asia", true, false) })
+	files := filesOfTwoRegions()
+	delete(files.Files[0].Relays, "asia")
+	backup := canary.Amend(files)
+	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.ChooseForAll(partition.BaseModel); return nil })}
+	if got := backup.Amend(files).Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != BaseRelease {
+		t.Errorf("asia has %+v", got)
+	}
+}

@@ -127,7 +127,7 @@ func (s *releaseService) expectedBytes(model partition.Model, shapes map[string]
 
 // RecordLoad is part of the ReleaseService.
 func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) (_ *freshetv1.RecordLoadResponse, err error) {
-	if err := s.recordFirstImport(ctx, request); err != nil || !s.origin.ledgers[0].Catalog().HasReleases() {
+	if err := s.recordFilling(ctx, request); err != nil || !s.origin.ledgers[0].Catalog().HasReleases() {
 		return &freshetv1.RecordLoadResponse{}, asStatus(err)
 	}
 	var versions []row.Version
@@ -150,7 +150,7 @@ func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.Reco
 func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1.CompleteReleaseRequest) (*freshetv1.CompleteReleaseResponse, error) {
 	if request.Force {
 		filled := &freshetv1.RecordLoadRequest{Tables: fullNames(s.origin.replica.Catalog(), request.Name), Finished: true}
-		if err := s.recordFirstImport(ctx, filled); err != nil {
+		if err := s.recordFilling(ctx, filled); err != nil {
 			return nil, asStatus(err)
 		}
 	}
@@ -199,6 +199,7 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 		regions := request.Regions
 		if len(regions) == 0 {
 			regions = s.regions(known, request.Name)
+			edit.ChooseForAll(known.ModelOfRelease(request.Name))
 		}
 		for _, region := range regions {
 			if err := edit.Promote(request.Name, region, isReady(state, known, request.Name, region), request.WhenReady); err != nil {

@@ -31,18 +31,17 @@ func (s *rollbackService) checkNotCutBack(ctx context.Context, r ledger.Rollback
 	if hadRows := slices.ContainsFunc(checked, (*freshetv1.RollBackGroupResponse).GetHadRows); !hadRows && known.IsLive(r.Release) {
 		return refusal("release %s is live, and had no rows at %s: choose a later time, or add --force to delete all of its rows", r.Release, formatTime(to))
 	}
+	if err := s.origin.checkNoFillingAt(r.Release, to); err != nil {
+		return err
+	}
 	recorded, _ := known.Release(r.Release)
 	isLater := func(filled row.Version) bool { return !to.After(filled.Time()) }
-	first, wasImporting := s.origin.firstImportAt(r.Release, to)
-	if recorded.State != catalog.Loading && !slices.ContainsFunc(recorded.Filled, isLater) && !wasImporting {
+	if recorded.State != catalog.Loading && !slices.ContainsFunc(recorded.Filled, isLater) {
 		return nil
 	}
 	total, err := s.count(ctx, r)
 	if err != nil || total.Deleted == 0 {
 		return err
-	}
-	if wasImporting && first.Ended == nil {
-		return refusal("release %s was still being filled at %s, by an import that has not finished, and lacked %d rows: add --force to delete them", r.Release, formatTime(to), total.Deleted)
 	}
 	return refusal("release %s was still being filled at %s, and lacked %d rows: choose a later time, or add --force to delete them", r.Release, formatTime(to), total.Deleted)
 }

@@ -66,7 +66,7 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 		completion.Unproved = !o.isRescueOver() || len(release.Loads) > 0
 		completion.Importing = isFirstLoad || len(release.Loads) > 0
 		completion.Versions, completion.Filled = describeVersions(release.Versions), describeVersions(release.Filled)
-		completion.FirstImports = o.describeFirstImports(name)
+		completion.Fillings = o.describeFillings(name)
 		all = append(all, completion)
 	}
 	return all

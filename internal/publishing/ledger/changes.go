@@ -19,8 +19,8 @@ type changes struct {
 	Use        use         `json:",omitzero"`
 	Survived   survived    `json:",omitzero"`
 	Salvages   salvages    `json:",omitzero"`
-	// FirstImports is used in group 0 only.
-	FirstImports FirstImports `json:",omitempty"`
+	// Fillings is used in group 0 only.
+	Fillings Fillings `json:",omitempty"`
 	// ComparedFrom is above every version that a member may have guessed; see changes_digest.go. It is zero until the first round.
 	ComparedFrom row.Version `json:",omitempty"`
 }

@@ -23,7 +23,7 @@ func (c changes) afterRoundBegins(last row.Version) changes {
 
 // digest covers what clocksDigest leaves out.
 func (c changes) digest() uint64 {
-	neverGuessed, _ := json.Marshal([]any{c.Survived.Salvaged, c.Salvages.Imported, c.FirstImports}) // they have only strings and numbers
+	neverGuessed, _ := json.Marshal([]any{c.Survived.Salvaged, c.Salvages.Imported, c.Fillings}) // they have only strings and numbers
 	sum := history.Sum(xxh3.Hash(neverGuessed)).With(uint64(c.ComparedFrom), 0)
 	add := func(version row.Version, beside uint64) {
 		if version >= c.ComparedFrom {

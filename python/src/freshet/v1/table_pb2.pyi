@@ -41,7 +41,7 @@ class Guards(_message.Message):
     def __init__(self, max_norm: _Optional[float] = ..., max_move: _Optional[float] = ...) -> None: ...
 
 class Completion(_message.Message):
-    __slots__ = ("release", "model", "complete", "versions", "unproved", "filled", "importing", "first_imports")
+    __slots__ = ("release", "model", "complete", "versions", "unproved", "filled", "importing", "fillings")
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     MODEL_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
@@ -49,7 +49,7 @@ class Completion(_message.Message):
     UNPROVED_FIELD_NUMBER: _ClassVar[int]
     FILLED_FIELD_NUMBER: _ClassVar[int]
     IMPORTING_FIELD_NUMBER: _ClassVar[int]
-    FIRST_IMPORTS_FIELD_NUMBER: _ClassVar[int]
+    FILLINGS_FIELD_NUMBER: _ClassVar[int]
     release: str
     model: str
     complete: bool
@@ -57,10 +57,10 @@ class Completion(_message.Message):
     unproved: bool
     filled: _containers.RepeatedScalarFieldContainer[int]
     importing: bool
-    first_imports: _containers.RepeatedCompositeFieldContainer[FirstImport]
-    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ..., filled: _Optional[_Iterable[int]] = ..., importing: bool = ..., first_imports: _Optional[_Iterable[_Union[FirstImport, _Mapping]]] = ...) -> None: ...
+    fillings: _containers.RepeatedCompositeFieldContainer[Filling]
+    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ..., filled: _Optional[_Iterable[int]] = ..., importing: bool = ..., fillings: _Optional[_Iterable[_Union[Filling, _Mapping]]] = ...) -> None: ...
 
-class FirstImport(_message.Message):
+class Filling(_message.Message):
     __slots__ = ("began", "ended")
     BEGAN_FIELD_NUMBER: _ClassVar[int]
     ENDED_FIELD_NUMBER: _ClassVar[int]

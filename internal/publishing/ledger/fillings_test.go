@@ -7,15 +7,17 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-func TestAFirstImportLastsUntilItsTablesAreFilled(t *testing.T) {
+func TestAFillingLastsUntilItsTablesAreFilled(t *testing.T) {
 	const items, users = 1, 2
 	type tables = []row.Table
-	first := func(id uint64, empty ...row.Table) ImportStep { return ImportStep{ID: id, Tables: empty, Empty: empty} }
+	first := func(id uint64, empty ...row.Table) ImportStep {
+		return ImportStep{ID: id, Tables: empty, Unserved: empty}
+	}
 	begin := func(id uint64) ImportStep { return ImportStep{ID: id, Tables: tables{items}} }
 	end := func(id uint64) ImportStep { return ImportStep{ID: id, Tables: tables{items}, Finished: true} }
 	for name, c := range map[string]struct {
 		steps []ImportStep
-		// want has the steps at which each first import began and ended.
+		// want has the steps at which each filling began and ended.
 		want string
 	}{
 		"later imports are not first":        {[]ImportStep{first(1, items), end(1), begin(1), end(1), begin(2)}, "[0][1] "},
@@ -31,8 +33,8 @@ func TestAFirstImportLastsUntilItsTablesAreFilled(t *testing.T) {
 			forked{fixture: f}.reload()
 		}
 		got := ""
-		for _, first := range f.FirstImports() {
-			got += fmt.Sprintf("%v%v ", first.Began, first.Ended)
+		for _, filling := range f.Fillings() {
+			got += fmt.Sprintf("%v%v ", filling.Began, filling.Ended)
 		}
 		if got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)

@@ -1,7 +1,7 @@
 package ledger
 
-// A model's first release is complete and live before it has any row. While an import first fills one of its tables, it has only
-// a part of the model, and going back to such a moment would delete the rest. Rows cannot show when that was, so group 0 records it.
+// While an import fills a release, that has only a part of the model, or parts of two. Going back to such
+// a moment would make that the release for good. Rows cannot show when it was, so group 0 records it.
 
 import (
 	"encoding/json"
@@ -13,11 +13,11 @@ import (
 // kindImport is followed by an ImportStep, as JSON. It takes no version.
 const kindImport = 83
 
-// mostFirstImports are remembered. An export records by itself whether it was made during one.
-const mostFirstImports = 64
+// mostFillings are remembered. An export records by itself whether it was made during one.
+const mostFillings = 256
 
-// FirstImport is an import into tables that were empty, or that another first import had not finished.
-type FirstImport struct {
+// Filling is an import into tables that were empty, or live nowhere, or that another filling had not finished.
+type Filling struct {
 	// ID is the same in every run of the import.
 	ID      uint64
 	Release string
@@ -33,9 +33,9 @@ type FirstImport struct {
 type ImportStep struct {
 	ID      uint64
 	Release string
-	// Tables are those that it writes, and Empty those of them that have no rows as it begins.
-	Tables, Empty []row.Table
-	Finished      bool
+	// Tables are those that it writes, and Unserved those of them of which rankers get no rows as it begins.
+	Tables, Unserved []row.Table
+	Finished         bool
 	// Versions has each group's present one.
 	Versions []row.Version
 }
@@ -46,11 +46,11 @@ func ImportEntry(step ImportStep) []byte {
 	return append([]byte{kindImport}, text...)
 }
 
-// FirstImports are in the order in which they began. The slice, and those in it, are only ever replaced.
-type FirstImports []FirstImport
+// Fillings are in the order in which they began. The slice, and those in it, are only ever replaced.
+type Fillings []Filling
 
-// FirstImports may be called at any time.
-func (l *Ledger) FirstImports() FirstImports { return l.currentChanges().FirstImports }
+// Fillings may be called at any time.
+func (l *Ledger) Fillings() Fillings { return l.currentChanges().Fillings }
 
 func (l *Ledger) applyImport(body []byte) error {
 	var step ImportStep
@@ -58,23 +58,23 @@ func (l *Ledger) applyImport(body []byte) error {
 		return errMalformed
 	}
 	c := l.changes
-	c.FirstImports, _ = c.FirstImports.After(step)
+	c.Fillings, _ = c.Fillings.After(step)
 	l.setChanges(c)
 	return nil
 }
 
 // After returns the record with a step in it. Most imports leave it as it was.
-func (all FirstImports) After(step ImportStep) (_ FirstImports, changed bool) {
+func (all Fillings) After(step ImportStep) (_ Fillings, changed bool) {
 	if step.Finished {
 		return all.afterEnd(step)
 	}
 	return all.afterBeginning(step)
 }
 
-func (all FirstImports) afterBeginning(step ImportStep) (_ FirstImports, changed bool) {
-	unfilled := slices.Clone(step.Empty)
+func (all Fillings) afterBeginning(step ImportStep) (_ Fillings, changed bool) {
+	unfilled := slices.Clone(step.Unserved)
 	for _, table := range step.Tables {
-		if slices.ContainsFunc(all, func(first FirstImport) bool { return isAmong(first.Unfilled, table) }) {
+		if slices.ContainsFunc(all, func(filling Filling) bool { return isAmong(filling.Unfilled, table) }) {
 			unfilled = append(unfilled, table)
 		}
 	}
@@ -82,25 +82,25 @@ func (all FirstImports) afterBeginning(step ImportStep) (_ FirstImports, changed
 		return all, false
 	}
 	slices.Sort(unfilled)
-	first := FirstImport{ID: step.ID, Release: step.Release, Began: step.Versions, Unfilled: slices.Compact(unfilled)}
-	return slices.Concat(all[max(0, len(all)+1-mostFirstImports):], FirstImports{first}), true
+	filling := Filling{ID: step.ID, Release: step.Release, Began: step.Versions, Unfilled: slices.Compact(unfilled)}
+	return slices.Concat(all[max(0, len(all)+1-mostFillings):], Fillings{filling}), true
 }
 
-func (all FirstImports) afterEnd(step ImportStep) (_ FirstImports, changed bool) {
+func (all Fillings) afterEnd(step ImportStep) (_ Fillings, changed bool) {
 	filled := slices.Sorted(slices.Values(step.Tables))
 	isFilled := func(table row.Table) bool { return isAmong(filled, table) }
 	all = slices.Clone(all)
-	for i, first := range all {
-		isOwn := first.ID == step.ID && first.Release == step.Release && !first.Finished
-		if !isOwn && !slices.ContainsFunc(first.Unfilled, isFilled) {
+	for i, filling := range all {
+		isOwn := filling.ID == step.ID && filling.Release == step.Release && !filling.Finished
+		if !isOwn && !slices.ContainsFunc(filling.Unfilled, isFilled) {
 			continue
 		}
-		first.Finished = first.Finished || isOwn
-		first.Unfilled = slices.DeleteFunc(slices.Clone(first.Unfilled), isFilled)
-		if len(first.Unfilled) == 0 {
-			first.Ended = step.Versions
+		filling.Finished = filling.Finished || isOwn
+		filling.Unfilled = slices.DeleteFunc(slices.Clone(filling.Unfilled), isFilled)
+		if len(filling.Unfilled) == 0 {
+			filling.Ended = step.Versions
 		}
-		all[i], changed = first, true
+		all[i], changed = filling, true
 	}
 	return all, changed
 }

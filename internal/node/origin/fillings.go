@@ -1,0 +1,98 @@
+package origin
+
+// The leader of group 0 keeps the record of ledger.Fillings, by which rollbacks and exports know the moments that had part of a model.
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+// recordFilling takes in the beginning or the end of any import. It logs nothing for one into tables whose rows are being served.
+func (s *releaseService) recordFilling(ctx context.Context, request *freshetv1.RecordLoadRequest) (err error) {
+	if err := s.origin.groups.barrier(ctx, 0); err != nil {
+		return err
+	}
+	for _, step := range s.importSteps(ctx, request) {
+		if _, changed := s.origin.ledgers[0].Fillings().After(step); !changed {
+			continue
+		}
+		if step.Versions, err = s.takeVersions(ctx); err != nil {
+			return err
+		}
+		if _, err := s.origin.proposeAndWait(ctx, 0, ledger.ImportEntry(step)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// importSteps returns a step for each release that a request names.
+func (s *releaseService) importSteps(ctx context.Context, request *freshetv1.RecordLoadRequest) map[string]ledger.ImportStep {
+	var poll catalog.Poll
+	if !request.Finished {
+		poll, _ = s.origin.poll(ctx, s.others, true)
+	}
+	slices.Sort(poll.Held)
+	known, withoutRows := s.origin.ledgers[0].Catalog(), slices.Sorted(slices.Values(request.WithoutRows))
+	steps := map[string]ledger.ImportStep{}
+	for _, name := range request.Tables {
+		table, recorded := known.Table(name)
+		if !recorded {
+			continue
+		}
+		release := catalog.ReleaseOf(name)
+		step, found := steps[release]
+		if !found {
+			step = ledger.ImportStep{ID: xxh3.HashString(request.Name), Release: release, Finished: request.Finished}
+		}
+		step.Tables = append(step.Tables, table)
+		_, hasRows := slices.BinarySearch(poll.Held, table)
+		_, getsNone := slices.BinarySearch(withoutRows, name)
+		if !request.Finished && (!hasRows && !getsNone || !known.IsLive(release)) {
+			step.Unserved = append(step.Unserved, table)
+		}
+		steps[release] = step
+	}
+	return steps
+}
+
+// checkNoFillingAt refuses a rollback to a time at which an import was filling the release.
+func (o *origin) checkNoFillingAt(release string, to time.Time) error {
+	const refused = "release %s was still being filled at %s, and had only a part of that import, which began at %s and %s: choose another time, or add --force"
+	for _, filling := range o.ledgers[0].Fillings() {
+		for group, began := range filling.Began {
+			switch {
+			case filling.Release != release || !to.After(began.Time()):
+			case filling.Ended == nil:
+				return refusal(refused, release, formatTime(to), formatTime(began.Time()), "has not finished")
+			case !to.After(filling.Ended[group].Time()):
+				return refusal(refused, release, formatTime(to), formatTime(began.Time()), "ended at "+formatTime(filling.Ended[group].Time()))
+			}
+		}
+	}
+	return nil
+}
+
+func (o *origin) describeFillings(release string) (described []*freshetv1.Filling) {
+	for _, filling := range o.ledgers[0].Fillings() {
+		if filling.Release == release {
+			described = append(described, &freshetv1.Filling{Began: describeVersions(filling.Began), Ended: describeVersions(filling.Ended)})
+		}
+	}
+	return described
+}
+
+func describeVersions(versions []row.Version) (described []uint64) {
+	for _, version := range versions {
+		described = append(described, uint64(version))
+	}
+	return described
+}
