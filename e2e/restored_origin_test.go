@@ -74,8 +74,10 @@ func TestKeepingARegionsRowsDeletesNoneThatTheBackupHas(t *testing.T) {
 	items := c.overfillLink(trainer)
 	backups := c.backUpOrigin()
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
+	var crossed int
 	c.await(func() error {
-		if !slices.Contains(c.awaitUsers(relays[0], hundredUsers(1000)).Found, true) {
+		crossed = slices.Index(c.awaitUsers(relays[0], hundredUsers(1000)).Found, true)
+		if crossed < 0 {
 			return fmt.Errorf("the region has nothing from after the backup")
 		}
 		return nil
@@ -95,10 +97,13 @@ func TestKeepingARegionsRowsDeletesNoneThatTheBackupHas(t *testing.T) {
 	origin := c.origin()
 	c.must(c.passesWithin(20*time.Second, func() error { return c.originHas(origin, trainer, "items", items) }))
 
-	said, _ := c.command("import", rescued, "--unpaced") // the link stays full for longer than the test
+	said := c.mustCommand("import", rescued, "--unpaced") // the link stays full for longer than the test
 	t.Logf("import says:\n%s", said)
 	if err := c.originHas(origin, trainer, "items", items); err != nil {
 		t.Errorf("the backup had them all, but after the import, %v", err)
+	}
+	if rows, err := origin.Read(c.ctx, "users", hundredUsers(1000)); err != nil || rows[crossed].Value == nil {
+		t.Errorf("the import left out a row that only the region had: %v", err)
 	}
 }
 
