@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
@@ -178,6 +179,26 @@ func checkLateRegionServesNoEmptyRelease(t *testing.T, comeBack func(cluster)) {
 	c.mustCommand("import", c.checkpointOf(3, 100, 8), "--release", "v2")
 	c.mustCommand("release", "complete", "v2")
 	c.awaitRanking(3, reader.Live)
+}
+
+func TestARegionThatReturnsToAResumedBackupKeepsItsLiveRelease(t *testing.T) {
+	c := startForRankers(t)
+	relays := c.Relays["europe"]
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	backups := c.backUpOrigin()
+	c.fillRelease("v2", 2)
+	reader := c.switchTo("v2", 2)
+	c.stopAll(relays...)
+	c.restartOn(backups, c.Origins...)
+	c.resume()
+	c.startAll(relays...)
+	c.awaitTableKnown("items@v2", c.Origins)
+	for _, release := range c.describe(c.Origins[0]).Releases {
+		if release.State != freshetv1.ReleaseState_RELEASE_STATE_COMPLETE {
+			t.Fatalf("before any override, release %s has become %v", release.Name, release.State)
+		}
+	}
+	c.awaitRanking(2, reader.Live)
 }
 
 func TestRelaysOnOldDisksStartNoReaderOnTheOldRelease(t *testing.T) {

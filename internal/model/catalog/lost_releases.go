@@ -1,13 +1,33 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
 
-// HasCompletionsBeyond reports whether some release was completed after an earlier catalog.
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// HasCompletionsBeyond reports whether some release was completed, or filled further, after an earlier catalog.
 func (c *Catalog) HasCompletionsBeyond(earlier *Catalog) bool {
-	return slices.ContainsFunc(c.ReleaseNames(), func(name string) bool {
-		before, _ := earlier.Release(name)
-		return c.Releases[name].completedSince(before)
-	})
+	return c.LastCompletionBeyond(earlier) != 0
+}
+
+// LastCompletionBeyond returns the version that group 0 had at the last of those, or zero.
+func (c *Catalog) LastCompletionBeyond(earlier *Catalog) (last row.Version) {
+	for _, name := range c.ReleaseNames() {
+		release := c.Releases[name]
+		if before, _ := earlier.Release(name); release.completedSince(before) || release.filledSince(before) {
+			last = max(last, release.lastFilled())
+		}
+	}
+	return last
+}
+
+// lastFilled returns a version of group 0. The release must have been completed.
+func (r Release) lastFilled() row.Version { return slices.Concat(r.Filled, r.Versions)[0] }
+
+// filledSince reports whether r is the same completion as before, with later rows.
+func (r Release) filledSince(before Release) bool {
+	return len(r.Versions) > 0 && r.SameCompletion(before) && r.lastFilled() > before.lastFilled()
 }
 
 func (r Release) completedSince(before Release) bool {
@@ -26,6 +46,11 @@ func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 		case c.hasNamesakeOf(lost, name):
 			continue
 		case !poll.RescueOver: // `freshet reopen` will hold the record against the rows
+		case theirs.filledSince(ours) && !c.IsLive(name):
+			// The origin has only the rows of an earlier completion, and nobody has chosen to serve those.
+			ours.Changed = max(ours.Changed, theirs.Changed)
+			c.Releases[name] = ours.loadingAgain()
+			continue
 		case theirs.completedSince(ours) && ours.State == Complete:
 			continue
 		case theirs.completedSince(ours):

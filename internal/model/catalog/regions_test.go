@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 func TestANewRegionInheritsOnlyWhatAllPresentRegionsServe(t *testing.T) {
@@ -88,5 +90,21 @@ func TestAPromotionInAllRegionsHoldsForOneThatIsPutBackAfterARestore(t *testing.
 	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.ChooseForAll(partition.BaseModel); return nil })}
 	if got := backup.Amend(files).Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != BaseRelease {
 		t.Errorf("asia has %+v", got)
+	}
+}
+
+func TestALostSecondCompletionVoidsAReleaseUnlessItHasGoneLiveSince(t *testing.T) {
+	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	files := filesOfTwoRegions()
+	files.RescueOver = true
+	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error {
+		return errors.Join(e.Complete("v2", []row.Version{1 << 50}), e.Promote("v2", "asia", true, false))
+	})}
+	if got := backup.Amend(files).Releases["v2"]; got.State != Loading || !files.Lost[0].HasCompletionsBeyond(backup) {
+		t.Errorf("it has become %+v", got)
+	}
+	chosen := edited(t, backup, func(e Edit) error { return e.Promote("v2", "europe", true, false) })
+	if got := chosen.Amend(files).Releases["v2"]; got.State != Complete {
+		t.Errorf("though it is live, it has become %+v", got)
 	}
 }

@@ -100,11 +100,17 @@ func (o *origin) pollCatalog(ctx context.Context, others *siblings, changes *cha
 		}
 		changes.addTo(ctx, &poll, known)
 		poll.RefusingNewRelays, poll.Evidence.TurnedAway = !o.newcomers.welcome.Load(), o.newcomers.waiting()
-		if refusals := o.ledgers[0].Refusals(); refusals.Unwitnessed() != nil && len(refusals.Ahead(now)) == 0 {
+		refusals := o.ledgers[0].Refusals()
+		if refusals.Unwitnessed() != nil && len(refusals.Ahead(now)) == 0 {
 			// A cold start may end with no `freshet reopen`, so who will check these releases' rows is not known yet.
 			poll.Lost = slices.DeleteFunc(poll.Lost, func(lost *catalog.Catalog) bool { return lost.HasCompletionsBeyond(known) })
 		}
 		poll.RescueOver = o.isRescueOver()
+		if newest, _ := refusals.Newest(); poll.RescueOver {
+			poll.Lost = slices.DeleteFunc(poll.Lost, func(lost *catalog.Catalog) bool {
+				return losses.mayBeginRescue(now, lost.LastCompletionBeyond(known), newest)
+			})
+		}
 		amended := known.Amend(poll)
 		amending = amended != known
 		switch {

@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -17,6 +18,9 @@ import (
 
 // reshapeAfter gives the relays that returned a lost catalog the time to subscribe, and so to show whether they hold lost rows too.
 const reshapeAfter = 3 * time.Second
+
+// voidAfter does the same for a lost completion. It is longer, since a release that is made void too soon fails its lookups.
+const voidAfter = 30 * time.Second
 
 func (o *origin) notary() trust.Notary {
 	return trust.Notary{Credentials: o.credentials, Cluster: func() clusterid.ID { return o.cluster.ID() }}
@@ -67,4 +71,10 @@ func (t *lossTimer) lasted(now time.Duration, known *catalog.Catalog, lost []*ca
 	}
 	t.running = slices.ContainsFunc(lost, func(c *catalog.Catalog) bool { return !known.Includes(c) })
 	return now-t.since >= reshapeAfter
+}
+
+// mayBeginRescue reports whether a lost completion, if any, has been followed by no override. The relay that has
+// returned it is then about to show that it is ahead, and `freshet reopen` will hold the record against the rows.
+func (t *lossTimer) mayBeginRescue(now time.Duration, completion, newest row.Version) bool {
+	return completion != 0 && completion.Era() >= newest.Era() && now-t.since < voidAfter
 }

@@ -121,7 +121,7 @@ func (l *Ledger) applySalvage(now time.Duration, kind byte, body []byte) (uint64
 			from.Position.Terms = append(from.Position.Terms, history.Term{ID: term[0], After: row.Version(term[1])})
 		}
 		if kind == kindSalvage {
-			c.Survived = c.Survived.afterSalvage(table, frontier)
+			c.Survived = c.Survived.afterSalvage(table, history.LastShared(from.Position, l.history.At(version)), frontier)
 		}
 		c.Salvages = c.Salvages.afterImport(from, table, frontier)
 	}

@@ -152,6 +152,23 @@ func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {
 	}
 }
 
+func TestASalvageThatAResumedLogHasFedProvesNoLostCompletion(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(TermEntry(TermID(8, true)), nil)
+	resumed := f.mustApply(changeOfRow(afterTheLoss, 1, 2))
+	fed := Salvage{ID: 1, Position: f.history.At(resumed)}
+	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	expectAfter := func(from Salvage, want Survival) {
+		f.mustApply(SalvagedEntry(afterTheLoss, from, table, from.Position.Highest), nil)
+		if f.reload(); f.SurvivalOf(table, f.lostAt(1)) != want {
+			t.Errorf("after salvage %d: got %v, want %v", from.ID, f.SurvivalOf(table, f.lostAt(1)), want)
+		}
+	}
+	expectAfter(fed, PartlySalvaged)
+	expectAfter(f.salvageUpTo(2), Whole)
+	expectAfter(fed, Whole)
+}
+
 func TestAMergeAddsARowThoughAnotherWasDeletedBeforeTheOverride(t *testing.T) {
 	f := newForked(t)
 	f.mustApply(TermEntry(TermID(8, true)), nil)

@@ -14,7 +14,7 @@ import (
 const (
 	mostSkippedSpans = 64
 	// mostTaken is how many versions may be taken between a completion's own and its record, if the log is to prove it.
-	mostTaken = 128
+	mostTaken = 256
 )
 
 // survived is a value, like the changes that it is part of. Its slice and its map are only ever replaced.
@@ -30,6 +30,8 @@ type survived struct {
 	NotTaken []row.Version `json:",omitempty"`
 	// Salvaged has, for each table of which a salvage was imported, the version up to which that had every change.
 	Salvaged map[row.Table]row.Version `json:",omitempty"`
+	// SinceFork has, for those tables, the versions that each salvage had beyond its fork with the log. Older images lack it.
+	SinceFork map[row.Table][]versionSpan `json:",omitempty"`
 }
 
 // loggedUpTo returns a version up to which a log that ends at last has every change. Those that salvages
@@ -81,11 +83,22 @@ func (l *Ledger) completionsIn(logged *catalog.Catalog) (versions []row.Version)
 	return versions
 }
 
-func (s survived) logHad(version row.Version) bool {
-	return version <= s.Logged && !slices.ContainsFunc(s.Skipped, func(span versionSpan) bool { return span.First <= version && version <= span.Last })
+func anyContains(spans []versionSpan, version row.Version) bool {
+	return slices.ContainsFunc(spans, func(span versionSpan) bool { return span.First <= version && version <= span.Last })
 }
 
-func (s survived) afterSalvage(table row.Table, frontier row.Version) survived {
+func (s survived) sinceFork(table row.Table) []versionSpan {
+	if frontier, salvaged := s.Salvaged[table]; salvaged && s.SinceFork[table] == nil {
+		return []versionSpan{{0, frontier}}
+	}
+	return s.SinceFork[table]
+}
+
+func (s survived) afterSalvage(table row.Table, fork, frontier row.Version) survived {
+	sinceFork := map[row.Table][]versionSpan{}
+	maps.Copy(sinceFork, s.SinceFork)
+	sinceFork[table] = slices.Compact(slices.Concat(s.sinceFork(table), []versionSpan{{fork + 1, frontier}}))
+	s.SinceFork = sinceFork
 	salvaged := map[row.Table]row.Version{}
 	maps.Copy(salvaged, s.Salvaged)
 	salvaged[table] = max(salvaged[table], frontier)
@@ -110,8 +123,10 @@ func (l *Ledger) SurvivalOf(table row.Table, version row.Version) Survival {
 	logged := l.completionsIn(l.Catalog()) // first, since applyCatalog changes it last
 	c := l.currentChanges()
 	frontier, salvaged := c.Survived.Salvaged[table]
+	// Up to its fork a salvage has followed this log, and lacks whatever the log has passed over.
+	isOwn := c.Survived.took(version, logged) && !anyContains(c.Survived.Skipped, version)
 	switch {
-	case c.Survived.logHad(version) && c.Survived.took(version, logged), version <= frontier, version > c.ClosedAt:
+	case isOwn && version <= max(c.Survived.Logged, frontier), anyContains(c.Survived.sinceFork(table), version), version > c.ClosedAt:
 		return Whole
 	case salvaged:
 		return PartlySalvaged

@@ -240,7 +240,7 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 	piece.First, piece.Terms = pages[0].AsOf, formatTerms(termsOf(pages))
 	piece.Model, piece.Release = e.releaseOf(s, piece.First)
 	var err error
-	if piece.taggedLayout, err = e.taggedLayout(ctx, s.table, pages); err != nil {
+	if piece.taggedLayout, piece.inEval, err = e.taggedLayout(ctx, s.table, pages); err != nil {
 		return piece, err
 	}
 	return piece, disk.Replace(e.Folder, name, func(w io.Writer) error {
@@ -281,6 +281,9 @@ func (e Export) writePiece(w io.Writer, table client.Table, piece Piece, pages [
 	}
 	if piece.taggedLayout != "" {
 		header.Metadata[layoutKey+table.Name+".0"] = piece.taggedLayout
+	}
+	if piece.inEval {
+		header.Metadata[modeKey+table.Name+".0"] = evalMode
 	}
 	var data, values [][]byte
 	add := func(name, kind string, shape []int64, parts ...[]byte) {

@@ -70,8 +70,9 @@ type Piece struct {
 
 	// partition is worked out when a manifest is read.
 	partition int
-	// taggedLayout is known only while the piece is written. See layoutKey.
+	// taggedLayout and inEval are known only while the piece is written. See layoutKey and modeKey.
 	taggedLayout string
+	inEval       bool
 }
 
 func (m *Manifest) listsAsEmpty(table string) bool {

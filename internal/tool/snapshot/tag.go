@@ -58,8 +58,8 @@ func (s tag) inEval() (second tag) {
 	return second
 }
 
-// evalSuffix follows the layout that an export notes for such weights.
-const evalSuffix = ",eval"
+// An export notes evalMode for such weights, under modeKey and their tensor's name. Some stored ones have evalSuffix after the layout instead.
+const modeKey, evalMode, evalSuffix = "freshet.mode.", "eval", ",eval"
 
 // decodeTags returns none for a row that holds no tags.
 func decodeTags(format client.Format, value []byte) []tag {
@@ -91,7 +91,8 @@ func (m *importer) tag(ctx context.Context, b *block, value []byte) error {
 	if err != nil || len(layouts) == 0 || m.publisher == nil {
 		return err
 	}
-	writes, err := m.toTag(ctx, b.table, tagOf(layouts[0], value), strings.HasSuffix(b.layoutNote(), evalSuffix))
+	inEval := b.source.header.Metadata[modeKey+b.weights.Name] == evalMode || strings.HasSuffix(b.layoutNote(), evalSuffix)
+	writes, err := m.toTag(ctx, b.table, tagOf(layouts[0], value), inEval)
 	if err != nil {
 		return err
 	}
@@ -131,14 +132,13 @@ func (c *contents) salvagedTags(table client.Table) ([]tag, error) {
 // taggedLayout returns the text for layoutKey if some pages have a layer 0 that is tagged, or else nothing.
 // The export's own row of tags will not do, since it may have been read before those weights were tagged, or long after.
 // That of a Past will, since it is of the same moment. The origin's own may have dropped their tag by now.
-func (e Export) taggedLayout(ctx context.Context, table client.Table, pages []*freshetv1.ListResponse) (string, error) {
+func (e Export) taggedLayout(ctx context.Context, table client.Table, pages []*freshetv1.ListResponse) (_ string, inEval bool, err error) {
 	at := slices.IndexFunc(pages, func(page *freshetv1.ListResponse) bool { return slices.Equal(page.Ids, []uint64{0}) })
 	if table.Dimension > 0 || at < 0 {
-		return "", nil
+		return "", false, nil
 	}
 	var origin *client.Origin
 	var tags []byte
-	var err error
 	switch source := e.Origin.(type) {
 	case *client.Origin:
 		origin = source
@@ -148,18 +148,18 @@ func (e Export) taggedLayout(ctx context.Context, table client.Table, pages []*f
 		tags, err = source.readLayer(ctx, table, tagsID(table, origin.Partitions()))
 	}
 	if err != nil || tags == nil {
-		return "", err
+		return "", false, err
 	}
 	list, err := readLayouts(ctx, origin, table)
 	for _, l := range list.all() {
 		switch live, ours := decodeTags(table.Format, tags), tagOf(l, pages[at].Values); {
 		case slices.Contains(live, ours.inEval()):
-			return hex.EncodeToString(l[:]) + evalSuffix, nil
+			return hex.EncodeToString(l[:]), true, nil
 		case slices.Contains(live, ours):
-			return hex.EncodeToString(l[:]), nil
+			return hex.EncodeToString(l[:]), false, nil
 		}
 	}
-	return "", err
+	return "", false, err
 }
 
 func (b *block) layoutNote() string { return b.source.header.Metadata[layoutKey+b.weights.Name] }

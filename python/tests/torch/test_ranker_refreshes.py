@@ -3,6 +3,7 @@
 import copy
 import os
 import signal
+import re
 import subprocess
 import time
 import weakref
@@ -156,6 +157,8 @@ def test_a_tower_is_loaded_in_the_mode_in_which_it_was_copied(reader, publish):
 def test_an_export_keeps_the_mode_of_its_tower(cluster, publish, eventually, tmp_path):
     trained, loaded = publish(Merging().eval()), Merging().eval()
     subprocess.run(["freshet", "export", tmp_path, "--config", cluster.config], check=True)
+    exported = b"".join(file.read_bytes() for file in tmp_path.rglob("*.safetensors"))
+    assert re.search(rb'"freshet.layout.tower.0": ?"[0-9a-f]+"', exported), "earlier versions must find the layout"
     with Cluster([{"name": "tower", "format": "fp32", "dense": True}]) as new:
         subprocess.run(["freshet", "import", tmp_path, "--config", new.config], check=True)
         with freshet.Reader(new.relay_addresses) as reader:
