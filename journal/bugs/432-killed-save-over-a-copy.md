@@ -1,13 +1,13 @@
 # A killed save over a copied checkpoint was imported as a mix
 
-**Fixed in part.** Found by a model that tested the fixes to the adapters and imports. Hosts served half of each step.
+**Fixed.** Found by a model that tested the fixes to the adapters and imports. Hosts served half of each step.
 
 **Cause.** A folder whose files were all newer than its list passed for a copy.
 
-**Fix.** Such files must also have come at one pace: a pause of over four times what the earlier ones explain is refused. A save that follows a slow copy sooner than that is not seen. Refusing all such folders would have everyone who copies one give `--ignore-times`.
+**Fix.** Any file that is over a second newer than its list is refused.
 
-**Test.** `TestAFolderOfTwoSavesOrHalfOfOneIsRefused`; the expected failure `TestAKilledSaveSoonAfterASlowCopyIsRefused`.
+**What failed.** At first such files passed if they had come at one pace. But a save that is killed soon after a slow copy leaves the same times as the copy alone.
 
-**Cost.** A copy that stalled needs the flag.
+**Tests.** `TestAFolderOfTwoSavesOrHalfOfOneIsRefused` and `TestAKilledSaveSoonAfterASlowCopyIsRefused`.
 
-A reviewer did not accept that no fix exists: refusing all such folders is one, and its cost is allowed.
+**Cost.** A copy, upload or download that writes the list first, and keeps no times, needs `--ignore-times`.

@@ -4,8 +4,8 @@
 
 **Cause.** An import makes tags anew, and knew nothing of the second.
 
-**Fix.** The export notes it after the layout, and the import publishes it too. So does that of a salvage whose row of tags has it, which no test shows.
+**Fix.** The export notes it, and the import publishes it too. So does that of a salvage whose row of tags has it, which no test shows.
 
 **Test.** `test_an_export_keeps_the_mode_of_its_tower`.
 
-**Cost.** Earlier versions take such a tower for one with no layout.
+**Cost.** At first, [507](507-exported-mode-hides-the-layout.md).

@@ -2,8 +2,8 @@
 
 import copy
 import os
-import signal
 import re
+import signal
 import subprocess
 import time
 import weakref
