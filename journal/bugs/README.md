@@ -357,6 +357,12 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 493: [New kinds of entry kept the old Raft protocol](493-new-entries-under-an-old-protocol.md)
 - 494: [An export of a moment in the first import counts as whole](494-export-of-a-moment-in-the-first-import.md)
 - 495: [A stored salvage entry became malformed](495-stored-salvage-entry.md)
+- 502: [A rollback into an overwriting import goes live as a mix](502-rollback-into-an-overwriting-import.md)
+- 503: [A region that is put back serves a release that was withdrawn from all regions](503-region-put-back-after-a-promotion.md)
+- 504: [A lost second completion that comes back after `reopen` is believed](504-late-second-completion.md)
+- 505: [A salvage of relays that a resumed backup fed proves a lost release whole](505-resumed-relay-proves-a-release.md)
+- 506: [A region that returns to a resumed backup loses its live release](506-resumed-backup-voids-the-live-release.md)
+- 507: [Earlier versions refuse an export whose tower was copied in eval mode](507-exported-mode-hides-the-layout.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
