@@ -96,6 +96,7 @@ func TestAnInterruptedImportKeepsItsReleaseFromGoingLive(t *testing.T) {
 		c.must(os.Rename(c.checkpointOf(3, 100, 4), checkpoint))
 		c.mustCommand("import", checkpoint, "--release", release) // other rows from the same path
 		c.must(os.Rename(c.checkpointOf(3, 50_000, 4), checkpoint))
+		c.mustCommand("import", checkpoint, "--release", release, "--writer", "another") // which would not have stopped the first
 		c.checkCommandRefused("has not finished", "release", "complete", release)
 		c.checkCommandRefused("has not finished", "release", "promote", release)
 		c.mustCommand("import", checkpoint, "--release", release)

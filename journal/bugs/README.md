@@ -363,6 +363,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 505: [A salvage of relays that a resumed backup fed proves a lost release whole](505-resumed-relay-proves-a-release.md)
 - 506: [A region that returns to a resumed backup loses its live release](506-resumed-backup-voids-the-live-release.md)
 - 507: [Earlier versions refuse an export whose tower was copied in eval mode](507-exported-mode-hides-the-layout.md)
+- 516: [A running import is struck out by another writer's](516-import-struck-out-by-another-writer.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -26,13 +26,14 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 		request.Name += fmt.Sprintf(" and %d more", others)
 	}
 	// Other rows may come from the same path, as on another machine. Their end must not strike this import out.
+	// Nor must that of another writer, which has not fenced this one.
 	var keys uint64
 	for _, table := range files.tables {
 		for p := range m.ids.partitions {
 			keys += m.ids.total(slice{table, p})
 		}
 	}
-	request.Name += fmt.Sprintf(" (ids %08x)", keys>>32)
+	request.Name += fmt.Sprintf(" (ids %08x, writer %s)", keys>>32, m.Name)
 	var partial []string
 	if finished {
 		partial = files.partialTables()
