@@ -4,7 +4,6 @@ package main
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -13,13 +12,15 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/larkfeed/freshet/audit/lifecycle"
 )
 
 // readSnapshot reads the folder of an export or a salvage, as docs/snapshots.md describes it.
 // A row that appears twice is returned twice. A version that the files do not give is zero.
 func (r *run) readSnapshot(folder string) (rows []Seen) {
 	for _, file := range get(filepath.Glob(filepath.Join(folder, "*.safetensors"))) {
-		tensors := readTensors(file)
+		tensors := get(lifecycle.ReadTensors(file))
 		for index, t := range r.model.tables {
 			add := func(id, version uint64, value []byte) {
 				if row, known := r.model.byID[index][id]; known {
@@ -40,20 +41,6 @@ func (r *run) readSnapshot(folder string) (rows []Seen) {
 		}
 	}
 	return rows
-}
-
-func readTensors(file string) map[string][]byte {
-	data := get(os.ReadFile(file))
-	end := 8 + binary.LittleEndian.Uint64(data)
-	var header map[string]struct {
-		Offsets [2]uint64 `json:"data_offsets"`
-	}
-	must(json.Unmarshal(data[8:end], &header))
-	tensors := map[string][]byte{}
-	for name, tensor := range header {
-		tensors[name] = data[end+tensor.Offsets[0] : end+tensor.Offsets[1]]
-	}
-	return tensors
 }
 
 // export kills a first try at some moment, and then runs the command until it has finished. It returns nil if it never does.

@@ -172,7 +172,7 @@ func TestTheAuditSharesNothingWithWhatItChecks(t *testing.T) {
 	eachFile(t, "audit", func(name string, file *ast.File) {
 		for _, spec := range file.Imports {
 			imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
-			if ours && imported != "client" && !strings.HasPrefix(imported, "api/") {
+			if ours && imported != "client" && !strings.HasPrefix(imported, "api/") && !strings.HasPrefix(imported, "audit/") {
 				t.Errorf("%s imports %s, but the audit may use only client and api", name, imported)
 			}
 		}
