@@ -36,6 +36,7 @@ var promises = map[string]string{
 	"past":       "P92 P95",
 	"refused":    "P97 P98",
 	"expired":    "P100",
+	"lifecycle":  "P4 P45-P48 P57 P59 P86-P88 P92 P94 P95 P100 P101",
 	"scan":       "P22",
 	"converge":   "P20",
 	"failover":   "P23",
@@ -94,6 +95,9 @@ func check(r *Record) *findings {
 	}
 	for _, crash := range r.Crashes {
 		v.breach("crash", "%s", crash)
+	}
+	if r.Lifecycle != "" {
+		v.breach("lifecycle", "%s", r.Lifecycle)
 	}
 	if v.acknowledged <= len(r.Rows) || v.checked < 20*len(r.Rows) || len(r.Samples) < 100 {
 		v.breach("not-tested", "%d rows acknowledged, %d checked, %d samples of the links", v.acknowledged, v.checked, len(r.Samples))

@@ -57,6 +57,7 @@ type layout struct {
 	guards          bool          // Every table has limits, and a further writer breaks them. See guards.go.
 	expiry          bool          // A further table has a ttl. See expiry.go.
 	ads             bool          // There is a second model. See two_models.go.
+	operatedTables  [2]string     // Those of two further models, if there are any. See lifecycle.go.
 	history         time.Duration // origin.history, or zero for the default.
 	odd             bool          // Some weights and importances are extreme.
 	boundOff        bool          // The files say `bound: off`.
@@ -274,6 +275,9 @@ func (r *run) configuration() string {
 	}
 	if l.ads {
 		b.WriteString(adsConfiguration())
+	}
+	if l.operatedTables[0] != "" {
+		b.WriteString(l.operatedConfiguration())
 	}
 	list := func(site int, indent string) {
 		for _, n := range r.find(site) {

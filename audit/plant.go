@@ -165,6 +165,7 @@ var plants = []plant{
 		r.Tables[r.Rows[s.Row].Table].TTL = time.Hour
 	}},
 	{"fresh", "a model whose own bound is shorter than its rows are stale", func(r *Record, t *findings) { r.Tables[exactTable].Bound = time.Second }},
+	{"lifecycle", "a step that left a wrong row", func(r *Record, t *findings) { r.Lifecycle = "planted" }},
 	{"crash", "a node that exited", func(r *Record, t *findings) { r.Crashes = append(r.Crashes, "planted") }},
 	{"not-tested", "a record with no answers", func(r *Record, t *findings) { r.Answers = nil }},
 }

@@ -53,6 +53,7 @@ type Record struct {
 	Calms     []Calm
 	Waits     []Wait
 	Crashes   []string
+	Lifecycle string // The breach that ended package lifecycle's steps, if any did.
 	Settled   moment // From here on nothing was written, and every host had had time to catch up.
 
 	Faults   map[string]int

@@ -149,27 +149,39 @@ func (r *run) salvageStopped(nodes []*node, flags ...string) string {
 
 // importSetAside follows docs/recovery.md, "Go on from a backup", from after the override.
 func (r *run) importSetAside(doubtful string) {
+	if folders := r.awaitSetAside(); len(folders) > 0 {
+		r.importSalvage(r.salvage(folders, "--partial"), doubtful)
+	}
+	r.reopen()
+	r.endRescue()
+}
+
+// awaitSetAside returns the folders in which the relays keep what an override has lost.
+func (r *run) awaitSetAside() []string {
 	r.awaitWarning("P34", limit, "origin_behind", false)
 	r.awaitWarning("P57", limit, "origin_closed", true)
 	r.awaitWarning("P57", limit, "relay_silent", false)
 	time.Sleep(5 * second) // For relays that have only just connected to set their rows aside.
-	setAside := func(nodes []*node) (folders []string) {
-		for _, n := range nodes {
-			folders = append(folders, get(filepath.Glob(filepath.Join(r.folder(n), "set-aside-*")))...)
-		}
-		return folders
+	folders := r.setAside(shuffled(r.random, r.find(anySite, "relay")))
+	r.await("the relays have set their rows aside", "P57", 0, func() string { return map[bool]string{true: "none has"}[len(folders) == 0] })
+	return folders
+}
+
+func (r *run) setAside(nodes []*node) (folders []string) {
+	for _, n := range nodes {
+		folders = append(folders, get(filepath.Glob(filepath.Join(r.folder(n), "set-aside-*")))...)
 	}
-	folders := setAside(shuffled(r.random, r.find(anySite, "relay")))
-	if r.await("the relays have set their rows aside", "P57", 0, func() string { return map[bool]string{true: "none has"}[len(folders) == 0] }) {
-		r.importSalvage(r.salvage(folders, "--partial"), doubtful)
-	}
-	r.reopen()
+	return folders
+}
+
+// endRescue waits until the regions have followed the reopened origin, and deletes what they had set aside.
+func (r *run) endRescue() {
 	r.awaitReady("P33", limit, r.find(anySite)...)
 	budget, egress := r.layout.budget, r.layout.egress
 	r.setBudget(wideBudget, 0) // Verify may take only 2% of it.
 	r.succeed("P33", "verify")
 	r.changeBudget(budget, egress)
-	for _, folder := range setAside(r.find(anySite)) {
+	for _, folder := range r.setAside(r.find(anySite)) {
 		must(os.RemoveAll(folder))
 	}
 }
@@ -211,6 +223,12 @@ func (r *run) restoreBehindBacklog(meanwhile func()) (backup Rescue) {
 	r.backUp(r.origins()...)
 	meanwhile()
 	time.Sleep(between(r.random, 4, 9))
+	r.restoreLastBackup(since)
+	return backup
+}
+
+// restoreLastBackup loses all publishes since that backup. It stops the trainers once status says that the origin is behind.
+func (r *run) restoreLastBackup(since moment) {
 	start := r.kill(r.origins()...)
 	r.lost(since)
 	for _, n := range r.origins() {
@@ -220,7 +238,6 @@ func (r *run) restoreBehindBacklog(meanwhile func()) (backup Rescue) {
 	r.awaitWarning("P34", 30*second, "origin_behind", true)
 	time.Sleep(3 * second)
 	r.stopWriters()
-	return backup
 }
 
 // keepRegionsRows follows docs/recovery.md, "The origin is behind". The procedure is given a region, and returns

@@ -32,6 +32,7 @@ const (
 
 // scenarios has those that can take longest first.
 var scenarios = []scenario{
+	{name: "lifecycle", about: "two models go through exports, imports, releases, rollbacks, drops, expiry and rescues, beside moves, changes of relays and losses of power", layout: with(either, disks, longBound, spare, shortHistory, withOperatedModels), play: playLifecycle},
 	{name: "thin", about: "in a mesh, six relays share the least budget, and a region is cut off for 6 s", layout: with(mesh, thin, threeOrigins), play: func(r *run) {
 		hold(6*second, r.cut(r.find(1), r.abroad(1)))
 		r.awaitWarning("P10", time.Minute, "region_silent", false)

@@ -70,8 +70,10 @@ type operator struct {
 	releases []*release
 	exports  []export
 	points   []snapshot // Restore points.
-	backedUp bool       // Since the last rescue.
+	backup   *snapshot  // Nil unless there is one from after the last rescue.
+	rescueAt int        // The number of steps after which the origin goes back to it.
 	rescued  time.Time  // When the last rescue ended.
+	steps    int
 	files    int
 
 	versions map[servedRow]uint64 // The highest that a host has given.
@@ -107,8 +109,8 @@ var round = []step{
 	{"crash", upkeep(Cluster.Crash)},
 }
 
-// Play returns the steps whose turn never came, such as a rollback with nothing to undo.
-func Play(ctx context.Context, cluster Cluster, options Options) (untaken []string) {
+// Play returns only if every row was right after every step.
+func Play(ctx context.Context, cluster Cluster, options Options) {
 	o := &operator{Cluster: cluster, Options: options, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)), versions: map[servedRow]uint64{}}
 	o.begin()
 	var waiting []step
@@ -117,11 +119,11 @@ func Play(ctx context.Context, cluster Cluster, options Options) (untaken []stri
 			waiting = slices.DeleteFunc(append(waiting, round[i]), o.try)
 		}
 	}
+	o.rescueAt = o.steps
 	for _, s := range slices.DeleteFunc(waiting, o.try) {
-		untaken = append(untaken, s.name)
+		o.Logf("the turn of the step %q never came", s.name)
 	}
-	o.Logf("%d rows were compared; steps not taken: %q", o.compared, untaken)
-	return untaken
+	o.Logf("%d rows were compared in %d steps", o.compared, o.steps)
 }
 
 // begin loads each model's first release, and adds one that is complete and one that is loading.
@@ -142,6 +144,7 @@ func (o *operator) try(s step) (taken bool) {
 	if !s.take(o) {
 		return false
 	}
+	o.steps++
 	o.compareAll()
 	o.Logf("all rows are right after the step %q, which took %.1fs", s.name, time.Since(began).Seconds())
 	return true

@@ -7,19 +7,23 @@ import (
 
 // This file has the steps of docs/recovery.md, "Go on from a backup".
 
+// mostLostSteps is how many steps a rescue may wait for, so that it has more to bring back.
+const mostLostSteps = 20
+
 func (o *operator) backUp() bool {
-	if o.backedUp {
+	if o.backup != nil {
 		return false
 	}
 	o.watchHosts(o.BackUp)
-	o.backedUp = true
+	backup := o.snapshot(time.Now())
+	o.backup, o.rescueAt = &backup, o.steps+o.random.IntN(mostLostSteps)
 	return o.train() // So that every group has something to lose.
 }
 
 // rescue loses all steps since the backup. The regions have followed each, so every row and release must come back as it is now,
 // and no host may give any other answer meanwhile.
 func (o *operator) rescue() bool {
-	if !o.backedUp {
+	if o.backup == nil || o.steps < o.rescueAt {
 		return false
 	}
 	flags := []string{"--partial"}
@@ -35,6 +39,9 @@ func (o *operator) rescue() bool {
 		for _, folder := range o.Restore() {
 			flags = append(flags, "--data", folder)
 		}
+		if slices.ContainsFunc(o.releases, o.completedSinceBackup) && o.Command("reopen") == nil {
+			o.Fatalf("not refused: freshet reopen, though the backup lacks rows of a complete release")
+		}
 		for _, part := range parts {
 			salvage := o.newPath("salvage")
 			o.run(slices.Concat([]string{"salvage", salvage}, flags, part)...)
@@ -44,6 +51,11 @@ func (o *operator) rescue() bool {
 		o.run("reopen")
 		o.EndRescue()
 	})
-	o.backedUp, o.rescued = false, time.Now()
+	o.backup, o.rescued = nil, time.Now()
 	return true
+}
+
+func (o *operator) completedSinceBackup(r *release) bool {
+	then := o.backup.releases[r.name]
+	return isServed(r) && (then == nil || then.stage == loading)
 }

@@ -18,7 +18,7 @@ func (o *operator) passRestorePoint() bool {
 
 // A past is a release as it was at a restore point, and as it is.
 type past struct {
-	at        time.Time
+	snapshot
 	then, now *release
 }
 
@@ -33,7 +33,7 @@ func (o *operator) drawPast() (p past, found bool) {
 		return p, false
 	}
 	r, _ := draw(o.random, o.releases, point.differs)
-	return past{point.at, point.releases[r.name], r}, true
+	return past{point, point.releases[r.name], r}, true
 }
 
 // obstacle says why the manual lets no rollback reach a past, or is empty.
@@ -69,7 +69,7 @@ func (o *operator) rollBack() bool {
 		o.runRefused(obstacle, command...)
 		return true
 	}
-	if (p.now.stage == loading || p.now.filled.After(p.at)) && p.then.tables.lacksRowsOf(p.now.tables) {
+	if p.mayBePartial(p.now) {
 		o.runOrConfirm("--force", command...)
 	} else {
 		o.run(command...)

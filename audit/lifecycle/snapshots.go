@@ -92,14 +92,17 @@ func (o *operator) goBack() bool {
 		}
 	}
 	command := []string{"import", e.folder}
-	if e.hasOthers {
+	if e.hasOthers || len(restorable)+len(partial) < len(e.releases) {
 		command = importOf(e, slices.Concat(restorable, partial))
 	}
 	if len(partial) > 0 {
 		o.runRefused(partial[0].name+" was still loading", command...)
 		command = importOf(e, restorable)
 	}
-	if len(restorable) > 0 {
+	switch {
+	case slices.ContainsFunc(restorable, e.mayBePartial):
+		o.runOrConfirm("--others delete", command...)
+	case len(restorable) > 0:
 		o.run(command...)
 	}
 	for _, r := range restorable {

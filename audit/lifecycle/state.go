@@ -138,6 +138,11 @@ func (s snapshot) differs(r *release) bool {
 	return then != nil && exists(r) && !then.tables.equal(r.tables)
 }
 
+// mayBePartial reports whether Freshet cannot tell that the snapshot has all of a release, so that it may ask before it deletes the rest.
+func (s snapshot) mayBePartial(r *release) bool {
+	return (r.stage == loading || r.filled.After(s.at)) && s.releases[r.name].tables.lacksRowsOf(r.tables)
+}
+
 // drawRows returns new values for about half of a table's ids, or for its dense layer.
 func (o *operator) drawRows(table string) rows {
 	drawn := rows{}
