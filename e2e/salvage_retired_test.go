@@ -61,3 +61,24 @@ func TestADropThatTheOriginHasLostIsNotPassedOver(t *testing.T) {
 		t.Errorf("redelete says (%v): %s", err, output)
 	}
 }
+
+// The backup has rows of both releases, which the regions have deleted since. It is `freshet reopen` that deletes those again.
+func TestARetiredReleaseStopsNoStepOfARescue(t *testing.T) {
+	c := startForRankers(t)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.fillRelease("v2", 2)
+	c.fillRelease("v3", 3)
+	backups := c.backUpOrigin()
+	c.switchTo("v2", 2)
+	c.mustCommand("release", "retire", "base", "--force")
+	c.mustCommand("release", "abort", "v3")
+	c.expectNothingToRepair() // by its end, the relays have had the drops
+	c.restoreAndOverride(backups)
+
+	rescued := c.salvageQuarantined(c.Relays["europe"]...)
+	c.mustCommand("import", rescued)
+	c.mustCommand("redelete", rescued)
+	c.mustCommand("reopen")
+	c.expectOriginRows("items", 0)
+	c.expectOriginRows("items@v2", 100)
+}

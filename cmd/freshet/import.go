@@ -114,7 +114,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		warnOfUnservedReleases(origin.Releases(), outcomes)
 	}
 	if outcomes[0].Salvaged {
-		outcomes, leftOut := withoutRetired(outcomes, func(o snapshot.Outcome) (lost, doubtful int) { return o.Changed + o.Added, o.Doubtful }, c.Doubtful)
+		outcomes, leftOut := withoutRetired(outcomes, origin.Releases(), func(o snapshot.Outcome) (lost, doubtful int) { return o.Changed + o.Added, o.Doubtful }, c.Doubtful)
 		return errors.Join(c.reportSalvage(outcomes), leftOut)
 	}
 	columns := newColumns()
@@ -141,7 +141,8 @@ func warnOfUnservedReleases(releases []*freshetv1.Release, outcomes []snapshot.O
 
 // withoutRetired takes retired tables out of a salvage's outcomes. It returns an error for each that lacks
 // some of what the salvage has, so that nobody deletes the last copy of that unawares. choice is that of --doubtful.
-func withoutRetired(all []snapshot.Outcome, count func(snapshot.Outcome) (lost, doubtful int), choice string) (inUse []snapshot.Outcome, leftOut error) {
+// A retired release's tables are no error: the operator has given up their rows for good, and `freshet reopen` deletes any that a backup has.
+func withoutRetired(all []snapshot.Outcome, releases []*freshetv1.Release, count func(snapshot.Outcome) (lost, doubtful int), choice string) (inUse []snapshot.Outcome, leftOut error) {
 	for _, o := range all {
 		rows, doubtful := count(o)
 		if choice != "keep" {
@@ -149,12 +150,19 @@ func withoutRetired(all []snapshot.Outcome, count func(snapshot.Outcome) (lost, 
 		}
 		if !o.Retired {
 			inUse = append(inUse, o)
-		} else if rows > 0 {
+		} else if rows > 0 && !isInRetiredRelease(o.Table, releases) {
 			leftOut = errors.Join(leftOut, fmt.Errorf("table %s is retired, so %d of its rows were left as the origin has them. The other tables are not affected. "+
 				"If it had been dropped, run `freshet drop` again. If those rows matter, keep the salvage, remove `retired` from the configuration, and run this again with --table %[1]s", o.Table, rows))
 		}
 	}
 	return inUse, leftOut
+}
+
+func isInRetiredRelease(table string, releases []*freshetv1.Release) bool {
+	return slices.ContainsFunc(releases, func(r *freshetv1.Release) bool {
+		isRetired := r.State == freshetv1.ReleaseState_RELEASE_STATE_RETIRING || r.State == freshetv1.ReleaseState_RELEASE_STATE_RETIRED
+		return isRetired && r.Name == catalog.ReleaseOf(table)
+	})
 }
 
 // reportSalvage fails if rows were left in doubt, unless the operator has chosen that.

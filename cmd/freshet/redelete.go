@@ -39,7 +39,7 @@ func (c *redeleteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	outcomes, leftOut := withoutRetired(outcomes, func(o snapshot.Outcome) (lost, doubtful int) { return o.Deleted, o.DoubtfulDeletes }, c.Doubtful)
+	outcomes, leftOut := withoutRetired(outcomes, origin.Releases(), func(o snapshot.Outcome) (lost, doubtful int) { return o.Deleted, o.DoubtfulDeletes }, c.Doubtful)
 	return errors.Join(c.report(outcomes), leftOut)
 }
 
