@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/client"
@@ -109,20 +110,21 @@ func (o *operator) firstWrongAnswer(ctx context.Context, hosts []string) error {
 func (o *operator) compareHost(address string) error {
 	ctx, cancel := context.WithTimeout(o.ctx, callTimeout)
 	defer cancel()
-	host, err := client.DialHost(ctx, address, o.As("reader"))
+	host, err := client.DialHost(ctx, address, o.asReader)
 	if err != nil {
 		return fmt.Errorf("not served: %s: %w", address, err)
 	}
 	defer host.Close()
-	for _, r := range o.releases {
-		for _, table := range tableNames {
-			err = errors.Join(err, o.compareServed(ctx, host, r, table))
-		}
+	var lookups sync.WaitGroup
+	verdicts := make([]error, len(o.releases)*len(tableNames))
+	for i := range verdicts {
+		r, table := o.releases[i/len(tableNames)], tableNames[i%len(tableNames)]
+		lookups.Go(func() { verdicts[i] = o.compareServed(ctx, host, r, table) })
 	}
-	return err
+	lookups.Wait()
+	return errors.Join(verdicts...)
 }
 
-// compareServed needs a host that holds all partitions.
 func (o *operator) compareServed(ctx context.Context, host *client.Host, r *release, table string) error {
 	subject := r.fullName(table) + " at " + host.Name()
 	answer, err := host.Lookup(ctx, r.servedName(table), idsOf(table))
@@ -136,6 +138,8 @@ func (o *operator) compareServed(ctx context.Context, host *client.Host, r *rele
 	case r.stage == gone:
 		return fmt.Errorf("%w: %s is served, though it is %s", errWrongRows, subject, gone)
 	}
+	o.answers.Lock()
+	defer o.answers.Unlock()
 	got := rows{}
 	for i, id := range answer.IDs {
 		row := servedRow{host.Name(), r.fullName(table), id}
@@ -159,7 +163,7 @@ func (o *operator) compareLive() error {
 	ctx, cancel := context.WithTimeout(o.ctx, callTimeout)
 	defer cancel()
 	for region, relays := range o.Relays() {
-		reader, err := client.NewReader(ctx, relays, o.As("reader"))
+		reader, err := client.NewReader(ctx, relays, o.asReader)
 		if err != nil {
 			return fmt.Errorf("not served: %s: %w", region, err)
 		}

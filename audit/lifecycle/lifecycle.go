@@ -64,8 +64,9 @@ type Options struct {
 type operator struct {
 	Cluster
 	Options
-	ctx    context.Context
-	random *rand.Rand
+	ctx      context.Context
+	random   *rand.Rand
+	asReader grpc.DialOption
 
 	releases []*release
 	exports  []export
@@ -76,6 +77,7 @@ type operator struct {
 	steps    int
 	files    int
 
+	answers  sync.Mutex           // Held by each of the lookups that run side by side, for the fields below.
 	versions map[servedRow]uint64 // The highest that a host has given.
 	compared int                  // Rows.
 }
@@ -111,7 +113,10 @@ var round = []step{
 
 // Play returns only if every row was right after every step.
 func Play(ctx context.Context, cluster Cluster, options Options) {
-	o := &operator{Cluster: cluster, Options: options, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)), versions: map[servedRow]uint64{}}
+	o := &operator{
+		Cluster: cluster, Options: options, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		asReader: cluster.As("reader"), versions: map[servedRow]uint64{},
+	}
 	o.begin()
 	var waiting []step
 	for range o.Rounds {

@@ -1,8 +1,12 @@
 package lifecycle
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/larkfeed/freshet/client"
 )
 
 // This file has the steps of docs/recovery.md, "Go on from a backup".
@@ -35,6 +39,8 @@ func (o *operator) rescue() bool {
 	// One model may be salvaged ahead of the rest.
 	parts := [][]string{{"--model", o.Models[o.random.IntN(len(o.Models))]}, nil}[o.random.IntN(2):]
 
+	lastChange := time.Now()
+	o.await(func() error { return o.checkRegionsHoldAllBefore(lastChange) })
 	o.watchHosts(func() {
 		for _, folder := range o.Restore() {
 			flags = append(flags, "--data", folder)
@@ -58,4 +64,22 @@ func (o *operator) rescue() bool {
 func (o *operator) completedSinceBackup(r *release) bool {
 	then := o.backup.releases[r.name]
 	return isServed(r) && (then == nil || then.stage == loading)
+}
+
+// checkRegionsHoldAllBefore covers what no lookup shows, such as the rows of a release that is loading.
+func (o *operator) checkRegionsHoldAllBefore(moment time.Time) error {
+	const reportDelay = 2 * time.Second
+	ctx, cancel := context.WithTimeout(o.ctx, callTimeout)
+	defer cancel()
+	oldest := time.Since(moment) - reportDelay
+	status, err := client.Status(ctx, o.Origins(), o.As("operator"))
+	for _, model := range status.GetModels() {
+		for _, region := range model.Regions {
+			isBehind := region.FrontierAge == nil || region.FrontierAge.AsDuration() > oldest
+			if isBehind && slices.Contains(o.Models[:], model.Name) {
+				return fmt.Errorf("failed: %s does not catch up with model %s", region.Name, model.Name)
+			}
+		}
+	}
+	return err
 }
