@@ -17,11 +17,12 @@ import (
 )
 
 var (
-	lifecycleSeed   = flag.Uint64("lifecycle-seed", 1, "shuffles the steps of TestEveryRowIsRightThroughTheLivesOfTwoModels")
+	lifecycleSeed   = flag.Uint64("lifecycle-seed", 12, "shuffles the steps of TestEveryRowIsRightThroughTheLivesOfTwoModels")
 	lifecycleRounds = flag.Int("lifecycle-rounds", 1, "how often that test takes each step")
 )
 
 // This is one round of the audit's scenario lifecycle, with base as one of the models.
+// With the usual seed, the rescue brings back a drop, a rollback, a completion and a retirement, across a move and a change of relays.
 func TestEveryRowIsRightThroughTheLivesOfTwoModels(t *testing.T) {
 	plan := smallest()
 	plan.Binary, plan.Origins = plainBinary, 4

@@ -195,6 +195,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Tries against rankers, raw ids and releases](tries-against-rankers-and-releases.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
 - [A new user's first hour with rollbacks, models, checkpoints and the chart](a-new-users-first-hour.md)
+- [Features meet in the audit, one step at a time](features-meet-in-the-audit.md)
 - [Tests that were replaced](tests-that-were-replaced.md)
 - [The region's simulations on many seeds](many-seeds.md)
 
