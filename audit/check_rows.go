@@ -133,7 +133,7 @@ func (v *findings) explain(a Answer, s Seen) {
 	if w.Sent > w.fencedAt {
 		v.breach("fencing", "%s was replaced or stopped at %s, but %s served its write of %s from %s", w.Writer, seconds(w.fencedAt), v.Hosts[a.Host].Name, v.name(s.Row), seconds(w.Sent))
 	}
-	overridden := slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end }) && s.Version >= era
+	overridden := slices.ContainsFunc(v.Overrides, func(end moment) bool { return w.Sent < end }) && s.Version >= era && !v.eraHadBegun(s, w.Sent)
 	if overridden && w.acked {
 		// An override may bring back an older value only in place of ones that were lost.
 		for _, f := range v.facts[s.Row] {
@@ -167,6 +167,12 @@ func (v *findings) explain(a Answer, s Seen) {
 		sent = max(sent, v.lastSafe(s))
 	}
 	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, sent, a.Got, unsure})
+}
+
+// eraHadBegun says whether, by some moment, an earlier override had given a row the era of a version. No later one can then have raised it to that version.
+func (v *findings) eraHadBegun(s Seen, by moment) bool {
+	return slices.ContainsFunc(v.Overrides, func(end moment) bool { return end < by }) &&
+		slices.ContainsFunc(v.facts[s.Row], func(f fact) bool { return f.Version/era == s.Version/era && f.known < by })
 }
 
 // sentDuringLoss says whether a value that was seen before any override may be from a write with no answer that may be lost.

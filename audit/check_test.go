@@ -174,3 +174,20 @@ func TestAValueThatWasOnlySeenMayBeLostIfAnyWriteThatCanHaveMadeItMayBe(t *testi
 		}
 	}
 }
+
+func TestAWriteWithNoAnswerMayBeLostInASecondRestore(t *testing.T) {
+	const value, other = 5, 6
+	for sent, allowed := range map[moment]bool{69 * second: true, 71 * second: false} {
+		r := &Record{Tables: []Table{{Name: "t"}}, Rows: []Row{{}}, Hosts: []Host{{}, {}},
+			Losses: []Span{{20 * second, 30 * second}, {60 * second, 70 * second}}, Overrides: []moment{40 * second, 80 * second}}
+		r.Batches = []*Batch{
+			{Writer: "first", Rows: []int32{0}, Hashes: []uint64{value}, Versions: []uint64{era + 10}, Sent: 50 * second, Done: 51 * second},
+			{Writer: "second", Rows: []int32{0}, Hashes: []uint64{other}, Sent: sent, Done: 75 * second},
+		}
+		answer(r, 1, 72*second, Seen{0, era + 20, other})
+		answer(r, origin, 90*second, Seen{0, 2*era + 30, value})
+		if v := check(r); (v.counts["durable"] == 0) != allowed {
+			t.Errorf("sent at %v: allowed should be %v: %q", sent, allowed, v.breaches["durable"])
+		}
+	}
+}

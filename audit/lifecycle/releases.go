@@ -15,15 +15,18 @@ func (o *operator) create() bool {
 }
 
 // complete loads the rest of the rows first, so every earlier export and backup has only a part of the release.
-// It does not wait for those to cross: a host's very first answer must have them all.
+// Going back to such an export must be refused.
 func (o *operator) complete() bool {
 	r, found := draw(o.random, o.releases, in(loading))
 	if !found {
 		return false
 	}
+	part := o.newPath("export")
+	o.run("export", part, "--model", r.model)
 	o.load(r, "keep")
 	r.stage = standby
 	o.watchHosts(func() { o.run("release", "complete", r.name) })
+	o.runRefused(r.name+" was still loading", "import", part)
 	return true
 }
 
