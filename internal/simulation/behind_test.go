@@ -11,7 +11,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // smallSteps adds a rounded table, and returns a trainer of it, whose changes would take rawRate bytes a second as raw rows.
@@ -148,11 +147,8 @@ func TestALayerThatIsPublishedAtEveryStepLeavesAHostItsRows(t *testing.T) {
 	})
 }
 
-// The layer needs two thirds of the bound to cross. Most of it has, when its relay loses the link and the sibling begins it again.
+// The layer needs two thirds of the bound to cross. Most of it has, when its relay loses the link.
 func TestALargeLayerMeetsTheBoundThoughItsImportMovesToTheSibling(t *testing.T) {
-	if knownbug.StillFails(t, "east-host-0 refused for") {
-		return
-	}
 	w, _, layer := newLayerWorld(t, 200, 80_000)
 	w.run(bound)
 	w.publish([]*history{layer})
@@ -164,6 +160,24 @@ func TestALargeLayerMeetsTheBoundThoughItsImportMovesToTheSibling(t *testing.T) 
 			w.hangUp(c, 0, true)
 		}
 	}
+	w.expectNoRefusalBesideALayer(2*bound, func() {})
+}
+
+func TestALargeLayerMeetsTheBoundThoughItsImporterDies(t *testing.T) {
+	t.Parallel()
+	w, _, layer := newLayerWorld(t, 200, 80_000)
+	w.run(bound)
+	w.publish([]*history{layer})
+	w.run(3 * time.Second)
+	importer := w.relay("east", int(layer.partition))
+	for _, c := range w.connections {
+		for i, end := range c.ends {
+			if end.node == importer {
+				w.hangUp(c, i, true)
+			}
+		}
+	}
+	w.stop(importer)
 	w.expectNoRefusalBesideALayer(2*bound, func() {})
 }
 

@@ -31,12 +31,9 @@ func TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays(t *testing.T) {
 	}
 }
 
-// Here only the link between the regions is full, so the backlog is at the east's importer. Its successor has no bases
-// for those rows, and sends them whole. See journal/bugs/full-mesh-changes-relays.md.
+// Here only the link between the regions is full, so the backlog is at the east's importer. Its successor needs
+// the bases of those rows. See journal/bugs/full-mesh-changes-relays.md.
 func TestAFullLinkBetweenRegionsMeetsTheBoundWhileItsSenderIsReplaced(t *testing.T) {
-	if knownbug.StillFails(t, "the west refused for .* as the east replaced its relays") {
-		return
-	}
 	const fromOrigin, betweenRegions = 1e6, 3200
 	if refusalInAFullMesh(t, fromOrigin, betweenRegions, false) > 0 {
 		t.Fatal("the west refuses with no change, so the test shows nothing")
@@ -46,7 +43,8 @@ func TestAFullLinkBetweenRegionsMeetsTheBoundWhileItsSenderIsReplaced(t *testing
 	}
 }
 
-// The east's link to the west has room for all that the west needs, once it has bases. See journal/bugs/261-healthy-hosts-of-a-mesh-refuse.md.
+// The east's link to the west has room for all that the west needs. But the routes take 10 s to change, which is over this bound.
+// See journal/bugs/261-healthy-hosts-of-a-mesh-refuse.md.
 func TestARegionThatLosesAFullLinkFromTheOriginMeetsTheBoundByItsNeighbour(t *testing.T) {
 	if knownbug.StillFails(t, "the west refused for .* after it lost its link") {
 		return
@@ -68,6 +66,14 @@ func TestARegionThatLosesAFullLinkFromTheOriginMeetsTheBoundByItsNeighbour(t *te
 	}
 }
 
+func TestUnderABoundOfAMinuteNoRegionRefusesWhenOneLosesAFullLinkFromTheOrigin(t *testing.T) {
+	t.Parallel()
+	w, train := newScaledFullMesh(t, 3400, 3400, int(time.Minute/bound))
+	w.cuts[[2]string{home, "west"}]++
+	w.cuts[[2]string{"west", home}]++
+	w.run(2*time.Minute, train, func() { w.expectAnswering("east-host-0", "west-host-0") })
+}
+
 // refusalInAFullMesh returns for how long a host refuses in the west, which the east feeds one partition. There are no faults.
 func refusalInAFullMesh(t *testing.T, fromOrigin, betweenRegions float64, change bool) time.Duration {
 	w, train := newFullMesh(t, fromOrigin, betweenRegions)
@@ -79,8 +85,16 @@ func refusalInAFullMesh(t *testing.T, fromOrigin, betweenRegions float64, change
 
 // newFullMesh returns two regions under a steady load, and their trainer. The rates are each connection's bytes a second.
 func newFullMesh(t *testing.T, fromOrigin, betweenRegions float64) (*world, func()) {
-	const rowCount, rowsInStep, weights = 200, 4, 256
+	return newScaledFullMesh(t, fromOrigin, betweenRegions, 1)
+}
+
+// newScaledFullMesh multiplies the rows, the target and the bound, so that the links stay as full.
+func newScaledFullMesh(t *testing.T, fromOrigin, betweenRegions float64, scale int) (*world, func()) {
+	const rowsInStep, weights = 4, 256
+	rowCount := 200 * scale
 	w := twoRegions(t, true)
+	w.options.Target *= time.Duration(scale)
+	w.options.Bound *= time.Duration(scale)
 	w.options.Policy, w.options.Delta, w.options.FeedMemory = priority.Priority, true, 1<<30
 	w.plan, w.auditEvery = w.newPlan(0), 0
 	w.recordRelays()
@@ -111,7 +125,7 @@ func newFullMesh(t *testing.T, fromOrigin, betweenRegions float64) (*world, func
 	}
 	w.run(bound, train)
 	w.rate, w.meshRate = fromOrigin, betweenRegions
-	w.run(bound, train)
+	w.run(w.options.Bound, train)
 	return w, train
 }
 

@@ -44,7 +44,7 @@ type relayReport struct {
 
 // catalogWithoutRelays has the world's tables and its bound.
 func (w *world) catalogWithoutRelays() *catalog.Catalog {
-	c := &catalog.Catalog{Tables: map[string]row.Table{}, Settings: catalog.Settings{Bound: bound, Relays: map[string]placement.List{}}}
+	c := &catalog.Catalog{Tables: map[string]row.Table{}, Settings: catalog.Settings{Bound: w.options.Bound, Relays: map[string]placement.List{}}}
 	for _, name := range []string{"items", "users", "layers"} {
 		c.Tables[name] = w.rows[slices.IndexFunc(w.rows, func(h *history) bool { return h.table.Named(name) })].table
 	}
@@ -120,6 +120,7 @@ func (w *world) hearReports() {
 			report.first = old.first
 		}
 		report.Revision = n.replica.ConfirmedRevision()
+		report.HasBases = n.replica.HasBasesToHandOver()
 		report.Ready = slices.DeleteFunc(partition.All(partitions), func(p partition.ID) bool {
 			return n.serving.Copy(partition.BaseModel.Copy(p)).Ready(w.clock(n)) != nil
 		})

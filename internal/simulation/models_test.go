@@ -26,11 +26,11 @@ func (n *node) copyID(p partition.ID) partition.CopyID {
 	return partition.BaseModel.Copy(p)
 }
 
-func (n *node) boundOf(h *history) time.Duration {
+func (w *world) boundOf(n *node, h *history) time.Duration {
 	if n.copyID(h.partition).Model == ads {
 		return adsBound
 	}
-	return bound
+	return w.options.Bound
 }
 
 func newWorldWithAds(t *testing.T, seed uint64, share float64) *world {

@@ -193,7 +193,7 @@ func (w *world) checkPromises(n *node, h *history) {
 		w.fatalf("%s went back from version %d to %d of %v", n.Name, h.served[n], held.Version, h)
 	}
 	h.served[n] = held.Version
-	if position+1 < len(h.states) && w.now-h.states[position+1].published > n.boundOf(h) && n.Site != w.unaware {
+	if position+1 < len(h.states) && w.now-h.states[position+1].published > w.boundOf(n, h) && n.Site != w.unaware {
 		w.fatalf("%s served %v when it was %v stale", n.Name, h, w.now-h.states[position+1].published)
 	}
 }

@@ -66,7 +66,6 @@ func newWorld(t *testing.T, seed uint64) *world {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := &world{t: t, random: random, mesh: random.IntN(2) == 0, trace: *replay != 0}
 	w.regions = []string{"east", "west", "south"}[:1+random.IntN(3)]
-	w.plan = w.newPlan(float64(seed % 2))
 	w.options = replica.Options{
 		Partitions: partitions, Target: target, Bound: bound,
 		Policy:     pick(random, priority.Priority, priority.Priority, priority.OldestFirst),
@@ -74,6 +73,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		SurviveCut: time.Duration(seed%3) * bound * 4 / 15,
 		FeedMemory: pick[int64](random, 1<<10, 24<<10, 1<<30, 1<<30),
 	}
+	w.plan = w.newPlan(float64(seed % 2))
 	w.auditEvery = pick(random, 0, 2*target)
 	w.faultChance = pick(random, 0.01, 0.025, 0.05)
 	w.network = newNetwork(random)
@@ -166,7 +166,7 @@ func (w *world) newPlan(egress float64) *route.Plan {
 
 // planWith is newPlan with a budget of its own for each link.
 func (w *world) planWith(egress float64, budget func() float64) *route.Plan {
-	topology := route.Topology{Partitions: partitions, Groups: 1, Target: target, Origin: home, Nodes: 3, Egress: egress}
+	topology := route.Topology{Partitions: partitions, Groups: 1, Target: w.options.Target, Origin: home, Nodes: 3, Egress: egress}
 	for _, name := range w.regions {
 		inbound := map[string]float64{home: budget()}
 		for _, other := range w.regions {

@@ -13,7 +13,10 @@
 **Left.** In that last case the times after the error are refused, until the one that the clocks showed: all those changes fall in one period of the undo log. `TestATimeAfterClocksThatWereAheadIsFit` is expected to fail.
 
 **Bad rows that wait for their deadlines.** A restored row lost its place at the front in a checkpoint, and so under a leader that had loaded one. A bit of its saved entry now keeps it: `TestARestoredRowStaysFirstThroughACheckpoint`.
-Older versions refuse such a checkpoint. That this was the lab's tail is a guess, since its run was not repeated. A relay that feeds another region still cannot tell a restored row: `TestARelaySendsARestoredRowFirstToTheRegionThatItFeeds` is expected to fail.
+Older versions refuse such a checkpoint. That this was the lab's tail is a guess, since its run was not repeated.
+
+A relay that feeds another region could not tell a restored row. Such rows now travel in blocks of their own, with a flag of two bytes that older nodes ignore:
+`TestARelaySendsARestoredRowFirstToTheRegionThatItFeeds` and `TestARestoredRowGoesFirstThoughItCameInASharedBlock`. A feed that begins after the rows have reached its relay still takes them for ordinary ones.
 
 **Test.** `TestARollbackFindsARestorePointOfTheLongerHistoryThatWasKept`.
 

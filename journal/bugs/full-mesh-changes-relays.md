@@ -1,6 +1,6 @@
 # A full mesh can pass the bound while a region changes its relays
 
-**Fixed** for a full link from the origin, as `TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays` shows. **[Open](#still-open-a-full-link-between-regions)** for a full link between regions. The lab's run was not repeated.
+**Fixed** for a full link from the origin, as `TestAFullMeshMeetsTheBoundWhileARegionReplacesItsRelays` shows. A [full link between regions](#a-full-link-between-regions) was [fixed later](264-mesh-refuses-during-a-change-of-relays.md). The lab's run was not repeated.
 
 **How it shows.** A region that feeds another replaces its relays, or changes its shards, while the links have no room to spare. The other region falls past the bound, and refuses until it has caught up.
 No answer is wrong. In the lab, a mesh at 0.6 refused one shard twice, for some minutes each, and one at 0.8 did not.
@@ -40,9 +40,9 @@ whose sender has sent no such catalog yet, and for a second. `TestARemovedRelayT
 **What a change still costs.** [That entry](../changing-relays.md#what-was-tried) names three things that the test does not have: a new importer sends its neighbours' backlog without bases,
 the links out of the region pause for 2 seconds, and each listed relay has a floor. The first is what the loss of a relay costs too, and links between regions need slack for it.
 
-## Still open: a full link between regions
+## A full link between regions
 
-`TestAFullLinkBetweenRegionsMeetsTheBoundWhileItsSenderIsReplaced` is expected to fail. It has the same load, but the links from the origin have room, so the backlog is at the east's importer. The bound is 6 s.
+`TestAFullLinkBetweenRegionsMeetsTheBoundWhileItsSenderIsReplaced` still failed. It has the same load, but the links from the origin have room, so the backlog is at the east's importer. The bound is 6 s.
 
 | bytes a second between the regions | the west's greatest age, with no change | with the change | it refused for |
 |---|---|---|---|
@@ -52,7 +52,7 @@ the links out of the region pause for 2 seconds, and each listed relay has a flo
 
 So a link can meet its target with a quarter to spare, and still lack the slack. These rows are five times as large without their bases, where the reference workload's are about twice.
 
-**Why it was not fixed.** A joining relay copies its sibling's newest rows, so the older values that the west holds never pass through it. Neither way round that is small, and neither was built:
+**Why it was not fixed then.** A joining relay copies its sibling's newest rows, so the older values that the west holds never pass through it. Neither way round that is small, and neither was built:
 
 - The old importer sends its successor the bases. That takes a new message, and a check of values that no comparison covers.
 - The joining relay keeps a feed to the west on standby, as an origin's followers do, and takes over only once that is warm. It needs notes of what has been delivered, and a change would last a target longer.

@@ -79,6 +79,8 @@ type Importer struct {
 
 	// heardOrigin is when the relay last heard the origin, or had no sibling that did.
 	heardOrigin time.Duration
+	// aheadHeardOrigin is the same time as the relays that come before this one reckon it, or the latest of theirs.
+	aheadHeardOrigin time.Duration
 	// allWell is when the relay last had no sibling that is more suspected than itself.
 	allWell time.Duration
 	ignored []string
@@ -90,7 +92,7 @@ type Importer struct {
 func NewImporter(now, target time.Duration) *Importer {
 	symptomTimeout := health.SymptomTimeout(target)
 	return &Importer{
-		symptomTimeout: symptomTimeout, entered: now, heardOrigin: now, allWell: now,
+		symptomTimeout: symptomTimeout, entered: now, heardOrigin: now, aheadHeardOrigin: now, allWell: now,
 		betweenDisplaces: health.Backoff{First: 3 * symptomTimeout, Longest: 24 * symptomTimeout},
 		unansweredSince:  map[string]time.Duration{},
 	}
@@ -113,6 +115,8 @@ type situation struct {
 	suspected bool
 	// cutFromOrigin: only a sibling hears the origin. This relay must not go round by a region that the sibling feeds.
 	cutFromOrigin bool
+	// aheadCutFromOrigin: that holds for all the relays ahead. They have given up, so it is no use waiting for them.
+	aheadCutFromOrigin bool
 	// behind: a working sibling has yet to send all that it holds.
 	behind bool
 	// caughtUp: some sibling has done so. passedOver: another is connected, but not worth waiting for.
@@ -171,7 +175,7 @@ func (i *Importer) next(now time.Duration, s situation) State {
 		return CatchingUp
 	case slices.ContainsFunc(s.ahead, func(relay Relay) bool { return relay.Imports }):
 		return Standby
-	case len(s.ahead) > 0 && !i.isBidding() && (i.state != Waiting || now-i.entered < s.wait()):
+	case len(s.ahead) > 0 && !s.aheadCutFromOrigin && !i.isBidding() && (i.state != Waiting || now-i.entered < s.wait()):
 		return Waiting
 	case s.Accepted:
 		return Importing
@@ -231,6 +235,13 @@ func (i *Importer) sumUp(now time.Duration, view View) situation {
 		i.heardOrigin = now
 	}
 	s.cutFromOrigin = now-i.heardOrigin >= Handover
+	mayImport := func(relay Relay) bool {
+		return relay.HearsOrigin || !self.HearsOrigin || relay.Suspicion < self.Suspicion
+	}
+	if len(s.ahead) == 0 || slices.ContainsFunc(s.ahead, mayImport) {
+		i.aheadHeardOrigin = now
+	}
+	s.aheadCutFromOrigin = now-i.aheadHeardOrigin >= Handover
 	return s
 }
 

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"time"
+
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -8,6 +10,8 @@ import (
 // On a thin link a dense layer may take longer to cross than a session lasts: the route changes, a leader does, or a sibling
 // writes a row. So the part that has arrived outlives its session. The next subscription describes it, and a sender
 // that has the same version goes on from there. The checksum in the last piece covers the whole layer, whoever sent its beginning.
+//
+// The import may also pass to a sibling. So that is sent the part as it grows, and subscribes with it in the same way.
 
 // PartialLayer is the beginning of one version of a dense layer. The zero value is none.
 type PartialLayer struct {
@@ -26,6 +30,10 @@ func nameOf(piece *wire.Piece) layerName {
 	return layerName{row.Table(piece.GetTable()), row.Key(piece.GetKey()), row.Version(piece.GetVersion())}
 }
 
+func (n layerName) pieceAt(offset int) *wire.Piece {
+	return &wire.Piece{Table: uint64(n.table), Key: uint64(n.key), Version: uint64(n.version), Offset: uint32(offset)}
+}
+
 // Partial returns what is worth keeping of a session that is ending.
 func (r *Receiver) Partial() PartialLayer {
 	if len(r.layer) > len(r.inherited.bytes) {
@@ -37,8 +45,8 @@ func (r *Receiver) Partial() PartialLayer {
 // Inherit takes what an earlier session left, and adds that to this one's subscription.
 func (r *Receiver) Inherit(partial PartialLayer, request *wire.Subscribe) {
 	r.inherited = partial
-	if name := partial.name; len(partial.bytes) > 0 {
-		request.PartialLayer = &wire.Piece{Table: uint64(name.table), Key: uint64(name.key), Version: uint64(name.version), Offset: uint32(len(partial.bytes))}
+	if len(partial.bytes) > 0 {
+		request.PartialLayer = partial.name.pieceAt(len(partial.bytes))
 	}
 }
 
@@ -64,5 +72,39 @@ func (p *PartialLayer) Expire(frontier row.Version) {
 func (s *Sender) resume(t *transfer) {
 	if s.partialLayer == (layerName{t.table, t.Key, t.Version}) && s.partialBytes < len(t.Value) {
 		t.offset, s.partialBytes = s.partialBytes, 0
+	}
+}
+
+// PartialLayerCursor is how much of a partial layer a sibling has been sent. The zero value is nothing.
+type PartialLayerCursor struct {
+	name layerName
+	// since is when that layer was first seen.
+	since  time.Duration
+	offset int
+}
+
+// Next returns the next piece of a partial layer, or nil. It leaves alone a layer that has been under way for less than slow.
+func (c *PartialLayerCursor) Next(now time.Duration, partial PartialLayer, slow time.Duration, pace Pace) *wire.Piece {
+	if c.name != partial.name {
+		*c = PartialLayerCursor{name: partial.name, since: now}
+	}
+	if now-c.since < slow || c.offset >= len(partial.bytes) {
+		return nil
+	}
+	piece := c.name.pieceAt(c.offset)
+	piece.Data = partial.bytes[c.offset:min(c.offset+pace.Bytes, len(partial.bytes))]
+	c.offset += len(piece.Data)
+	return piece
+}
+
+// Extend takes a piece from a sibling's cursor. The beginning of another layer replaces the part, and a piece beyond a gap is ignored.
+func (p *PartialLayer) Extend(piece *wire.Piece) {
+	name, offset, data := nameOf(piece), int(piece.GetOffset()), piece.GetData()
+	if name != p.name && offset == 0 {
+		*p = PartialLayer{name: name}
+	}
+	held, end := len(p.bytes), offset+len(data)
+	if name == p.name && offset <= held && held < end && end <= row.MaxDenseBytes {
+		p.bytes = append(p.bytes, data[held-offset:]...)
 	}
 }

@@ -292,7 +292,7 @@ func (s *Sender) appendShared(now time.Duration, pace Pace, scratch *Scratch, ou
 			break
 		}
 		f.shared.cursor = cursor
-		rows := &wire.Rows{Table: uint64(block.Table), Block: block.Data, UpperSum: block.UpperSum}
+		rows := &wire.Rows{Table: uint64(block.Table), Block: block.Data, UpperSum: block.UpperSum, Undoing: block.Undoing}
 		rows.SecondsAhead = secondsAhead(block.Recent, s.promised)
 		s.numbers.abbreviate(rows)
 		out = append(out, &wire.Message{Body: &wire.Message_Rows{Rows: rows}})

@@ -8,7 +8,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestARestoredRowStaysFirstWhenItsBadValueTurnsOutToHaveCrossed(t *testing.T) {
@@ -69,15 +68,24 @@ func TestARestoredRowStaysFirstThroughACheckpoint(t *testing.T) {
 	expectFirst(t, p.feed, time.Second, key)
 }
 
-// Nothing in a block says that a rollback has restored its rows.
 func TestARelaySendsARestoredRowFirstToTheRegionThatItFeeds(t *testing.T) {
-	if knownbug.StillFails(t, "an ordinary row went first") {
-		return
-	}
 	r := newRegion(t)
 	onward := r.relay.NewFeed(Options{Policy: priority.Priority, Delta: true})
 	r.relay.Timeline.Add(frontier.Mark{Version: r.relay.Rows.Frontier, AsOf: time.Second})
 	key := r.restoreOneOfMany(time.Second)
 	r.imported.drain()
+	expectFirst(t, onward, time.Second, key)
+}
+
+func TestARestoredRowGoesFirstThoughItCameInASharedBlock(t *testing.T) {
+	o := newSharingOrigin(t)
+	onward := o.to.NewFeed(Options{Policy: priority.Priority, Delta: true})
+	o.to.Timeline.Add(frontier.Mark{Version: o.to.Rows.Frontier, AsOf: time.Second})
+	key := o.restoreOneOfMany(time.Second)
+	o.east.sender.feed.TakeSent()
+	o.east.drain()
+	if sent := o.east.sender.feed.TakeSent(); sent.Own > 0 {
+		t.Fatalf("sent %+v, so the test shows nothing", sent)
+	}
 	expectFirst(t, onward, time.Second, key)
 }

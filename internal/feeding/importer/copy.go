@@ -39,7 +39,7 @@ func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica
 	c.subscribeToSiblings(now, peers)
 	c.tickRefill(now)
 	c.chooseImport(now, peers)
-	c.ExpireRegions(now)
+	c.ExpireRegions(now, c.importing())
 	c.reportLookups(now)
 	c.recallLookups(now)
 	c.offerOnward(now, next)
@@ -50,6 +50,7 @@ func (c *relayCopy) Tick(now time.Duration, peers []*replica.Peer, next *replica
 func (c *relayCopy) subscribe(now time.Duration, peer *replica.Peer) {
 	c.Subscribe(now, peer, func(in *replica.Inbound, request *wire.Subscribe) {
 		request.Preferred = c.action.Displace
+		request.StandsBy = peer.Local()
 		if !peer.Local() && c.wantsRefill() {
 			in.Refill = &refill{copy: c, in: in}
 			request.CheckSecret = c.node.options.Secret[:]

@@ -158,7 +158,7 @@ func (c *Copy) handle(peer *Peer, context feed.Context, incarnation uint64, mess
 		c.accept(context.Now, c.SessionOf(peer, message), body.Subscribe, decodePosition(message.Position))
 	case *wire.Message_Question, *wire.Message_Answer:
 		c.Policy.HandleOther(peer, context, message)
-	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check, *wire.Message_Receipt, *wire.Message_Verify:
+	case *wire.Message_Unsubscribe, *wire.Message_Differences, *wire.Message_Reads, *wire.Message_Hurry, *wire.Message_Check, *wire.Message_Receipt, *wire.Message_Verify, *wire.Message_WantBases:
 		if out := c.OutboundTo(peer); out != nil && out.Number == message.Session {
 			out.handle(context.Now, message)
 		}
@@ -253,6 +253,12 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 	case *wire.Message_Verified:
 		in.handleVerified(context.Now, message.GetVerified())
 		return nil
+	case *wire.Message_Bases:
+		c.adoptBases(context.Now, message.GetBases())
+		return nil
+	case *wire.Message_PartialLayer:
+		c.partialLayer.Extend(message.GetPartialLayer())
+		return nil
 	case *wire.Message_Audited:
 		c.audits++
 		c.AuditReceivers(in.Peer) // not before: a copy that is partly repaired would spread the rest
@@ -287,6 +293,7 @@ func (in *Inbound) apply(context feed.Context, incarnation uint64, message *wire
 		c.endConflicting()
 	case message.GetProgress() != nil:
 		c.endBelowHorizon()
+		c.partialLayer.Expire(c.Partition.Rows.Frontier)
 	case c.Partition.Changed != changed:
 		c.notifyPending()
 	}

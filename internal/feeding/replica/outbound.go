@@ -71,6 +71,7 @@ type Outbound struct {
 	// numberedTables has the id behind each table number that the session has sent; see countSent.
 	numberedTables map[uint32]uint64
 	announcing
+	succession
 }
 
 // OutboundTo returns the session in which the copy sends to a peer, or nil.
@@ -84,6 +85,7 @@ func (c *Copy) accept(now time.Duration, s Session, request *wire.Subscribe, the
 	}
 	out := &Outbound{Session: s, movedAt: now, OpeningFrontier: row.Version(request.Frontier), preferred: request.Preferred}
 	out.receiverHighest = theirs.Highest
+	out.standsBy = request.StandsBy && s.Peer.Local() && s.Peer.Remote.Role == Relay
 	c.hearSubscriber(now, s.Peer, request, theirs)
 	mustWait := c.Unverified() && !request.TakesUnverified
 	if s.Peer.Removed() || mustWait || !c.Policy.Admit(now, s.Peer, request, theirs) || c.passingOverride(out) || !out.attachFeed(now) {
@@ -238,11 +240,14 @@ func (out *Outbound) handle(now time.Duration, message *wire.Message) {
 		c.Policy.HandleHurry(now, out)
 	case *wire.Message_Reads:
 		c.Policy.HandleReads(now, out, body.Reads)
+	case *wire.Message_WantBases:
+		out.beginHandover(body.WantBases.GetRegion())
 	case *wire.Message_Differences:
 		if err := out.Sender.HandleDifferences(now, body.Differences); err != nil {
 			out.fail(err)
 			return
 		}
+		out.askForBases()
 		out.notify()
 	}
 }
@@ -335,6 +340,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	if out.endIfStuck(turn.Now, messages[before:]) {
 		return messages[:before]
 	}
+	messages = out.appendForSibling(turn, messages)
 	for _, message := range messages[before:] {
 		out.address(message)
 	}
@@ -347,7 +353,7 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	}
 	out.noteLateness(turn.Now)
 	out.stream.SetStanding(out.standing(turn))
-	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking()
+	more := sentSome && (!out.Sender.Idle() || out.Sender.Auditing()) || out.Sender.Walking() || out.moreForSibling
 	out.keepsUp = !more
 	out.requestTurns(more)
 	return messages
@@ -369,7 +375,7 @@ func (out *Outbound) takeBlocks(turn mux.Turn, messages []*wire.Message) []*wire
 	if out.Sender == nil || turn.Ping != out.answered || c.Partition.Rows.Damaged() {
 		return messages
 	}
-	if out.Sender.MissedATable() || !out.Sender.HasOnlyBlocks(c.Policy.Restored()) {
+	if out.moreForSibling || out.Sender.MissedATable() || !out.Sender.HasOnlyBlocks(c.Policy.Restored()) {
 		return messages
 	}
 	before := len(messages)

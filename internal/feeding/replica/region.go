@@ -78,12 +78,16 @@ func (c *Contents) RemoveRegion(region *RegionFeed) {
 }
 
 // ExpireRegions removes the feeds that have been without a session for longer than they are worth keeping.
-func (c *Copy) ExpireRegions(now time.Duration) {
+// A relay that no longer imports keeps them until its successor has had time to compare, and to ask for their bases; see succession.go.
+func (c *Copy) ExpireRegions(now time.Duration, importing bool) {
 	for _, region := range slices.Clone(c.Regions) {
 		switch {
 		case region.Session != nil:
 		case region.keep > 0:
 			region.expires = now + c.Options.Target/10*time.Duration(region.keep)
+			if !importing {
+				region.expires = max(region.expires, now+max(c.Options.Target/2, Reconnection))
+			}
 			region.keep = 0
 		case now >= region.expires:
 			c.RemoveRegion(region)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
 	"github.com/larkfeed/freshet/internal/storage/store"
@@ -19,6 +20,8 @@ type Block struct {
 	// UpperSum is the rest of the block's checksum, or zero if it has no bases. Recent is the encoder's.
 	UpperSum uint32
 	Recent   row.Version
+	// Undoing says that a rollback wrote the rows.
+	Undoing bool
 	// after is the cursor of a region that has been sent the block.
 	after Cursor
 }
@@ -82,6 +85,7 @@ func (l *Log) Code(rows *rowset.Set, blockBytes int, scratch *Scratch) {
 // gatherBatch appends each row's first uncoded change, in order of table.
 func (l *Log) gatherBatch(batch []*entry) []*entry {
 	waiting := l.entries.from(l.coded.change)
+	undone := map[priority.Ref]bool{} // the rows with a merged change that a rollback made
 	for i := range waiting {
 		e := &waiting[i]
 		if e.parity != e.currentParity() {
@@ -90,22 +94,40 @@ func (l *Log) gatherBatch(batch []*entry) []*entry {
 		// Every change above the first one's floor is in this batch, and so is the one that made the replaced version.
 		if e.Replaced > waiting[0].Floor {
 			e.setBlock(merged)
+			if e.Importance == priority.Undoing {
+				undone[e.ref()] = true
+			}
 		} else {
 			batch = append(batch, e)
 		}
 	}
-	byTable := func(a, b *entry) int { return cmp.Compare(a.Table, b.Table) }
-	if !slices.IsSortedFunc(batch, byTable) {
-		slices.SortStableFunc(batch, byTable)
+	for i := 0; i < len(batch) && len(undone) > 0; i++ {
+		if undone[batch[i].ref()] {
+			batch[i].Importance = priority.Undoing
+		}
+	}
+	byKind := func(a, b *entry) int { return cmp.Compare(a.kind(), b.kind()) }
+	if !slices.IsSortedFunc(batch, byKind) {
+		slices.SortStableFunc(batch, byKind)
 	}
 	return batch
+}
+
+func (e *entry) ref() priority.Ref { return priority.Ref{Table: e.Table, Slot: e.Slot} }
+
+// kind is equal for changes that may share a block: they are of one table, and a rollback wrote both or neither.
+func (e *entry) kind() uint64 {
+	if e.Importance == priority.Undoing {
+		return 2 * uint64(e.Table)
+	}
+	return 2*uint64(e.Table) + 1
 }
 
 // fit returns how many of a batch's first changes go in one block.
 func (l *Log) fit(batch []*entry, table row.Table, blockBytes int) int {
 	most := min(len(batch), coding.MaxRows(table), maxRawBytes/table.Width())
 	count, bytes := 1, l.expectedBytes(batch[0], table.Width())
-	for count < most && bytes < blockBytes && batch[count].Table == batch[0].Table {
+	for count < most && bytes < blockBytes && batch[count].kind() == batch[0].kind() {
 		bytes += l.expectedBytes(batch[count], table.Width())
 		count++
 	}
@@ -154,6 +176,7 @@ func (l *Log) codeBlock(rows *rowset.Set, table *rowset.Table, entries []*entry,
 	encoder.Recent = rows.Frontier
 	scratch.data = encoder.Append(scratch.data[:0], table.ID(), changes)
 	block := Block{Table: table.ID(), Rows: len(changes), Data: slices.Clone(scratch.data), Recent: encoder.Recent}
+	block.Undoing = entries[0].Importance == priority.Undoing
 	if bases > 0 {
 		block.UpperSum = encoder.UpperSum()
 		l.learnShare(len(block.Data), len(changes)*table.ID().Width())

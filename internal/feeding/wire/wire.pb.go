@@ -1179,6 +1179,7 @@ type Message struct {
 	//	*Message_Check
 	//	*Message_Receipt
 	//	*Message_Verify
+	//	*Message_WantBases
 	//	*Message_Start
 	//	*Message_Digests
 	//	*Message_Rows
@@ -1190,6 +1191,8 @@ type Message struct {
 	//	*Message_Checked
 	//	*Message_Forwarded
 	//	*Message_Verified
+	//	*Message_Bases
+	//	*Message_PartialLayer
 	//	*Message_Question
 	//	*Message_Answer
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -1341,6 +1344,15 @@ func (x *Message) GetVerify() *Verify {
 	return nil
 }
 
+func (x *Message) GetWantBases() *WantBases {
+	if x != nil {
+		if x, ok := x.Body.(*Message_WantBases); ok {
+			return x.WantBases
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetStart() *Start {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Start); ok {
@@ -1440,6 +1452,24 @@ func (x *Message) GetVerified() *Verified {
 	return nil
 }
 
+func (x *Message) GetBases() *Bases {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Bases); ok {
+			return x.Bases
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetPartialLayer() *Piece {
+	if x != nil {
+		if x, ok := x.Body.(*Message_PartialLayer); ok {
+			return x.PartialLayer
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetQuestion() *Question {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Question); ok {
@@ -1495,6 +1525,10 @@ type Message_Verify struct {
 	Verify *Verify `protobuf:"bytes,65,opt,name=verify,proto3,oneof"`
 }
 
+type Message_WantBases struct {
+	WantBases *WantBases `protobuf:"bytes,87,opt,name=want_bases,json=wantBases,proto3,oneof"`
+}
+
 type Message_Start struct {
 	// From the sender.
 	Start *Start `protobuf:"bytes,7,opt,name=start,proto3,oneof"`
@@ -1540,6 +1574,15 @@ type Message_Verified struct {
 	Verified *Verified `protobuf:"bytes,66,opt,name=verified,proto3,oneof"`
 }
 
+type Message_Bases struct {
+	Bases *Bases `protobuf:"bytes,88,opt,name=bases,proto3,oneof"`
+}
+
+type Message_PartialLayer struct {
+	// Part of a layer that is still crossing to the sender. It is not applied, and has no size or checksum.
+	PartialLayer *Piece `protobuf:"bytes,89,opt,name=partial_layer,json=partialLayer,proto3,oneof"`
+}
+
 type Message_Question struct {
 	// Outside any session. An answer repeats its question's number in `session`.
 	Question *Question `protobuf:"bytes,20,opt,name=question,proto3,oneof"`
@@ -1565,6 +1608,8 @@ func (*Message_Receipt) isMessage_Body() {}
 
 func (*Message_Verify) isMessage_Body() {}
 
+func (*Message_WantBases) isMessage_Body() {}
+
 func (*Message_Start) isMessage_Body() {}
 
 func (*Message_Digests) isMessage_Body() {}
@@ -1586,6 +1631,10 @@ func (*Message_Checked) isMessage_Body() {}
 func (*Message_Forwarded) isMessage_Body() {}
 
 func (*Message_Verified) isMessage_Body() {}
+
+func (*Message_Bases) isMessage_Body() {}
+
+func (*Message_PartialLayer) isMessage_Body() {}
 
 func (*Message_Question) isMessage_Body() {}
 
@@ -1703,7 +1752,9 @@ type Subscribe struct {
 	// The receiver serves nothing for now, and will have what it takes from an unverified sender verified.
 	TakesUnverified bool `protobuf:"varint,65,opt,name=takes_unverified,json=takesUnverified,proto3" json:"takes_unverified,omitempty"`
 	// The receiver has the first `offset` bytes of this version of a dense layer. It has no data.
-	PartialLayer  *Piece `protobuf:"bytes,242,opt,name=partial_layer,json=partialLayer,proto3" json:"partial_layer,omitempty"`
+	PartialLayer *Piece `protobuf:"bytes,242,opt,name=partial_layer,json=partialLayer,proto3" json:"partial_layer,omitempty"`
+	// The receiver is a sibling, and may come to import in the sender's place; see replica/succession.go.
+	StandsBy      bool `protobuf:"varint,86,opt,name=stands_by,json=standsBy,proto3" json:"stands_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1850,6 +1901,188 @@ func (x *Subscribe) GetPartialLayer() *Piece {
 	return nil
 }
 
+func (x *Subscribe) GetStandsBy() bool {
+	if x != nil {
+		return x.StandsBy
+	}
+	return false
+}
+
+// WantBases asks a sibling for the bases of a region that the receiver has begun to feed.
+type WantBases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WantBases) Reset() {
+	*x = WantBases{}
+	mi := &file_wire_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WantBases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WantBases) ProtoMessage() {}
+
+func (x *WantBases) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WantBases.ProtoReflect.Descriptor instead.
+func (*WantBases) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WantBases) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+// Bases is part of the answer. A sibling that has no feed to the region gives none.
+type Bases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Bases         []*Base                `protobuf:"bytes,2,rep,name=bases,proto3" json:"bases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bases) Reset() {
+	*x = Bases{}
+	mi := &file_wire_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bases) ProtoMessage() {}
+
+func (x *Bases) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bases.ProtoReflect.Descriptor instead.
+func (*Bases) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Bases) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Bases) GetBases() []*Base {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+// Base is the value that a row had as of every version from one to another, both included.
+type Base struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
+	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	Value         []byte                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Base) Reset() {
+	*x = Base{}
+	mi := &file_wire_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Base) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Base) ProtoMessage() {}
+
+func (x *Base) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Base.ProtoReflect.Descriptor instead.
+func (*Base) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Base) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Base) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Base) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Base) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Base) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type Fill struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver has no row above this version.
@@ -1860,7 +2093,7 @@ type Fill struct {
 
 func (x *Fill) Reset() {
 	*x = Fill{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2105,7 @@ func (x *Fill) String() string {
 func (*Fill) ProtoMessage() {}
 
 func (x *Fill) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2118,7 @@ func (x *Fill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fill.ProtoReflect.Descriptor instead.
 func (*Fill) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fill) GetAbove() uint64 {
@@ -1903,7 +2136,7 @@ type Unsubscribe struct {
 
 func (x *Unsubscribe) Reset() {
 	*x = Unsubscribe{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2148,7 @@ func (x *Unsubscribe) String() string {
 func (*Unsubscribe) ProtoMessage() {}
 
 func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2161,7 @@ func (x *Unsubscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unsubscribe.ProtoReflect.Descriptor instead.
 func (*Unsubscribe) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{18}
 }
 
 // Hurry says that a host refuses lookups until it has all that has changed so far.
@@ -1940,7 +2173,7 @@ type Hurry struct {
 
 func (x *Hurry) Reset() {
 	*x = Hurry{}
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2185,7 @@ func (x *Hurry) String() string {
 func (*Hurry) ProtoMessage() {}
 
 func (x *Hurry) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[16]
+	mi := &file_wire_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2198,7 @@ func (x *Hurry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hurry.ProtoReflect.Descriptor instead.
 func (*Hurry) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{16}
+	return file_wire_proto_rawDescGZIP(), []int{19}
 }
 
 type Start struct {
@@ -1992,7 +2225,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2237,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[17]
+	mi := &file_wire_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2250,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{17}
+	return file_wire_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Start) GetFrontier() uint64 {
@@ -2096,7 +2329,7 @@ type TableSize struct {
 
 func (x *TableSize) Reset() {
 	*x = TableSize{}
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2341,7 @@ func (x *TableSize) String() string {
 func (*TableSize) ProtoMessage() {}
 
 func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[18]
+	mi := &file_wire_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2354,7 @@ func (x *TableSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
 func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{18}
+	return file_wire_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TableSize) GetTable() uint64 {
@@ -2163,7 +2396,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2408,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[19]
+	mi := &file_wire_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2421,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{19}
+	return file_wire_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Check) GetTable() uint64 {
@@ -2244,7 +2477,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2489,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[20]
+	mi := &file_wire_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2502,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{20}
+	return file_wire_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Checked) GetMatches() []byte {
@@ -2290,7 +2523,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2535,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[21]
+	mi := &file_wire_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2548,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{21}
+	return file_wire_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Drop) GetTable() uint64 {
@@ -2340,7 +2573,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2585,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[22]
+	mi := &file_wire_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2598,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{22}
+	return file_wire_proto_rawDescGZIP(), []int{25}
 }
 
 // Digests says what the sender believes the receiver to hold, in some key ranges.
@@ -2385,7 +2618,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2630,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[23]
+	mi := &file_wire_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2643,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{23}
+	return file_wire_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Digests) GetTable() uint64 {
@@ -2470,7 +2703,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2715,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[24]
+	mi := &file_wire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2728,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{24}
+	return file_wire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Scope) GetAbove() uint64 {
@@ -2543,7 +2776,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2788,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[25]
+	mi := &file_wire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2801,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{25}
+	return file_wire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Differences) GetTable() uint64 {
@@ -2644,7 +2877,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2889,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[26]
+	mi := &file_wire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2902,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{26}
+	return file_wire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Repair) GetSenderFrontier() uint64 {
@@ -2693,14 +2926,16 @@ type Rows struct {
 	// With a table_number: the versions count from so many seconds later. A block that was coded for several sessions needs it.
 	SecondsAhead int64 `protobuf:"zigzag64,6,opt,name=seconds_ahead,json=secondsAhead,proto3" json:"seconds_ahead,omitempty"`
 	// If there is no table_number, the block's versions count from this one.
-	Recent        uint64 `protobuf:"varint,85,opt,name=recent,proto3" json:"recent,omitempty"`
+	Recent uint64 `protobuf:"varint,85,opt,name=recent,proto3" json:"recent,omitempty"`
+	// A rollback wrote these rows, so they go first to any region that the receiver feeds.
+	Undoing       bool `protobuf:"varint,7,opt,name=undoing,proto3" json:"undoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2947,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[27]
+	mi := &file_wire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2960,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{27}
+	return file_wire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Rows) GetTable() uint64 {
@@ -2777,6 +3012,13 @@ func (x *Rows) GetRecent() uint64 {
 	return 0
 }
 
+func (x *Rows) GetUndoing() bool {
+	if x != nil {
+		return x.Undoing
+	}
+	return false
+}
+
 // Forwarded is a block as the sender itself received it. The receiver may not hold its bases.
 // No Progress counts it, or rests on it, unless a Receipt has said that it was applied.
 type Forwarded struct {
@@ -2793,7 +3035,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +3047,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[28]
+	mi := &file_wire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +3060,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{28}
+	return file_wire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Forwarded) GetRows() *Rows {
@@ -2856,7 +3098,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3110,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[29]
+	mi := &file_wire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3123,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{29}
+	return file_wire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Receipt) GetRun() uint64 {
@@ -2923,7 +3165,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3177,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[30]
+	mi := &file_wire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3190,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{30}
+	return file_wire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Piece) GetTable() uint64 {
@@ -3021,7 +3263,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3275,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[31]
+	mi := &file_wire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3288,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{31}
+	return file_wire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Gone) GetTable() uint64 {
@@ -3109,7 +3351,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3363,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[32]
+	mi := &file_wire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3376,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{32}
+	return file_wire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Progress) GetFrom() uint64 {
@@ -3230,7 +3472,7 @@ type Audited struct {
 
 func (x *Audited) Reset() {
 	*x = Audited{}
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3484,7 @@ func (x *Audited) String() string {
 func (*Audited) ProtoMessage() {}
 
 func (x *Audited) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[33]
+	mi := &file_wire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3497,7 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audited.ProtoReflect.Descriptor instead.
 func (*Audited) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{33}
+	return file_wire_proto_rawDescGZIP(), []int{36}
 }
 
 // Verify asks the sender to compare every value now, and to replace those that differ.
@@ -3267,7 +3509,7 @@ type Verify struct {
 
 func (x *Verify) Reset() {
 	*x = Verify{}
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3521,7 @@ func (x *Verify) String() string {
 func (*Verify) ProtoMessage() {}
 
 func (x *Verify) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[34]
+	mi := &file_wire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3534,7 @@ func (x *Verify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verify.ProtoReflect.Descriptor instead.
 func (*Verify) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{34}
+	return file_wire_proto_rawDescGZIP(), []int{37}
 }
 
 // Verified follows the last of those replacements.
@@ -3308,7 +3550,7 @@ type Verified struct {
 
 func (x *Verified) Reset() {
 	*x = Verified{}
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3562,7 @@ func (x *Verified) String() string {
 func (*Verified) ProtoMessage() {}
 
 func (x *Verified) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[35]
+	mi := &file_wire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3575,7 @@ func (x *Verified) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verified.ProtoReflect.Descriptor instead.
 func (*Verified) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{35}
+	return file_wire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Verified) GetComplete() bool {
@@ -3366,7 +3608,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3620,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[36]
+	mi := &file_wire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3633,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{36}
+	return file_wire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Reads) GetTable() uint64 {
@@ -3440,7 +3682,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3694,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[37]
+	mi := &file_wire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3707,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{37}
+	return file_wire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Question) GetTable() uint64 {
@@ -3495,7 +3737,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3749,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[38]
+	mi := &file_wire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3762,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{38}
+	return file_wire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Answer) GetVersion() uint64 {
@@ -3563,7 +3805,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3817,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[39]
+	mi := &file_wire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3830,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{39}
+	return file_wire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Wait) GetRegion() string {
@@ -3617,7 +3859,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_wire_proto_msgTypes[40]
+	mi := &file_wire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3871,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[40]
+	mi := &file_wire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3884,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{40}
+	return file_wire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Note) GetAuthor() uint64 {
@@ -3675,7 +3917,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_wire_proto_msgTypes[41]
+	mi := &file_wire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3929,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[41]
+	mi := &file_wire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3942,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{41}
+	return file_wire_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Delivery) GetRegion() string {
@@ -3752,7 +3994,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_wire_proto_msgTypes[42]
+	mi := &file_wire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +4006,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[42]
+	mi := &file_wire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +4019,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{42}
+	return file_wire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Backlog) GetRegion() string {
@@ -3925,7 +4167,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x05hears\x18\x04 \x01(\fR\x05hears\x12\x1d\n" +
 	"\tcongested\x18\x82\x01 \x01(\fR\tcongested\x12+\n" +
 	"\x06others\x18x \x03(\v2\x13.freshet.wire.OfferR\x06others\x12\x14\n" +
-	"\x05model\x18y \x01(\tR\x05model\"\xe0\t\n" +
+	"\x05model\x18y \x01(\tR\x05model\"\x83\v\n" +
 	"\aMessage\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05model\x18\x10 \x01(\tR\x05model\x12\x18\n" +
@@ -3939,7 +4181,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x05hurry\x18\x0f \x01(\v2\x13.freshet.wire.HurryH\x00R\x05hurry\x12+\n" +
 	"\x05check\x182 \x01(\v2\x13.freshet.wire.CheckH\x00R\x05check\x121\n" +
 	"\areceipt\x18U \x01(\v2\x15.freshet.wire.ReceiptH\x00R\areceipt\x12.\n" +
-	"\x06verify\x18A \x01(\v2\x14.freshet.wire.VerifyH\x00R\x06verify\x12+\n" +
+	"\x06verify\x18A \x01(\v2\x14.freshet.wire.VerifyH\x00R\x06verify\x128\n" +
+	"\n" +
+	"want_bases\x18W \x01(\v2\x17.freshet.wire.WantBasesH\x00R\twantBases\x12+\n" +
 	"\x05start\x18\a \x01(\v2\x13.freshet.wire.StartH\x00R\x05start\x121\n" +
 	"\adigests\x18\b \x01(\v2\x15.freshet.wire.DigestsH\x00R\adigests\x12(\n" +
 	"\x04rows\x18\t \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12+\n" +
@@ -3951,7 +4195,9 @@ const file_wire_proto_rawDesc = "" +
 	"\x03end\x18\x0e \x01(\v2\x11.freshet.wire.EndH\x00R\x03end\x121\n" +
 	"\achecked\x183 \x01(\v2\x15.freshet.wire.CheckedH\x00R\achecked\x127\n" +
 	"\tforwarded\x18V \x01(\v2\x17.freshet.wire.ForwardedH\x00R\tforwarded\x124\n" +
-	"\bverified\x18B \x01(\v2\x16.freshet.wire.VerifiedH\x00R\bverified\x124\n" +
+	"\bverified\x18B \x01(\v2\x16.freshet.wire.VerifiedH\x00R\bverified\x12+\n" +
+	"\x05bases\x18X \x01(\v2\x13.freshet.wire.BasesH\x00R\x05bases\x12:\n" +
+	"\rpartial_layer\x18Y \x01(\v2\x13.freshet.wire.PieceH\x00R\fpartialLayer\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
 	"\x04bodyJ\x04\b(\x10)\"\x86\x01\n" +
@@ -3960,7 +4206,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xd1\x04\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xee\x04\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +
@@ -3979,7 +4225,19 @@ const file_wire_proto_rawDesc = "" +
 	"\x05known\x18\xa0\x01 \x01(\v2\x13.freshet.wire.ClaimR\x05known\x12(\n" +
 	"\x04seal\x18\xa3\x01 \x01(\v2\x13.freshet.wire.ClaimR\x04seal\x12)\n" +
 	"\x10takes_unverified\x18A \x01(\bR\x0ftakesUnverified\x129\n" +
-	"\rpartial_layer\x18\xf2\x01 \x01(\v2\x13.freshet.wire.PieceR\fpartialLayerJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"\x1c\n" +
+	"\rpartial_layer\x18\xf2\x01 \x01(\v2\x13.freshet.wire.PieceR\fpartialLayer\x12\x1b\n" +
+	"\tstands_by\x18V \x01(\bR\bstandsByJ\x04\b<\x10=J\x04\b=\x10>J\x04\bF\x10G\"#\n" +
+	"\tWantBases\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\"I\n" +
+	"\x05Bases\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12(\n" +
+	"\x05bases\x18\x02 \x03(\v2\x12.freshet.wire.BaseR\x05bases\"h\n" +
+	"\x04Base\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x04R\x02to\x12\x14\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\"\x1c\n" +
 	"\x04Fill\x12\x14\n" +
 	"\x05above\x18\x01 \x01(\x04R\x05above\"\r\n" +
 	"\vUnsubscribe\"\a\n" +
@@ -4036,7 +4294,7 @@ const file_wire_proto_rawDesc = "" +
 	"\x06values\x18\b \x03(\x06R\x06values\x12-\n" +
 	"\x04more\x18\t \x03(\v2\x19.freshet.wire.DifferencesR\x04more\"1\n" +
 	"\x06Repair\x12'\n" +
-	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xdd\x01\n" +
+	"\x0fsender_frontier\x18\x01 \x01(\x04R\x0esenderFrontier\"\xf7\x01\n" +
 	"\x04Rows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\fR\x05block\x12,\n" +
@@ -4044,7 +4302,8 @@ const file_wire_proto_rawDesc = "" +
 	"\tupper_sum\x18\x04 \x01(\aR\bupperSum\x12!\n" +
 	"\ftable_number\x18\x05 \x01(\rR\vtableNumber\x12#\n" +
 	"\rseconds_ahead\x18\x06 \x01(\x12R\fsecondsAhead\x12\x16\n" +
-	"\x06recent\x18U \x01(\x04R\x06recent\"]\n" +
+	"\x06recent\x18U \x01(\x04R\x06recent\x12\x18\n" +
+	"\aundoing\x18\a \x01(\bR\aundoing\"]\n" +
 	"\tForwarded\x12&\n" +
 	"\x04rows\x18\x01 \x01(\v2\x12.freshet.wire.RowsR\x04rows\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x16\n" +
@@ -4136,7 +4395,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_wire_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: freshet.wire.Claim.Kind
 	(*Frame)(nil),         // 1: freshet.wire.Frame
@@ -4153,37 +4412,40 @@ var file_wire_proto_goTypes = []any{
 	(*Message)(nil),       // 12: freshet.wire.Message
 	(*Position)(nil),      // 13: freshet.wire.Position
 	(*Subscribe)(nil),     // 14: freshet.wire.Subscribe
-	(*Fill)(nil),          // 15: freshet.wire.Fill
-	(*Unsubscribe)(nil),   // 16: freshet.wire.Unsubscribe
-	(*Hurry)(nil),         // 17: freshet.wire.Hurry
-	(*Start)(nil),         // 18: freshet.wire.Start
-	(*TableSize)(nil),     // 19: freshet.wire.TableSize
-	(*Check)(nil),         // 20: freshet.wire.Check
-	(*Checked)(nil),       // 21: freshet.wire.Checked
-	(*Drop)(nil),          // 22: freshet.wire.Drop
-	(*End)(nil),           // 23: freshet.wire.End
-	(*Digests)(nil),       // 24: freshet.wire.Digests
-	(*Scope)(nil),         // 25: freshet.wire.Scope
-	(*Differences)(nil),   // 26: freshet.wire.Differences
-	(*Repair)(nil),        // 27: freshet.wire.Repair
-	(*Rows)(nil),          // 28: freshet.wire.Rows
-	(*Forwarded)(nil),     // 29: freshet.wire.Forwarded
-	(*Receipt)(nil),       // 30: freshet.wire.Receipt
-	(*Piece)(nil),         // 31: freshet.wire.Piece
-	(*Gone)(nil),          // 32: freshet.wire.Gone
-	(*Progress)(nil),      // 33: freshet.wire.Progress
-	(*Audited)(nil),       // 34: freshet.wire.Audited
-	(*Verify)(nil),        // 35: freshet.wire.Verify
-	(*Verified)(nil),      // 36: freshet.wire.Verified
-	(*Reads)(nil),         // 37: freshet.wire.Reads
-	(*Question)(nil),      // 38: freshet.wire.Question
-	(*Answer)(nil),        // 39: freshet.wire.Answer
-	(*Wait)(nil),          // 40: freshet.wire.Wait
-	(*Note)(nil),          // 41: freshet.wire.Note
-	(*Delivery)(nil),      // 42: freshet.wire.Delivery
-	(*Backlog)(nil),       // 43: freshet.wire.Backlog
-	nil,                   // 44: freshet.wire.Forwarding.PartitionsEntry
-	nil,                   // 45: freshet.wire.Sublease.PartsEntry
+	(*WantBases)(nil),     // 15: freshet.wire.WantBases
+	(*Bases)(nil),         // 16: freshet.wire.Bases
+	(*Base)(nil),          // 17: freshet.wire.Base
+	(*Fill)(nil),          // 18: freshet.wire.Fill
+	(*Unsubscribe)(nil),   // 19: freshet.wire.Unsubscribe
+	(*Hurry)(nil),         // 20: freshet.wire.Hurry
+	(*Start)(nil),         // 21: freshet.wire.Start
+	(*TableSize)(nil),     // 22: freshet.wire.TableSize
+	(*Check)(nil),         // 23: freshet.wire.Check
+	(*Checked)(nil),       // 24: freshet.wire.Checked
+	(*Drop)(nil),          // 25: freshet.wire.Drop
+	(*End)(nil),           // 26: freshet.wire.End
+	(*Digests)(nil),       // 27: freshet.wire.Digests
+	(*Scope)(nil),         // 28: freshet.wire.Scope
+	(*Differences)(nil),   // 29: freshet.wire.Differences
+	(*Repair)(nil),        // 30: freshet.wire.Repair
+	(*Rows)(nil),          // 31: freshet.wire.Rows
+	(*Forwarded)(nil),     // 32: freshet.wire.Forwarded
+	(*Receipt)(nil),       // 33: freshet.wire.Receipt
+	(*Piece)(nil),         // 34: freshet.wire.Piece
+	(*Gone)(nil),          // 35: freshet.wire.Gone
+	(*Progress)(nil),      // 36: freshet.wire.Progress
+	(*Audited)(nil),       // 37: freshet.wire.Audited
+	(*Verify)(nil),        // 38: freshet.wire.Verify
+	(*Verified)(nil),      // 39: freshet.wire.Verified
+	(*Reads)(nil),         // 40: freshet.wire.Reads
+	(*Question)(nil),      // 41: freshet.wire.Question
+	(*Answer)(nil),        // 42: freshet.wire.Answer
+	(*Wait)(nil),          // 43: freshet.wire.Wait
+	(*Note)(nil),          // 44: freshet.wire.Note
+	(*Delivery)(nil),      // 45: freshet.wire.Delivery
+	(*Backlog)(nil),       // 46: freshet.wire.Backlog
+	nil,                   // 47: freshet.wire.Forwarding.PartitionsEntry
+	nil,                   // 48: freshet.wire.Sublease.PartsEntry
 }
 var file_wire_proto_depIdxs = []int32{
 	11, // 0: freshet.wire.Frame.offer:type_name -> freshet.wire.Offer
@@ -4198,52 +4460,56 @@ var file_wire_proto_depIdxs = []int32{
 	0,  // 9: freshet.wire.Claim.kind:type_name -> freshet.wire.Claim.Kind
 	3,  // 10: freshet.wire.Claims.claims:type_name -> freshet.wire.Claim
 	3,  // 11: freshet.wire.Claims.seals:type_name -> freshet.wire.Claim
-	44, // 12: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
-	45, // 13: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
+	47, // 12: freshet.wire.Forwarding.partitions:type_name -> freshet.wire.Forwarding.PartitionsEntry
+	48, // 13: freshet.wire.Sublease.parts:type_name -> freshet.wire.Sublease.PartsEntry
 	9,  // 14: freshet.wire.Health.complaints:type_name -> freshet.wire.Complaint
 	11, // 15: freshet.wire.Offer.others:type_name -> freshet.wire.Offer
 	13, // 16: freshet.wire.Message.position:type_name -> freshet.wire.Position
 	14, // 17: freshet.wire.Message.subscribe:type_name -> freshet.wire.Subscribe
-	26, // 18: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
-	37, // 19: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
-	16, // 20: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
-	17, // 21: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
-	20, // 22: freshet.wire.Message.check:type_name -> freshet.wire.Check
-	30, // 23: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
-	35, // 24: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
-	18, // 25: freshet.wire.Message.start:type_name -> freshet.wire.Start
-	24, // 26: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
-	28, // 27: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
-	31, // 28: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
-	32, // 29: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
-	33, // 30: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
-	34, // 31: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
-	23, // 32: freshet.wire.Message.end:type_name -> freshet.wire.End
-	21, // 33: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
-	29, // 34: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
-	36, // 35: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
-	38, // 36: freshet.wire.Message.question:type_name -> freshet.wire.Question
-	39, // 37: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
-	15, // 38: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
-	3,  // 39: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
-	3,  // 40: freshet.wire.Subscribe.seal:type_name -> freshet.wire.Claim
-	31, // 41: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
-	22, // 42: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
-	19, // 43: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
-	25, // 44: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
-	24, // 45: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
-	26, // 46: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
-	27, // 47: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
-	28, // 48: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
-	27, // 49: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
-	3,  // 50: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
-	40, // 51: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
-	42, // 52: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	29, // 18: freshet.wire.Message.differences:type_name -> freshet.wire.Differences
+	40, // 19: freshet.wire.Message.reads:type_name -> freshet.wire.Reads
+	19, // 20: freshet.wire.Message.unsubscribe:type_name -> freshet.wire.Unsubscribe
+	20, // 21: freshet.wire.Message.hurry:type_name -> freshet.wire.Hurry
+	23, // 22: freshet.wire.Message.check:type_name -> freshet.wire.Check
+	33, // 23: freshet.wire.Message.receipt:type_name -> freshet.wire.Receipt
+	38, // 24: freshet.wire.Message.verify:type_name -> freshet.wire.Verify
+	15, // 25: freshet.wire.Message.want_bases:type_name -> freshet.wire.WantBases
+	21, // 26: freshet.wire.Message.start:type_name -> freshet.wire.Start
+	27, // 27: freshet.wire.Message.digests:type_name -> freshet.wire.Digests
+	31, // 28: freshet.wire.Message.rows:type_name -> freshet.wire.Rows
+	34, // 29: freshet.wire.Message.piece:type_name -> freshet.wire.Piece
+	35, // 30: freshet.wire.Message.gone:type_name -> freshet.wire.Gone
+	36, // 31: freshet.wire.Message.progress:type_name -> freshet.wire.Progress
+	37, // 32: freshet.wire.Message.audited:type_name -> freshet.wire.Audited
+	26, // 33: freshet.wire.Message.end:type_name -> freshet.wire.End
+	24, // 34: freshet.wire.Message.checked:type_name -> freshet.wire.Checked
+	32, // 35: freshet.wire.Message.forwarded:type_name -> freshet.wire.Forwarded
+	39, // 36: freshet.wire.Message.verified:type_name -> freshet.wire.Verified
+	16, // 37: freshet.wire.Message.bases:type_name -> freshet.wire.Bases
+	34, // 38: freshet.wire.Message.partial_layer:type_name -> freshet.wire.Piece
+	41, // 39: freshet.wire.Message.question:type_name -> freshet.wire.Question
+	42, // 40: freshet.wire.Message.answer:type_name -> freshet.wire.Answer
+	18, // 41: freshet.wire.Subscribe.fill:type_name -> freshet.wire.Fill
+	3,  // 42: freshet.wire.Subscribe.known:type_name -> freshet.wire.Claim
+	3,  // 43: freshet.wire.Subscribe.seal:type_name -> freshet.wire.Claim
+	34, // 44: freshet.wire.Subscribe.partial_layer:type_name -> freshet.wire.Piece
+	17, // 45: freshet.wire.Bases.bases:type_name -> freshet.wire.Base
+	25, // 46: freshet.wire.Start.drops:type_name -> freshet.wire.Drop
+	22, // 47: freshet.wire.Start.sizes:type_name -> freshet.wire.TableSize
+	28, // 48: freshet.wire.Digests.scope:type_name -> freshet.wire.Scope
+	27, // 49: freshet.wire.Digests.more:type_name -> freshet.wire.Digests
+	29, // 50: freshet.wire.Differences.more:type_name -> freshet.wire.Differences
+	30, // 51: freshet.wire.Rows.repair:type_name -> freshet.wire.Repair
+	31, // 52: freshet.wire.Forwarded.rows:type_name -> freshet.wire.Rows
+	30, // 53: freshet.wire.Piece.repair:type_name -> freshet.wire.Repair
+	3,  // 54: freshet.wire.Progress.doubts:type_name -> freshet.wire.Claim
+	43, // 55: freshet.wire.Answer.waits:type_name -> freshet.wire.Wait
+	45, // 56: freshet.wire.Note.deliveries:type_name -> freshet.wire.Delivery
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -4260,6 +4526,7 @@ func file_wire_proto_init() {
 		(*Message_Check)(nil),
 		(*Message_Receipt)(nil),
 		(*Message_Verify)(nil),
+		(*Message_WantBases)(nil),
 		(*Message_Start)(nil),
 		(*Message_Digests)(nil),
 		(*Message_Rows)(nil),
@@ -4271,6 +4538,8 @@ func file_wire_proto_init() {
 		(*Message_Checked)(nil),
 		(*Message_Forwarded)(nil),
 		(*Message_Verified)(nil),
+		(*Message_Bases)(nil),
+		(*Message_PartialLayer)(nil),
 		(*Message_Question)(nil),
 		(*Message_Answer)(nil),
 	}
@@ -4280,7 +4549,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

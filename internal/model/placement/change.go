@@ -49,6 +49,8 @@ type Report struct {
 	Revision uint64
 	// Ready lists the partitions of which it has a restored and fresh copy.
 	Ready []partition.ID
+	// HasBases says that another region lacks rows of a partition that the relay is to give up. Only it has the bases of those rows.
+	HasBases bool
 	// Current says that its reports are still arriving. Steady says that they
 	// have been for so long that any other relay of the region would have been heard too.
 	Current, Steady bool
@@ -147,6 +149,9 @@ func (m Membership) handedOver(evidence Evidence) bool {
 	for _, p := range partition.All(evidence.Shape.Partitions) {
 		inCharge := evidence.any(after[p], func(r Report) bool { return r.Revision >= m.Since && r.ready(p) })
 		if !inCharge && evidence.any(before[p].Without(after[p]), func(r Report) bool { return r.Current }) {
+			return false
+		}
+		if !evidence.BoundPassed && evidence.any(before[p], func(r Report) bool { return r.Current && r.HasBases }) {
 			return false
 		}
 	}

@@ -131,3 +131,24 @@ func TestANewAddressWaitsLikeANewRelay(t *testing.T) {
 		t.Errorf("it ends as %+v", o.Membership)
 	}
 }
+
+func TestAnOldRelayStaysUntilItHasHandedOverItsBases(t *testing.T) {
+	for when, happen := range map[string]func(*origin){
+		"once it has":             func(o *origin) { o.report("a", 0, 1) },
+		"once it is silent":       func(o *origin) { o.Reports["a"] = Report{HasBases: true} },
+		"once a bound has passed": func(o *origin) { o.BoundPassed = true },
+	} {
+		o := newOrigin(t, whole("b", "c"))
+		o.expect("at first", Announced, "a", "b")
+		o.log(0, 1)
+		o.expect("once it is logged", Joining, "a", "b")
+		o.Reports["a"] = Report{Revision: o.revision, Current: true, HasBases: true}
+		o.report("c", 0, 1)
+		o.expect("once the new relay is ready", Leaving, "b", "c")
+		o.log(0, 1)
+		o.report("c", 0, 1)
+		o.expect("while the old one has bases", Leaving, "b", "c")
+		happen(o)
+		o.expect(when, Settled, "b", "c")
+	}
+}

@@ -26,7 +26,7 @@ func relayEvidence(reports []*report.ReportResponse) map[string]placement.Report
 		evidence[name] = placement.Report{Revision: said.CatalogRevision}
 	}
 	for name, said := range newestRelays(reports) {
-		current := placement.Report{Revision: said.CatalogRevision, Current: true, Steady: said.HeardFor >= inAgeUnits(staleReport)}
+		current := placement.Report{Revision: said.CatalogRevision, HasBases: said.HasBases, Current: true, Steady: said.HeardFor >= inAgeUnits(staleReport)}
 		for i, ready := range said.Ready[:min(len(said.Ready), len(said.Partitions))] {
 			if ready && readyInOtherModels(said, said.Partitions[i]) {
 				current.Ready = append(current.Ready, partition.ID(said.Partitions[i]))

@@ -2041,9 +2041,11 @@ type Relay struct {
 	// The revision of its catalog. A change of relays rests on this; see package placement.
 	CatalogRevision uint64 `protobuf:"varint,76,opt,name=catalog_revision,json=catalogRevision,proto3" json:"catalog_revision,omitempty"`
 	// Its region, which the origin cannot look up once the relay has been removed.
-	Region string      `protobuf:"bytes,77,opt,name=region,proto3" json:"region,omitempty"`
-	Audits *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
-	Hosts  *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Region string `protobuf:"bytes,77,opt,name=region,proto3" json:"region,omitempty"`
+	// As in placement.Report.
+	HasBases bool        `protobuf:"varint,80,opt,name=has_bases,json=hasBases,proto3" json:"has_bases,omitempty"`
+	Audits   *Audits     `protobuf:"bytes,6,opt,name=audits,proto3" json:"audits,omitempty"`
+	Hosts    *HostCounts `protobuf:"bytes,7,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// Of all its plain hosts, whichever relay counts them, by the first partition of their shard.
 	Census map[uint32]*Census `protobuf:"bytes,13,rep,name=census,proto3" json:"census,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The hosts and relays that it has lately turned away for having another cluster id.
@@ -2184,6 +2186,13 @@ func (x *Relay) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Relay) GetHasBases() bool {
+	if x != nil {
+		return x.HasBases
+	}
+	return false
 }
 
 func (x *Relay) GetAudits() *Audits {
@@ -2887,7 +2896,7 @@ const file_report_proto_rawDesc = "" +
 	"\x06models\x18x \x03(\v2#.freshet.report.v1.Link.ModelsEntryR\x06models\x1aR\n" +
 	"\vModelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\x8b\t\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.report.v1.LinkR\x05value:\x028\x01\"\xa8\t\n" +
 	"\x05Relay\x121\n" +
 	"\x06sender\x18\x01 \x01(\v2\x19.freshet.report.v1.SenderR\x06sender\x12\x1e\n" +
 	"\n" +
@@ -2905,7 +2914,8 @@ const file_report_proto_rawDesc = "" +
 	"\alookups\x18\v \x01(\v2\x1a.freshet.report.v1.LookupsR\alookups\x121\n" +
 	"\x04sent\x18\f \x03(\v2\x1d.freshet.report.v1.TableTotalR\x04sent\x12)\n" +
 	"\x10catalog_revision\x18L \x01(\x04R\x0fcatalogRevision\x12\x16\n" +
-	"\x06region\x18M \x01(\tR\x06region\x121\n" +
+	"\x06region\x18M \x01(\tR\x06region\x12\x1b\n" +
+	"\thas_bases\x18P \x01(\bR\bhasBases\x121\n" +
 	"\x06audits\x18\x06 \x01(\v2\x19.freshet.report.v1.AuditsR\x06audits\x123\n" +
 	"\x05hosts\x18\a \x01(\v2\x1d.freshet.report.v1.HostCountsR\x05hosts\x12<\n" +
 	"\x06census\x18\r \x03(\v2$.freshet.report.v1.Relay.CensusEntryR\x06census\x124\n" +
