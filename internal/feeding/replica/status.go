@@ -52,6 +52,8 @@ type FeedStatus struct {
 	SpilledRows int
 	// OverdueRows are those of a session's backlog that have missed the target, or have never arrived.
 	OverdueRows int
+	// SentAge is the proved age of the frontier up to which a session has sent every change, or UnknownAge.
+	SentAge time.Duration
 	// Comparing: the session is still finding out what the receiver lacks.
 	Comparing, Auditing bool
 	// Raw: the receiver is in this site, and is sent raw rows in place of the coded blocks that this copy receives.
@@ -104,6 +106,7 @@ func (c *Copy) Status(now time.Duration) CopyStatus {
 		out.cursorLock.Unlock()
 		each.Raw = out.Peer.Local() && (!out.Sender.Forwarding() || out.Sender.CatchingUp())
 		each.OverdueRows = out.Sender.Feed().BacklogBelow(max(c.Partition.Timeline.VersionAt(now-c.Options.Target), 1))
+		each.SentAge = ageSince(now, c.Partition.Timeline.AsOf(out.Feed.Frontier()))
 		status.Feeds = append(status.Feeds, each)
 	}
 	for _, region := range c.Regions {

@@ -18,6 +18,9 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/pacing"
 )
 
+// senderLag is how old a sender's report may be. It is made once in observeEvery, and a relay's may wait as long again to be sent.
+const senderLag = 2 * observeEvery
+
 // ForPacing asks the origin nodes what the relays have told them. It returns the regions
 // as a model's pacer needs them, whether any region holds rows, and the nodes' spare memory.
 func (o *Origin) ForPacing(ctx context.Context, model config.Model) (regions []pacing.Region, hasRows bool, room Room) {
@@ -38,9 +41,10 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 	m := newMerger(cluster, reports)
 	for _, region := range cluster.Regions {
 		heard, lastHeard := newHoldings(cluster.Partitions), newHoldings(cluster.Partitions)
-		hosts, hostsServe := newHostCounts(), false
+		hosts, hostsServe, allHeard := newHostCounts(), false, true
 		paced := pacing.Region{Name: region.Name, CutOff: true, Unheard: true}
 		for _, node := range region.Relays {
+			allHeard = allHeard && m.relays[node.Name] != nil
 			if relay := m.relays[node.Name]; relay != nil {
 				paced.CutOff, paced.Unheard = false, false
 				hostsServe = hostsServe || relay.Hosts.GetReady() > 0
@@ -56,8 +60,18 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 
 		ageHeard, age := pacingAges(heard, lastHeard, cluster.Staleness.Bound)
 		in := m.inflowOf(region.Name)
+		hasHosts := hosts.Ready+notReady(hosts).Count > 0
+		// A relay reports only over its own link to the origin. One that has lost that link serves on if a neighbour feeds it.
+		if detour := in.byNeighbours; detour.partitions > 0 && !allHeard && heard.age() == nil {
+			hasHosts = hasHosts || paced.Unheard
+			in.budget = min(in.budget, detour.budget)
+			ageHeard, age = max(ageHeard, detour.age), max(age, detour.age)
+			if in.partitionsFed >= cluster.Partitions {
+				age, paced.CutOff = ageHeard, false
+			}
+		}
 		bitsPerSecond := max(in.budget, in.used, 1)
-		if age < 0 || hosts.Ready+notReady(hosts).Count == 0 {
+		if age < 0 || !hasHosts {
 			paced.OutOfService, paced.CompleteAt, paced.BytesPerSecond = true, now, bitsPerSecond/8
 			paced.HostsServe = hostsServe
 			regions = append(regions, paced)
@@ -69,8 +83,7 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 		}
 		paced.CompleteAt, paced.BytesPerSecond = now-age, bitsPerSecond/8
 		if in.partitionsFed >= cluster.Partitions {
-			// A sender's report is made once in that time, and a relay's may wait as long again to be sent.
-			paced.BacklogBytes, paced.BacklogAt = in.backlogBytes, now-2*observeEvery
+			paced.BacklogBytes, paced.BacklogAt = in.backlogBytes, now-senderLag
 		}
 		regions = append(regions, paced)
 	}
@@ -98,6 +111,21 @@ type inflow struct {
 	// backlogBytes covers only the partitions that are being fed.
 	backlogBytes  float64
 	partitionsFed int
+	byNeighbours  neighbourFeeds
+}
+
+// neighbourFeeds is what other regions say of their feeds to a region.
+type neighbourFeeds struct {
+	partitions int
+	// age is that of the stalest, and budget that of the narrowest link that carries any.
+	age    time.Duration
+	budget float64
+}
+
+func (n *neighbourFeeds) add(part *report.Link, budget float64) {
+	n.partitions += int(part.PartitionsFed)
+	n.age = max(n.age, time.Duration(part.SentAge)*ageUnit+senderLag)
+	n.budget = min(cmp.Or(n.budget, budget), budget)
 }
 
 func (m *merger) inflowOf(region string) (in inflow) {
@@ -115,6 +143,9 @@ func (m *merger) inflowOf(region string) (in inflow) {
 			in.used += float64(part.UsedBitsPerSecond)
 			in.backlogBytes += float64(part.BacklogBytes)
 			in.partitionsFed += int(part.PartitionsFed)
+			if link.From != m.cluster.Origin.Site && part.PartitionsFed > 0 {
+				in.byNeighbours.add(part, capacity)
+			}
 		}
 	}
 	in.budget = cmp.Or(direct, widest)

@@ -91,3 +91,36 @@ func TestRegionsDivideTheEgressAndAreUnheardByANewOrigin(t *testing.T) {
 		t.Errorf("one of five regions that share 1,000 bytes a second is %+v", got[0])
 	}
 }
+
+func TestASilentRegionThatANeighbourFeedsPacesALoadByThatLink(t *testing.T) {
+	const now, sentAge = time.Hour, time.Second
+	cluster := &config.Config{
+		Partitions: 1, Groups: 1, Staleness: config.Staleness{Target: 10 * time.Minute, Bound: 15 * time.Minute},
+		Origin: config.Origin{Site: "training"},
+		Regions: []config.Region{
+			{Name: "europe", Relays: placement.List{{Name: "europe-1"}}},
+			{Name: "asia", Relays: placement.List{{Name: "asia-1"}}},
+		},
+		Links: []config.Link{{From: "training", To: "europe", Budget: 80_000}, {From: "asia", To: "europe", Budget: 8000}},
+	}
+	silentFor := func(silence time.Duration) []*report.Relay {
+		return []*report.Relay{{
+			Sender: &report.Sender{Name: "europe-1"}, Hosts: &report.HostCounts{Ready: 1}, HeardAgo: inAgeUnits(silence),
+			Partitions: []uint32{0}, Ages: []int32{0}, Rows: []uint64{5}, Served: []bool{true},
+		}}
+	}
+	for name, silent := range map[string][]*report.Relay{"just cut": silentFor(time.Minute), "cut over a bound ago": silentFor(20 * time.Minute), "never heard": nil} {
+		feeding := []*report.Link{{To: "europe", PartitionsFed: 1, SentAge: inAgeUnits(sentAge), BacklogBytes: 70}}
+		got, _ := pacingRegions(now, cluster, []*report.ReportResponse{{
+			Sender: &report.Sender{Name: "origin-1"}, Enrolment: &report.Enrolment{ClusterId: "0123456789abcdef"},
+			Relays: []*report.Relay{{Sender: &report.Sender{Name: "asia-1", Links: feeding}}}, SilentRelays: silent,
+		}})
+		want := pacing.Region{
+			Name: "europe", Unheard: silent == nil, CompleteAt: now - sentAge - senderLag,
+			BytesPerSecond: 1000, BacklogBytes: 70, BacklogAt: now - senderLag,
+		}
+		if got[0] != want {
+			t.Errorf("%s: got %+v, want %+v", name, got[0], want)
+		}
+	}
+}

@@ -77,6 +77,7 @@ func (t *linkTrend) observe(now time.Duration, usage link.Usage, feeds []replica
 			part.OverdueRows += uint64(feed.OverdueRows)
 			if !feed.Comparing {
 				part.PartitionsFed++
+				part.SentAge = max(part.SentAge, inAgeUnits(feed.SentAge))
 			}
 		}
 	}

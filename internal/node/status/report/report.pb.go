@@ -1899,6 +1899,8 @@ type Link struct {
 	PartitionsFed uint32 `protobuf:"varint,9,opt,name=partitions_fed,json=partitionsFed,proto3" json:"partitions_fed,omitempty"`
 	// About what backlog_rows will take on the link.
 	BacklogBytes uint64 `protobuf:"varint,10,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// The age of the oldest frontier that partitions_fed have been sent, in tenths of a second. Those with no proof are left out.
+	SentAge int32 `protobuf:"zigzag32,11,opt,name=sent_age,json=sentAge,proto3" json:"sent_age,omitempty"`
 	// The backlog above is the base model's. This has that of each other model.
 	Models        map[string]*Link `protobuf:"bytes,120,rep,name=models,proto3" json:"models,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -2001,6 +2003,13 @@ func (x *Link) GetPartitionsFed() uint32 {
 func (x *Link) GetBacklogBytes() uint64 {
 	if x != nil {
 		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *Link) GetSentAge() int32 {
+	if x != nil {
+		return x.SentAge
 	}
 	return 0
 }
@@ -2880,7 +2889,7 @@ const file_report_proto_rawDesc = "" +
 	"sicknesses\":\n" +
 	"\bSickness\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
-	"\bevidence\x18\x02 \x01(\tR\bevidence\"\x9f\x04\n" +
+	"\bevidence\x18\x02 \x01(\tR\bevidence\"\xba\x04\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x123\n" +
 	"\x16budget_bits_per_second\x18\x02 \x01(\x01R\x13budgetBitsPerSecond\x12/\n" +
@@ -2892,7 +2901,8 @@ const file_report_proto_rawDesc = "" +
 	"\x11idle_backlog_rows\x18\b \x01(\x04R\x0fidleBacklogRows\x12%\n" +
 	"\x0epartitions_fed\x18\t \x01(\rR\rpartitionsFed\x12#\n" +
 	"\rbacklog_bytes\x18\n" +
-	" \x01(\x04R\fbacklogBytes\x12;\n" +
+	" \x01(\x04R\fbacklogBytes\x12\x19\n" +
+	"\bsent_age\x18\v \x01(\x11R\asentAge\x12;\n" +
 	"\x06models\x18x \x03(\v2#.freshet.report.v1.Link.ModelsEntryR\x06models\x1aR\n" +
 	"\vModelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
