@@ -1,14 +1,24 @@
 # Healthy hosts of a mesh refuse
 
-**Open.**
+**Open.** It is traced, and not fixed.
 
 **Found by** a model that read the journal for known faults.
 
-**How it showed.** `lab uneven-mesh --size 32MB --shards 1` refused 5,478 rows on cores that were 56% busy.
+**How it showed.** `lab uneven-mesh --size 32MB --shards 1` refused 5,478 rows on cores that were 56% busy, and 5,833 in the run that was traced, at 84%.
 
-**Cause.** That run was not traced. Its one fault is that a region loses its link from the origin. In the simulation such a region refuses for a while, though its neighbour's link then carries it.
-Probably that is [a change of sender](264-mesh-refuses-during-a-change-of-relays.md) again, since the new sender has no bases.
+**Cause, in the lab.** Times are real, and the bound is 90 s. At that size the mesh is past its target before the fault, at 67 s. Only one partition was refused, twice:
 
-**What was tried, and what is left.** It was not played again.
+1. The cut was noticed after 4 s, and the route changed 3 s later, once an election was ruled out. The neighbour had never fed that partition, and so had no bases. The region refused from 20 s after the cut, for 11 s.
+2. The route went back to the origin's thin link as soon as that had returned, and was diverted again 45 s later. The region then refused for 2 s.
 
-**Test.** `TestARegionThatLosesAFullLinkFromTheOriginMeetsTheBoundByItsNeighbour` is expected to fail.
+The times are from the relays' logs. That bases were missing is from the code, and was not measured.
+
+**Cause, in the simulation.** We had blamed the bases there too, but the neighbour lacked those of only 18 rows. The fixed waits add up to 10 s, under a bound of 6:
+2 for the silence, 3 for an election, 1.5 before the neighbour turns to the origin, and 3 before a region with no source takes one that is not planned.
+The neighbour passes the bound too, since it had that partition from the region that was cut. And all that the origin sent into the cut crosses again uncoded.
+With five times the rows and the bound, the peak is 31.4 s of 30. With ten times, nothing is refused.
+
+**What is left.** Shorter waits would move routes at every election, and each move loses bases. A [handover](264-mesh-refuses-during-a-change-of-relays.md) does not help: the bases are in another site,
+and cost as much to fetch as the rows. Not tried: putting off the return to the plan while a partition has a backlog, and a code that needs the base only at the receiver.
+
+**Tests.** `TestARegionThatLosesAFullLinkFromTheOriginMeetsTheBoundByItsNeighbour` is expected to fail. `TestUnderABoundOfAMinuteNoRegionRefusesWhenOneLosesAFullLinkFromTheOrigin` is the same at ten times the scale, and follows no fix.

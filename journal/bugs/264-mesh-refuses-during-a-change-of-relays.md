@@ -18,3 +18,4 @@ No floor or version is taken from the sibling, so no promise rests on the handov
 The bases of a relay that dies are still lost, and links need slack for that.
 
 **Tests.** `TestAFullLinkBetweenRegionsMeetsTheBoundWhileItsSenderIsReplaced` fails without either part. See also `TestASuccessorIgnoresBasesThatItsReceiverNoLongerHolds` and `TestAnOldRelayStaysUntilItHasHandedOverItsBases`.
+In one run of the lab, a full mesh of two regions went from one shard to two. The last stage took 9 real seconds, and nothing was refused. That was not played without the fix.

@@ -8,6 +8,7 @@
 
 **Cause.** Not traced.
 
-**What was tried, and what is left.** They were not played again.
+**What was tried, and what is left.** `restart-behind-relay` was played again at the same size, on cores that were 46% busy. It was ready after 290 s, where 300 are allowed and the first run took 327.
+Those differ by under 4 real seconds, and the first is still not traced. The others were not played again.
 
 **Test.** They have no expected failure.

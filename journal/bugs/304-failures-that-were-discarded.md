@@ -7,9 +7,27 @@
 **Fix.** A missed expectation is `FAILED` on any cores, with the lack of cores noted beside it. `void` is left for a run in which nothing failed but the lab was late, so it can only take a pass away.
 `TestARunThatLackedCoresIsVoidAndKeepsItsViolations` has two new cases, which fail without that.
 
+## Played again
+
+Each had three cores, and 32 MB. No run had a violation. "After" has the [handover of bases](264-mesh-refuses-during-a-change-of-relays.md).
+
+| scenario | product | cores busy | outcome |
+|---|---|---|---|
+| `cut8 --speed 15 --regions 3 --seed 204` | `370bc3c3` | 90% | **Failed:** 23,080 rows. That was before the fix of [bug 266](266-refusals-just-after-a-cut.md). |
+| `lost-relay --shards 1` | `370bc3c3` | 71% | **Failed:** 133,613 rows, and hosts still refused at the end. |
+| the same | after | 85% | **Failed:** 35,262 rows. All were ready 387 s after the relay's return. |
+| `mesh-cut` | after | 87% | **Failed:** 16.5 s stale after recovery against 10, and 1.9 s in the worst minute against 0.5. It reached 10 to 16 s before the cut too. Nothing was refused. |
+| `uneven-mesh --shards 1` | after | 84% | **[Failed](261-healthy-hosts-of-a-mesh-refuse.md):** 5,833 rows. |
+| `restart-behind-relay --regions 2 --shards 1` | after | 46% | [Passed](269-lab-scenarios-miss-their-limits.md). |
+
+`lost-relay` refuses when the relay *returns* and takes its partitions back. It did so without bases, which is fixed. But at this size the mesh does not keep up while the relay is away:
+its stalest row grows steadily, to 731 s in one run and 795 in the other. That leaves about 10 real seconds for the change of senders. It was not played at its own 256 MB.
+
+Not played, for want of cores and time: `sick-relay`, `sick-origin`, `change-relays`, `tangle`, `cost-faults`, `long-cut`, `shared-egress-storm`, and all that had passed.
+
 ## What remains
 
-None of these has been run again, and none has an expected failure. `$lab` is `sudo go run ./cmd/freshet-lab run`. Each is a failure until it is traced, or played whole on quiet cores with both runs reported.
+None of these has an expected failure. `$lab` is `sudo go run ./cmd/freshet-lab run`. Each is a failure until it is traced, or played whole on quiet cores with both runs reported.
 
 | what happened | to do |
 |---|---|

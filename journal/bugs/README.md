@@ -316,6 +316,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 498: [`merge` adds no row if a trainer deleted any before the override](498-override-hides-which-tombstones-are-left.md)
 - 499: [An import stalls after a change of leader, beside a region that nobody has heard](499-import-stalls-beside-an-unheard-region.md)
 - 500: [A surviving relay at times fills under half of its link](500-sibling-fills-half-its-link.md)
+- 508: [A paced load makes a region refuse that only a neighbour feeds](508-pacer-forgets-a-region-that-a-neighbour-feeds.md)
 - 509: [A paced load makes hosts refuse behind a very narrow way back](509-pacer-ignores-the-way-back.md)
 - 510: [A dead region held up every bulk batch](510-dead-region-holds-every-bulk-batch.md)
 - 511: [A bulk publish outlasted its deadline](511-bulk-publish-outlasts-its-deadline.md)
