@@ -18,7 +18,7 @@ func (r *Reader) InModel(name string) (*Reader, error) {
 		r.doubtRoutes()
 		return nil, fmt.Errorf("the region knows no model %q: use one of %q, or add it to the configuration", name, models)
 	}
-	return r.InRelease(known.liveInPlaceOf(name)), nil
+	return r.liveInPlaceOf(name), nil
 }
 
 // Model returns the model that the reader's release belongs to.

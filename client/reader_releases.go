@@ -29,9 +29,11 @@ func (r *Reader) Release() string { return r.release }
 
 // Live returns a reader of its model's release that is live in the region now. Call it once for each request that you rank.
 // It makes no call, shares r's connections, and need not be closed.
-func (r *Reader) Live() *Reader {
+func (r *Reader) Live() *Reader { return r.liveInPlaceOf(r.release) }
+
+func (r *Reader) liveInPlaceOf(release string) *Reader {
 	known := &r.routes.Load().releases
-	live := r.InRelease(known.liveInPlaceOf(r.release))
+	live := r.InRelease(known.liveInPlaceOf(release))
 	live.presumed = !known.confirmed
 	return live
 }

@@ -106,8 +106,11 @@ class Reader:
 
         It makes no call, shares this reader's connections, and need not be closed.
         """
+        return self._live_in_place_of(self._release)
+
+    def _live_in_place_of(self, release: str) -> "Reader":
         releases = self._routes.releases
-        live = self._lend(releases.live_in_place_of(self._release), is_named=False)
+        live = self._lend(releases.live_in_place_of(release), is_named=False)
         live._is_presumed = not releases.confirmed
         return live
 
@@ -119,7 +122,7 @@ class Reader:
             raise ValueError(
                 f"the region knows no model {name!r}: use one of {releases.models()}, or add it to the configuration"
             )
-        return self._lend(releases.live_in_place_of(name), is_named=False)
+        return self._live_in_place_of(name)
 
     def in_release(self, name: str) -> "Reader":
         """Like live, for any release that the region has, such as a canary."""

@@ -29,10 +29,10 @@ def test_what_live_has_presumed_is_refused_too(cluster, eventually, monkeypatch)
     heard, refresh = [PRESUMED], Discovery.refresh
     monkeypatch.setattr(Discovery, "refresh", lambda *given: dataclasses.replace(refresh(*given), releases=heard[-1]))
     with Reader(cluster.relay_addresses) as reader:
-        kept = reader.live()
+        kept, by_model = reader.live(), reader.in_model(BASE)
         kept.table("users")
         heard.append(PRESUMED.updated(SWITCHED))
         eventually(lambda: reader.live().release == "v2")
-        for presuming in (reader, kept):
+        for presuming in (reader, kept, by_model):
             with pytest.raises(FreshetError, match="could not tell that v2 is live"):
                 presuming.lookup("users", [1])
