@@ -276,10 +276,8 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 	if !d.releases.confirmed {
 		d.askHostsForReleases(ctx, ready)
 	}
-	view.releases, view.refusing = d.releases, d.refusingHosts(descriptions)
-	if len(d.releases.tables) > len(view.tables) {
-		view.tables = d.releases.tables
-	}
+	view.refusing = d.refusingHosts(descriptions)
+	view.setReleases(d.releases)
 	d.hints = slices.DeleteFunc(d.hints, func(address string) bool { return !slices.Contains(descriptions, answers[address]) })
 	d.forgetRemovedRelays(descriptions)
 	if now.Sub(d.refreshed) > forgetAfter/2 {

@@ -87,7 +87,7 @@ func firstRoutes(ctx context.Context, d *discovery, relays []string) (*routes, e
 	return view, err
 }
 
-// follow keeps the routes current. While no relay answers, the last ones stand.
+// follow keeps the routes current. While no relay answers, the last ones stand, and hosts tell of switches.
 func (r *Reader) follow(ctx context.Context, d *discovery) {
 	defer close(r.stopped)
 	defer d.close()
@@ -101,6 +101,8 @@ func (r *Reader) follow(ctx context.Context, d *discovery) {
 		attempt, cancel := context.WithTimeout(ctx, connectTimeout)
 		if view, err := d.refresh(attempt); err == nil {
 			r.routes.Store(view)
+		} else {
+			r.routes.Store(d.withHostsReleases(ctx, *r.routes.Load()))
 		}
 		cancel()
 		select {

@@ -121,6 +121,27 @@ func (d *discovery) askHostsForReleases(ctx context.Context, ready map[string]bo
 	}
 }
 
+// withHostsReleases keeps a reader that reaches no relay from staying on an old release for as long as its hosts have that.
+func (d *discovery) withHostsReleases(ctx context.Context, view routes) *routes {
+	if d.isRefusedByAll() {
+		return &view
+	}
+	ready := map[string]bool{}
+	for address, host := range d.servers {
+		ready[address] = host.ready.Load() && !host.isRelay.Load()
+	}
+	d.askHostsForReleases(ctx, ready)
+	view.setReleases(d.releases)
+	return &view
+}
+
+func (view *routes) setReleases(known releases) {
+	view.releases = known
+	if len(known.tables) > len(view.tables) {
+		view.tables = known.tables
+	}
+}
+
 // awaitLiveRelease refreshes a view until it is sure to name the live release.
 func (d *discovery) awaitLiveRelease(ctx context.Context, view *routes) (*routes, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)

@@ -102,3 +102,55 @@ func TestAReaderKeepsAnUnlistedHostUntilReadyOnesHaveTakenItsPlace(t *testing.T)
 		}
 	}
 }
+
+// switchedHost serves a region that has gone on to v2.
+type switchedHost struct {
+	freshetv1.UnimplementedDirectoryServiceServer
+}
+
+func (switchedHost) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	return &freshetv1.DescribeResponse{
+		Role: freshetv1.Role_ROLE_HOST, Site: "europe", Partitions: 1, Groups: 1, Hosts: []*freshetv1.Host{{Ready: true}},
+		ReleasesRevision: 2, Releases: []*freshetv1.Release{{Name: "v2", LiveIn: []string{"europe"}}},
+	}, nil
+}
+
+func TestAReaderThatReachesNoRelayHearsOfASwitchFromItsHosts(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	serving := grpc.NewServer()
+	freshetv1.RegisterDirectoryServiceServer(serving, switchedHost{})
+	go serving.Serve(listener)
+	defer serving.Stop()
+	relayListener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	relay := grpc.NewServer()
+	freshetv1.RegisterDirectoryServiceServer(relay, relayOfEurope{host: listener.Addr().String()})
+	go relay.Serve(relayListener)
+	reader, err := NewReader(t.Context(), []string{relayListener.Addr().String()})
+	if relay.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	for began := time.Now(); reader.Live().Release() != "v2"; time.Sleep(50 * time.Millisecond) {
+		if reader.doubtRoutes(); time.Since(began) > time.Minute {
+			t.Fatal("the reader stays on base")
+		}
+	}
+}
+
+// relayOfEurope lists one host, and knows of no release.
+type relayOfEurope struct {
+	freshetv1.UnimplementedDirectoryServiceServer
+	host string
+}
+
+func (r relayOfEurope) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	return &freshetv1.DescribeResponse{
+		Role: freshetv1.Role_ROLE_RELAY, Site: "europe", Partitions: 1, Groups: 1, Hosts: []*freshetv1.Host{{Address: r.host, Ready: true}},
+	}, nil
+}

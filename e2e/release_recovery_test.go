@@ -281,6 +281,8 @@ func TestAReaderThatPresumedTheWrongReleaseRefuses(t *testing.T) {
 	c.awaitTableKnown("items", relays)
 	reader := c.reader("europe")
 	kept := reader.Live()
+	byModel, err := reader.InModel("base")
+	c.must(err)
 
 	c.restartOn(originDisks, c.Origins...)
 	c.await(func() error {
@@ -291,6 +293,9 @@ func TestAReaderThatPresumedTheWrongReleaseRefuses(t *testing.T) {
 	})
 	if _, err := kept.Lookup(c.ctx, "items", []uint64{1}); !strings.Contains(fmt.Sprint(err), "could not tell that v2 is live") {
 		t.Errorf("a lookup in what Live had presumed: %v", err)
+	}
+	if _, err := byModel.Lookup(c.ctx, "items", []uint64{1}); !strings.Contains(fmt.Sprint(err), "could not tell that v2 is live") {
+		t.Errorf("a lookup in what InModel had presumed: %v", err)
 	}
 	c.awaitRanking(2, reader.Live)
 }

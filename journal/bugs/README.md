@@ -322,6 +322,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 511: [A bulk publish outlasted its deadline](511-bulk-publish-outlasts-its-deadline.md)
 - 512: [A load is paced by the bound in one node's file](512-pacer-goes-by-its-own-file.md)
 - 501: [A retired release stopped a rescue at `redelete`](501-retired-release-stops-a-rescue.md)
+- 513: [`InModel` answered from the old release beside relays on old disks](513-in-model-presumes-base.md)
+- 515: [A reader that reached no relay never followed a switch](515-reader-without-relays-misses-a-switch.md)
 - 425: [A killed trainer's request landed over an import](425-killed-trainer-lands-over-an-import.md)
 - 426: [One rescue of empty terms took 3.2 GB](426-rescue-with-many-terms.md)
 - 433: [A Python trainer could spin for ever on a refused batch](433-stored-refusal-passes-for-an-interrupt.md)

@@ -231,7 +231,7 @@ class Discovery:
             if now - max(host.listed, self._resumed) > _FORGET_AFTER and not host.is_needed(served):
                 self._hosts.pop(address).close()
         if not self._releases.confirmed:
-            self._ask_hosts_for_releases()
+            self._ask_hosts_for_releases(self._hosts.values())
         tables = tables_of(self._releases.source) | tables
         routes = self._routes(tables, first.partitions)
         return replace(routes, releases=self._releases, refusing=self._refusing_hosts(descriptions))
@@ -247,9 +247,16 @@ class Discovery:
                 by_model[model] = refusing
         return by_model
 
-    def _ask_hosts_for_releases(self) -> None:
+    def with_hosts_releases(self, routes: Routes) -> Routes:
+        """Keeps a reader that reaches no relay from staying on an old release for as long as its hosts have that."""
+        if self._relays.keys() <= self._refused.keys():  # From another site, each call would cross a link.
+            return routes
+        self._ask_hosts_for_releases([host for host in self._hosts.values() if not host.is_relay])
+        return replace(routes, releases=self._releases, tables=tables_of(self._releases.source) | routes.tables)
+
+    def _ask_hosts_for_releases(self, hosts: Collection[Host]) -> None:
         """Takes the newest word of a few ready hosts. Those have heard from the origin within the bound."""
-        ready = [host.node for host in self._hosts.values() if host.ready]
+        ready = [host.node for host in hosts if host.ready]
         if not ready:
             return
         with contextlib.suppress(FreshetError):  # The next refresh asks again.

@@ -204,14 +204,18 @@ class Reader:
         return asked
 
     def _follow(self) -> None:
-        """Keeps the routes current. While no relay answers, the last ones stand."""
+        """Keeps the routes current. While no relay answers, the last ones stand, and hosts tell of switches."""
         while not self._closed.wait(_REFRESH_GAP):
             self._doubt.wait(_REFRESH_BEFORE_SWITCH if self._routes.releases.may_switch() else _REFRESH_EVERY)
             self._doubt.clear()
             if self._closed.is_set():
                 return
             with contextlib.suppress(FreshetError, RuntimeError):  # The latter while no thread can start.
-                self._routes = self._discovery.refresh(_RELAY_TIMEOUT)
+                try:
+                    self._routes = self._discovery.refresh(_RELAY_TIMEOUT)
+                except FreshetError:
+                    if not self._closed.is_set():
+                        self._routes = self._discovery.with_hosts_releases(self._routes)
 
 
 class _ReleaseReader(Reader):

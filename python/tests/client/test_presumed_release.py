@@ -7,7 +7,7 @@ import pytest
 from freshet import FreshetError, Reader
 from freshet.discovery import Discovery
 from freshet.releases import BASE, Releases
-from freshet.v1.directory_pb2 import DescribeResponse, Release
+from freshet.v1.directory_pb2 import ROLE_HOST, DescribeResponse, Release
 
 PRESUMED = Releases().updated(DescribeResponse(releases_unconfirmed=True))
 SWITCHED = DescribeResponse(site="europe", releases_revision=2, releases=[Release(name="v2", live_in=["europe"])])
@@ -36,3 +36,18 @@ def test_what_live_has_presumed_is_refused_too(cluster, eventually, monkeypatch)
         for presuming in (reader, kept, by_model):
             with pytest.raises(FreshetError, match="could not tell that v2 is live"):
                 presuming.lookup("users", [1])
+
+
+def test_a_reader_that_reaches_no_relay_hears_of_a_switch_from_its_hosts(cluster, eventually, monkeypatch):
+    def no_relay(*_):
+        raise FreshetError("no relay answered")
+
+    switched_host = DescribeResponse(role=ROLE_HOST, hosts=[{"ready": True}], releases_revision=2)
+    with Reader(cluster.relay_addresses) as reader:
+        eventually(lambda: any(host.ready and not host.is_relay for host in reader._routes.hosts()))
+        switched_host.site = reader._discovery._pin.region
+        switched_host.releases.add(name="v2", live_in=[switched_host.site])
+        monkeypatch.setattr(Discovery, "refresh", no_relay)
+        monkeypatch.setattr("freshet.discovery.describe", lambda *_, **__: [switched_host])
+        reader._doubt.set()
+        eventually(lambda: reader.live().release == "v2")
