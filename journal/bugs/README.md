@@ -321,6 +321,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 510: [A dead region held up every bulk batch](510-dead-region-holds-every-bulk-batch.md)
 - 511: [A bulk publish outlasted its deadline](511-bulk-publish-outlasts-its-deadline.md)
 - 512: [A load is paced by the bound in one node's file](512-pacer-goes-by-its-own-file.md)
+- 517: [A rollback runs unpaced to a region whose relays are refilling](517-rollback-floods-a-refilling-region.md)
 - 501: [A retired release stopped a rescue at `redelete`](501-retired-release-stops-a-rescue.md)
 - 513: [`InModel` answered from the old release beside relays on old disks](513-in-model-presumes-base.md)
 - 515: [A reader that reached no relay never followed a switch](515-reader-without-relays-misses-a-switch.md)

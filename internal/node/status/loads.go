@@ -56,6 +56,7 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 				addHostCounts(hosts, relay.Hosts)
 			}
 		}
+		paced.HostsServe = hostsServe
 		hasRows = hasRows || heard.rows() > 0 || lastHeard.rows() > 0
 
 		ageHeard, age := pacingAges(heard, lastHeard, cluster.Staleness.Bound)
@@ -73,7 +74,6 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 		bitsPerSecond := max(in.budget, in.used, 1)
 		if age < 0 || !hasHosts {
 			paced.OutOfService, paced.CompleteAt, paced.BytesPerSecond = true, now, bitsPerSecond/8
-			paced.HostsServe = hostsServe
 			regions = append(regions, paced)
 			continue
 		}

@@ -23,7 +23,7 @@ func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
 		Links: []config.Link{{From: "training", To: "europe", Budget: 8000}, {From: "asia", To: "europe", Budget: 8000}},
 	}
 	europe := func(age time.Duration, bytesPerSecond float64) []pacing.Region {
-		return []pacing.Region{{Name: "europe", CompleteAt: now - age, BytesPerSecond: bytesPerSecond}}
+		return []pacing.Region{{Name: "europe", HostsServe: true, CompleteAt: now - age, BytesPerSecond: bytesPerSecond}}
 	}
 	cutOff := []pacing.Region{{Name: "europe", CutOff: true, CompleteAt: now - 14*time.Minute, BytesPerSecond: 1000}}
 	longCutOff := []pacing.Region{{Name: "europe", OutOfService: true, CutOff: true, CompleteAt: now, BytesPerSecond: 1000}}

@@ -45,6 +45,16 @@ func TestARegionThatIsCutOffHoldsNoRollbackBackFromTheOthers(t *testing.T) {
 	}
 }
 
+// Its relays are refilling, or one of its shards has returned. Either way its stalest partition is past the bound.
+func TestARollbackSparesARegionThatSeemsPastTheBoundWhileItsHostsServe(t *testing.T) {
+	regions := func(now time.Duration) []Region {
+		return append(keepingUp(now), Region{Name: "asia", HostsServe: true, CompleteAt: time.Hour - 2*bound, BytesPerSecond: linkRate / 10})
+	}
+	if got := secondsGranted(New(), time.Hour, time.Hour+10*time.Minute, bound, Request{Urgent: true}, regions); 10*got > bound.Seconds() {
+		t.Errorf("the rollback got %.0f s of the serving region's link", 10*got)
+	}
+}
+
 func TestAShareHoldsWithNoBound(t *testing.T) {
 	if got := secondsGranted(New(), time.Hour, 2*time.Hour, 0, Request{Standby: true, Share: 0.1}, keepingUp); got < 350 || got > 370 {
 		t.Errorf("in an hour, a tenth of the link came to %.0f s of it", got)

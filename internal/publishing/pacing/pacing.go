@@ -29,7 +29,8 @@ type Region struct {
 	OutOfService bool
 	// CutOff: none of its relays is heard now. Unheard: nor has any origin node heard one since it started, so it may be serving.
 	CutOff, Unheard bool
-	// HostsServe: it seems OutOfService, but a relay that is heard now has ready hosts. They may be serving on rows that their relays have lost.
+	// HostsServe: a relay that is heard now has ready hosts. The region may seem OutOfService or past the bound all the same,
+	// since they can serve on rows that their relays have lost, or beside a stale shard.
 	HostsServe bool
 	// CompleteAt is the time up to which the region is known to have every change. If it is OutOfService, it is the present.
 	CompleteAt time.Duration
@@ -118,7 +119,7 @@ func (p *Pacer) bridgeGap(region Region) Region {
 		}
 		return region
 	}
-	last.CutOff = region.CutOff
+	last.CutOff, last.HostsServe = region.CutOff, region.HostsServe
 	return last
 }
 
@@ -136,9 +137,12 @@ func (p *Pacer) regionsPacing(now time.Duration, load *Load) []Region {
 	return p.regionsInService()
 }
 
-// onlyHealthy leaves out the regions that are cut off or past the bound, if any other is serving. That one must not serve bad rows for their sake.
+// onlyHealthy leaves out the regions that are cut off, or past the bound with no host ready, if any other is serving.
+// That one must not serve bad rows for their sake.
 func (p *Pacer) onlyHealthy(now time.Duration, regions []Region) []Region {
-	healthy := slices.DeleteFunc(slices.Clone(regions), func(region Region) bool { return region.CutOff || now-region.CompleteAt > p.bound })
+	healthy := slices.DeleteFunc(slices.Clone(regions), func(region Region) bool {
+		return region.CutOff || now-region.CompleteAt > p.bound && !region.HostsServe
+	})
 	if slices.ContainsFunc(healthy, func(region Region) bool { return !region.OutOfService }) {
 		return healthy
 	}
