@@ -75,3 +75,30 @@ func TestAnEmptiedRelayIsNoWitnessToALogFromBeforeItsFirstSeal(t *testing.T) {
 		t.Error("the cold start has ended")
 	}
 }
+
+// The lab's chaos has stopped publishes in this state. The dead relay may be the only one that had the last version,
+// so the wait can end safely only once the origin feeds no relay a version that no other has noted.
+func TestAColdStartOutlastsTheDeathOfOneRelayInFour(t *testing.T) {
+	if knownbug.StillFails(t, "It has not heard from dead") {
+		return
+	}
+	var l Refusals
+	l.Load(history.Position{}, Saved{})
+	l.Issue(history.History{}.Begin(history.Term{ID: 3}), 50, 0)
+	l.AddKey(Key{1})
+	l.EndTerm()
+	l.SetWitnessed(false)
+	l.SetLeading(true)
+	witness := exporter.Testifier{HasSeal: true, AskedAt: time.Second, AnsweredAt: 2 * time.Second}
+	relays := Relays{
+		Regions:   map[string]string{"dead": "europe", "sibling": "europe", "asia-1": "asia", "asia-2": "asia"},
+		Connected: map[string]exporter.Testifier{"sibling": witness, "asia-1": witness, "asia-2": witness},
+	}
+	l.Advance(time.Second, relays)
+	l.Confirm(50, 3*time.Second)
+	l.Review(3*time.Second, nil)
+	l.Advance(time.Minute, relays)
+	if err := l.Unwitnessed(); err != nil {
+		t.Errorf("after a minute: %v", err)
+	}
+}
