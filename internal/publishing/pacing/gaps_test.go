@@ -3,6 +3,8 @@ package pacing
 import (
 	"testing"
 	"time"
+
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // secondsGranted returns how many seconds of a link a load gets while the pacer observes some regions.
@@ -107,5 +109,17 @@ func TestADeadRegionHoldsBackOnlyTheFirstOfARunOfLoads(t *testing.T) {
 				t.Errorf("cut off: %v: the load of second %d got %d rows", cutOff, second, rows)
 			}
 		}
+	}
+}
+
+func TestARollbackWaitsWhileAStaleShardHidesTheAgeOfAServingOne(t *testing.T) {
+	if knownbug.StillFails(t, "the rollback got") {
+		return
+	}
+	regions := func(now time.Duration) []Region {
+		return append(keepingUp(now), Region{Name: "asia", HostsServe: true, CompleteAt: now - bound - time.Second, BytesPerSecond: linkRate})
+	}
+	if got := secondsGranted(New(), time.Hour, time.Hour+time.Minute, bound, Request{Urgent: true}, regions); got > 0 {
+		t.Errorf("the rollback got %.0f s of the link", got)
 	}
 }
