@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 // smallSteps adds a rounded table, and returns a trainer of it, whose changes would take rawRate bytes a second as raw rows.
@@ -169,16 +170,34 @@ func TestALargeLayerMeetsTheBoundThoughItsImporterDies(t *testing.T) {
 	w.run(bound)
 	w.publish([]*history{layer})
 	w.run(3 * time.Second)
-	importer := w.relay("east", int(layer.partition))
+	w.stopWithResets(w.relay("east", int(layer.partition)))
+	w.expectNoRefusalBesideALayer(2*bound, func() {})
+}
+
+// The layer needs about half the bound to cross. The sibling has most of one version, but is sent the next from its beginning.
+func TestALargeLayerThatHasChangedMeetsTheBoundThoughItsImporterDies(t *testing.T) {
+	if knownbug.StillFails(t, "east-host-0 refused for") {
+		return
+	}
+	w, _, layer := newLayerWorld(t, 200, 66_000)
+	w.run(bound)
+	w.publish([]*history{layer})
+	w.run(3 * time.Second)
+	w.publish([]*history{layer})
+	w.stopWithResets(w.relay("east", int(layer.partition)))
+	w.expectNoRefusalBesideALayer(2*bound, func() {})
+}
+
+// stopWithResets ends a process whose peers learn of that at once.
+func (w *world) stopWithResets(n *node) {
 	for _, c := range w.connections {
 		for i, end := range c.ends {
-			if end.node == importer {
+			if end.node == n {
 				w.hangUp(c, i, true)
 			}
 		}
 	}
-	w.stop(importer)
-	w.expectNoRefusalBesideALayer(2*bound, func() {})
+	w.stop(n)
 }
 
 func TestARelayThatRestartsAloneWithItsClockAheadIsNotTakenToShowAFreeze(t *testing.T) {

@@ -18,4 +18,5 @@ A sibling subscribes with that part, as the importer would have. And it [does no
 
 **Tests.** `TestALargeLayerMeetsTheBoundThoughItsImportMovesToTheSibling` still refused for 0.9 s with only the first fix. `TestALargeLayerMeetsTheBoundThoughItsImporterDies` is new.
 
-**Left.** A part is of no use once the sender has a newer version of the layer. So one that is published again while it crosses still starts over with each new session. No test shows that.
+**Left.** A part is of no use once the sender has a newer version of the layer. So one that is published again while it crosses still starts over with each new session. `TestALargeLayerThatHasChangedMeetsTheBoundThoughItsImporterDies` is expected to fail.
+The audit's seed was played once after the fixes, and held, though one region failed lookups for 151 s. It had failed only at times, so that proves little.

@@ -9,7 +9,7 @@
 **Cause.** A relay reports only over its own link to the origin. The pacer went by that link's budget, and after a bound took the region to be out of service.
 
 **Fix.** Each sender reports how old the frontier is that it has sent. While a partition has no relay that is heard, and neighbours feed its region,
-the [pacer](../../internal/node/status/loads.go) goes by their ages and by the narrowest of their links. The finder's run with the long cut then reached 15 s, and refused nothing.
+the [pacer](../../internal/node/status/loads.go) goes by their ages and by the narrowest of their links. The finder's two runs then reached 15 and 16 s, and refused nothing.
 
 **Cost.** Loads and rollbacks go at that link's pace. A report has two or three more bytes for each link. If the neighbour is not heard either, the region still counts as cut off.
 

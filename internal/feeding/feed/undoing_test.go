@@ -7,7 +7,9 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestARestoredRowStaysFirstWhenItsBadValueTurnsOutToHaveCrossed(t *testing.T) {
@@ -88,4 +90,21 @@ func TestARestoredRowGoesFirstThoughItCameInASharedBlock(t *testing.T) {
 		t.Fatalf("sent %+v, so the test shows nothing", sent)
 	}
 	expectFirst(t, onward, time.Second, key)
+}
+
+// Only a feed's entries remember that a rollback wrote their rows.
+func TestARestoredRowGoesFirstInAFeedThatBeginsAfterIt(t *testing.T) {
+	if knownbug.StillFails(t, "an ordinary row went first") {
+		return
+	}
+	r, neighbour := newRegion(t), newDeltaPair(t).to
+	r.local(r.relay, neighbour).drain()
+	r.relay.Timeline.Add(frontier.Mark{Version: r.relay.Rows.Frontier, AsOf: time.Second})
+	key := r.restoreOneOfMany(time.Second)
+	r.imported.drain()
+	onward := r.connect(r.relay.NewFeed(Options{Policy: priority.Priority, Delta: true}), neighbour, func(*wire.Subscribe) {})
+	for onward.sender.Comparing() {
+		onward.turn()
+	}
+	expectFirst(t, onward.sender.feed, time.Second, key)
 }
