@@ -14,6 +14,7 @@ Each had three cores, and 32 MB. No run had a violation. "After" has the [handov
 | scenario | product | cores busy | outcome |
 |---|---|---|---|
 | `cut8 --speed 15 --regions 3 --seed 204` | `370bc3c3` | 90% | **Failed:** 23,080 rows. That was before the fix of [bug 266](266-refusals-just-after-a-cut.md). |
+| the same, on five cores | after, and with that fix | 63% | Passed. The stalest row was 852 s old. The fix and the cores were not tried apart. |
 | `lost-relay --shards 1` | `370bc3c3` | 71% | **Failed:** 133,613 rows, and hosts still refused at the end. |
 | the same | after | 85% | **Failed:** 35,262 rows. All were ready 387 s after the relay's return. |
 | `mesh-cut` | after | 87% | **Failed:** 16.5 s stale after recovery against 10, and 1.9 s in the worst minute against 0.5. It reached 10 to 16 s before the cut too. Nothing was refused. |
