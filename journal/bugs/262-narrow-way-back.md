@@ -12,6 +12,9 @@ Each verdict begins comparisons, which fill the way back. [More](narrow-way-back
 **Fix.** A resend ends the excuse only once echoes have stopped altogether, as on a path that loses every large packet. Heavy loss still counts by itself.
 The seed then held in one run. Both regions still refused for about 90 s of its 137, among 45 faults.
 
+[Bug 500](500-sibling-fills-half-its-link.md) is not its cause: on 100 kbit/s a relay's floor is its whole share, so it has no lease to lose. Four more runs held, all on busy cores.
+Every node was ready 21 s (with a draft of that fix) and 16 s after the faults on this seed, 34 s on 3419021, and 50 s on `jumbled-lopsided` 4402006.
+
 **Tests.** `TestARelayThatReadsSlowlyForItsWayBackIsNotFoundSickForOneResend` and `TestAFullWayBackExcusesLateEchoesThatKeepComingThoughBytesAreSentAgain`.
 
 **Cost.** A relay that loses under 15% of its packets is [not found sick](267-verdicts-of-sickness.md) while its way back is full.

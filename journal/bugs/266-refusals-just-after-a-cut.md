@@ -1,6 +1,6 @@
 # Hosts refuse just after a cut of 8 minutes
 
-**Fixed in part.** A bound of about 20 s or less has no room for the default cut and for resuming too.
+**Fixed in part.** A bound of about 20 s or less has no room for the default cut and for resuming too. No run has shown that a longer one now holds: the lab's, of 60 s, gains only a second.
 
 **Found by** a model that read the journal for known faults.
 
