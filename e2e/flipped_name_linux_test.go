@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"cmp"
+	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
+	"github.com/larkfeed/freshet/internal/tool/local"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName(t *testing.T) {
@@ -26,4 +31,37 @@ func TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName(t *testing.T) {
 		}
 	}
 	t.Fatalf("%s still runs, and does not answer: %v", node.Name, err)
+}
+
+// Nothing checks an origin node's list of tables, so the node neither repairs it nor exits.
+func TestAnOriginNodeTakesRowsAgainOrExitsAfterABitFlipsInATablesName(t *testing.T) {
+	if knownbug.StillFails(t, "still runs, and takes no row") {
+		return
+	}
+	c, _ := startWithUsers(t)
+	publisher := c.publisher("later")
+	for _, node := range c.Origins { // all of them, so that it does not matter which leads
+		addresses, err := search(node.ID(), []byte("users"))
+		c.must(err)
+		c.must(c.flipAt(storedRow{node: node, contents: []byte("users"), addresses: addresses}, 0))
+		defer node.Kill()
+	}
+	runs := func(node *local.Process) bool { return node.Err() == nil }
+
+	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+	defer cancel()
+	const rows = 64 // so that every group has some
+	batch := client.Batch{Table: "users", Values: make([]byte, 16*rows)}
+	for id := range uint64(rows) {
+		batch.IDs = append(batch.IDs, id)
+	}
+	var refusal error
+	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		_, err := publisher.Publish(ctx, batch)
+		if err == nil || !slices.ContainsFunc(c.Origins, runs) {
+			return
+		}
+		refusal = cmp.Or(refusal, err)
+	}
+	t.Fatalf("an origin node still runs, and takes no row: %v", refusal)
 }

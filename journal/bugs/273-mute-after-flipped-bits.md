@@ -16,6 +16,6 @@ A relay or host now hashes its catalog each second, and stops cleanly if the has
 
 **What is left.** A flip in memory that nothing checks can make a node refuse for good: the runtime, the tables of TLS, or an origin node's catalog.
 
-**Tests.** `TestANodeIsHungOnlyOnceATickNeverEnds` and `TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName`. What is left shows only by chance, in `TestRandomFlipsGiveNoWrongAnswer`.
+**Tests.** `TestANodeIsHungOnlyOnceATickNeverEnds` and `TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName`. `TestAnOriginNodeTakesRowsAgainOrExitsAfterABitFlipsInATablesName` is expected to fail.
 
 **Cost.** A host that exits as hung saves no rows. The catalog is encoded once a second, which was not timed.
