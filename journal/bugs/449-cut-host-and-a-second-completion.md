@@ -4,8 +4,8 @@
 
 - **How it showed.** A host was cut off between an early `complete` and the second. After the switch it told direct callers "not found" for the later rows.
 - **Cause.** Readiness passed over lost hosts, which is safe only while they refuse the release.
-- **Fix.** If the release was filled after its first completion, a host that may have missed that holds the switch back until its bound has passed. A relay that restarts meanwhile forgets the host.
-- **Test.** `TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackUntilItsBound`.
+- **Fix.** If the release was filled after its first completion, a host that may have missed that holds the switch back until its bound has passed. A relay that has restarted does the same for any host of its last run that has not called, within a bound of the filling.
+- **Test.** `TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackUntilItsBound` and `TestARestartedRelayHoldsARefilledReleaseBackForTheHostsOfItsLastRun`. The restart was not run on real processes.
 - **Cost.** After such a second completion, a host that has died delays the switch by up to the bound.
 
-No test shows what is left.
+What is left is a model with no bound, and relays that all lose their list of hosts or restart with their clocks ahead. No test shows these.

@@ -125,7 +125,7 @@ func shortfall(known map[uint32]*report.Census, heard map[uint32]uint32) (missed
 }
 
 // RememberHosts recalls the hosts of the relay's last run, and keeps the present ones in its folder until ctx ends.
-// Only status rests on that, so a file that cannot be read or written is done without.
+// Only status and the readiness of releases rest on that, so a file that cannot be read or written is done without.
 func (r *Relay) RememberHosts(ctx context.Context, folder disk.FS) {
 	var saved roster
 	if checkpoint.Read(folder, rosterFile, r.node.Self.Site, func(file io.Reader) error { return json.NewDecoder(file).Decode(&saved) }) != nil {

@@ -86,13 +86,33 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 // mayServePartOf reports whether a host that is cut off may go by an early completion of a release that has been filled since.
 func (m *member) mayServePartOf(now time.Duration, known *catalog.Catalog, name string) bool {
 	release, said := known.Releases[name], m.report.Releases
-	bound := known.Bound // with none, no wait would make such a host refuse
-	if release.Model != partition.BaseModel {
-		bound = known.Models[release.Model].Bound
-	}
-	mayAnswer := m.lost(now) && now-m.heard < bound && serves(m.report, release.Model) && said.GetRevision() >= release.Created
+	mayAnswer := m.lost(now) && now-m.heard < boundOf(known, release) && serves(m.report, release.Model) && said.GetRevision() >= release.Created
 	hadAll := said.GetRevision() >= release.Changed && slices.Contains(said.GetHeld(), name)
 	return len(release.Filled) > 0 && mayAnswer && !hadAll
+}
+
+// boundOf is zero for a model with none. No wait would make a host of that refuse.
+func boundOf(known *catalog.Catalog, release catalog.Release) time.Duration {
+	if release.Model != partition.BaseModel {
+		return known.Models[release.Model].Bound
+	}
+	return known.Bound
+}
+
+// recalledMayServePartOf is mayServePartOf for the hosts of the relay's last run, of which it knows only the names.
+// One that missed the filling was cut off before that, and refuses a bound later. The caller holds r.mu.
+func (r *Relay) recalledMayServePartOf(now time.Duration, name string) bool {
+	release := r.known.Releases[name]
+	bound := boundOf(r.known, release)
+	if len(release.Filled) == 0 || now-r.recalledAt >= bound || time.Since(release.Filled[0].Time()) >= bound {
+		return false
+	}
+	for host := range r.recalled {
+		if r.hosts[host] == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // observeReleases must follow observe, which has listed the relay among its hosts if it serves.
@@ -104,7 +124,14 @@ func (r *Relay) observeReleases(now time.Duration, state replica.Status) *report
 		self.report.Releases = own
 	}
 	r.known = r.node.Replica.Catalog()
-	return r.hosts.sumReleases(now, r.known, own)
+	return r.sumReleases(now, own)
+}
+
+// sumReleases also allows for the hosts that have not called since the relay's start. The caller holds r.mu.
+func (r *Relay) sumReleases(now time.Duration, own *report.Releases) *report.Releases {
+	sum := r.hosts.sumReleases(now, r.known, own)
+	sum.Held = slices.DeleteFunc(sum.Held, func(name string) bool { return r.recalledMayServePartOf(now, name) })
+	return sum
 }
 
 // hasLessRoom takes a node that cannot tell to have no limit. Only the first report may be nil.

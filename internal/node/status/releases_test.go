@@ -43,3 +43,22 @@ func TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackUntilItsBound(t *
 		}
 	}
 }
+
+func TestARestartedRelayHoldsARefilledReleaseBackForTheHostsOfItsLastRun(t *testing.T) {
+	filled := func(ago time.Duration) catalog.Release {
+		return catalog.Release{State: catalog.Complete, Filled: []row.Version{row.Version(0).Next(time.Now().Add(-ago))}}
+	}
+	known := &catalog.Catalog{Releases: map[string]catalog.Release{"once": {State: catalog.Complete}, "lately": filled(0), "long-ago": filled(time.Hour)}}
+	known.Bound = 15 * time.Minute
+	r := &Relay{known: known, hosts: knownHosts{}, recalled: roster{"cut off": 0}}
+	expect := func(now time.Duration, want ...string) {
+		t.Helper()
+		if held := r.sumReleases(now, &report.Releases{}).Held; !slices.Equal(held, want) {
+			t.Errorf("the relay holds %v, want %v", held, want)
+		}
+	}
+	expect(14*time.Minute, "long-ago", "once")
+	expect(16*time.Minute, known.ReleaseNames()...)
+	r.hosts["cut off"] = &member{report: &report.Host{Releases: &report.Releases{Held: known.ReleaseNames()}}}
+	expect(0, known.ReleaseNames()...)
+}
