@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func startForRankersWithHistory(t *testing.T) cluster {
@@ -176,4 +177,20 @@ func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {
 	c.mustCommand("import", checkpoint, "--release", "v2")
 	c.refusedRollback("only a part of that import", "--release", "v2", "--to", halfWay)
 	c.mustCommand("rollback", "--release", "v2", "--to", before)
+}
+
+// The load is a trainer's first publish of its model. The two imports stand for its batches.
+func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T) {
+	if knownbug.StillFails(t, "want a refusal") {
+		return
+	}
+	c, export := startForRankersWithHistory(t), t.TempDir()
+	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "the first", Progress: func() float64 { return 0.5 }})
+	c.must(err)
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	halfWay := c.awaitRestorePoint()
+	c.mustCommand("import", c.checkpointOf(1, 300, 4))
+	load.End()
+	c.mustCommand("export", export, "--at", halfWay)
+	c.checkCommandRefused("lacks 200 rows", "import", export)
 }

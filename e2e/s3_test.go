@@ -96,8 +96,10 @@ func (b *bucket) expect(pattern string, arguments ...string) {
 	}
 }
 
-func (b *bucket) upload(checkpoint string) {
-	files, err := filepath.Glob("../internal/tool/snapshot/testdata/checkpoints/" + checkpoint + "/*")
+func (b *bucket) upload(checkpoint string) { b.uploadSome(checkpoint, "*") }
+
+func (b *bucket) uploadSome(checkpoint, pattern string) {
+	files, err := filepath.Glob("../internal/tool/snapshot/testdata/checkpoints/" + checkpoint + "/" + pattern)
 	b.must(err)
 	if filepath.Base(files[0]) == ".metadata" { // a save writes that last
 		files = append(files[1:], files[0])
@@ -145,6 +147,11 @@ func TestS3GivesTheSameRowsAsALocalFolder(t *testing.T) {
 	for _, key := range []string{"hub-sharded", "hub-sharded/model.safetensors.index.json", "trainer-distcp/", "plain/model.safetensors"} {
 		b.expect(`users +10 +0 +0 .*\nshops +7 +0 +0 .*\ntower +1 +0 +0 `, "import", "s3://models/run 7/"+key)
 	}
+
+	time.Sleep(3 * time.Second) // an upload that begins with .metadata, and takes a while
+	b.uploadSome("trainer-distcp", "*.distcp")
+	b.expect(`error.*--ignore-times`, "import", "s3://models/run 7/trainer-distcp/")
+	b.expect(`users +10 +0 +0 `, "import", "s3://models/run 7/trainer-distcp/", "--ignore-times")
 
 	b.expect(`error.*s3://models/run 7/hub: file does not exist`, "import", "s3://models/run 7/hub")
 	b.expect(`error.*NoSuchBucket`, "import", "s3://others/plain")

@@ -372,6 +372,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 516: [A running import is struck out by another writer's](516-import-struck-out-by-another-writer.md)
 - 523: [A paced load makes a region refuse that a silent neighbour feeds](523-pacer-forgets-a-region-behind-a-silent-neighbour.md)
 - 524: [A change of relays waits to hand over the bases of a removed region](524-change-waits-for-a-removed-region.md)
+- 518: [A running reader falls back to a first release while its region is unlisted](518-reader-in-an-unlisted-region.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

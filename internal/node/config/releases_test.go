@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -60,5 +61,20 @@ func TestTwoNamesWithOneHashAreRefused(t *testing.T) {
 	_, err := parseWithLimits("dimension: 8}, {name: feature_1487075, format: fp16, dimension: 8}, {name: feature_12107194, format: fp16, dimension: 8")
 	if !strings.Contains(fmt.Sprint(err), "would share their rows") {
 		t.Errorf("got: %v", err)
+	}
+}
+
+// A reader believes the highest revision, and takes a model with no live release to be on its first.
+func TestARegionWithNoChosenReleaseMovesNoRunningReader(t *testing.T) {
+	describe := func(revision uint64, own catalog.Switch) *freshetv1.DescribeResponse {
+		description := &freshetv1.DescribeResponse{Role: freshetv1.Role_ROLE_RELAY, Site: "europe"}
+		overlayReleases(description, &catalog.Catalog{
+			Revision: revision, Releases: map[string]catalog.Release{"v2": {State: catalog.Complete}}, Switches: map[string]catalog.Switch{"europe": own},
+		})
+		return description
+	}
+	listed, removed := describe(7, catalog.Switch{Live: "v2"}), describe(8, catalog.Switch{Was: "v2"})
+	if removed.ReleasesRevision > listed.ReleasesRevision || removed.ReleasesRevision == 0 || !removed.ReleasesUnconfirmed {
+		t.Errorf("after %v, the relay says %v", listed, removed)
 	}
 }
