@@ -194,3 +194,20 @@ func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T
 	c.mustCommand("export", export, "--at", halfWay)
 	c.checkCommandRefused("lacks 200 rows", "import", export)
 }
+
+// Only a new version shows a later salvage that the row was written since the restore.
+func TestAnImportAfterAColdStartRenewsTheRowsThatItFindsRight(t *testing.T) {
+	if knownbug.StillFails(t, "has kept its version") {
+		return
+	}
+	c := startForRankers(t)
+	checkpoint, name := c.checkpointOf(1, 100, 4), rowName{"items", 1}
+	c.mustCommand("import", checkpoint)
+	c.awaitRegionRows(100 + 3)
+	before := c.model()
+	c.backUpOrigin()
+	c.awaitCommand("import", checkpoint)
+	if c.model()[name].version == before[name].version {
+		t.Error("the row has kept its version")
+	}
+}

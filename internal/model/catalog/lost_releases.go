@@ -23,7 +23,7 @@ func (c *Catalog) LastCompletionBeyond(earlier *Catalog) (last row.Version) {
 }
 
 // lastFilled returns a version of group 0. The release must have been completed.
-func (r Release) lastFilled() row.Version { return slices.Concat(r.Filled, r.Versions)[0] }
+func (r Release) lastFilled() row.Version { return slices.Concat(r.Latest, r.Filled, r.Versions)[0] }
 
 // filledSince reports whether r is the same completion as before, with later rows.
 func (r Release) filledSince(before Release) bool {

@@ -49,7 +49,11 @@ func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 				if own.Live != "" {
 					removed = append(removed, own)
 				}
-				own = Switch{Was: cmp.Or(own.Live, own.Was), Revision: own.Revision}
+				was := cmp.Or(own.Live, own.Was)
+				if own.Next != "" { // the operator has chosen to leave that release
+					was = ""
+				}
+				own = Switch{Was: was, Revision: own.Revision}
 			case own.Live == "" && c.Releases[own.Was].State == Complete:
 				own.Live, own.Was = own.Was, ""
 				present = append(present, own)

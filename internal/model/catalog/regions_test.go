@@ -108,3 +108,25 @@ func TestALostSecondCompletionVoidsAReleaseUnlessItHasGoneLiveSince(t *testing.T
 		t.Errorf("though it is live, it has become %+v", got)
 	}
 }
+
+func TestARegionThatIsRemovedBeforeItsSwitchComesBackAsANewOne(t *testing.T) {
+	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	c = edited(t, c, func(e Edit) error {
+		return errors.Join(e.Promote("v2", "europe", true, true), e.Promote("v2", "asia", false, true))
+	})
+	files := filesOfTwoRegions()
+	delete(files.Files[0].Relays, "asia")
+	if got := c.Amend(files).Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != "v2" {
+		t.Errorf("asia has %+v", got)
+	}
+}
+
+func TestALostRollbackVoidsAWaitingRelease(t *testing.T) {
+	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	files := filesOfTwoRegions()
+	files.RescueOver = true
+	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return nil })}
+	if got := backup.Amend(files).Releases["v2"]; got.State != Loading {
+		t.Errorf("it has become %+v", got)
+	}
+}

@@ -1,0 +1,8 @@
+# A region that is removed before its switch comes back on the old release
+
+**Fixed.** Found by a model that tested the fix of 503, with a script on the real programs.
+
+- **Cause.** A removed region remembered its live release, and forgot that it was to leave that.
+- **Fix.** One that is removed with a switch pending remembers nothing, and so counts as new.
+- **Test.** `TestARegionThatIsRemovedBeforeItsSwitchComesBackAsANewOne`.
+- **Cost.** None.
