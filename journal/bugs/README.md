@@ -376,6 +376,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 519: [A region that is removed before its switch comes back on the old release](519-removed-region-drops-its-switch.md)
 - 520: [`merge` and `rebase` undo the rows that an import found right](520-merge-undoes-an-import.md)
 - 521: [A lost rollback of a waiting release is believed after `reopen`](521-lost-rollback-of-a-waiting-release.md)
+- 525: [An import that stays on record refuses every later rollback](525-unfinished-filling-refuses-rollbacks.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
