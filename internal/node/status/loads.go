@@ -47,7 +47,7 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 			allHeard = allHeard && m.relays[node.Name] != nil
 			if relay := m.relays[node.Name]; relay != nil {
 				paced.CutOff, paced.Unheard = false, false
-				hostsServe = hostsServe || relay.Hosts.GetReady() > 0
+				hostsServe = hostsServe || relay.Hosts.GetReady() > 0 && slices.Contains(relay.Served, true) // only Served is by model
 				heard.add(relay, relay.HeardAgo)
 				addHostCounts(hosts, relay.Hosts)
 			} else if relay := m.silent[node.Name]; relay != nil {

@@ -149,3 +149,24 @@ func TestARegionThatASilentNeighbourMayFeedPacesALoad(t *testing.T) {
 		t.Error("europe counts as out of service")
 	}
 }
+
+// The region is past the base model's bound, and its host is ready only for the other model.
+func TestAHostOfAnotherModelHoldsNoRollbackBack(t *testing.T) {
+	cluster := &config.Config{
+		Partitions: 1, Groups: 1, Staleness: config.Staleness{Target: 10 * time.Minute, Bound: 15 * time.Minute},
+		Origin:  config.Origin{Site: "training"},
+		Regions: []config.Region{{Name: "asia", Relays: placement.List{{Name: "asia-1"}}}},
+		Links:   []config.Link{{From: "training", To: "asia", Budget: 8000}},
+	}
+	relay := &report.Relay{
+		Sender: &report.Sender{Name: "asia-1"}, Hosts: &report.HostCounts{Ready: 1},
+		Partitions: []uint32{0}, Ages: []int32{inAgeUnits(20 * time.Minute)}, Rows: []uint64{5}, Served: []bool{false},
+		Models: map[string]*report.Relay{"ads": {Partitions: []uint32{0}, Ages: []int32{1}, Rows: []uint64{5}, Served: []bool{true}}},
+	}
+	regions, _ := pacingRegions(time.Hour, cluster, []*report.ReportResponse{{
+		Sender: &report.Sender{Name: "origin-1"}, Enrolment: &report.Enrolment{ClusterId: "0123456789abcdef"}, Relays: []*report.Relay{relay},
+	}})
+	if regions[0].HostsServe {
+		t.Error("the host counts as serving the base model")
+	}
+}
