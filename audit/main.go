@@ -142,7 +142,7 @@ func playAll(chosen []scenario, seed uint64, rounds, jobs int, freshet, out stri
 }
 
 // previousVersion is the last commit in the table of docs/upgrade.md.
-const previousVersion = "09d9d624"
+const previousVersion = "172943cd"
 
 // buildPreviousVersion needs the checkout's history.
 func buildPreviousVersion(program string) {

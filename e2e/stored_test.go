@@ -29,7 +29,7 @@ import (
 
 // storedArchives were written by the commands of those commits; testdata/stored/make.sh says how. Each has every node's
 // folder and an export. In the rescued one, the origin's checkpoints and its logs each hold an override and an imported salvage.
-var storedArchives = []string{"5d53c00", "a173961", "8be687e0", "8be687e0-rescued", "cb719857", "09d9d624"}
+var storedArchives = []string{"5d53c00", "a173961", "8be687e0", "8be687e0-rescued", "cb719857", "09d9d624", "172943cd", "370bc3c3"}
 
 // storedCluster is an unpacked archive.
 type storedCluster struct {

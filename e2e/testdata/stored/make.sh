@@ -8,6 +8,8 @@
 #   ./make.sh 8be687e0 8be687e0-rescued -port 9981 -rescues
 #   ./make.sh cb719857 cb719857         -port 9991
 #   ./make.sh 09d9d624 09d9d624         -port 9941
+#   ./make.sh 172943cd 172943cd         -port 9931
+#   ./make.sh 370bc3c3 370bc3c3         -port 9921
 set -eu
 commit=$1 name=$2
 shift 2
