@@ -28,7 +28,8 @@ var plants = []plant{
 		answer(r, aHost, f.sent-time.Second, f.Seen)
 	}},
 	{"absent", `"not found" for a row that exists`, func(r *Record, t *findings) {
-		someRow(r, aHost, func(s Seen) bool { return found(s) && len(t.writes[s.Row]) == 2 && t.writes[s.Row][1].hash != 0 }).Hash = 0
+		excuse := func(w write) bool { return w.hash == 0 && !w.acked } // A delete with no answer may have landed.
+		someRow(r, aHost, func(s Seen) bool { return found(s) && !slices.ContainsFunc(t.writes[s.Row], excuse) }).Hash = 0
 	}},
 	{"forward", "the previous version, just after the last", func(r *Record, t *findings) {
 		facts := t.facts[hotRow(t)]

@@ -3,6 +3,19 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## The whole audit at 370bc3c3
+
+Each of the 106 scenarios was played once on seed 867224, five at a time on nine cores, which were about 95% busy when sampled. That took 62 minutes. The upgrades began from 09d9d624.
+**103 held.** There were 3,365 faults, 1.38 billion rows were checked, and the fullest window was 98.5%.
+
+| failed | how | cause |
+|---|---|---|
+| `restore-host` | 7 rows were not rescued, and 12 answers lacked a row | Like [497](bugs/497-merge-misses-a-publish-of-the-same-bytes.md) and [498](bugs/498-override-hides-which-tombstones-are-left.md), whose fixes came later |
+| `restore-relays` | 12 rows were not rescued, and 1 answer lacked a row | The same |
+| `planted` | The record held, and then the audit panicked | A plant needed a row with just two writes, and a run of 188 s had none. It now takes any row that no unanswered delete excuses |
+
+`planted` ran that long because it waits for a window that is 97% full, and its fullest was 91.8%. Why is not traced.
+
 ## Some scenarios at 672c13b4, 1e4635ec and f88698e2
 
 | commit | seed | held | failed |
