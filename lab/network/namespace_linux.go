@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -16,6 +17,7 @@ import (
 
 // namespace is a network namespace, and a netlink socket inside it.
 type namespace struct {
+	closing sync.RWMutex // A dial that its caller gave up may still be entering when the network is closed.
 	*netlink.Handle
 	file netns.NsHandle
 }
@@ -73,7 +75,7 @@ func away(run func() error) error {
 // enter runs a function in the namespace. Sockets and processes that it makes stay there.
 func (n *namespace) enter(run func() error) error {
 	return away(func() error {
-		if err := netns.Set(n.file); err != nil {
+		if err := n.takeThread(); err != nil {
 			return fmt.Errorf("enter a namespace: %w", err)
 		}
 		return run()
@@ -145,5 +147,17 @@ func (n *namespace) close() error {
 	if !n.file.IsOpen() {
 		return nil
 	}
+	return n.closeFile()
+}
+
+func (n *namespace) takeThread() error {
+	n.closing.RLock()
+	defer n.closing.RUnlock()
+	return netns.Set(n.file)
+}
+
+func (n *namespace) closeFile() error {
+	n.closing.Lock()
+	defer n.closing.Unlock()
 	return n.file.Close()
 }
