@@ -15,7 +15,7 @@ import (
 // refreshBeforeSwitch takes the place of refreshEvery while the region has another release that it could switch to.
 const refreshBeforeSwitch = 2 * time.Second
 
-// hostsAskedForReleases is how many ready hosts a reader asks which release is live, while no relay can tell.
+// hostsAskedForReleases is how many hosts a reader asks which release is live, while no relay can tell.
 const hostsAskedForReleases = 8
 
 var errLiveUnknown = errors.New("cannot tell which release is live: none has been chosen for the region, or no relay is in touch with the origin and no host is ready: see `freshet status`")
@@ -97,17 +97,23 @@ func (r releases) updated(description *freshetv1.DescribeResponse) releases {
 // inDoubt reports whether the cluster has releases, and what is known of them may be from before a switch.
 func (r releases) inDoubt() bool { return len(r.all) > 0 && !r.confirmed }
 
-// askHostsForReleases takes the newest word of a few ready hosts. Those have heard from the origin within the bound.
-func (d *discovery) askHostsForReleases(ctx context.Context, ready map[string]bool) {
-	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+// askHostsForReleases takes the newest word of those that say they are ready: they have heard from the origin within the bound.
+// A relay's listing may be old, so it only favours a candidate, and each has a chance to be asked.
+func (d *discovery) askHostsForReleases(ctx context.Context, timeout time.Duration, isCandidate func(address string, host *server) bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var hosts []*server
+	var likely, others []*server
 	for address, host := range d.servers {
-		if ready[address] {
-			hosts = append(hosts, host)
+		switch {
+		case !isCandidate(address, host):
+		case host.ready.Load() || host.answered.Load():
+			likely = append(likely, host)
+		default:
+			others = append(others, host)
 		}
 	}
-	hosts = someOf(hosts, hostsAskedForReleases)
+	hosts := someOf(likely, hostsAskedForReleases/2)
+	hosts = slices.Concat(hosts, someOf(append(others, likely[len(hosts):]...), hostsAskedForReleases-len(hosts)))
 	descriptions := make([]*freshetv1.DescribeResponse, len(hosts))
 	var asking sync.WaitGroup
 	for i, host := range hosts {
@@ -126,11 +132,7 @@ func (d *discovery) withHostsReleases(ctx context.Context, view routes) *routes 
 	if d.isRefusedByAll() {
 		return &view
 	}
-	ready := map[string]bool{}
-	for address, host := range d.servers {
-		ready[address] = host.ready.Load() && !host.isRelay.Load()
-	}
-	d.askHostsForReleases(ctx, ready)
+	d.askHostsForReleases(ctx, describeTimeout, func(_ string, host *server) bool { return !host.isRelay.Load() })
 	view.setReleases(d.releases)
 	return &view
 }

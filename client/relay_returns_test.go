@@ -116,26 +116,39 @@ func (switchedHost) Describe(context.Context, *freshetv1.DescribeRequest) (*fres
 }
 
 func TestAReaderThatReachesNoRelayHearsOfASwitchFromItsHosts(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	for name, listedReady := range map[string]bool{"listed as ready": true, "listed as not ready": false} {
+		t.Run(name, func(t *testing.T) {
+			followsItsHost(t, &relayOfEurope{hostIsReady: listedReady}, (*grpc.Server).Stop)
+		})
 	}
-	serving := grpc.NewServer()
-	freshetv1.RegisterDirectoryServiceServer(serving, switchedHost{})
-	go serving.Serve(listener)
-	defer serving.Stop()
-	relayListener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+}
+
+func TestAReaderWhoseRelayIsCutOffHearsOfASwitchFromAHostThatLeftIt(t *testing.T) {
+	relay := &relayOfEurope{hostIsReady: true}
+	followsItsHost(t, relay, func(*grpc.Server) { relay.isCutOff.Store(true) })
+}
+
+// followsItsHost makes a reader, does something to its relay, and waits for it to hear of the switch.
+func followsItsHost(t *testing.T, relay *relayOfEurope, fault func(*grpc.Server)) {
+	start := func(directory freshetv1.DirectoryServiceServer) (*grpc.Server, string) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		serving := grpc.NewServer()
+		freshetv1.RegisterDirectoryServiceServer(serving, directory)
+		go serving.Serve(listener)
+		t.Cleanup(serving.Stop)
+		return serving, listener.Addr().String()
 	}
-	relay := grpc.NewServer()
-	freshetv1.RegisterDirectoryServiceServer(relay, relayOfEurope{host: listener.Addr().String()})
-	go relay.Serve(relayListener)
-	reader, err := NewReader(t.Context(), []string{relayListener.Addr().String()})
-	if relay.Stop(); err != nil {
+	_, relay.host = start(switchedHost{})
+	serving, address := start(relay)
+	reader, err := NewReader(t.Context(), []string{address})
+	if err != nil {
 		t.Fatal(err)
 	}
 	defer reader.Close()
+	fault(serving)
 	for began := time.Now(); reader.Live().Release() != "v2"; time.Sleep(50 * time.Millisecond) {
 		if reader.doubtRoutes(); time.Since(began) > time.Minute {
 			t.Fatal("the reader stays on base")
@@ -143,14 +156,20 @@ func TestAReaderThatReachesNoRelayHearsOfASwitchFromItsHosts(t *testing.T) {
 	}
 }
 
-// relayOfEurope lists one host, and knows of no release.
+// relayOfEurope knows of no release. It lists one host, until it is cut off from that and from the origin.
 type relayOfEurope struct {
 	freshetv1.UnimplementedDirectoryServiceServer
-	host string
+	host        string
+	hostIsReady bool
+	isCutOff    atomic.Bool
 }
 
-func (r relayOfEurope) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	return &freshetv1.DescribeResponse{
-		Role: freshetv1.Role_ROLE_RELAY, Site: "europe", Partitions: 1, Groups: 1, Hosts: []*freshetv1.Host{{Address: r.host, Ready: true}},
-	}, nil
+func (r *relayOfEurope) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
+	description := &freshetv1.DescribeResponse{
+		Role: freshetv1.Role_ROLE_RELAY, Site: "europe", Partitions: 1, Groups: 1, ReleasesUnconfirmed: r.isCutOff.Load(),
+	}
+	if !description.ReleasesUnconfirmed {
+		description.Hosts = []*freshetv1.Host{{Address: r.host, Ready: r.hostIsReady}}
+	}
+	return description, nil
 }

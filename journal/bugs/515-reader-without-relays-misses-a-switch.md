@@ -1,6 +1,6 @@
 # A reader that reached no relay never followed a switch
 
-**Fixed in part.** The rest is [526](526-reader-asks-only-hosts-listed-as-ready.md). Found by a model that checked a record of clients' requests. A ranker reached its hosts and no relay. `live()` gave the old release, with no error, far past the bound.
+**Fixed.** A part of it took [526](526-reader-asks-only-hosts-listed-as-ready.md). Found by a model that checked a record of clients' requests. A ranker reached its hosts and no relay. `live()` gave the old release, with no error, far past the bound.
 
 **Cause.** A running reader heard of releases only from relays.
 

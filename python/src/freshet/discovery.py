@@ -34,7 +34,7 @@ _HOST_TIMEOUT = 1.0
 _HINT_REST = 2.0
 #: How many of the relays that one host names are tried. One is enough, for it lists the others.
 _HINTS_OF_A_HOST = 4
-#: How many ready hosts are asked which release is live, while no relay can tell, and the pause between two rounds.
+#: How many hosts are asked which release is live, while no relay can tell, and the pause between two rounds.
 _HOSTS_ASKED_FOR_RELEASES = 8
 _RELEASES_REST = 0.25
 
@@ -162,8 +162,8 @@ class Discovery:
         served = (any(host.ready and not host.avoid_until for host in hosts) for hosts in routes.holders)
         return bool(self._hosts_that_left()) or not all(served)
 
-    def _hosts_that_left(self) -> list[Node]:
-        return [host.node for host in self._hosts.values() if not host.is_relay and host.listed != self._refreshed]
+    def _hosts_that_left(self) -> list[Host]:
+        return [host for host in self._hosts.values() if not host.is_relay and host.listed != self._refreshed]
 
     def _take_hints(self) -> None:
         """Any host can make up a hint, so it only says where to ask. What answers must prove to be a relay."""
@@ -171,7 +171,7 @@ class Discovery:
         if not hosts or self._relays.keys() <= self._refused.keys():  # From another site, each call would cross a link.
             return
         known, wanted = self._relays.keys() - self._hints, set()
-        asked = _some_of(self._hosts_that_left(), 1)
+        asked = [host.node for host in _some_of(self._hosts_that_left(), 1)]
         asked += _some_of([node for node in hosts if node not in asked], _HOSTS_ASKED - len(asked))
         for description in describe(asked, _HOST_TIMEOUT, linger=_HOST_TIMEOUT):
             if description.site == self._pin.region:
@@ -231,7 +231,9 @@ class Discovery:
             if now - max(host.listed, self._resumed) > _FORGET_AFTER and not host.is_needed(served):
                 self._hosts.pop(address).close()
         if not self._releases.confirmed:
-            self._ask_hosts_for_releases(self._hosts.values())
+            self._ask_hosts_for_releases([host for host in self._hosts.values() if host.ready], _LINGER)
+        elif all(description.releases_unconfirmed for description in descriptions):
+            self._ask_hosts_for_releases(self._hosts_that_left(), _HOST_TIMEOUT)  # Another relay may feed them.
         tables = tables_of(self._releases.source) | tables
         routes = self._routes(tables, first.partitions)
         return replace(routes, releases=self._releases, refusing=self._refusing_hosts(descriptions))
@@ -251,16 +253,20 @@ class Discovery:
         """Keeps a reader that reaches no relay from staying on an old release for as long as its hosts have that."""
         if self._relays.keys() <= self._refused.keys():  # From another site, each call would cross a link.
             return routes
-        self._ask_hosts_for_releases([host for host in self._hosts.values() if not host.is_relay])
+        self._ask_hosts_for_releases([host for host in self._hosts.values() if not host.is_relay], _LINGER)
         return replace(routes, releases=self._releases, tables=tables_of(self._releases.source) | routes.tables)
 
-    def _ask_hosts_for_releases(self, hosts: Collection[Host]) -> None:
-        """Takes the newest word of a few ready hosts. Those have heard from the origin within the bound."""
-        ready = [host.node for host in hosts if host.ready]
-        if not ready:
+    def _ask_hosts_for_releases(self, hosts: list[Host], timeout: float) -> None:
+        """Takes the newest word of those that say they are ready: they have heard from the origin within the bound.
+
+        A relay's listing may be old, so it only favours a host, and each has a chance to be asked.
+        """
+        asked = _some_of([host for host in hosts if host.ready or host.answered], _HOSTS_ASKED_FOR_RELEASES // 2)
+        asked += _some_of([host for host in hosts if host not in asked], _HOSTS_ASKED_FOR_RELEASES - len(asked))
+        if not asked:
             return
         with contextlib.suppress(FreshetError):  # The next refresh asks again.
-            for description in describe(_some_of(ready, _HOSTS_ASKED_FOR_RELEASES), _LINGER, linger=_LINGER):
+            for description in describe([host.node for host in asked], timeout, linger=timeout):
                 if description.site == self._pin.region and any(host.ready for host in description.hosts):
                     self._releases = self._releases.updated(description)
 

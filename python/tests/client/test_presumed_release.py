@@ -1,11 +1,14 @@
 """Relays that are cut off, on disks from before the first release, cannot say that it exists."""
 
+import copy
 import dataclasses
+import functools
 
 import pytest
 
 from freshet import FreshetError, Reader
 from freshet.discovery import Discovery
+from freshet.node import describe
 from freshet.releases import BASE, Releases
 from freshet.v1.directory_pb2 import ROLE_HOST, DescribeResponse, Release
 
@@ -38,16 +41,31 @@ def test_what_live_has_presumed_is_refused_too(cluster, eventually, monkeypatch)
                 presuming.lookup("users", [1])
 
 
-def test_a_reader_that_reaches_no_relay_hears_of_a_switch_from_its_hosts(cluster, eventually, monkeypatch):
-    def no_relay(*_):
+@pytest.mark.parametrize("relays", ["gone", "gone while no host was ready", "cut off and left by their hosts"])
+def test_a_reader_that_reaches_no_relay_hears_of_a_switch_from_its_hosts(cluster, eventually, monkeypatch, relays):
+    def ask_relays(discovery, *_, **__):
+        if relays == "cut off and left by their hosts":
+            return [cut_off]
+        if relays == "gone while no host was ready":
+            for host in discovery._hosts.values():
+                host.ready = False
         raise FreshetError("no relay answered")
 
     switched_host = DescribeResponse(role=ROLE_HOST, hosts=[{"ready": True}], releases_revision=2)
     with Reader(cluster.relay_addresses) as reader:
         eventually(lambda: any(host.ready and not host.is_relay for host in reader._routes.hosts()))
+        eventually(lambda: reader._routes.releases.confirmed)
+        cut_off = copy.deepcopy(reader._discovery._last)
+        cut_off.releases_unconfirmed = True
+        del cut_off.hosts[:]
         switched_host.site = reader._discovery._pin.region
         switched_host.releases.add(name="v2", live_in=[switched_host.site])
-        monkeypatch.setattr(Discovery, "refresh", no_relay)
-        monkeypatch.setattr("freshet.discovery.describe", lambda *_, **__: [switched_host])
+        monkeypatch.setattr(reader._discovery, "_ask", functools.partial(ask_relays, reader._discovery))
+        monkeypatch.setattr(
+            "freshet.discovery.describe",
+            lambda nodes, *args, **options: (
+                [switched_host] if nodes[0].role == "host" else describe(nodes, *args, **options)
+            ),
+        )
         reader._doubt.set()
         eventually(lambda: reader.live().release == "v2")
