@@ -276,8 +276,7 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 	if !d.releases.confirmed {
 		d.askHostsForReleases(ctx, describeTimeout, func(address string, _ *server) bool { return ready[address] })
 	} else if !slices.ContainsFunc(descriptions, func(relay *freshetv1.DescribeResponse) bool { return !relay.ReleasesUnconfirmed }) {
-		// A host that has left these relays may be fed by one that the reader does not reach.
-		d.askHostsForReleases(ctx, hintTimeout, func(_ string, host *server) bool { return !host.isRelay.Load() && !host.listed.Equal(now) })
+		d.askHostsForReleases(ctx, hintTimeout, isPlainHost) // a relay that the reader does not reach may feed them
 	}
 	view.refusing = d.refusingHosts(descriptions)
 	view.setReleases(d.releases)

@@ -132,10 +132,12 @@ func (d *discovery) withHostsReleases(ctx context.Context, view routes) *routes 
 	if d.isRefusedByAll() {
 		return &view
 	}
-	d.askHostsForReleases(ctx, describeTimeout, func(_ string, host *server) bool { return !host.isRelay.Load() })
+	d.askHostsForReleases(ctx, describeTimeout, isPlainHost)
 	view.setReleases(d.releases)
 	return &view
 }
+
+func isPlainHost(_ string, host *server) bool { return !host.isRelay.Load() }
 
 func (view *routes) setReleases(known releases) {
 	view.releases = known

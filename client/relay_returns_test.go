@@ -123,7 +123,7 @@ func TestAReaderThatReachesNoRelayHearsOfASwitchFromItsHosts(t *testing.T) {
 	}
 }
 
-func TestAReaderWhoseRelayIsCutOffHearsOfASwitchFromAHostThatLeftIt(t *testing.T) {
+func TestAReaderWhoseRelayIsCutOffHearsOfASwitchFromItsHosts(t *testing.T) {
 	relay := &relayOfEurope{hostIsReady: true}
 	followsItsHost(t, relay, func(*grpc.Server) { relay.isCutOff.Store(true) })
 }
@@ -156,7 +156,7 @@ func followsItsHost(t *testing.T, relay *relayOfEurope, fault func(*grpc.Server)
 	}
 }
 
-// relayOfEurope knows of no release. It lists one host, until it is cut off from that and from the origin.
+// relayOfEurope lists one host, and knows of no release.
 type relayOfEurope struct {
 	freshetv1.UnimplementedDirectoryServiceServer
 	host        string
@@ -165,11 +165,8 @@ type relayOfEurope struct {
 }
 
 func (r *relayOfEurope) Describe(context.Context, *freshetv1.DescribeRequest) (*freshetv1.DescribeResponse, error) {
-	description := &freshetv1.DescribeResponse{
+	return &freshetv1.DescribeResponse{
 		Role: freshetv1.Role_ROLE_RELAY, Site: "europe", Partitions: 1, Groups: 1, ReleasesUnconfirmed: r.isCutOff.Load(),
-	}
-	if !description.ReleasesUnconfirmed {
-		description.Hosts = []*freshetv1.Host{{Address: r.host, Ready: r.hostIsReady}}
-	}
-	return description, nil
+		Hosts: []*freshetv1.Host{{Address: r.host, Ready: r.hostIsReady}},
+	}, nil
 }

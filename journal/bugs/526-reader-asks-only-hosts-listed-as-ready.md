@@ -6,8 +6,6 @@
 
 **Fix.** With no relay, any plain host may be asked, since its answer says whether it is ready. Half of the eight places go first to hosts that were listed as ready or have given rows, so that dead listings cannot crowd them out.
 
-The code had the same mistake once more. A reader asked no host for as long as any relay answered, even one that was cut off from the origin, and that its hosts had left for another. It now asks the hosts that have left. That case was shown only beside stand-ins for the nodes.
+**Tests.** `TestAReaderThatReachesNoRelayHearsOfASwitchFromItsHosts` and `test_a_reader_that_reaches_no_relay_hears_of_a_switch_from_its_hosts`.
 
-**Tests.** `TestAReaderThatReachesNoRelayHearsOfASwitchFromItsHosts`, `TestAReaderWhoseRelayIsCutOffHearsOfASwitchFromAHostThatLeftIt` and `test_a_reader_that_reaches_no_relay_hears_of_a_switch_from_its_hosts`.
-
-**Cost.** While a region is cut off, a dead host can delay each refresh by a second, until it is forgotten. A host that lies can choose a running reader's release during such a cut, as it could a new reader's.
+**Cost.** None beyond that of 515.

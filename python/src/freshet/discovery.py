@@ -163,11 +163,14 @@ class Discovery:
         return bool(self._hosts_that_left()) or not all(served)
 
     def _hosts_that_left(self) -> list[Host]:
-        return [host for host in self._hosts.values() if not host.is_relay and host.listed != self._refreshed]
+        return [host for host in self._plain_hosts() if host.listed != self._refreshed]
+
+    def _plain_hosts(self) -> list[Host]:
+        return [host for host in self._hosts.values() if not host.is_relay]
 
     def _take_hints(self) -> None:
         """Any host can make up a hint, so it only says where to ask. What answers must prove to be a relay."""
-        hosts = [host.node for host in self._hosts.values() if not host.is_relay]
+        hosts = [host.node for host in self._plain_hosts()]
         if not hosts or self._relays.keys() <= self._refused.keys():  # From another site, each call would cross a link.
             return
         known, wanted = self._relays.keys() - self._hints, set()
@@ -233,7 +236,7 @@ class Discovery:
         if not self._releases.confirmed:
             self._ask_hosts_for_releases([host for host in self._hosts.values() if host.ready], _LINGER)
         elif all(description.releases_unconfirmed for description in descriptions):
-            self._ask_hosts_for_releases(self._hosts_that_left(), _HOST_TIMEOUT)  # Another relay may feed them.
+            self._ask_hosts_for_releases(self._plain_hosts(), _HOST_TIMEOUT)  # Another relay may feed them.
         tables = tables_of(self._releases.source) | tables
         routes = self._routes(tables, first.partitions)
         return replace(routes, releases=self._releases, refusing=self._refusing_hosts(descriptions))
@@ -253,7 +256,7 @@ class Discovery:
         """Keeps a reader that reaches no relay from staying on an old release for as long as its hosts have that."""
         if self._relays.keys() <= self._refused.keys():  # From another site, each call would cross a link.
             return routes
-        self._ask_hosts_for_releases([host for host in self._hosts.values() if not host.is_relay], _LINGER)
+        self._ask_hosts_for_releases(self._plain_hosts(), _LINGER)
         return replace(routes, releases=self._releases, tables=tables_of(self._releases.source) | routes.tables)
 
     def _ask_hosts_for_releases(self, hosts: list[Host], timeout: float) -> None:

@@ -41,10 +41,10 @@ def test_what_live_has_presumed_is_refused_too(cluster, eventually, monkeypatch)
                 presuming.lookup("users", [1])
 
 
-@pytest.mark.parametrize("relays", ["gone", "gone while no host was ready", "cut off and left by their hosts"])
+@pytest.mark.parametrize("relays", ["gone", "gone while no host was ready", "cut off from the origin"])
 def test_a_reader_that_reaches_no_relay_hears_of_a_switch_from_its_hosts(cluster, eventually, monkeypatch, relays):
     def ask_relays(discovery, *_, **__):
-        if relays == "cut off and left by their hosts":
+        if relays == "cut off from the origin":
             return [cut_off]
         if relays == "gone while no host was ready":
             for host in discovery._hosts.values():
@@ -57,7 +57,6 @@ def test_a_reader_that_reaches_no_relay_hears_of_a_switch_from_its_hosts(cluster
         eventually(lambda: reader._routes.releases.confirmed)
         cut_off = copy.deepcopy(reader._discovery._last)
         cut_off.releases_unconfirmed = True
-        del cut_off.hosts[:]
         switched_host.site = reader._discovery._pin.region
         switched_host.releases.add(name="v2", live_in=[switched_host.site])
         monkeypatch.setattr(reader._discovery, "_ask", functools.partial(ask_relays, reader._discovery))
