@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/knownbug"
 )
@@ -40,6 +41,22 @@ func TestAFullLinkBetweenRegionsMeetsTheBoundWhileItsSenderIsReplaced(t *testing
 	}
 	if refused := refusalInAFullMesh(t, fromOrigin, betweenRegions, true); refused > 0 {
 		t.Fatalf("the west refused for %v as the east replaced its relays", refused)
+	}
+}
+
+func TestAChangeOfRelaysDoesNotWaitForTheBasesOfARemovedRegion(t *testing.T) {
+	w, train := newScaledFullMesh(t, 1e6, 1e6, 3)
+	delete(w.membership.file.Relays, "west")
+	for _, n := range w.nodes {
+		if n.Site == "west" {
+			w.stop(n)
+		}
+	}
+	w.run(time.Second, train)
+	w.listRelays("east", 2, 3)
+	w.run(w.options.Bound*2/3, train)
+	if east := w.recorded("east"); east.Stage != placement.Settled || !east.Relays.Has("east-relay-2") {
+		t.Fatalf("the change has not ended: %+v", east)
 	}
 }
 

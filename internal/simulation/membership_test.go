@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func (w *world) hearReports() {
 			report.first = old.first
 		}
 		report.Revision = n.replica.ConfirmedRevision()
-		report.HasBases = n.replica.HasBasesToHandOver()
+		report.HasBases = n.replica.HasBasesToHandOver(slices.Collect(maps.Keys(w.membership.file.Relays)))
 		report.Ready = slices.DeleteFunc(partition.All(partitions), func(p partition.ID) bool {
 			return n.serving.Copy(partition.BaseModel.Copy(p)).Ready(w.clock(n)) != nil
 		})

@@ -119,7 +119,9 @@ func (out *Outbound) nextBases(pace feed.Pace) *wire.Bases {
 
 // HasBasesToHandOver reports whether a change of relays is taking away a partition of which another region lacks rows.
 // The change then waits, since a relay's sessions end once it no longer holds the partition. It takes the copies' locks.
-func (n *Node) HasBasesToHandOver() bool {
+//
+// Only the linked sites count. The feed to a removed region is kept as through a cut, but nobody will ask for its bases.
+func (n *Node) HasBasesToHandOver(linked []string) bool {
 	self := n.options.Self
 	membership, _ := n.Catalog().Membership(self.Site)
 	if membership.Stage == placement.Settled {
@@ -127,18 +129,18 @@ func (n *Node) HasBasesToHandOver() bool {
 	}
 	holders := membership.Goal().Holders(n.options.Shape())
 	for c := range n.Copies {
-		if !holders[c.ID.Partition].Has(self.Name) && c.hasRegionalBacklog() {
+		if !holders[c.ID.Partition].Has(self.Name) && c.hasRegionalBacklog(linked) {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *Copy) hasRegionalBacklog() bool {
+func (c *Copy) hasRegionalBacklog(sites []string) bool {
 	c.RLock()
 	defer c.RUnlock()
 	return slices.ContainsFunc(c.Regions, func(region *RegionFeed) bool {
 		rows, _ := region.Feed.Backlog()
-		return rows > 0
+		return rows > 0 && slices.Contains(sites, region.Site)
 	})
 }

@@ -105,6 +105,11 @@ func (m *merger) describeChange(membership placement.Membership, evidence placem
 	case placement.Announced:
 		return "every group of the origin must first record the new list"
 	case placement.Leaving:
+		for _, relay := range membership.Everyone() {
+			if evidence.Reports[relay.Name].HasBases {
+				return fmt.Sprintf("the new list is taking over, and %s has yet to hand over the bases of another region", relay.Name)
+			}
+		}
 		return "the new list is taking over"
 	}
 	awaited := membership.Awaited(evidence)

@@ -39,6 +39,14 @@ func (n Node) trouble() string {
 	return textOf(errors.Join(n.Replica.Incidents(clock.Now()), n.Trouble(), n.Exchange.Credentials.Trouble(), n.Exchange.Trouble(clock.Now())))
 }
 
+// linkedSites lists the sites to which the node has a budget in force.
+func (n Node) linkedSites() (sites []string) {
+	for _, usage := range n.Exchange.Usage() {
+		sites = append(sites, usage.Site)
+	}
+	return sites
+}
+
 // watch shows the node's state to observe, again and again until ctx ends.
 func (n Node) watch(ctx context.Context, observe func(now time.Duration, state replica.Status)) {
 	nextForgetting := clock.Now() + forgetTablesEvery

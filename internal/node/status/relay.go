@@ -54,7 +54,7 @@ func (r *Relay) Run(ctx context.Context) {
 		said := r.observe(now, state)
 		said.Sender = r.node.observeSender(now, state, r.links)
 		said.Releases = r.observeReleases(now, state)
-		said.HasBases = r.node.Replica.HasBasesToHandOver()
+		said.HasBases = r.node.Replica.HasBasesToHandOver(r.node.linkedSites())
 		said.Region = r.node.Self.Site
 		said.Foreign = countForeign(r.node.Exchange.Cluster.Foreign())
 		said.CatalogRevision = r.node.Replica.ConfirmedRevision()
