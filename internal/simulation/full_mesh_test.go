@@ -3,10 +3,12 @@ package simulation
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
@@ -154,4 +156,25 @@ func (w *world) refusalInTheWest(train func()) (refused time.Duration) {
 		}
 	})
 	return refused
+}
+
+func TestADetourReportReachesOnlyRelaysOfTheRegionThatFeedsItsSender(t *testing.T) {
+	w, train := newFullMesh(t, 1e6, 1e6)
+	for i := range 2 {
+		w.relay("west", i).replica.SetDetourReport([]byte("feeds"))
+	}
+	w.run(3*time.Second, train)
+	reached := false
+	for _, n := range w.nodes {
+		if !n.running() || !slices.ContainsFunc(n.replica.Status(w.clock(n)).Peers, func(peer replica.PeerStatus) bool { return peer.Report != nil }) {
+			continue
+		}
+		reached = true
+		if n.Site != "east" || n.Role != replica.Relay {
+			t.Errorf("%s was sent the report", n.Name)
+		}
+	}
+	if !reached {
+		t.Error("nobody was sent the report")
+	}
 }

@@ -11,6 +11,6 @@
 **Fix.** Each sender reports how old the frontier is that it has sent. While a partition has no relay that is heard, and neighbours feed its region,
 the [pacer](../../internal/node/status/loads.go) goes by their ages and by the narrowest of their links. The finder's two runs then reached 15 and 16 s, and refused nothing.
 
-**Cost.** Loads and rollbacks go at that link's pace. A report has two or three more bytes for each link. If the neighbour is not heard either, the region still counts as cut off.
+**Cost.** Loads and rollbacks go at that link's pace. A report has two or three more bytes for each link. A neighbour that is not heard either was [bug 523](523-pacer-forgets-a-region-behind-a-silent-neighbour.md).
 
 **Test.** `TestASilentRegionThatANeighbourFeedsPacesALoadByThatLink`.

@@ -1,6 +1,6 @@
 # A change of relays waits to hand over the bases of a removed region
 
-**Open.**
+**Fixed.**
 
 **Found by** a model that tested the fixes of feeds.
 
@@ -8,6 +8,9 @@
 
 **Cause.** [The fix of 264](264-mesh-refuses-during-a-change-of-relays.md). An old relay keeps its feed to a region that has gone, as through a cut, and nobody asks for those bases.
 
-**What is left.** No fix was tried. `HasBasesToHandOver` should count only regions that still have a link. The fix of 264 stays, since that bug made hosts refuse.
+**Fix.** `HasBasesToHandOver` counts only the regions to which the relay has a budget in force. While a change does wait for bases, status names the relay that has them.
+The finder's change then took 5 s, where it had not ended after 101.
 
-**Test.** It has no expected failure.
+**Cost.** None. A change still waits for a region that is linked and cut off, for up to a bound. It may also wait a tenth of a target for one that has just moved to another sender.
+
+**Test.** `TestAChangeOfRelaysDoesNotWaitForTheBasesOfARemovedRegion`.

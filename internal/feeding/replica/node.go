@@ -76,9 +76,10 @@ type Node struct {
 
 	mu sync.Mutex
 	// peers is replaced, never changed, so it can be read after unlocking.
-	peers   []*Peer
-	report  []byte
-	weights map[row.Table]float64
+	peers        []*Peer
+	report       []byte
+	detourReport []byte
+	weights      map[row.Table]float64
 }
 
 // New returns a node that holds no partition yet. Each role's package has a constructor that calls it.
@@ -190,6 +191,26 @@ func (n *Node) SetReport(report []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.report = report
+}
+
+// SetDetourReport sets what a relay tells the relays of other regions that feed it, as often. With nil it tells them nothing.
+func (n *Node) SetDetourReport(report []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.detourReport = report
+}
+
+// reportFor returns the report that goes to a peer, or nil.
+func (n *Node) reportFor(p *Peer) []byte {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case p.direction == Upstream:
+		return n.report
+	case !p.Local() && p.subscribed.Load():
+		return n.detourReport
+	}
+	return nil
 }
 
 // Reach returns how many other sites the node is connected to.

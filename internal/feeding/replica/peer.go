@@ -216,12 +216,10 @@ func (p *Peer) healthToSend() *wire.Health {
 
 // reportToSend returns the node's status report if that is due to go to this peer, or nil.
 func (p *Peer) reportToSend(now time.Duration, bytesPerSecond float64) []byte {
-	if p.direction != Upstream || now < p.nextReport {
+	if now < p.nextReport {
 		return nil
 	}
-	p.node.mu.Lock()
-	report := p.node.report
-	p.node.mu.Unlock()
+	report := p.node.reportFor(p)
 	if report != nil {
 		wait := float64(len(report)) / max(reportsPart*bytesPerSecond, 1) * float64(time.Second)
 		p.nextReport = now + min(max(time.Duration(wait), reportEvery), thinReportEvery)

@@ -39,6 +39,7 @@ func (o *Origin) ForPacing(ctx context.Context, model config.Model) (regions []p
 
 func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.ReportResponse) (regions []pacing.Region, hasRows bool) {
 	m := newMerger(cluster, reports)
+	m.addUnheardSenders()
 	for _, region := range cluster.Regions {
 		heard, lastHeard := newHoldings(cluster.Partitions), newHoldings(cluster.Partitions)
 		hosts, hostsServe, allHeard := newHostCounts(), false, true

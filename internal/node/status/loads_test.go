@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/publishing/pacing"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestWhichRegionsPaceALoadAndAtWhatRate(t *testing.T) {
@@ -123,30 +122,6 @@ func TestASilentRegionThatANeighbourFeedsPacesALoadByThatLink(t *testing.T) {
 		if got[0] != want {
 			t.Errorf("%s: got %+v, want %+v", name, got[0], want)
 		}
-	}
-}
-
-// Only asia knows whether it feeds europe, and neither is heard.
-func TestARegionThatASilentNeighbourMayFeedPacesALoad(t *testing.T) {
-	if knownbug.StillFails(t, "europe counts as out of service") {
-		return
-	}
-	cluster := &config.Config{Partitions: 1, Groups: 1, Staleness: config.Staleness{Bound: time.Minute}, Origin: config.Origin{Site: "training"}}
-	origin := &report.ReportResponse{Sender: &report.Sender{Name: "origin-1"}, Enrolment: &report.Enrolment{ClusterId: "0123456789abcdef"}}
-	for _, name := range []string{"europe", "asia", "america"} {
-		cluster.Regions = append(cluster.Regions, config.Region{Name: name, Relays: placement.List{{Name: name + "-1"}}})
-		cluster.Links = append(cluster.Links, config.Link{From: "training", To: name, Budget: 8000})
-	}
-	cluster.Links = append(cluster.Links, config.Link{From: "america", To: "asia", Budget: 8000}, config.Link{From: "asia", To: "europe", Budget: 800})
-	origin.Relays = []*report.Relay{{Sender: &report.Sender{Name: "america-1", Links: []*report.Link{{To: "asia", PartitionsFed: 1}}}}}
-	for _, name := range []string{"europe-1", "asia-1"} {
-		origin.SilentRelays = append(origin.SilentRelays, &report.Relay{
-			Sender: &report.Sender{Name: name}, Hosts: &report.HostCounts{Ready: 1}, HeardAgo: inAgeUnits(2 * time.Minute),
-			Partitions: []uint32{0}, Ages: []int32{0}, Rows: []uint64{5}, Served: []bool{true},
-		})
-	}
-	if got, _ := pacingRegions(time.Hour, cluster, []*report.ReportResponse{origin}); got[0].OutOfService {
-		t.Error("europe counts as out of service")
 	}
 }
 

@@ -91,6 +91,9 @@ func narrowSender(model partition.Model, sender *report.Sender) {
 		own.To, own.BudgetBitsPerSecond, own.UsedBitsPerSecond = link.To, link.BudgetBitsPerSecond, link.UsedBitsPerSecond
 		sender.Links[i] = own
 	}
+	for _, unheard := range sender.GetUnheard() {
+		narrowSender(model, unheard)
+	}
 }
 
 // withStalenessOf returns the configuration as it would be if a model were the only one.

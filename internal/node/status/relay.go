@@ -53,6 +53,8 @@ func (r *Relay) Run(ctx context.Context) {
 	r.node.watch(ctx, func(now time.Duration, state replica.Status) {
 		said := r.observe(now, state)
 		said.Sender = r.node.observeSender(now, state, r.links)
+		said.Sender.Unheard = unheardSenders(state.Peers)
+		r.node.Replica.SetDetourReport(detourReport(said.Sender, state.Peers))
 		said.Releases = r.observeReleases(now, state)
 		said.HasBases = r.node.Replica.HasBasesToHandOver(r.node.linkedSites())
 		said.Region = r.node.Self.Site

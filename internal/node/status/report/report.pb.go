@@ -1748,7 +1748,9 @@ type Sender struct {
 	// The egress budget that it obeys, or zero for none.
 	EgressBitsPerSecond float64 `protobuf:"fixed64,5,opt,name=egress_bits_per_second,json=egressBitsPerSecond,proto3" json:"egress_bits_per_second,omitempty"`
 	// The nodes that it knows to be sick, which may include itself.
-	Sicknesses    []*Sickness `protobuf:"bytes,110,rep,name=sicknesses,proto3" json:"sicknesses,omitempty"`
+	Sicknesses []*Sickness `protobuf:"bytes,110,rep,name=sicknesses,proto3" json:"sicknesses,omitempty"`
+	// The relays that it feeds and that cannot reach the origin, each with only the links on which it feeds others.
+	Unheard       []*Sender `protobuf:"bytes,6,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1821,6 +1823,13 @@ func (x *Sender) GetEgressBitsPerSecond() float64 {
 func (x *Sender) GetSicknesses() []*Sickness {
 	if x != nil {
 		return x.Sicknesses
+	}
+	return nil
+}
+
+func (x *Sender) GetUnheard() []*Sender {
+	if x != nil {
+		return x.Unheard
 	}
 	return nil
 }
@@ -2877,7 +2886,7 @@ const file_report_proto_rawDesc = "" +
 	"\x14contradicting_relays\x18> \x03(\tR\x13contradictingRelays\x12!\n" +
 	"\funfed_relays\x18? \x03(\tR\vunfedRelays\x12 \n" +
 	"\vquarantined\x18\t \x03(\tR\vquarantined\x12\x1a\n" +
-	"\bseatless\x18+ \x01(\bR\bseatless\"\xf3\x01\n" +
+	"\bseatless\x18+ \x01(\bR\bseatless\"\xa8\x02\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +
@@ -2886,7 +2895,8 @@ const file_report_proto_rawDesc = "" +
 	"\x16egress_bits_per_second\x18\x05 \x01(\x01R\x13egressBitsPerSecond\x12;\n" +
 	"\n" +
 	"sicknesses\x18n \x03(\v2\x1b.freshet.report.v1.SicknessR\n" +
-	"sicknesses\":\n" +
+	"sicknesses\x123\n" +
+	"\aunheard\x18\x06 \x03(\v2\x19.freshet.report.v1.SenderR\aunheard\":\n" +
 	"\bSickness\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bevidence\x18\x02 \x01(\tR\bevidence\"\xba\x04\n" +
@@ -3083,47 +3093,48 @@ var file_report_proto_depIdxs = []int32{
 	21, // 24: freshet.report.v1.Enrolment.refused_relays:type_name -> freshet.report.v1.RefusedRelay
 	25, // 25: freshet.report.v1.Sender.links:type_name -> freshet.report.v1.Link
 	24, // 26: freshet.report.v1.Sender.sicknesses:type_name -> freshet.report.v1.Sickness
-	36, // 27: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
-	23, // 28: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
-	37, // 29: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
-	0,  // 30: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
-	32, // 31: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
-	11, // 32: freshet.report.v1.Relay.lookups:type_name -> freshet.report.v1.Lookups
-	10, // 33: freshet.report.v1.Relay.sent:type_name -> freshet.report.v1.TableTotal
-	29, // 34: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
-	27, // 35: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
-	38, // 36: freshet.report.v1.Relay.census:type_name -> freshet.report.v1.Relay.CensusEntry
-	30, // 37: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
-	39, // 38: freshet.report.v1.Relay.former_census:type_name -> freshet.report.v1.Relay.FormerCensusEntry
-	30, // 39: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
-	30, // 40: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
-	30, // 41: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
-	29, // 42: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
-	42, // 43: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
-	29, // 44: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
-	42, // 45: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
-	0,  // 46: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
-	32, // 47: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
-	11, // 48: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
-	11, // 49: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
-	16, // 50: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
-	25, // 51: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
-	26, // 52: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
-	28, // 53: freshet.report.v1.Relay.CensusEntry.value:type_name -> freshet.report.v1.Census
-	28, // 54: freshet.report.v1.Relay.FormerCensusEntry.value:type_name -> freshet.report.v1.Census
-	6,  // 55: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
-	4,  // 56: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
-	1,  // 57: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
-	14, // 58: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
-	7,  // 59: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
-	5,  // 60: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
-	2,  // 61: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
-	15, // 62: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
-	59, // [59:63] is the sub-list for method output_type
-	55, // [55:59] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	23, // 27: freshet.report.v1.Sender.unheard:type_name -> freshet.report.v1.Sender
+	36, // 28: freshet.report.v1.Link.models:type_name -> freshet.report.v1.Link.ModelsEntry
+	23, // 29: freshet.report.v1.Relay.sender:type_name -> freshet.report.v1.Sender
+	37, // 30: freshet.report.v1.Relay.models:type_name -> freshet.report.v1.Relay.ModelsEntry
+	0,  // 31: freshet.report.v1.Relay.keeping:type_name -> freshet.report.v1.Keeping
+	32, // 32: freshet.report.v1.Relay.releases:type_name -> freshet.report.v1.Releases
+	11, // 33: freshet.report.v1.Relay.lookups:type_name -> freshet.report.v1.Lookups
+	10, // 34: freshet.report.v1.Relay.sent:type_name -> freshet.report.v1.TableTotal
+	29, // 35: freshet.report.v1.Relay.audits:type_name -> freshet.report.v1.Audits
+	27, // 36: freshet.report.v1.Relay.hosts:type_name -> freshet.report.v1.HostCounts
+	38, // 37: freshet.report.v1.Relay.census:type_name -> freshet.report.v1.Relay.CensusEntry
+	30, // 38: freshet.report.v1.Relay.foreign:type_name -> freshet.report.v1.Trouble
+	39, // 39: freshet.report.v1.Relay.former_census:type_name -> freshet.report.v1.Relay.FormerCensusEntry
+	30, // 40: freshet.report.v1.HostCounts.not_ready:type_name -> freshet.report.v1.Trouble
+	30, // 41: freshet.report.v1.HostCounts.lost:type_name -> freshet.report.v1.Trouble
+	30, // 42: freshet.report.v1.HostCounts.troubled:type_name -> freshet.report.v1.Trouble
+	29, // 43: freshet.report.v1.HostCounts.audits:type_name -> freshet.report.v1.Audits
+	42, // 44: freshet.report.v1.Trouble.cause:type_name -> freshet.v1.UnreadyCause
+	29, // 45: freshet.report.v1.Host.audits:type_name -> freshet.report.v1.Audits
+	42, // 46: freshet.report.v1.Host.cause:type_name -> freshet.v1.UnreadyCause
+	0,  // 47: freshet.report.v1.Host.keeping:type_name -> freshet.report.v1.Keeping
+	32, // 48: freshet.report.v1.Host.releases:type_name -> freshet.report.v1.Releases
+	11, // 49: freshet.report.v1.Host.lookups:type_name -> freshet.report.v1.Lookups
+	11, // 50: freshet.report.v1.Activity.LookupsEntry.value:type_name -> freshet.report.v1.Lookups
+	16, // 51: freshet.report.v1.TrainingResponse.TablesEntry.value:type_name -> freshet.report.v1.TableTraining
+	25, // 52: freshet.report.v1.Link.ModelsEntry.value:type_name -> freshet.report.v1.Link
+	26, // 53: freshet.report.v1.Relay.ModelsEntry.value:type_name -> freshet.report.v1.Relay
+	28, // 54: freshet.report.v1.Relay.CensusEntry.value:type_name -> freshet.report.v1.Census
+	28, // 55: freshet.report.v1.Relay.FormerCensusEntry.value:type_name -> freshet.report.v1.Census
+	6,  // 56: freshet.report.v1.ReportService.Report:input_type -> freshet.report.v1.ReportRequest
+	4,  // 57: freshet.report.v1.ReportService.Audit:input_type -> freshet.report.v1.AuditRequest
+	1,  // 58: freshet.report.v1.CatalogService.Catalog:input_type -> freshet.report.v1.CatalogRequest
+	14, // 59: freshet.report.v1.TrainingService.Training:input_type -> freshet.report.v1.TrainingRequest
+	7,  // 60: freshet.report.v1.ReportService.Report:output_type -> freshet.report.v1.ReportResponse
+	5,  // 61: freshet.report.v1.ReportService.Audit:output_type -> freshet.report.v1.AuditResponse
+	2,  // 62: freshet.report.v1.CatalogService.Catalog:output_type -> freshet.report.v1.CatalogResponse
+	15, // 63: freshet.report.v1.TrainingService.Training:output_type -> freshet.report.v1.TrainingResponse
+	60, // [60:64] is the sub-list for method output_type
+	56, // [56:60] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_report_proto_init() }
