@@ -10,7 +10,6 @@ import (
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName(t *testing.T) {
@@ -33,11 +32,7 @@ func TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName(t *testing.T) {
 	t.Fatalf("%s still runs, and does not answer: %v", node.Name, err)
 }
 
-// Nothing checks an origin node's list of tables, so the node neither repairs it nor exits.
 func TestAnOriginNodeTakesRowsAgainOrExitsAfterABitFlipsInATablesName(t *testing.T) {
-	if knownbug.StillFails(t, "still runs, and takes no row") {
-		return
-	}
 	c, _ := startWithUsers(t)
 	publisher := c.publisher("later")
 	for _, node := range c.Origins { // all of them, so that it does not matter which leads
@@ -58,7 +53,13 @@ func TestAnOriginNodeTakesRowsAgainOrExitsAfterABitFlipsInATablesName(t *testing
 	var refusal error
 	for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		_, err := publisher.Publish(ctx, batch)
-		if err == nil || !slices.ContainsFunc(c.Origins, runs) {
+		if err == nil {
+			return
+		}
+		if !slices.ContainsFunc(c.Origins, runs) {
+			c.startAll(c.Origins...)
+			_, err = c.publisher("after the restart").Publish(c.ctx, batch)
+			c.must(err)
 			return
 		}
 		refusal = cmp.Or(refusal, err)

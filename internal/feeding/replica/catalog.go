@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -25,8 +23,8 @@ type knownCatalog struct {
 	// learning is held through a change, and is taken before any other lock.
 	learning sync.Mutex
 	current  atomic.Pointer[catalog.Catalog]
-	// sum is a hash of current, from when it was learned. learning guards it.
-	sum uint64
+	// summed has a hash of current, from when it was learned.
+	summed atomic.Pointer[catalog.Summed]
 	// signed is the current one, as it is sent. lost and notary are explained in signed.go.
 	signed atomic.Pointer[signedCatalog]
 	lost   atomic.Pointer[[]*signedCatalog]
@@ -39,12 +37,7 @@ type knownCatalog struct {
 func (n *Node) Catalog() *catalog.Catalog { return n.catalog.current.Load() }
 
 // CatalogDamaged reports whether the node's catalog has changed in memory since it was learned, as by a flipped bit.
-func (n *Node) CatalogDamaged() bool {
-	n.catalog.learning.Lock()
-	known, sum := n.Catalog(), n.catalog.sum
-	n.catalog.learning.Unlock()
-	return known != nil && xxh3.Hash(known.Encode()) != sum
-}
+func (n *Node) CatalogDamaged() bool { return n.catalog.summed.Load().Damaged() }
 
 // Holders returns the relays of a partition in the node's region, if its catalog has them.
 func (n *Node) Holders(p partition.ID) (holders placement.Holders, known bool) {
@@ -92,7 +85,7 @@ func (n *Node) learnLocked(news *signedCatalog) {
 	n.catalog.signed.Store(news)
 	n.takeBounds(merged)
 	n.catalog.current.Store(merged)
-	n.catalog.sum = xxh3.Hash(merged.Encode())
+	n.catalog.summed.Store(merged.Summed())
 	n.forgetLost(merged)
 	if n.hooks.CatalogChanged != nil {
 		n.hooks.CatalogChanged(merged)

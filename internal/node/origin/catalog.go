@@ -256,7 +256,7 @@ func (o *origin) awaitLogged(ctx context.Context, number int, name string) error
 // catalogTrouble returns what an operator should put right, or nil.
 func (o *origin) catalogTrouble() error {
 	own := o.ownCatalogs()
-	if own.recorded.catalog == nil {
+	if own.recorded.Catalog == nil {
 		return errors.New(noCatalog)
 	}
 	return own.disagreement

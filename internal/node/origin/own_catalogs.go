@@ -1,10 +1,10 @@
 package origin
 
 import (
+	"context"
 	"errors"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
@@ -14,44 +14,35 @@ import (
 // are asked about many times a second, and may have 10,000 tables. So they are hashed and compared only once.
 type ownCatalogs struct {
 	config         *config.Config
-	recorded, file hashedCatalog
+	recorded, file *catalog.Summed
 	// disagreement is from [config.Config.Disagreement].
 	disagreement error
-}
-
-type hashedCatalog struct {
-	catalog *catalog.Catalog
-	hash    uint64
-}
-
-func hashCatalog(c *catalog.Catalog) hashedCatalog {
-	return hashedCatalog{c, xxh3.Hash(c.Encode())}
 }
 
 func (o *origin) ownCatalogs() *ownCatalogs {
 	cluster, recorded := o.watcher.Current(), o.replica.Catalog()
 	own := o.catalogs.Load()
-	if own != nil && own.config == cluster && own.recorded.catalog == recorded {
+	if own != nil && own.config == cluster && own.recorded.Catalog == recorded {
 		return own
 	}
-	own = &ownCatalogs{cluster, hashCatalog(recorded), hashCatalog(cluster.Catalog()), cluster.Disagreement(recorded)}
+	own = &ownCatalogs{cluster, recorded.Summed(), cluster.Catalog().Summed(), cluster.Disagreement(recorded)}
 	o.catalogs.Store(own)
 	return own
 }
 
 func (own *ownCatalogs) request() *report.CatalogRequest {
-	return &report.CatalogRequest{RecordedHash: own.recorded.hash, FileHash: own.file.hash}
+	return &report.CatalogRequest{RecordedHash: own.recorded.Sum, FileHash: own.file.Sum}
 }
 
 // describe puts into a response those of the two that its caller does not have.
 func (own *ownCatalogs) describe(request *report.CatalogRequest, response *report.CatalogResponse) {
-	response.SameRecorded = request.RecordedHash == own.recorded.hash
+	response.SameRecorded = request.RecordedHash == own.recorded.Sum
 	if !response.SameRecorded {
-		response.Recorded = own.recorded.catalog.Encode()
+		response.Recorded = own.recorded.Catalog.Encode()
 	}
-	response.SameFile = request.FileHash == own.file.hash
+	response.SameFile = request.FileHash == own.file.Sum
 	if !response.SameFile {
-		response.File = own.file.catalog.Encode()
+		response.File = own.file.Catalog.Encode()
 	}
 }
 
@@ -59,11 +50,24 @@ func (own *ownCatalogs) describe(request *report.CatalogRequest, response *repor
 func (own *ownCatalogs) read(answer *report.CatalogResponse) (recorded, file *catalog.Catalog, err error) {
 	recorded, recordedErr := catalog.Decode(answer.Recorded)
 	if answer.SameRecorded {
-		recorded = own.recorded.catalog
+		recorded = own.recorded.Catalog
 	}
 	file, fileErr := catalog.Decode(answer.File)
 	if answer.SameFile {
-		file = own.file.catalog
+		file = own.file.Catalog
 	}
 	return recorded, file, errors.Join(recordedErr, fileErr)
+}
+
+// awaitCatalogDamage returns an error, which stops the node, once a bit has flipped in its catalog or in a group's.
+// The groups take turns, since each may have 10,000 tables.
+func (o *origin) awaitCatalogDamage(ctx context.Context) error {
+	turn := 0
+	for range clock.Ticks(ctx, catalog.CheckEvery) {
+		if o.replica.CatalogDamaged() || o.ledgers[turn].CatalogDamaged() {
+			return catalog.ErrDamaged
+		}
+		turn = (turn + 1) % len(o.ledgers)
+	}
+	return nil
 }

@@ -9,8 +9,8 @@ import (
 )
 
 func TestAPollCarriesOnlyTheCatalogsThatDiffer(t *testing.T) {
-	withBound := func(bound time.Duration) hashedCatalog {
-		return hashCatalog(&catalog.Catalog{Settings: catalog.Settings{Bound: bound}})
+	withBound := func(bound time.Duration) *catalog.Summed {
+		return (&catalog.Catalog{Settings: catalog.Settings{Bound: bound}}).Summed()
 	}
 	asker := &ownCatalogs{recorded: withBound(time.Minute), file: withBound(time.Hour)}
 	other := &ownCatalogs{recorded: withBound(time.Minute), file: withBound(time.Second)}

@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -26,8 +27,6 @@ const (
 	saveCatalogEvery = 250 * time.Millisecond
 	// checkSignatureEvery is how often it looks whether the authority behind the catalog's signature has been retired.
 	checkSignatureEvery = time.Second
-	// checkCatalogEvery is how often it looks for a flipped bit in the catalog.
-	checkCatalogEvery = time.Second
 )
 
 // CatalogConfirmed reports whether the node knows all that the origin had recorded when the node started, whatever disk it started on.
@@ -116,12 +115,12 @@ func (c *catalogCache) keepSigned(ctx context.Context) {
 	}
 }
 
-// awaitDamage returns an error, which stops the node, once its catalog is no longer the one that it learned. No sender would
-// replace that one, so the node would miss a table for good. The file has the origin's own bytes, and a new start reads those.
+// awaitDamage returns an error, which stops the node, once its catalog is no longer the one that it learned.
+// The file is sound all the same, since it has the origin's own bytes.
 func (c *catalogCache) awaitDamage(ctx context.Context) error {
-	for range clock.Ticks(ctx, checkCatalogEvery) {
+	for range clock.Ticks(ctx, catalog.CheckEvery) {
 		if c.node.CatalogDamaged() {
-			return errors.New("the list of tables and relays has been damaged in memory: start this node again, and check its machine's memory")
+			return catalog.ErrDamaged
 		}
 	}
 	return nil

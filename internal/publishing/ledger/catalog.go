@@ -20,7 +20,15 @@ func CatalogEntry(proposed *catalog.Catalog) []byte {
 }
 
 // Catalog returns what the group has recorded, or nil. It may be called at any time.
-func (l *Ledger) Catalog() *catalog.Catalog { return l.catalog.Load() }
+func (l *Ledger) Catalog() *catalog.Catalog {
+	if summed := l.catalog.Load(); summed != nil {
+		return summed.Catalog
+	}
+	return nil
+}
+
+// CatalogDamaged reports whether that has changed in memory since it was recorded. It may be called at any time.
+func (l *Ledger) CatalogDamaged() bool { return l.catalog.Load().Damaged() }
 
 // Logged returns the revision of that catalog. It may be called at any time.
 func (l *Ledger) Logged() placement.Logged {
@@ -46,8 +54,8 @@ func (l *Ledger) record(now time.Duration, news *catalog.Catalog) {
 	merged := l.Catalog().Merge(news)
 	l.node.Learn(merged) // first, so that no row can be published before the feeds know its table
 	l.followModels(now, merged)
-	l.catalog.Store(merged)
-	if merged != nil {
+	if merged != l.Catalog() { // a new hash of the old one would hide its damage
+		l.catalog.Store(merged.Summed())
 		l.logged.Store(&placement.Logged{Revision: merged.Revision})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
@@ -63,5 +64,19 @@ func TestAFlipInTheRecordOfWritersHasALedgerReload(t *testing.T) {
 			})
 		}
 		delete(uses, "an image")
+	}
+}
+
+func TestACatalogWithAFlippedBitIsNotSaved(t *testing.T) {
+	f := newFixture(t)
+	recorded := catalog.Catalog{Revision: 1 << 40}
+	f.record(0, new(recorded))
+	if err := f.Freeze().Save(io.Discard); err != nil || f.CatalogDamaged() {
+		t.Fatalf("a sound catalog passes for a damaged one, or saving it gives %v", err)
+	}
+	f.Catalog().Bound ^= 1 << 50
+	f.record(0, new(recorded)) // as when a leader proposes it twice
+	if err := f.Freeze().Save(io.Discard); !errors.Is(err, group.ErrMemory) || !f.CatalogDamaged() {
+		t.Errorf("the damage is not seen, or saving it gives %v", err)
 	}
 }

@@ -40,6 +40,8 @@ type image struct {
 	damaged bool
 	// sum is the summary's lineageSum as of Freeze.
 	sum history.Sum
+	// catalog is the summary's. Saved with a flipped bit, it would outlast every restart.
+	catalog *catalog.Summed
 }
 
 type summary struct {
@@ -81,7 +83,10 @@ func (l *Ledger) Freeze() group.Image {
 	if l.writers.damaged() || len(frozen.Writers) != len(l.writers.names) {
 		l.MarkDamaged()
 	}
-	return &image{ledger: l, backlogRatio: math.MaxFloat32, incarnation: l.incarnation, summary: frozen, copies: l.copies, sum: frozen.lineageSum(), damaged: l.versionDamaged()}
+	return &image{
+		ledger: l, backlogRatio: math.MaxFloat32, incarnation: l.incarnation, summary: frozen, copies: l.copies,
+		catalog: l.catalog.Load(), sum: frozen.lineageSum(), damaged: l.versionDamaged(),
+	}
 }
 
 func (m *image) Limit(ratio float64) { m.backlogRatio = ratio }
@@ -97,7 +102,7 @@ func (m *image) Save(w io.Writer) error {
 	}
 	slices.SortFunc(m.summary.Writers, byActivity)
 	err := writeSection(w, func(w io.Writer) error { return json.NewEncoder(w).Encode(m.summary) })
-	if m.summary.lineageSum() != m.sum || slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
+	if m.summary.lineageSum() != m.sum || m.catalog.Damaged() || slices.ContainsFunc(m.summary.Writers, func(w writer) bool { return w.damaged() }) {
 		m.ledger.MarkDamaged()
 		return group.ErrMemory
 	}

@@ -1,0 +1,27 @@
+package catalog
+
+import (
+	"errors"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// CheckEvery is how often a node looks for a flipped bit in its catalog.
+const CheckEvery = time.Second
+
+// ErrDamaged stops a node that has found one. Nothing replaces a catalog by another of the same
+// revision, so the node would miss a table for good. A new start reads a sound one from its disk.
+var ErrDamaged = errors.New("the list of tables and relays has been damaged in memory: start this node again, and check its machine's memory")
+
+// Summed is a catalog with a hash from when it was known to be sound.
+type Summed struct {
+	Catalog *Catalog
+	Sum     uint64
+}
+
+// Summed hashes the catalog as it is now.
+func (c *Catalog) Summed() *Summed { return &Summed{c, xxh3.Hash(c.Encode())} }
+
+// Damaged reports whether the catalog has changed in memory since. A nil *Summed has not.
+func (s *Summed) Damaged() bool { return s != nil && s.Catalog.Summed().Sum != s.Sum }
