@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,15 +18,10 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
-	"github.com/larkfeed/freshet/internal/publishing/pacing"
 )
 
 const (
 	followRollbacksEvery = 50 * time.Millisecond
-	// restoreStepBytes is the most that one group restores in one entry, but for a dense layer.
-	restoreStepBytes = 1 << 20
-	// fewestRestoreSteps keeps the groups level while room is scarce, so that every group's hottest rows go first.
-	fewestRestoreSteps = 16
 	// A rollback has failed once the groups have refused it so many times, with rollbackRetryPause between.
 	rollbackRefusals   = 5
 	rollbackRetryPause = time.Second
@@ -43,11 +37,6 @@ type rollbackRun struct {
 	// done is what each group has restored.
 	done             []ledger.Counts
 	trouble, pacedBy string
-
-	// pacing lets one group at a time wait for room, and guards credit: the bytes that the pacer has granted, less those spent.
-	pacing sync.Mutex
-	credit int
-	load   uint64
 }
 
 // run keeps a rollbackRun going for each unfinished record while this node leads group 0, until ctx ends.
@@ -143,77 +132,6 @@ func (r *rollbackRun) stopAndCount(ctx context.Context) (total ledger.Counts, _ 
 		return total, err
 	}
 	return r.service.count(ctx, r.record)
-}
-
-func (r *rollbackRun) restore(ctx context.Context) error {
-	answers, err := r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_UNSPECIFIED, r.record)
-	if err != nil {
-		return err
-	}
-	for number, answer := range answers {
-		r.hear(number, answer)
-	}
-	r.load = rand.Uint64()
-	defer r.service.origin.bulk.finish(r.load)
-	groups, ctx := errgroup.WithContext(ctx)
-	for number, answer := range answers {
-		if !answer.Finished {
-			groups.Go(func() error { return r.restoreGroup(ctx, number) })
-		}
-	}
-	return groups.Wait()
-}
-
-func (r *rollbackRun) restoreGroup(ctx context.Context, number int) error {
-	for unspent := 0; ; {
-		granted, err := r.awaitRoom(ctx, unspent)
-		if err != nil {
-			return err
-		}
-		request := groupRequest(number, freshetv1.RollBackGroupRequest_STEP_RESTORE, r.record)
-		request.MaxBytes = uint32(granted)
-		answer, err := r.service.askGroup(ctx, request)
-		if err != nil {
-			return err
-		}
-		r.hear(number, answer)
-		if answer.Finished {
-			return nil
-		}
-		unspent = granted - countsOf(answer.Restored).AddedBytes() // negative after a dense layer
-	}
-}
-
-// awaitRoom takes back what was left of a group's last grant, and returns the next once the regions have room for it.
-func (r *rollbackRun) awaitRoom(ctx context.Context, unspent int) (granted int, _ error) {
-	r.pacing.Lock()
-	defer r.pacing.Unlock()
-	total := r.record.Total
-	usualRow := max(total.LinkBytes()/int(max(total.Restored+total.Deleted, 1)), ledger.RowOverhead)
-	r.credit += unspent
-	for r.credit <= 0 {
-		restored := r.restored()
-		wanted := min(restoreStepBytes, total.LinkBytes()/len(r.done)/fewestRestoreSteps) - r.credit
-		response, err := r.service.origin.bulk.reserveForRollback(ctx, r.record.Release, pacing.Request{
-			Load: r.load, Name: "rollback of " + r.record.Release, Rows: max(wanted/usualRow, 0) + 1, RowBytes: usualRow - ledger.RowOverhead,
-			Progress: min(float64(restored.LinkBytes())/float64(total.LinkBytes()+1), 1), BytesPublished: new(restored.AddedBytes()),
-		})
-		if err != nil {
-			return 0, err
-		}
-		r.credit += int(response.Rows) * usualRow
-		if response.PacedBy != "" {
-			r.mu.Lock()
-			r.pacedBy = response.PacedBy
-			r.mu.Unlock()
-		}
-		if !clock.Sleep(ctx, response.RetryAfter.AsDuration()) {
-			return 0, ctx.Err()
-		}
-	}
-	granted = min(r.credit, restoreStepBytes)
-	r.credit -= granted
-	return granted, nil
 }
 
 func (r *rollbackRun) hear(number int, answer *freshetv1.RollBackGroupResponse) {

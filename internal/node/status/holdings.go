@@ -53,6 +53,17 @@ func (all holdings) age() *durationpb.Duration {
 	return durationpb.New(time.Duration(oldest) * ageUnit)
 }
 
+// servedAge returns the age of the stalest partition that is served and within a bound. It is negative if there is none.
+func (all holdings) servedAge(bound time.Duration) time.Duration {
+	oldest := time.Duration(unknownAge)
+	for _, h := range all {
+		if age := time.Duration(h.age) * ageUnit; h.served && age <= bound {
+			oldest = max(oldest, age)
+		}
+	}
+	return oldest
+}
+
 func (all holdings) rows() (rows uint64) {
 	for _, h := range all {
 		rows += h.rows

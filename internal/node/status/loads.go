@@ -83,6 +83,9 @@ func pacingRegions(now time.Duration, cluster *config.Config, reports []*report.
 			bitsPerSecond = max(in.used, 1)
 		}
 		paced.CompleteAt, paced.BytesPerSecond = now-age, bitsPerSecond/8
+		if served := heard.servedAge(cluster.Staleness.Bound); served >= 0 && age > cluster.Staleness.Bound {
+			paced.ServedAt = now - served
+		}
 		if in.partitionsFed >= cluster.Partitions {
 			paced.BacklogBytes, paced.BacklogAt = in.backlogBytes, now-senderLag
 		}

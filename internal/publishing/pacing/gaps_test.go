@@ -3,8 +3,6 @@ package pacing
 import (
 	"testing"
 	"time"
-
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // secondsGranted returns how many seconds of a link a load gets while the pacer observes some regions.
@@ -113,13 +111,31 @@ func TestADeadRegionHoldsBackOnlyTheFirstOfARunOfLoads(t *testing.T) {
 }
 
 func TestARollbackWaitsWhileAStaleShardHidesTheAgeOfAServingOne(t *testing.T) {
-	if knownbug.StillFails(t, "the rollback got") {
-		return
-	}
 	regions := func(now time.Duration) []Region {
 		return append(keepingUp(now), Region{Name: "asia", HostsServe: true, CompleteAt: now - bound - time.Second, BytesPerSecond: linkRate})
 	}
 	if got := secondsGranted(New(), time.Hour, time.Hour+time.Minute, bound, Request{Urgent: true}, regions); got > 0 {
+		t.Errorf("the rollback got %.0f s of the link", got)
+	}
+}
+
+func TestBesideAStaleShardARollbackGoesByTheAgeOfTheServingOne(t *testing.T) {
+	const slack = time.Minute
+	regions := func(now time.Duration) []Region {
+		return append(keepingUp(now), Region{Name: "asia", HostsServe: true, CompleteAt: time.Hour - 2*bound, ServedAt: time.Hour - bound + slack, BytesPerSecond: linkRate})
+	}
+	if got := secondsGranted(New(), time.Hour, time.Hour+2*slack, bound, Request{Urgent: true}, regions); got < slack.Seconds()/2 || got > slack.Seconds() {
+		t.Errorf("the rollback got %.0f s of the link, where the serving shard had %v to spare", got, slack)
+	}
+}
+
+// One partition has had the rollback's first rows waiting ever since, and the others next to none.
+func TestARollbackGoesByARegionsAgeThoughItsBacklogIsShort(t *testing.T) {
+	limit := Limit(target, bound)
+	regions := func(now time.Duration) []Region {
+		return []Region{{Name: "europe", HostsServe: true, CompleteAt: time.Hour, BytesPerSecond: linkRate, BacklogBytes: 60 * linkRate, BacklogAt: now}}
+	}
+	if got := secondsGranted(New(), time.Hour, time.Hour+limit, bound, Request{Urgent: true}, regions); got > limit.Seconds() {
 		t.Errorf("the rollback got %.0f s of the link", got)
 	}
 }

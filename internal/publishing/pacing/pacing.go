@@ -34,6 +34,8 @@ type Region struct {
 	HostsServe bool
 	// CompleteAt is the time up to which the region is known to have every change. If it is OutOfService, it is the present.
 	CompleteAt time.Duration
+	// ServedAt is for a region that is past the bound. It is the CompleteAt of the served partitions that are not, or zero if there are none.
+	ServedAt time.Duration
 	// BytesPerSecond is how fast its links bring rows in.
 	BytesPerSecond float64
 	// BacklogBytes is all that waited for those links at BacklogAt. If BacklogAt is zero, that is unknown.
@@ -186,8 +188,23 @@ func (p *Pacer) window(now time.Duration, region Region) float64 {
 //
 // A restored row that was waiting keeps its age. So until the region has all that the writers left, each
 // grant may add to its very oldest rows, and a short backlog does not show that those will cross in time.
+//
+// Afterwards no cold row is left to make the region look older than it must be, so only its age counts. A backlog
+// that is short as a whole can be long in one partition, whose part of the link shrinks as the others get rows.
 func (p *Pacer) urgentWindow(now time.Duration, region Region, began time.Duration) float64 {
 	slack := p.bound - (now - region.CompleteAt)
+	if slack < 0 && region.HostsServe {
+		// The stalest partition has nothing left to lose, but those that are served have.
+		if region.ServedAt == 0 || now-region.ServedAt > p.bound {
+			return 0
+		}
+		served := region
+		served.CompleteAt = region.ServedAt
+		return min(p.urgentWindow(now, served, began), p.widestWindow(region))
+	}
+	if region.CompleteAt >= began {
+		region.BacklogAt = 0
+	}
 	if region.CompleteAt >= began || region.CutOff || slack < 0 {
 		return max(p.roomBeforeLimit(now, region), p.widestWindow(region))
 	}
