@@ -9,9 +9,3 @@ def publisher(publisher):
             for ids in publisher._origin(lambda: True).list_ids(table):
                 publisher.delete(table.name, ids)
     return publisher
-
-
-@pytest.fixture
-def brief_doubt(monkeypatch):
-    """For trainers that edit their weights, begin a pass, and then wait until those are published."""
-    monkeypatch.setattr("freshet.sender._DOUBT_LASTS", 0)

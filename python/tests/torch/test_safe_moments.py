@@ -127,7 +127,6 @@ FORWARDS = {
 
 @pytest.mark.filterwarnings("ignore:Using `torch.compile")
 @pytest.mark.parametrize("how", FORWARDS)
-@pytest.mark.usefixtures("brief_doubt")
 def test_an_unchanged_loop_is_published_after_each_update_and_never_within_one(publisher, eventually, how):
     torch.compiler.reset()
     model, compiles = Model(), CompileCounter()

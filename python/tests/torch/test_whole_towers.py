@@ -74,7 +74,6 @@ def forward(tower):
 
 
 @pytest.mark.parametrize("finish", ["mark", "forward", "flush"])
-@pytest.mark.usefixtures("brief_doubt")
 def test_an_edit_by_hand_waits_until_the_trainer_says_that_it_is_whole(
     publisher, eventually, monkeypatch, caplog, finish
 ):
@@ -811,7 +810,6 @@ def add_by_hand(mirror, how, table, tower, amount):
 
 @pytest.mark.parametrize("how", ["block", "mark", "both"])
 @pytest.mark.parametrize("parameters", ["split", "the same"])
-@pytest.mark.usefixtures("brief_doubt")
 def test_updates_by_hand_are_published_after_one_that_an_optimizer_sat_out(publisher, eventually, parameters, how):
     tower = Tower()
     optimizers = split(tower) if parameters == "split" else [optim.SGD(tower.parameters(), lr=1) for _ in range(2)]
@@ -886,7 +884,6 @@ def test_a_mark_that_follows_no_edit_ends_no_update(publisher):
     assert {10, 11} not in seen
 
 
-@pytest.mark.usefixtures("brief_doubt")
 def test_a_block_between_an_edit_and_its_mark_hides_no_edit(publisher, eventually):
     tower, mirror, seen = sit_one_out(publisher, **QUICKLY)
     with mirror:

@@ -86,7 +86,6 @@ def attach(publisher, optimizers, table, module):
 
 @pytest.mark.parametrize("table", ["users", "tower"])
 @pytest.mark.parametrize("scheduler", ["none", "before_attach", "after_attach", "between_two_mirrors"])
-@pytest.mark.usefixtures("brief_doubt")
 def test_edits_before_between_and_after_the_inner_steps_are_published_together(publisher, eventually, table, scheduler):
     module = zeros(table)
     inner = optim.SGD(module.parameters(), lr=1)
