@@ -14,4 +14,4 @@ Putting the copy itself off until the next step was built first. It never publis
 
 **Cost.** Two samples for each update that is in no block, and on a GPU a wait for the device. So `test_a_step_does_not_wait_for_the_gpu` became `test_a_step_in_a_block_does_not_wait_for_the_gpu`. None of this was run on a GPU. A trainer that edits after one step, and the other way before the next, needs blocks too.
 
-Five tests switch off the hold of 10 s with the fixture `brief_doubt`, to save time. A reviewer points out that requiring blocks would fix this bug and 210, at the cost of every trainer that has none.
+A reviewer points out that requiring blocks would fix this bug and 210, at the cost of every trainer that has none.

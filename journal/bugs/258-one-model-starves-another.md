@@ -8,8 +8,8 @@
 
 **Cause.** A lender judged every stream's age by the target of `base`.
 
-**Fix.** Each stream's age counts by its own model's target. The origin's CPU is still shared with no limit. That was seen once, on overloaded cores, and has no expected failure.
+**Fix.** Each stream's age counts by its own model's target. The origin's CPU is still shared with no limit. That was seen once, on overloaded cores. No fix was tried: the intake, the groups' logs and their lanes would each have to take turns by model.
 
-**Test.** `TestAModelIsPressedByItsOwnTarget`.
+**Tests.** `TestAModelIsPressedByItsOwnTarget`. `TestAFullNodeTakesTurnsAmongModels` is expected to fail, and shows only the intake's part.
 
 **Cost.** Such a layer borrows less.

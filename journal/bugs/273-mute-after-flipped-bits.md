@@ -1,6 +1,6 @@
 # After flipped bits a node or region stayed mute
 
-**Fixed in part.** A node whose copies hang now exits, and so does a relay or host whose catalog is damaged. One that is mute in another way is still not noticed.
+**Fixed in part.** A node whose copies hang now exits, and so does one whose catalog is damaged. One that is mute in another way is still not noticed.
 
 **Found by** a model that read the journal for known faults.
 
@@ -14,8 +14,11 @@ It did not repeat in 50 more rounds before any fix: 5,000 flips, 31 crashes, 147
 A flip in a table's name made a host refuse that table for good, since no sender replaces a catalog of the same revision.
 A relay or host now hashes its catalog each second, and stops cleanly if the hash has changed.
 
-**What is left.** A flip in memory that nothing checks can make a node refuse for good: the runtime, the tables of TLS, or an origin node's catalog.
+An origin node does the same, and checks one group's catalog each second too. Exiting was not enough there: a checkpoint would have saved the damaged
+catalog under a good checksum. So an image compares the hash once it has written its summary. An amendment in the second before the check can still copy the damage.
 
-**Tests.** `TestANodeIsHungOnlyOnceATickNeverEnds` and `TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName`. `TestAnOriginNodeTakesRowsAgainOrExitsAfterABitFlipsInATablesName` is expected to fail.
+**What is left.** A flip in memory that nothing checks can make a node refuse for good: the runtime, or the tables of TLS. No test shows that.
 
-**Cost.** A host that exits as hung saves no rows. The catalog is encoded once a second, which was not timed.
+**Tests.** `TestANodeIsHungOnlyOnceATickNeverEnds` and `TestAHostAnswersAgainOrExitsAfterABitFlipsInATablesName`. For the origin, `TestAnOriginNodeTakesRowsAgainOrExitsAfterABitFlipsInATablesName` and `TestACatalogWithAFlippedBitIsNotSaved`.
+
+**Cost.** A host that exits as hung saves no rows. The catalog is encoded once a second, and twice on an origin node, which was not timed.
