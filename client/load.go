@@ -162,7 +162,11 @@ func (l *Load) Reserve(ctx context.Context, table string, rows, rowBytes int) (i
 		case <-ctx.Done():
 			return 0, fmt.Errorf("wait for room on the links: %w", ctx.Err())
 		}
-		granted, err := l.call(ctx, &freshetv1.ReserveRequest{Table: table, Rows: uint32(rows), RowBytes: uint32(rowBytes), BytesGranted: new(l.bytesGranted)})
+		request := &freshetv1.ReserveRequest{Table: table, Rows: uint32(rows), RowBytes: uint32(rowBytes)}
+		if l.PacedBy() == "" { // otherwise the rows of loads that have ended may be on their way too
+			request.BytesGranted = new(l.bytesGranted)
+		}
+		granted, err := l.call(ctx, request)
 		if err != nil {
 			return 0, err
 		}

@@ -72,7 +72,8 @@ class Load:
         request.table, request.training = batch.table.name, not batch.bulk and batch.values is not None
         if self._granted < self._model_rows():
             request.progress = self._granted / self._model_rows()
-        request.bytes_granted = self._bytes_granted
+        if not self.held_time:  # Otherwise the rows of loads that have ended may be on their way too.
+            request.bytes_granted = self._bytes_granted
         answer = self._origin.reserve(request)
         self._bytes_granted += answer.bytes
         if answer.live:

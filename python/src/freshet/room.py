@@ -14,11 +14,14 @@ def parts_with_room(batch: Batch, reserve: Callable[[ReserveRequest], ReserveRes
     reserve(ReserveRequest())
     row_bytes = 0 if batch.values is None else batch.values.shape[1]
     done = bytes_granted = 0
+    was_held = False
     while done < len(batch.ids):
         request = ReserveRequest(table=batch.table.name, rows=len(batch.ids) - done, row_bytes=row_bytes)
-        request.bytes_granted = bytes_granted
+        if not was_held:  # Otherwise the rows of loads that have ended may be on their way too.
+            request.bytes_granted = bytes_granted
         answer = reserve(request)
         bytes_granted += answer.bytes
+        was_held = was_held or answer.rows < request.rows
         if answer.rows:
             yield batch.some_rows(slice(done, done + answer.rows))
             done += answer.rows

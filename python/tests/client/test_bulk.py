@@ -8,9 +8,11 @@ import numpy as np
 import pytest
 
 from freshet import Publisher, Reader
+from freshet.load import Load
 from freshet.local import Cluster
 from freshet.node import Node
 from freshet.origin import OriginReader
+from freshet.room import parts_with_room
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 
 TABLES = [{"name": "live", "format": "fp32", "dimension": 4}, {"name": "backfill", "format": "fp32", "dimension": 64}]
@@ -51,3 +53,17 @@ def test_a_request_for_room_does_not_outlast_the_timeout(monkeypatch):
     OriginReader(Mock(), 6, 3, lambda: True, time.monotonic() + 0.5).reserve(ReserveRequest())
     _, _, timeout = reserve.call_args.args
     assert timeout <= 0.5
+
+
+@pytest.mark.parametrize("asker", ["publisher", "mirror"])
+def test_a_load_that_was_held_back_no_longer_says_what_is_in_flight(asker):
+    held = ReserveResponse(rows=1, paced_by="europe", retry_after={"nanos": 1_000_000})
+    origin = Mock(**{"reserve.side_effect": [ReserveResponse(), held, ReserveResponse(rows=1)]})
+    batch = Mock(ids=[1, 2], values=None)
+    batch.table.name = "items"
+    if asker == "publisher":
+        list(parts_with_room(batch, origin.reserve))
+    else:
+        load = Load(origin, "first publish", Mock(), lambda: 2)
+        assert [load.reserve(batch, 2), load.reserve(batch, 1)] == [1, 1]
+    assert [call.args[0].HasField("bytes_granted") for call in origin.reserve.call_args_list[1:]] == [True, False]
