@@ -27,10 +27,7 @@ var plants = []plant{
 		f := lastFact(t, hotRow(t))
 		answer(r, aHost, f.sent-time.Second, f.Seen)
 	}},
-	{"absent", `"not found" for a row that exists`, func(r *Record, t *findings) {
-		excuse := func(w write) bool { return w.hash == 0 && !w.acked } // A delete with no answer may have landed.
-		someRow(r, aHost, func(s Seen) bool { return found(s) && !slices.ContainsFunc(t.writes[s.Row], excuse) }).Hash = 0
-	}},
+	{"absent", `"not found" for a row that exists`, hideARow},
 	{"forward", "the previous version, just after the last", func(r *Record, t *findings) {
 		facts := t.facts[hotRow(t)]
 		answer(r, aHost, r.Settled+time.Hour, facts[len(facts)-2].Seen)
@@ -107,6 +104,7 @@ var plants = []plant{
 	{"scan", "a scan that lacks rows", func(r *Record, t *findings) { a := lastScan(r); a.Rows = a.Rows[20:] }},
 	{"readyz", "/readyz passing between refusals", func(r *Record, t *findings) { r.Probes = append(r.Probes, Probe{aHost, 0, true, true, false}) }},
 	{"budget", "budgets 3% lower", func(r *Record, t *findings) {
+		leaveOutStandbys(r)
 		for i := range r.Budgets {
 			r.Budgets[i].Bits -= r.Budgets[i].Bits * 3 / 100
 		}
@@ -161,9 +159,10 @@ var plants = []plant{
 	}},
 	{"refused", "a healthy batch that a guard refuses", func(r *Record, t *findings) { r.Batches[0].Err = "over the table's max_norm" }},
 	{"expired", "a row that is gone within its ttl", func(r *Record, t *findings) {
-		s := someRow(r, aHost, func(s Seen) bool { return found(s) && len(t.writes[s.Row]) == 2 && t.writes[s.Row][1].hash != 0 })
-		s.Hash = 0
-		r.Tables[r.Rows[s.Row].Table].TTL = time.Hour
+		hideARow(r, t)
+		for i := range r.Tables {
+			r.Tables[i].TTL = time.Hour
+		}
 	}},
 	{"fresh", "a model whose own bound is shorter than its rows are stale", func(r *Record, t *findings) { r.Tables[exactTable].Bound = time.Second }},
 	{"lifecycle", "a step that left a wrong row", func(r *Record, t *findings) { r.Lifecycle = "planted" }},
@@ -187,6 +186,29 @@ func plantAll(r *Record) (status int) {
 		fmt.Printf("planted: %-10s %s %s\n", p.checker, outcome, p.what)
 	}
 	return status
+}
+
+// hideARow changes a host's answer for a row that exists to "not found".
+func hideARow(r *Record, t *findings) {
+	excuse := func(w write) bool { return w.hash == 0 && !w.acked } // A delete with no answer may have landed.
+	someRow(r, aHost, func(s Seen) bool { return found(s) && !slices.ContainsFunc(t.writes[s.Row], excuse) }).Hash = 0
+}
+
+// leaveOutStandbys drops the origin nodes that feed nobody, and the part of each budget that they keep and hardly use
+// (docs/configuration.md). What is left of the budgets is what the others can fill.
+func leaveOutStandbys(r *Record) {
+	const keptBytesPerSecond = 4000
+	last, standbys := r.Samples[len(r.Samples)-1], map[string]bool{}
+	for i, sent := range last.Bytes {
+		if s := r.Senders[i]; s.From == sites[0] && float64(sent) < keptBytesPerSecond*last.To.Seconds() {
+			standbys[s.Node], r.Senders[i] = true, Sender{}
+		}
+	}
+	for i, b := range r.Budgets {
+		if b.Source == sites[0] {
+			r.Budgets[i].Bits -= 8 * keptBytesPerSecond * len(standbys)
+		}
+	}
 }
 
 // overspend adds a window in which the origin's nodes together send a little more than a budget, and each much less.

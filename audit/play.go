@@ -344,12 +344,13 @@ func (r *run) published(promise string, timeout time.Duration) (end func()) {
 	}
 }
 
-// fullest returns the greatest part of a budget that any window has spent so far.
+// fullest returns the greatest part of a budget that any window has spent so far, not counting origin nodes that stand by.
 func (r *run) fullest() float64 {
 	v := &findings{breaches: map[string][]string{}, counts: map[string]int{}}
 	r.update(func(record *Record) {
-		v.Record = &Record{Senders: record.Senders, Samples: record.Samples, Budgets: slices.Clone(record.Budgets)}
+		v.Record = &Record{Senders: slices.Clone(record.Senders), Samples: record.Samples, Budgets: slices.Clone(record.Budgets)}
 	})
+	leaveOutStandbys(v.Record)
 	v.checkBudgets()
 	return v.fullest
 }
