@@ -14,7 +14,7 @@ Each of the 106 scenarios was played once on seed 867224, five at a time on nine
 | `restore-relays` | 12 rows were not rescued, and 1 answer lacked a row | The same |
 | `planted` | The record held, and then the audit panicked | A plant needed a row with just two writes, and a run of 188 s had none. It now takes any row that no unanswered delete excuses |
 
-`planted` ran that long because it waits for a window that is 97% full, and its fullest was 91.8%. Why is not traced.
+`planted` ran that long because it waits for a window that is 97% full, and its fullest was 91.8%. That is [bug 527](bugs/527-planted-beside-nodes-that-stand-by.md).
 With those fixes, `restore-host` and `restore-relays` held on that seed, and so did both upgrades from 172943cd.
 
 ## Some scenarios at 672c13b4, 1e4635ec and f88698e2

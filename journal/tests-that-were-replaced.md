@@ -491,3 +491,31 @@ Most were of one kind. A cold start now stops everything, so a test of some late
 | Senders in `freeze`'s tests boot again with each incarnation, and a thawed node in the simulation has a second caller. | The same expectations, and the second is stricter. |
 | The mutant `old-claims-witness` quotes new text, and the audit's `override-intact` was split up. | The same bug, and the same steps. |
 | Slow linters run beside the tests. | The same seven targets, and each still fails the run. |
+
+## Two tests that went with their code
+
+**Checked** by reading, by a model that wrote neither change.
+
+| deleted | replaced by | verdict |
+|---|---|---|
+| `TestRelaysThatHaveNeverRunWitnessANewCluster` | `TestRelaysOnEmptyFoldersAreNoWitnessesThoughTheLogHasNeverSeenThem` | The old one demanded [bug 124](bugs/124-empty-relays-as-witnesses.md). The new one has the same steps and compares the same rows, but requires that status names the empty folders, and then runs `resume`. It asks for less availability. |
+| `test_a_reader_makes_new_connections_after_an_interrupted_lookup` | `test_no_code_of_grpc_runs_where_a_signal_could_interrupt_a_lookup` and `test_a_reader_answers_after_lookups_that_were_interrupted_at_random` | The old one required a redial, which the fix of [bug 233](bugs/233-interrupted-lookups.md) has removed. What a user needs of it is that the reader answers again, which is now asked after many interrupts, and not one. |
+
+## Changes from 370bc3c3 to f3198efd
+
+**Checked** by reading, by a model that wrote none of them. No limit or seed has changed, and `lanes` is untouched.
+No skip was added: CI skips the same 18 tests. Each new expected failure runs, and must fail with its own symptom.
+
+| what changed | verdict |
+|---|---|
+| The audit's `eraHadBegun` | As strict. It acts only on a write that was sent after an override had ended and the row had been seen in that era. Such a write is now judged like any other, and so by the checker `order` too. |
+| The audit's `importSetAside`, `restoreBehindBacklog` and `readTensors` were split up or moved. | The same steps, in the same order. |
+| The audit's upgrades begin from 172943cd, and not 09d9d624. | Another case. The stored folders of 09d9d624 are still opened in `e2e`, but not under load. |
+| The false entry for `absent` takes more kinds of row. | The same breach. The one for `expired` had the same flaw: see [527](bugs/527-planted-beside-nodes-that-stand-by.md). |
+| `TestALostEditIsUndoneThoughNoOverrideIsNeeded` runs `resume`, and a slow copy in `TestEachRemedyForSuchAFolderWorks` needs `--ignore-times`. | Forced by bugs 124 and 432. The checks are the same, and they ask for less availability. The S3 test uploads `.metadata` last, and gains the other order. |
+| The import in `TestAnOpeningShutsOutEarlierRequestsAndStarvesNobody` reads after it opens. | **Narrower,** as the rule is since bug 135: an opening that neither reads nor publishes shuts nothing out. Both of those have a test on a real origin. |
+| Three tests of the ledger take a completion's version from an empty opening, and one logs a registering term. | That is what the product does. One also requires that the log's own completion is proved. |
+| `TestAnExportOfAMomentInTheFirstImportDeletesNothingUnasked` kills a real import. | Another case, with more checks. The old one is kept as `TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked`. |
+| The simulation makes its plan after its options, and takes the bound from those. | The plan draws nothing, so each seed plays the same faults. |
+| Three mutants quote new text. | The same bugs. |
+| `TestKeepingARegionsRowsDeletesNoneThatTheBackupHas`, `TestPublishesToABackupDoNotProveALostRelease`, `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestAFreezeIsSeenThoughTheOtherMembersRestartMeanwhile` | Stricter. |
