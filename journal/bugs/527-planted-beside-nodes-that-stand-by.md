@@ -21,5 +21,7 @@ The entry for `expired` needed a row with just two writes, which a long run may 
 **Rejected.** Three origin nodes for this scenario would have changed what the seed plays. A budget just under the fullest window would be caught even if the audit counted only half of the bytes.
 
 **Test.** `TestALowerBudgetIsCaughtBesideOriginNodesThatStandBy`. It also shows that counters which are 1% short still fail the scenario, with three nodes or five. In the saved record, all 48 entries are now caught.
+The seed was played twice more. On two cores of its own it passed, in 68 s. Before that, on two cores that also ran seven mutants, it missed this entry and the one for `failover`.
+That run had under two thirds of the writes a second, and under a third of the sweeps.
 
 **Cost.** None. The product is unchanged.
