@@ -380,6 +380,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 521: [A lost rollback of a waiting release is believed after `reopen`](521-lost-rollback-of-a-waiting-release.md)
 - 525: [An import that stays on record refuses every later rollback](525-unfinished-filling-refuses-rollbacks.md)
 - 526: [A reader that reaches no relay asks only hosts that were last listed as ready](526-reader-asks-only-hosts-listed-as-ready.md)
+- 527: [The audit's `planted` failed with five origin nodes](527-planted-beside-nodes-that-stand-by.md)
 - 531: [A reader that reaches only a stale relay never follows a switch](531-reader-beside-a-stale-relay.md)
 - 522: [A host of another model held a rollback back](522-host-of-another-model-holds-a-rollback.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
