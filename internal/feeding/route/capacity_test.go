@@ -24,3 +24,12 @@ func TestCapacityIsSetByTheFirstBudgetToFill(t *testing.T) {
 		}
 	}
 }
+
+// These are the links of the lab's uneven-mesh. Those into r3 add up to 2.5, and the thinnest used to get 6 or 7 of the 24 partitions.
+func TestAThinLinkIsNotOverfilledWhileItsRegionsOthersHaveRoom(t *testing.T) {
+	widths := map[[2]int]float64{{-1, 0}: 3, {-1, 1}: 2, {-1, 2}: 1, {-1, 3}: 0.5, {0, 1}: 1, {0, 2}: 2, {1, 3}: 1, {2, 3}: 1}
+	plan := NewPlan(mesh(4, 0, func(from, to int) float64 { return widths[[2]int{min(from, to), max(from, to)}] }))
+	if got := plan.Capacity(); got < 2.4 {
+		t.Errorf("the mesh carries %.2f, and r3 gets %v", got, plan.partitionsInto(3))
+	}
+}

@@ -3,7 +3,7 @@
 // Where regions have links to each other, a partition enters one region from
 // the origin and is passed on from there, so that a region is fed through all
 // of its links. A [Plan] spreads the partitions over the links by their budgets.
-// It is integer arithmetic on the configuration, so all relays work out the same
+// It depends only on the configuration, so all relays work out the same
 // one without talking. [Plan.Choose] then follows it as far as the sites that are
 // offering a partition allow.
 //
@@ -66,16 +66,23 @@ const (
 // rounds bounds the passes that improve on the first placement.
 const rounds = 8
 
-// NewPlan places each partition in turn on the path that adds least to the links' loads.
+// NewPlan spreads the partitions over the links.
 func NewPlan(topology Topology) *Plan {
-	plan := &Plan{topology: topology, paths: make([]path, topology.Partitions), ranks: make([][]int, topology.Partitions)}
+	cheapest := &Plan{topology: topology, paths: cheapestPaths(topology)}
+	plan := cheapest.rebalanced()
+	plan.rank()
+	return plan
+}
+
+// cheapestPaths places each partition in turn on the path that adds least to the links' loads.
+func cheapestPaths(topology Topology) []path {
+	plan := &Plan{topology: topology, paths: make([]path, topology.Partitions)}
 	if topology.sharded() {
 		// Evening out the links and the shards at once ends in plans that no single move or swap improves, and yet are uneven.
 		plan.improve(topology.withDedicatedPairs())
 	}
 	plan.improve(topology)
-	plan.rank()
-	return plan
+	return plan.paths
 }
 
 // improve places the partitions that have no path yet, and moves any that would cost less on another.
@@ -154,6 +161,7 @@ func (t Topology) byGroup() []partition.ID {
 // rank picks each partition's first stand-in so that a lost region's partitions
 // spread over the others. Further stand-ins follow in the order of the configuration.
 func (plan *Plan) rank() {
+	plan.ranks = make([][]int, plan.topology.Partitions)
 	regions := len(plan.topology.Regions)
 	for lost := range regions {
 		loads := newLoads(plan.topology)
