@@ -178,3 +178,23 @@ func TestADetourReportReachesOnlyRelaysOfTheRegionThatFeedsItsSender(t *testing.
 		t.Error("nobody was sent the report")
 	}
 }
+
+// A relay's connections to one region divide that link by their weights.
+func TestARelaysLatePartitionsClaimMoreOfALinkThoughItFeedsOtherRegions(t *testing.T) {
+	const tooThin = 1000
+	w, train := newFullMesh(t, 1e6, tooThin)
+	weight := 0
+	w.run(bound, train, func() {
+		for i := range 2 {
+			for c := range w.relay("east", i).replica.Copies {
+				if west := c.Region("west"); west != nil && west.Session != nil {
+					c.RegionFor("south", 0).Session = west.Session // a feed without one would expire
+					weight = west.Session.Peer.Weight()
+				}
+			}
+		}
+	})
+	if weight != 8 {
+		t.Errorf("a partition that is near the bound weighs %d, where one that is on time weighs 1", weight)
+	}
+}

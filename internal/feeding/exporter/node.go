@@ -59,6 +59,7 @@ func New(options Options) *Node {
 		Peers:             []replica.PeerHooks{n.Senders.Hooks(), n.Witness.Hooks(), n.claimHooks(), n.departureHooks()},
 		NoteDeliveries:    true,
 		SharesBlocks:      true,
+		SharesEgress:      true,
 		MakesMarks:        true,
 		ClockCheckedSince: n.lostTime.checkedSince,
 		CatalogChanged:    n.followCatalog,

@@ -55,9 +55,9 @@ type Stream struct {
 	demand   [lanes]priority.Demand
 	// hadTurn says that the session has had a turn, in which it could say how late it is.
 	hadTurn bool
-	// late and onlyWayOut are as SetLateness left them.
+	// late and claimsMore are as SetLateness left them.
 	late       int
-	onlyWayOut bool
+	claimsMore bool
 	standing   Standing
 	rowBacklog int64
 	// promisedAsOf dates the frontier in the session's last Progress, if it has sent one.
@@ -105,16 +105,16 @@ func (s *Stream) RequestTurns(rows, layers bool) {
 }
 
 // SetLateness says how many steps the stream is behind, from 0 to LateSteps,
-// and whether it is the only way by which its rows leave this site.
-func (s *Stream) SetLateness(steps int, onlyWayOut bool) {
+// and whether that also raises the connection's Weight, at the cost of the node's other connections.
+func (s *Stream) SetLateness(steps int, claimsMore bool) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	s.late = steps
-	s.onlyWayOut = onlyWayOut
+	s.claimsMore = claimsMore
 }
 
 // Weight returns the connection's claim on budgets that it shares: one for each partition that is waiting
-// to send. A late one counts for more if this is its only way out, since its backlog is then every region's.
+// to send. A late one may count for more; see SetLateness.
 // A model that shares the links with others claims just its share, however late it is.
 func (c *Conn) Weight() int {
 	c.mu.Lock()
@@ -134,7 +134,7 @@ func (c *Conn) Weight() int {
 func (c *Conn) weightOfOnlyModel(k *class) int {
 	weight := 0
 	for _, stream := range k.queues[RowLane] {
-		if stream.onlyWayOut {
+		if stream.claimsMore {
 			weight += 1 << (stream.late / 2) // gently, or the pings of other connections would wait too long
 		} else {
 			weight++

@@ -412,6 +412,10 @@ func (out *Outbound) noteLateness(now time.Duration) {
 	step := max(1, (c.Bound()-c.Options.Target)/(2*mux.LateSteps))
 	late := now - c.Options.Target - out.Feed.PendingSince()
 	steps := min(max(late/step, 0), mux.LateSteps)
-	out.stream.SetLateness(int(steps), len(c.Regions) == 1)
+	// An origin's connections may share an egress, in which one region's backlog must not take another's part, unless it is every
+	// region's. A relay's share only a link. The partitions that it takes over from a sibling all go to one relay at the far end,
+	// so they have a connection to themselves, and gain nothing by turns alone.
+	claimsMore := !c.Node.hooks.SharesEgress || len(c.Regions) == 1
+	out.stream.SetLateness(int(steps), claimsMore)
 	out.stream.SetDemand(mux.RowLane, out.Sender.RowDemand(now))
 }

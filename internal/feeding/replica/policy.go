@@ -61,6 +61,8 @@ type Hooks struct {
 	NoteDeliveries bool
 	// SharesBlocks codes a block once for all regions that keep up; see feed.Options.
 	SharesBlocks bool
+	// SharesEgress says that the node's links to several regions may draw on one budget.
+	SharesEgress bool
 	// MakesMarks says that proofs of freshness begin at this node, so its clock is the reference; see clocks.go.
 	MakesMarks bool
 	// ClockCheckedSince reports whether such a node has counted any freeze before some time; see exporter/lost_time.go.
