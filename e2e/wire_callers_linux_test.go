@@ -13,6 +13,7 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/knownbug"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/window"
 )
@@ -97,6 +98,36 @@ func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	r.checkBudget("while a caller kept trying", back, began)
+}
+
+// The same job runs on many machines. Each is told 20 times why it is refused, which adds up to over three times the least budget.
+func TestAPlainHostsRefusalsOfManyMachinesStayWithinTheBudget(t *testing.T) {
+	if knownbug.StillFails(t, "europe>training was over its budget") {
+		return
+	}
+	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(100e3, wireToEurope), regionNetworks: true})
+	host := r.startHost()
+	machines := make([]*network.Machine, 40)
+	for i := range machines {
+		var err error
+		machines[i], err = r.wan.AddMachine(wireOrigin)
+		r.must(err)
+	}
+
+	began := r.now()
+	ctx, cancel := context.WithTimeout(r.ctx, window.Length+time.Second)
+	defer cancel()
+	var tries sync.WaitGroup
+	for _, machine := range machines {
+		tries.Go(func() {
+			for range 20 {
+				_, _ = probeUntil(ctx, machine, host)
+			}
+		})
+	}
+	tries.Wait()
+	<-ctx.Done()
+	r.checkBudget("while many machines tried", wireToEurope.Reverse(), began)
 }
 
 // The same job tries a host on an empty folder, whose relays are down. So does a probe of the host's own site, from another subnet.

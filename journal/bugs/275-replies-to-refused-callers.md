@@ -8,4 +8,9 @@
 
 **What is left.** A plain host has no share of a budget to charge, and a caller that is in no site has no link. After 20 refusals an address gets no answer for a minute. A reserve for that was not tried: nothing bounds the number of hosts or callers.
 
-**Test.** `TestTheFirstTriesOfRefusedReadersFitInWhatABudgetLeavesSpare` is expected to fail, but counts only the callers' bytes. The hosts' replies have no expected failure of their own.
+Two other fixes were weighed, and not built. A limit on all of a host's refusals would still be multiplied by the hosts.
+A host could drop every SYN from another site's `networks`, but a misdirected client would then time out and never be told why.
+Neither keeps the link within its budget, since the same callers' first packets cross it uncounted.
+
+**Test.** `TestAPlainHostsRefusalsOfManyMachinesStayWithinTheBudget` is expected to fail. In it, 40 machines take a link of 100 kbit/s to 3.7 times its budget.
+`TestTheFirstTriesOfRefusedReadersFitInWhatABudgetLeavesSpare` counts the callers' bytes.
