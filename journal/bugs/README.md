@@ -383,6 +383,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 527: [The audit's `planted` failed with five origin nodes](527-planted-beside-nodes-that-stand-by.md)
 - 531: [A reader that reaches only a stale relay never follows a switch](531-reader-beside-a-stale-relay.md)
 - 522: [A host of another model held a rollback back](522-host-of-another-model-holds-a-rollback.md)
+- 543: [The partitions of a lost relay get only half of the link, however late they are](543-late-partitions-get-half-a-link.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
