@@ -198,3 +198,28 @@ func TestARelaysLatePartitionsClaimMoreOfALinkThoughItFeedsOtherRegions(t *testi
 		t.Errorf("a partition that is near the bound weighs %d, where one that is on time weighs 1", weight)
 	}
 }
+
+// The sibling knows neither the bases of the backlog nor when each row first changed, so the frontier stands still
+// until all of it has crossed. See journal/bugs/543-late-partitions-get-half-a-link.md.
+func TestALinkThatIsPastItsTargetMeetsTheBoundThoughItsSenderDies(t *testing.T) {
+	if knownbug.StillFails(t, "the west refused for .* after its sender died") {
+		return
+	}
+	w, train := newScaledFullMesh(t, 1e6, 2800, int(time.Minute/bound))
+	if w.refusalInTheWest(train) > 0 {
+		t.Fatal("the west refuses with no fault, so the test shows nothing")
+	}
+	for i := range 2 {
+		if relay := w.relay("east", i); len(relay.replica.Status(w.clock(relay)).Sent) > 0 {
+			w.stop(relay)
+			break
+		}
+	}
+	var refused time.Duration
+	for range 3 {
+		refused += w.refusalInTheWest(train)
+	}
+	if refused > 0 {
+		t.Fatalf("the west refused for %v after its sender died", refused)
+	}
+}
