@@ -263,13 +263,48 @@ def test_a_weight_that_a_later_global_holds_raises(reader, publish, monkeypatch,
             ranker(X)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="globals are searched only up to the first call")
-def test_a_weight_that_a_global_gets_after_a_call_raises(reader, publish, monkeypatch):
+@pytest.mark.parametrize("take", [lambda weight: weight, torch.detach], ids=["itself", "view"])
+def test_a_weight_that_a_global_gets_after_a_call_raises(reader, publish, monkeypatch, take):
     model = BareWeight(publish(nn.Linear(4, 1)))
     ranker = freshet.torch.Ranker(reader, model, {"tower": model[0]}, every=3600)
     monkeypatch.setitem(globals(), "serving_weight", torch.ones(1, 4))
     ranker(X)
-    monkeypatch.setitem(globals(), "serving_weight", model[0].weight)
+    monkeypatch.setitem(globals(), "serving_weight", take(model[0].weight))
+    with pytest.raises(ValueError, match="tied to the model"):
+        ranker(X)
+
+
+kept_weights = []
+
+
+class KeepsItsWeight(nn.Sequential):
+    def forward(self, x):
+        if not kept_weights:
+            kept_weights.append(self[0].weight.detach())
+        return x @ kept_weights[0].T
+
+
+def test_a_refresh_finds_a_list_of_old_weights_that_a_global_gets(reader, publish, monkeypatch):
+    model = KeepsItsWeight(publish(nn.Linear(4, 1)))
+    ranker, weights = freshet.torch.Ranker(reader, model, {"tower": model[0]}, every=3600), [model[0].weight]
+    monkeypatch.setitem(globals(), "kept_weights", [])
+    ranker(X)
+    monkeypatch.setitem(globals(), "kept_weights", weights)
+    ranker.refresh()
+    with pytest.raises(ValueError, match="'forward' is tied to the model"):
+        ranker(X)
+    kept_weights.clear()
+    assert torch.equal(ranker(X), X @ model[0].weight.T)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a cache looks like a log of weights")
+def test_a_weight_that_a_call_has_cached_in_a_global_raises_once_it_is_replaced(reader, publish, monkeypatch):
+    model = KeepsItsWeight(publish(nn.Linear(4, 1)))
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model[0]}, every=3600)
+    monkeypatch.setitem(globals(), "kept_weights", [])
+    ranker(X)
+    publish(nn.Linear(4, 1))
+    ranker.refresh()
     with pytest.raises(ValueError, match="tied to the model"):
         ranker(X)
 

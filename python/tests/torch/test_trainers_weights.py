@@ -134,18 +134,85 @@ def test_perturbed_weights_are_not_published(publisher, name, in_a_closure):
     assert max(largest) < 50
 
 
-@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="it looks like noise that is meant to stay")
-def test_noise_that_stays_on_through_a_step_is_not_published(publisher, copied):
-    model = Model()
+def train_with_noise_through_each_step(publisher, copied, noises):
+    """Returns the mirror's refusal, if any."""
+    model, refusal = Model(), ""
     optimizer, had, weight = optim.SGD(model.parameters()), {bytes_of(model.tower)}, model.tower[0].weight
-    with freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
-        for noise in torch.randn(3, 8, 8):
-            weight.data += noise
-            step(model, optimizer)
-            weight.data -= noise
-            had.add(bytes_of(model.tower))
+    try:
+        with freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
+            for noise in noises:
+                weight.data += noise
+                step(model, optimizer)
+                weight.data -= noise
+                had.add(bytes_of(model.tower))
+    except ValueError as error:
+        refusal = str(error)
     if copied - had:
         raise WrongWeightsError
+    return refusal
+
+
+NOISES = torch.randn(3, 8, 8, generator=torch.Generator().manual_seed(0))
+
+
+def test_noise_that_stays_on_through_a_step_is_not_published(publisher, copied):
+    assert "'tower' were changed for a forward pass" in train_with_noise_through_each_step(publisher, copied, NOISES)
+
+
+@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="it looks like one edit that is meant to stay")
+def test_the_same_noise_through_each_step_is_not_published(publisher, copied):
+    train_with_noise_through_each_step(publisher, copied, [NOISES[0]] * 3)
+
+
+@pytest.mark.parametrize("name", ["items", "tower"])
+def test_noise_through_the_step_that_begins_later_raises(publisher, name):
+    model = Model()
+    optimizer, weight = optim.SGD(model.parameters()), next(getattr(model, name).parameters())
+
+    def train():
+        with freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
+            for index, noise in enumerate([0, 0, *NOISES]):
+                weight.data[:8] += noise
+                step(model, optimizer, IDS[index:])
+                weight.data[:8] -= noise
+
+    with pytest.raises(ValueError, match=f"'{name}' were changed for a forward pass"):
+        train()
+
+
+LASTING_EDITS = {
+    "noise": lambda weight, noise: weight + noise,
+    "clamp": lambda weight, _: weight.clamp(-0.01, 0.01),
+    "normalize": lambda weight, _: nn.functional.normalize(weight),
+}
+
+
+@pytest.mark.parametrize("edit", LASTING_EDITS)
+def test_an_edit_before_each_pass_that_lasts_needs_no_block(publisher, copied, edit):
+    model = Model()
+    optimizer, weight = optim.Adam(model.tower.parameters()), model.tower[0].weight
+    with freshet.torch.attach(publisher, optimizer, {"tower": model.tower}):
+        for noise in NOISES:
+            weight.data.copy_(LASTING_EDITS[edit](weight.data, noise))
+            edited = bytes_of(model.tower)
+            step(model, optimizer)
+    assert edited in copied
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing has led the mirror to the parent yet")
+def test_a_module_that_is_replaced_in_the_private_dict_before_any_call_raises(publisher):
+    model = Model()
+    optimizer = optim.SGD(model.parameters(), lr=0.1)
+
+    def train():
+        with freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
+            model._modules["items"] = Model().items
+            optimizer.add_param_group({"params": model.items.parameters()})
+            for _ in range(3):
+                step(model, optimizer)
+
+    with pytest.raises(ValueError, match="no longer holds the module for table 'items'"):
+        train()
 
 
 def test_two_edits_that_both_last_raise_nothing(publisher):

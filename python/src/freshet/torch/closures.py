@@ -35,10 +35,10 @@ def attribute_leading_to(originals: Iterable[object], copied: nn.Module) -> str 
 
 def attribute_viewing(tensors: Collection[torch.Tensor], model: nn.Module) -> str | None:
     """The path of an attribute or method that reaches the memory of the model's tensors through some other tensor."""
-    own, spans = set(map(id, tensors)), [_addresses(tensor) for tensor in tensors]
+    own, spans = set(map(id, tensors)), [addresses(tensor) for tensor in tensors]
 
     def is_view(value: object) -> bool:
-        span = _addresses(value)
+        span = addresses(value)
         if not span or id(value) in own:
             return False
         return any(span.start < other.stop and other.start < span.stop for other in spans)
@@ -46,7 +46,7 @@ def attribute_viewing(tensors: Collection[torch.Tensor], model: nn.Module) -> st
     return _find_attribute(model, is_view)
 
 
-def _addresses(value: object) -> range:
+def addresses(value: object) -> range:
     """From a plain tensor's first byte to its last. Its storage would not do: all of a mapped file may be one."""
     if type(value) not in (torch.Tensor, nn.Parameter):
         return range(0)
@@ -107,7 +107,7 @@ def _referents(value: object) -> Iterable[object]:
 
 
 def _class_attributes(kind: type) -> list[tuple[str, object]]:
-    return [item for base in kind.__mro__ if not _is_library(base.__module__) for item in vars(base).items()]
+    return [item for base in kind.__mro__ if not _is_library(base.__module__) for item in vars(base).copy().items()]
 
 
 def _globals_used(function: types.FunctionType) -> Iterator[object]:
@@ -124,7 +124,7 @@ def _globals_used(function: types.FunctionType) -> Iterator[object]:
             if instruction.opname == "LOAD_GLOBAL":
                 named = function.__globals__.get(instruction.argval)
                 if instruction.argval == "globals":  # It may compute any name. A layer is caught as it is used.
-                    yield from (each for each in list(function.__globals__.values()) if _addresses(each))
+                    yield from (each for each in list(function.__globals__.values()) if addresses(each))
             elif instruction.opname in ("LOAD_ATTR", "LOAD_METHOD") and type(named) is types.ModuleType:
                 named = None if _is_library(named.__name__) else vars(named).get(instruction.argval)
             elif instruction.opname != "EXTENDED_ARG":

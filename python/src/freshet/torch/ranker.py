@@ -32,6 +32,7 @@ from freshet.torch.layout import Layout
 from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_settings, wait_for_gpus
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
+from freshet.torch.old_weights import OldWeights
 from freshet.torch.serving import announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
 
@@ -94,7 +95,7 @@ class Ranker(ConnectedModule):
         self._refresher = _Refresher()
         layers = [part for tower in towers.values() for part in tower.modules() if Layout(part).tensors]
         self._refresher.originals.update(layers)
-        self._refresher.unsearched = _tower_tensors(model, self._paths.values())
+        self._refresher.old_weights = OldWeights(_tower_tensors(model, self._paths.values()))
         self.refresh()
         calls.watch(layers)
         self._refresher.start(self)
@@ -170,6 +171,7 @@ class Ranker(ConnectedModule):
                     self._refresher.warned_of = reader.release
                 self._load(reader.in_release(serving))
             self._refresher.refreshed_at = start
+            self._refresher.old_weights.check_in_the_background(self._search_for)
 
     def _wanted_reader(self) -> Reader:
         if self._exported_release:
@@ -239,8 +241,7 @@ class Ranker(ConnectedModule):
                 "an export or a trace of a freshet.torch.Ranker would keep today's dense layers for good: "
                 "export its model, and put the loaded program's module in a Ranker"
             )
-        if self._refresher.unsearched:
-            self._search_again()
+        self._refresher.old_weights.check_before_a_call(self._search_for)
         if self._is_overdue():
             self.reader._owner.check("Reader")
             # The first load of a copy is no sign of trouble, and takes several lookups, each within the timeout.
@@ -250,12 +251,9 @@ class Ranker(ConnectedModule):
         assert self._refresher.serving
         return self._refresher.serving
 
-    def _search_again(self) -> None:
-        """A program sets its global variables as it starts, and may do so after it has made the Ranker."""
-        tensors = self._refresher.unsearched
-        _check_no_view_of(tensors, self._template.model)
-        _check_nothing_leads_to(tensors, self._template.model)
-        self._refresher.unsearched = set()
+    def _search_for(self, originals: set[torch.Tensor]) -> None:
+        _check_no_view_of(originals, self._template.model)
+        _check_nothing_leads_to(originals, self._template.model)
 
     def _refresh_if_overdue(self) -> None:
         with self._refresher.lock:
@@ -277,7 +275,7 @@ class _Refresher:
         self.lock = threading.RLock()
         self.serving: tuple[ModelCopy, calls.Scope] | None = None
         self.originals: weakref.WeakSet[nn.Module] = weakref.WeakSet()
-        self.unsearched: set[torch.Tensor] = set()  # the original towers' tensors, until the first call
+        self.old_weights = OldWeights()
         self.retired = Retired()
         self.versions: dict[str, int] = {}
         self.release: str | None = None

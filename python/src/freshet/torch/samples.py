@@ -11,6 +11,10 @@ from torch import nn
 _WEIGHTS = 4096
 #: An edit is undone once less than this share of it is left. Not all goes if the trainer has also clamped its weights.
 _MOST_LEFT = 0.75
+#: New noise passes for less than this share of the old, if that is on so many weights, and the new is not far larger.
+_LEFT_BY_CHANCE = 1 / 3
+_FEWEST_EDITED = 32
+_MOST_GROWTH = 3
 
 
 class Watched(NamedTuple):
@@ -40,6 +44,15 @@ class Sample:
             if outlines != earlier._outlines[name] or not _are_equal(self._weights[name], earlier._weights[name])
         ]
 
+    def change_since(self, earlier: "Sample", table: str) -> torch.Tensor:
+        """Of the evenly spread weights, which are the same in every sample. It is empty if the table's shape is not."""
+        now, then = (sample._spread(table) for sample in (self, earlier))
+        return now - then if now.shape == then.shape else now[:0]
+
+    def _spread(self, table: str) -> torch.Tensor:
+        watched = self._tables[table]
+        return self._weights[table][len(watched.tensors) * sum(map(len, watched.rows)) :].cpu().double()
+
     def undone_by(self, later: "Sample", earlier: "Sample") -> list[str]:
         """The tables that have since moved back toward their earlier weights. Noise seldom comes off to the bit."""
         return [
@@ -47,6 +60,30 @@ class Sample:
             for name, start in earlier._weights.items()
             if _distance(later._weights[name], start) < _MOST_LEFT * _distance(self._weights[name], start)
         ]
+
+
+class FirstEdits:
+    """Finds noise that stays on through the step, where one edit takes the last noise off and puts the next on.
+
+    Only a table's first two edits are compared. Among millions of clamps, some two would look like that by chance.
+    """
+
+    def __init__(self) -> None:
+        #: By table, the change that its first edit made. None once that has been compared.
+        self._first: dict[str, torch.Tensor | None] = {}
+
+    def is_first_undone(self, table: str, earlier: Sample, later: Sample) -> bool:
+        """Takes note of an edit between two samples."""
+        if table not in self._first:
+            self._first[table] = later.change_since(earlier, table)
+            return False
+        first, self._first[table] = self._first[table], None
+        if first is None or first.count_nonzero() < _FEWEST_EDITED:
+            return False
+        second = later.change_since(earlier, table)
+        if second.shape != first.shape or second.norm() > _MOST_GROWTH * first.norm():
+            return False
+        return bool(abs((first + second) @ first) < _LEFT_BY_CHANCE * (first @ first))
 
 
 def _are_equal(some: torch.Tensor, others: torch.Tensor) -> bool:
@@ -67,10 +104,10 @@ def _outline(tensor: torch.Tensor) -> object:
 
 
 def _some_weights(watched: Watched) -> torch.Tensor:
-    pieces = []
-    for tensor in map(torch.Tensor.detach, filter(_is_readable, watched.tensors)):
-        pieces.append(tensor.reshape(-1)[:: _stride(tensor)])
-        pieces += [tensor[rows.to(tensor.device).clamp(0, len(tensor) - 1), 0] for rows in watched.rows]
+    """Those of the marked rows come first."""
+    tensors = [tensor.detach() for tensor in watched.tensors if _is_readable(tensor)]
+    pieces = [each[rows.to(each.device).clamp(0, len(each) - 1), 0] for each in tensors for rows in watched.rows]
+    pieces += [tensor.reshape(-1)[:: _stride(tensor)] for tensor in tensors]
     if not pieces:
         return torch.empty(0, device="cpu")
     with torch._C._DisableAutocast():

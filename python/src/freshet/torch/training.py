@@ -19,7 +19,7 @@ from freshet.publisher import Publisher
 from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options
 from freshet.torch import moments
 from freshet.torch.holders import Holders
-from freshet.torch.samples import Sample, Watched
+from freshet.torch.samples import FirstEdits, Sample, Watched
 from freshet.torch.sources import EmbeddingRows, Layers, are_the_same, tensors_of, track_embedding, track_towers
 from freshet.torch.streams import Streams
 from freshet.torch.watchdog import Watchdog
@@ -86,6 +86,7 @@ class OptimizerMirror(Mirror):
     An edit between the step and that pass may be the rest of the update, as a clamp is, or noise for that one pass.
     The next step tells which, since the trainer takes noise off before it. So the copy of edited weights is held back
     until then, and if they have moved back toward those that the last step left, the mirror raises.
+    It also raises if a table's second edit takes its first back, as when noise comes off only after the step.
     """
 
     def __init__(
@@ -127,6 +128,9 @@ class OptimizerMirror(Mirror):
         self._rest_as_stepped = Sample({})  # the tensors that a training pass changes too, such as buffers
         #: From a pass on edited weights until the next step: the weights as they were stepped, and at that pass.
         self._edit: tuple[Sample, Sample] | None = None
+        self._as_attached: Sample | None = None  # or as flushed, until the first step or safe moment
+        self._has_stepped = False
+        self._first_edits = FirstEdits()
         self._evaluation_due = 0.0  # from when an evaluation may be a safe moment
         self._in_step = False  # A step has begun and not ended. One that raises calls no hook.
 
@@ -142,6 +146,7 @@ class OptimizerMirror(Mirror):
             return
         self._check()
         self._check_edits_have_lasted()
+        self._note_edits_since_attach()
         if has_closure and self._as_stepped:  # The pass is yet to come. Edits so far have lasted until this step.
             self._as_stepped = self._sample_if_edited(self._as_stepped) or self._as_stepped
         self._note_training()
@@ -153,14 +158,28 @@ class OptimizerMirror(Mirror):
             return
         (stepped, passed), self._edit = self._edit, None
         if undone := passed.undone_by(self._sample(passed.again), stepped):
-            self._sender.fail(
-                ValueError(
-                    f"the weights of table {undone[0]!r} were changed for a forward pass and then changed back, so the "
-                    "mirror cannot tell which to publish: put each update inside `with mirror.step():`"
-                )
-            )
-            self._check()
+            self._refuse_noise(undone[0])
         self._sender.confirm_copies()
+
+    def _note_edits_since_attach(self) -> None:
+        attached, self._as_attached, self._has_stepped = self._as_attached, None, True
+        if attached and not self._open_blocks:
+            now = self._sample(attached.again)
+            self._note_edits(now.edited_since(attached), attached, now)
+
+    def _note_edits(self, tables: list[str], earlier: Sample, later: Sample) -> None:
+        for table in tables:
+            if self._first_edits.is_first_undone(table, earlier, later):
+                self._refuse_noise(table)
+
+    def _refuse_noise(self, table: str) -> None:
+        self._sender.fail(
+            ValueError(
+                f"the weights of table {table!r} were changed for a forward pass and then changed back, so the "
+                "mirror cannot tell which to publish: put each update inside `with mirror.step():`"
+            )
+        )
+        self._check()
 
     def after_step(self, optimizer: Optimizer) -> None:
         """Only marks rows. The update may go on."""
@@ -239,6 +258,8 @@ class OptimizerMirror(Mirror):
     def _sample_if_edited(self, stepped: Sample) -> Sample | None:
         now = self._sample(stepped.again)
         edited = now.edited_since(stepped)
+        if not self._open_blocks:
+            self._note_edits(edited, stepped, now)
         for source in self._rows:
             if source.table.name in edited:
                 source.mark_all()
@@ -357,12 +378,15 @@ class OptimizerMirror(Mirror):
     def _copy_everything(self, seconds_left: Callable[[], float]) -> bool:
         self._in_step = False  # A flush is the trainer's word that the model is whole, even after a step has raised.
         copied = super()._copy_everything(seconds_left)
+        if not self._has_stepped:
+            self._as_attached = self._sample(lambda: Sample(self._watched()))
         self._edit = None
         self._sender.confirm_copies()
         return copied
 
     def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
         self._holders.check()
+        self._as_attached = None
         super()._copy_changes(embeddings, towers)
 
     def _end_update(self) -> None:
