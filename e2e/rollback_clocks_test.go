@@ -58,3 +58,25 @@ func TestAfterAllClocksWereWrongOnlyTheTimesBeforeAreRestored(t *testing.T) {
 	c.mustCommand("rollback", "--to", before)
 	c.checkRestored(trainer.model(), wanted)
 }
+
+func TestClocksThatAreSetWhileTheOriginIsDownStopARollbackUntilTheyAreSetBack(t *testing.T) {
+	c, clocks := startWithClocks(t)
+	restartWrongBy := func(offset time.Duration) {
+		time.Sleep(clocksCompared)
+		c.stopAll(c.Origins...)
+		c.must(clocks.Set(offset))
+		c.startAll(c.Origins...)
+		c.awaitWhole()
+	}
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	wanted, point := trainer.model(), c.awaitRestorePoint()
+	c.publishUsers(trainer, 2, hundredUsers(50), nil)
+	c.awaitEqual(trainer)
+
+	restartWrongBy(20 * time.Second)
+	c.refusedRollback("most origin nodes' clocks were wrong", "--to", point)
+	restartWrongBy(0)
+	c.mustCommand("rollback", "--to", point)
+	c.checkRestored(trainer.model(), wanted)
+}

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,4 +17,10 @@ func read(reading *unix.Timespec) error {
 		return errno
 	}
 	return nil
+}
+
+// BootID names the moment that Now counts from. It is empty if the system does not say.
+func BootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 	"github.com/larkfeed/freshet/internal/publishing/agreedtime"
@@ -25,9 +26,17 @@ const (
 	compareClocksEvery = 500 * time.Millisecond
 	// firstComparisons is how often a node that has just started tries to get the time, before it takes part in Raft without.
 	firstComparisons = 3
-	// clockStepsFile has agreedtime.Steps, once there are any.
+	// clockStepsFile has a savedTime.
 	clockStepsFile = "clock-steps"
 )
+
+// savedTime is what outlives a restart, as JSON.
+type savedTime struct {
+	agreedtime.Steps
+	// Offset is that of the agreed time from the boot clock that Boot names, if any. It shows a step that came while the node was down.
+	Boot   string
+	Offset time.Duration
+}
 
 // timekeeper runs the node's agreedtime.Clock. Every entry that takes a version is dated by it.
 type timekeeper struct {
@@ -35,6 +44,9 @@ type timekeeper struct {
 	origin *origin
 	folder disk.FS
 	first  sync.Once
+	boot   string
+	// loaded is what the folder had at the start.
+	loaded savedTime
 
 	// changing is held to replace the clock.
 	changing sync.Mutex
@@ -42,13 +54,13 @@ type timekeeper struct {
 }
 
 func openTimekeeper(o *origin, folder disk.FS) (*timekeeper, error) {
-	var saved agreedtime.Steps
+	var saved savedTime
 	err := checkpoint.Read(folder, clockStepsFile, clockStepsFile, func(r io.Reader) error { return json.NewDecoder(r).Decode(&saved) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrDamaged) { // the other nodes have them too
 		return nil, fmt.Errorf("data folder %s: %w", folder, err)
 	}
-	k := &timekeeper{origin: o, folder: folder}
-	k.clock.Store(&agreedtime.Clock{Steps: saved})
+	k := &timekeeper{origin: o, folder: folder, boot: clock.BootID(), loaded: saved}
+	k.clock.Store(&agreedtime.Clock{Steps: saved.Steps})
 	return k, nil
 }
 
@@ -90,6 +102,8 @@ func (k *timekeeper) ReadTime(context.Context, *report.ReadTimeRequest) (*report
 	response := &report.ReadTimeResponse{Wall: int64(clock.Wall()), StepCount: agreed.Steps.Count, GuessedAt: int64(agreed.GuessedAt)}
 	if agreed.Set {
 		response.Agreed = int64(agreed.At(clock.Now()))
+	} else {
+		response.Remembered = int64(k.remembered())
 	}
 	for _, step := range agreed.Steps.Recent {
 		response.RecentSteps = append(response.RecentSteps, &report.ReadTimeResponse_Step{From: int64(step.From), To: int64(step.To)})
@@ -97,20 +111,38 @@ func (k *timekeeper) ReadTime(context.Context, *report.ReadTimeRequest) (*report
 	return response, nil
 }
 
+// remembered returns the time by the offset from before the start, or zero if that was of another boot clock.
+func (k *timekeeper) remembered() time.Duration {
+	if k.boot == "" || k.loaded.Boot != k.boot {
+		return 0
+	}
+	return clock.Now() + k.loaded.Offset
+}
+
 // run compares the clocks and saves their steps, until ctx ends.
 func (k *timekeeper) run(ctx context.Context, others *siblings) {
-	var saved uint64
+	saved, warned := k.loaded, false
 	for range clock.Ticks(ctx, compareClocksEvery) {
 		k.compare(ctx, others)
-		steps := k.clock.Load().Steps
-		if steps.Count == saved {
+		agreed := k.clock.Load()
+		present := savedTime{Steps: agreed.Steps}
+		// A guess is not worth remembering, and a folder that may be another cluster's is left as it is.
+		isSure := agreed.Set && agreed.GuessedAt == 0 && k.origin.cluster.Affiliation().Standing == clusterid.Confirmed
+		if isSure {
+			present.Boot, present.Offset = k.boot, agreed.At(0)
+		}
+		hasMoved := isSure && (present.Boot != saved.Boot || (present.Offset-saved.Offset).Abs() > agreedtime.Tolerance/4)
+		if present.Count == saved.Count && !hasMoved {
 			continue
 		}
-		if err := checkpoint.Write(k.folder, clockStepsFile, clockStepsFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(steps) }); err != nil {
-			k.origin.log.Warn("cannot save a step of the clocks", "error", err)
+		if err := checkpoint.Write(k.folder, clockStepsFile, clockStepsFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(present) }); err != nil {
+			if !warned {
+				k.origin.log.Warn("cannot save the agreed time", "error", err)
+			}
+			warned = true
 			continue
 		}
-		saved = steps.Count
+		saved, warned = present, false
 	}
 }
 
@@ -161,7 +193,7 @@ func (k *timekeeper) compare(ctx context.Context, others *siblings) {
 }
 
 func (k *timekeeper) followLocked(others []agreedtime.Reading, nodes int) {
-	own := agreedtime.Reading{Asked: clock.Now(), Wall: clock.Wall(), Answered: clock.Now()}
+	own := agreedtime.Reading{Asked: clock.Now(), Wall: clock.Wall(), Remembered: k.remembered(), Answered: clock.Now(), Steps: k.loaded.Steps}
 	k.clock.Store(new(k.clock.Load().Following(append([]agreedtime.Reading{own}, others...), nodes)))
 }
 
@@ -175,6 +207,7 @@ func readTime(ctx context.Context, others *siblings, node config.Node) (agreedti
 	reading := agreedtime.Reading{
 		Asked: asked, Answered: clock.Now(), Wall: time.Duration(answer.GetWall()), Agreed: time.Duration(answer.GetAgreed()),
 		Steps: agreedtime.Steps{Count: answer.GetStepCount()}, GuessedAt: time.Duration(answer.GetGuessedAt()),
+		Remembered: time.Duration(answer.GetRemembered()),
 	}
 	for _, step := range answer.GetRecentSteps() {
 		reading.Steps.Recent = append(reading.Steps.Recent, agreedtime.Step{From: time.Duration(step.From), To: time.Duration(step.To)})

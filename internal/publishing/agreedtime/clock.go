@@ -21,7 +21,7 @@ const (
 	Tolerance = 2 * time.Second
 )
 
-// Reading is what a node has said of its clocks. Wall and Agreed count from 1970.
+// Reading is what a node has said of its clocks. Wall, Agreed and Remembered count from 1970.
 type Reading struct {
 	// Asked and Answered are on our own boot clock.
 	Asked, Answered time.Duration
@@ -31,6 +31,9 @@ type Reading struct {
 	Steps  Steps
 	// GuessedAt is that of its Clock.
 	GuessedAt time.Duration
+	// Remembered is what the agreed time would be if the node had not restarted.
+	// It is zero unless the node has no such time yet, and its machine has kept its boot clock.
+	Remembered time.Duration
 }
 
 // offsets are those from our boot clock that a reading allows.
@@ -79,6 +82,10 @@ func (c Clock) Following(readings []Reading, nodes int) Clock {
 	case !c.Set && len(readings) >= min(2, nodes):
 		// Of two middle clocks it takes the earlier, since versions never fall.
 		offset := most[(len(most)-1)/2]
+		if before, stepped := c.offsetBeforeAnUnseenStep(readings); stepped {
+			now := readings[0].Answered
+			return Clock{Set: true, Steps: c.Steps.with(Step{From: now + before, To: now + offset}), offset: offset}
+		}
 		return Clock{Set: true, Steps: c.Steps, GuessedAt: readings[0].Asked + offset, offset: offset}
 	case c.Set && len(readings) >= majority:
 		demanded := offsets{least[len(least)-majority], most[majority-1]}
@@ -88,6 +95,25 @@ func (c Clock) Following(readings []Reading, nodes int) Clock {
 		}
 	}
 	return c
+}
+
+// offsetBeforeAnUnseenStep finds that the clocks were set while all nodes were down: some remember a time, and no wall clock shows any such.
+// One that agrees is enough to deny it, since the rest may be one wrong clock, or a machine that was frozen.
+func (c Clock) offsetBeforeAnUnseenStep(readings []Reading) (before time.Duration, stepped bool) {
+	for _, r := range readings {
+		if r.Remembered == 0 || r.Steps.Count < c.Steps.Count {
+			continue
+		}
+		remembered := r.offsetsOf(r.Remembered)
+		for _, other := range readings {
+			wall := other.offsetsOf(other.Wall).nearest(remembered.least)
+			if (remembered.nearest(wall) - wall).Abs() <= Tolerance {
+				return 0, false
+			}
+		}
+		before, stepped = remembered.most, true
+	}
+	return before, stepped
 }
 
 // joining takes the time of a node that has been running while we have not, or that has seen a step first.

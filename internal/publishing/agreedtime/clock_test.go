@@ -13,6 +13,8 @@ type node struct {
 	Clock
 	wrongBy, frozenFor time.Duration
 	down               bool
+	// before is its clock from before a restart.
+	before Clock
 }
 
 // world is three nodes that were started at noon.
@@ -34,6 +36,8 @@ func (w *world) run(d time.Duration) {
 					if n.Set {
 						r.GuessedAt = n.GuessedAt
 						r.Agreed = n.At(w.elapsed - n.frozenFor)
+					} else if n.before.Set {
+						r.Remembered = n.before.At(w.elapsed - n.frozenFor)
 					}
 					readings = append(readings, r)
 				}
@@ -139,7 +143,50 @@ func TestATimeAfterClocksThatWereAheadIsFit(t *testing.T) {
 	w.expectFit(map[time.Duration]bool{3: true})
 }
 
+// restartAll restarts the processes, and not their machines.
+func (w *world) restartAll() {
+	for i, n := range w.nodes {
+		w.nodes[i].before, w.nodes[i].Clock = n.Clock, Clock{Steps: n.Steps}
+	}
+}
+
 func TestATimeOfWrongClocksIsUnfitThoughTheyWereSetWhileAllWereDown(t *testing.T) {
+	w := &world{t: t}
+	w.run(10 * time.Minute)
+	w.restartAll()
+	w.runAllWrongBy(-5*time.Minute, 15*time.Minute)
+	w.restartAll()
+	w.runAllWrongBy(0, 5*time.Minute)
+	w.expectRight(2)
+	w.expectFit(map[time.Duration]bool{4: true, 6: false, 18: false, 24: false, 26: true})
+}
+
+func TestOneMachinesFaultInARestartSpoilsNoRestorePoint(t *testing.T) {
+	for i := range 3 {
+		for _, fault := range []node{{wrongBy: -time.Hour}, {wrongBy: time.Hour}, {frozenFor: time.Minute}} {
+			w := &world{t: t}
+			w.run(2 * time.Minute)
+			w.restartAll()
+			w.nodes[i].wrongBy, w.nodes[i].frozenFor = fault.wrongBy, fault.frozenFor
+			w.expectRight(0)
+		}
+	}
+}
+
+func TestANodeThatMissedAStepDoesNotRecordItAgain(t *testing.T) {
+	w := &world{t: t}
+	w.run(time.Minute)
+	w.nodes[0].down = true
+	w.runAllWrongBy(time.Hour, time.Minute)
+	w.restartAll()
+	w.nodes[0].down, w.nodes[1].before, w.nodes[2].before = false, Clock{}, Clock{}
+	w.run(time.Minute)
+	if steps := w.nodes[0].Steps; steps.Count != 1 {
+		t.Errorf("the steps are %+v", steps)
+	}
+}
+
+func TestATimeOfWrongClocksIsUnfitThoughARebootOfAllSetThem(t *testing.T) {
 	if knownbug.StillFails(t, "finds minute 1 fit: true") {
 		return
 	}

@@ -65,6 +65,7 @@ type ReadTimeResponse struct {
 	StepCount     uint64                   `protobuf:"varint,3,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
 	RecentSteps   []*ReadTimeResponse_Step `protobuf:"bytes,4,rep,name=recent_steps,json=recentSteps,proto3" json:"recent_steps,omitempty"`
 	GuessedAt     int64                    `protobuf:"varint,5,opt,name=guessed_at,json=guessedAt,proto3" json:"guessed_at,omitempty"`
+	Remembered    int64                    `protobuf:"varint,6,opt,name=remembered,proto3" json:"remembered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +135,13 @@ func (x *ReadTimeResponse) GetGuessedAt() int64 {
 	return 0
 }
 
+func (x *ReadTimeResponse) GetRemembered() int64 {
+	if x != nil {
+		return x.Remembered
+	}
+	return 0
+}
+
 type ReadTimeResponse_Step struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -192,7 +200,7 @@ const file_time_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"time.proto\x12\x11freshet.report.v1\"\x11\n" +
-	"\x0fReadTimeRequest\"\xf5\x01\n" +
+	"\x0fReadTimeRequest\"\x95\x02\n" +
 	"\x10ReadTimeResponse\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x16\n" +
 	"\x06agreed\x18\x02 \x01(\x03R\x06agreed\x12\x1d\n" +
@@ -200,7 +208,10 @@ const file_time_proto_rawDesc = "" +
 	"step_count\x18\x03 \x01(\x04R\tstepCount\x12K\n" +
 	"\frecent_steps\x18\x04 \x03(\v2(.freshet.report.v1.ReadTimeResponse.StepR\vrecentSteps\x12\x1d\n" +
 	"\n" +
-	"guessed_at\x18\x05 \x01(\x03R\tguessedAt\x1a*\n" +
+	"guessed_at\x18\x05 \x01(\x03R\tguessedAt\x12\x1e\n" +
+	"\n" +
+	"remembered\x18\x06 \x01(\x03R\n" +
+	"remembered\x1a*\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to2b\n" +
