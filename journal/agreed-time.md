@@ -20,10 +20,11 @@ Only the last was built. The others were judged by reading.
 A node keeps an offset from its boot clock. Twice a second it reads all origin nodes' wall clocks, each as an interval as wide as the round trip.
 It moves the offset only if a majority all lie on one side of it. With three clocks that is the median. With one down, a node stays where it is unless both others have moved.
 
-Three cases needed more.
+Four cases needed more.
 
 - **A start.** A node takes a running node's time. It does so before it handles a Raft message, since one version from a clock that is ahead would raise all later ones.
 - **A step of most clocks.** Nodes follow it, record it in a file, and pass the record on. A time is refused if it lies in a period with which the present clock disagrees. So an error that is set right leaves the times before it usable.
+- **A step while all nodes are down.** Each saves its offset, which holds until its machine reboots. If no wall clock agrees with any saved one, that is a step too.
 - **A frozen machine** sees all wall clocks jump. It records no step if another node has had that time all along.
 
 Clock readings on Raft's heartbeats would have needed no new call. But a paused node reads those late, and would take all the other clocks to have gone back.

@@ -4,12 +4,14 @@
 
 **Cause.** The search for ways back to the original runs once, and cannot follow computed names.
 
-**Fix.** The original's layers get dicts of parameters and buffers that raise inside a call of their Ranker. Running a layer and reading its weight both go through those. For a global that holds a bare weight or a view, the search runs again at the first call, and takes code that names `globals` to reach every such tensor. One that is set after the first call is not seen.
+**Fix.** The original's layers get dicts of parameters and buffers that raise inside a call of their Ranker. Running a layer and reading its weight both go through those. For a global that holds a bare weight or a view, the search runs again at the first call, and takes code that names `globals` to reach every such tensor. It runs again before a call if such a weight has gained or lost a reference or a view, up to eight times, and with refreshes for 1% of the time.
 
 A forward hook came first: it missed plain reads, and broke `torch.jit.script`. Giving the original's tensors a subclass with `__torch_function__` was built next. Compiling the original then failed inside AOTAutograd, and so did `nn.Parameter(weight)`. A `TorchFunctionMode` would slow every call.
 
-**Test.** `test_a_call_that_reaches_the_original_raises`, `test_a_weight_that_a_later_global_holds_raises`.
+**Test.** `test_a_call_that_reaches_the_original_raises`, `test_a_weight_that_a_later_global_holds_raises`, `test_a_weight_that_a_global_gets_after_a_call_raises`, `test_a_refresh_finds_a_list_of_old_weights_that_a_global_gets`.
 
 **Cost.** The first call searches the model once more.
 
-`test_a_weight_that_a_global_gets_after_a_call_raises` is expected to fail for what is left.
+**What remains.** What changes no count, such as an existing list that a global is given, serves until a refresh has searched. And a call may cache a weight of the serving copy in a global: `test_a_weight_that_a_call_has_cached_in_a_global_raises_once_it_is_replaced` is expected to fail.
+
+Searching for the memory of replaced copies too was built, and found that cache. But it refused a sound model that only keeps a list of the weights that it has used, in `test_replaced_weights_are_freed_only_after_a_wait_for_their_device`. Nor could it see a cache of anything computed. So it was not kept.

@@ -8,6 +8,8 @@
 
 **Open.** After an edit, a clamp and a swap for the evaluation look alike until training goes on. Publishing the step's own weights would be wrong for the clamp, and the present ones for the swap. Raising would stop every trainer that evaluates a moving average. So that one step waits, and the log and status say so.
 
+Requiring blocks would fix this. It was not done, since it stops every trainer that follows the manual's first example. Refusing only edits outside a block [was tried](199-perturbed-weights.md), and stops sound trainers too. Neither a refusal nor a copy can reach a trainer that sleeps.
+
 **Test.** `test_the_last_step_is_published_while_the_trainer_evaluates`, whose clamped case is an expected failure, and `test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period`.
 
 **Cost.** Beyond 1.2 billion weights on a rank, the sweep copies and compares more each second.
