@@ -10,7 +10,7 @@ A forward hook came first: it missed plain reads, and broke `torch.jit.script`. 
 
 **Test.** `test_a_call_that_reaches_the_original_raises`, `test_a_weight_that_a_later_global_holds_raises`, `test_a_weight_that_a_global_gets_after_a_call_raises`, `test_a_refresh_finds_a_list_of_old_weights_that_a_global_gets`.
 
-**Cost.** The first call searches the model once more.
+**Cost.** The first call searches the model once more. While the program keeps the original, each call counts references: 3 µs for 10 tensors and 18 µs for 100, by `timeit` on a busy machine.
 
 **What remains.** What changes no count, such as an existing list that a global is given, serves until a refresh has searched. And a call may cache a weight of the serving copy in a global: `test_a_weight_that_a_call_has_cached_in_a_global_raises_once_it_is_replaced` is expected to fail.
 
