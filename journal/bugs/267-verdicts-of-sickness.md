@@ -10,4 +10,7 @@
 
 **What was tried, and what is left.** One missed verdict was made to repeat, on the judge alone. The false verdicts on busy cores were not, and the lab was not played again.
 
+Counting a relay as sick when its sibling has a full way back too, and still keeps up, would pass the test. It was not built: a relay that has only lost its lease looks the same,
+and false verdicts there were [the worse bug](262-narrow-way-back.md).
+
 **Test.** `TestARelayWithASlowCardIsFoundSickThoughItsWayBackIsFull` is expected to fail.

@@ -12,4 +12,6 @@
 
 **What is left.** To feed the host, the origin would have to record hosts' addresses, and new relays call them. That was not tried. A DNS name in `--relay` avoids it.
 
-**Tests.** `TestAHostWhoseRelaysHaveAllMovedIsFedOrNamedByStatus`. It now waits until the relays have heard of the host before it kills them. `TestAHostWhoseRelaysHaveAllMovedIsFed` is expected to fail.
+**Tests.** `TestAHostWhoseRelaysHaveAllMovedIsFedOrNamedByStatus`. It now waits until the relays have heard of the host before it kills them.
+Without that wait it passed eight runs of eight, but it cannot always: a host is known to the origin only after two reports, half a second each. One whose relays both die sooner is never named.
+The next test has no such wait. `TestAHostWhoseRelaysHaveAllMovedIsFed` is expected to fail.

@@ -14,4 +14,4 @@ Each now runs `freshet resume`, as the manual says. No size, limit or assertion 
 By reading, each call of it had 3 s, so a leader that was always slower resumed and was never heard. That time now doubles, and the error says whether anything may have been resumed: `TestResumeWaitsForALeaderThatIsAlwaysSlow`, `TestAResumeThatIsNotAnsweredSaysThatItMayHaveTakenEffect`.
 A profile of such a start, which took 23 s on three cores, has 21% in loading checkpoints, 33% in replay and 17% in the collector. Each node makes 600,000 tables. That is unchanged.
 
-The other 15 tests of `lanes/skips.txt` were not run with these.
+`TestAFailoverSettlesWhileRegionsHaveASmallBacklog`, `TestAnOriginNodeHoldsFourHundredTables` and `TestAnOriginNodeHoldsSixHundredTables` have each passed once since, on four cores. The other 12 tests of `lanes/skips.txt` were not run.

@@ -38,7 +38,7 @@ None of these has an expected failure. `$lab` is `sudo go run ./cmd/freshet-lab 
 | `change-relays` did not finish its change, and failed 1,744,102 rows. A second run was counted as a pass. | `$lab change-relays --size 32MB --regions 2`, also on busy cores |
 | `cut8` is marked fixed, though one seed refuses 111 rows (a0dbef68). | `$lab cut8 --size 32MB --speed 15 --regions 3 --seed 204` |
 | The lab's open publishes went from 128 to 32 after 33,873 timed out (00072ada). | Set `mostCalls` in `lab/traffic/outbox.go` to 128, and run `$lab cost-faults`. |
-| `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed` filled 75% and 83% of their links, and got quiet cores (92eff433). | Take them out of `isolated` in `lanes/suites.go`, and trace what fails. |
+| `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed` filled 75% and 83% of their links, and got quiet cores (92eff433). | Since bug 500 was fixed, each has filled 98% or more in three runs of three, sharing four cores with five other jobs. That was without the race detector, so they are still `isolated` in `lanes/suites.go`. |
 | `TestAFullLinkFavoursWhatIsSaidToMatter`, which is isolated too, and `TestATrainerStartsWhileTwoOriginNodesCannotReachEachOther` each failed once in CI. | Find the causes. |
 | `tangle` excuses Asia's relays, which refused in two runs of two. | Take the excuse out, and trace the refusals. |
 | The mutants `clock-runs-slow` and `restored-with-frontier-held-back` survived their cluster tests, and got unit tests (75461777, dbe95108). | Restore each `test:` line, and find why it survives. |
