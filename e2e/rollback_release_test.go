@@ -159,11 +159,35 @@ func TestAnOperatorCanGiveUpAKilledFirstImport(t *testing.T) {
 	c := startForRankers(t)
 	c.killImport("items")
 	c.mustCommand("release", "complete", "base", "--force")
+	c.checkOnlyFillingHasEnded()
+}
+
+func (c cluster) checkOnlyFillingHasEnded() {
 	completions, err := c.origin().Completions(c.ctx)
 	c.must(err)
 	if imports := completions[0].Fillings; len(imports) != 1 || imports[0].Ended == nil {
-		t.Errorf("the imports on record are %v", imports)
+		c.t.Errorf("the imports on record are %v", imports)
 	}
+}
+
+func TestAClusterThatWasLoadedFromAnExportBesideAnImportCanBeRolledBack(t *testing.T) {
+	c, export := startForRankersWithHistory(t), t.TempDir()
+	c.killImport("items")
+	c.mustCommand("export", export)
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.mustCommand("import", export)
+	loaded := c.awaitRestorePoint()
+	c.mustCommand("import", c.checkpointOf(2, 100, 4))
+	c.mustCommand("rollback", "--to", loaded)
+}
+
+func TestADropEndsTheKilledImportOfItsTable(t *testing.T) {
+	c := startForRankers(t)
+	c.killImport("items")
+	c.retire("items", true)
+	c.mustCommand("drop", "items", "--accept-data-loss")
+	c.checkOnlyFillingHasEnded()
 }
 
 func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {
@@ -197,9 +221,6 @@ func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T
 
 // Only a new version shows a later salvage that the row was written since the restore.
 func TestAnImportAfterAColdStartRenewsTheRowsThatItFindsRight(t *testing.T) {
-	if knownbug.StillFails(t, "has kept its version") {
-		return
-	}
 	c := startForRankers(t)
 	checkpoint, name := c.checkpointOf(1, 100, 4), rowName{"items", 1}
 	c.mustCommand("import", checkpoint)
@@ -207,7 +228,11 @@ func TestAnImportAfterAColdStartRenewsTheRowsThatItFindsRight(t *testing.T) {
 	before := c.model()
 	c.backUpOrigin()
 	c.awaitCommand("import", checkpoint)
-	if c.model()[name].version == before[name].version {
+	renewed := c.model()[name].version
+	if renewed == before[name].version {
 		t.Error("the row has kept its version")
+	}
+	if c.mustCommand("import", checkpoint); c.model()[name].version != renewed {
+		t.Error("the row was renewed twice")
 	}
 }

@@ -483,7 +483,12 @@ type ListResponse struct {
 	// As in LookupResponse, with four words in place of good_for: the request's partition and from, then next and as_of.
 	Checksum uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The last terms up to as_of, oldest first. They tell this history from one that a restore has lost.
-	Terms         []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
+	Terms []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
+	// A row at or below this version has not been published since the group's last cold start or override, so a salvage may replace
+	// it. A writer that finds such a row right, and wants it to stand, must publish it all the same.
+	RestartedAt uint64 `protobuf:"fixed64,8,opt,name=restarted_at,json=restartedAt,proto3" json:"restarted_at,omitempty"`
+	// The same, but it passes over a cold start after which every relay has been heard, and nothing was ahead.
+	DoubtedAt     uint64 `protobuf:"fixed64,9,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +570,20 @@ func (x *ListResponse) GetTerms() []*RescueRequest_Term {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *ListResponse) GetRestartedAt() uint64 {
+	if x != nil {
+		return x.RestartedAt
+	}
+	return 0
+}
+
+func (x *ListResponse) GetDoubtedAt() uint64 {
+	if x != nil {
+		return x.DoubtedAt
+	}
+	return 0
 }
 
 type DropRequest struct {
@@ -1552,7 +1571,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12%\n" +
 	"\x0ewithout_values\x18\x04 \x01(\bR\rwithoutValues\x12\x1d\n" +
 	"\n" +
-	"for_rescue\x18\x05 \x01(\bR\tforRescue\"\xcf\x01\n" +
+	"for_rescue\x18\x05 \x01(\bR\tforRescue\"\x91\x02\n" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x16\n" +
@@ -1560,7 +1579,10 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\x06R\x04next\x12\x13\n" +
 	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x124\n" +
-	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\"S\n" +
+	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12!\n" +
+	"\frestarted_at\x18\b \x01(\x06R\vrestartedAt\x12\x1d\n" +
+	"\n" +
+	"doubted_at\x18\t \x01(\x06R\tdoubtedAt\"S\n" +
 	"\vDropRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x18\n" +

@@ -33,6 +33,8 @@ type Testimony struct {
 type testimonies struct {
 	mu     sync.Mutex
 	byPeer map[*replica.Peer]*testifier
+	// everHeard has the listed relays that have made their claims since the node started.
+	everHeard map[string]bool
 }
 
 type testifier struct {
@@ -72,7 +74,7 @@ type Testifier struct {
 
 func (n *Node) claimHooks() replica.PeerHooks {
 	t := &n.testimonies
-	t.byPeer = map[*replica.Peer]*testifier{}
+	t.byPeer, t.everHeard = map[*replica.Peer]*testifier{}, map[string]bool{}
 	return replica.PeerHooks{
 		Disconnected: func(peer *replica.Peer) {
 			t.mu.Lock()
@@ -137,6 +139,9 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 		relay = earlier
 	}
 	relay.listed = listed
+	if listed {
+		n.testimonies.everHeard[peer.Remote.Name] = true
+	}
 	relay.hasVersions = len(frame.Claims.Claims) > 0
 	if frame.AnswersForClaims && relay.open != nil {
 		relay.answered, relay.answeredAt, relay.open = *relay.open, now, nil
@@ -165,6 +170,14 @@ func (n *Node) listIfUnlisted(now time.Duration, peer *replica.Peer) {
 	n.testimonies.mu.Lock()
 	defer n.testimonies.mu.Unlock()
 	relay.listed, relay.firstHeard = true, now
+	n.testimonies.everHeard[peer.Remote.Name] = true
+}
+
+// HasHeard reports whether a relay has made its claims since the node started.
+func (n *Node) HasHeard(relay string) bool {
+	n.testimonies.mu.Lock()
+	defer n.testimonies.mu.Unlock()
+	return n.testimonies.everHeard[relay]
 }
 
 func (n *Node) isHeard(peer *replica.Peer, relay *testifier) bool {

@@ -72,7 +72,8 @@ func (o *origin) checkNoFillingAt(release string, to time.Time) error {
 			switch {
 			case filling.Release != release || !to.After(began.Time()):
 			case filling.Ended == nil:
-				return refusal(refused, release, formatTime(to), formatTime(began.Time()), "has not finished")
+				return refusal(refused+". If that import was given up, `freshet release complete %[1]s --force` ends it for the times to come",
+					release, formatTime(to), formatTime(began.Time()), "has not finished")
 			case !to.After(filling.Ended[group].Time()):
 				return refusal(refused, release, formatTime(to), formatTime(began.Time()), "ended at "+formatTime(filling.Ended[group].Time()))
 			}

@@ -87,3 +87,9 @@ func (l *Ledger) answerRetry(version row.Version) (err error) {
 	}
 	return err
 }
+
+// Interruptions returns the versions up to which rows are from before the last restart, and the last override. It may be called at any time.
+func (l *Ledger) Interruptions() (restart, override row.Version) {
+	c := l.currentChanges()
+	return c.BeforeRestart, c.Rewritten
+}

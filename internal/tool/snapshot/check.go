@@ -87,7 +87,7 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 			// It was dropped before the export, and stays in the configuration for good.
 		case found[table.Name] && table.Retired && (c.salvage == nil || len(m.Tables) > 0):
 			// A salvage goes on with the other tables, and only counts this one's rows.
-			return nil, fmt.Errorf("table %s is retired: leave it out with --table, name a --release, or remove `retired` from the configuration", table.Name)
+			return nil, m.errRetired(table)
 		case found[table.Name]:
 			c.tables = append(c.tables, table)
 		case len(m.Tables) > 0:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -79,6 +80,8 @@ type Import struct {
 	shortNames []string
 	// keepsFullNames says that the files' own names never stand for those; see matchReleases.
 	keepsFullNames bool
+	// endedReleases are the cluster's retired and aborted ones.
+	endedReleases []string
 }
 
 // Outcome counts one table's rows by what became of them.
@@ -117,6 +120,8 @@ type importer struct {
 
 	mu       sync.Mutex
 	outcomes []Outcome
+	// oldestUnchanged has, for each partition, the lowest version of a row that was left as it was.
+	oldestUnchanged []uint64
 	// free is when the bytes published so far will have been paid for.
 	free time.Time
 }
@@ -213,6 +218,7 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		}
 		return m.rescueDeletes(ctx, files)
 	}
+	m.oldestUnchanged = slices.Repeat([]uint64{math.MaxUint64}, m.ids.partitions)
 	if err := m.findEmptyTables(ctx, files); err != nil {
 		return err
 	}
@@ -222,10 +228,13 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	m.Progress.begin(sweeping)
 	deleting := m.Others == Delete || m.Others == Auto && files.whole
 	hasSlots := files.tablesOfSlots()
-	return eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
+	if err := eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
 		stays := func(id uint64) bool { return !deleting && (!hasSlots[s.table] || !isSharedRow(id)) }
 		return m.sweep(ctx, s, stays, 1/float64(len(files.tables)*m.ids.partitions))
-	})
+	}); err != nil {
+		return err
+	}
+	return m.renewSinceRestart(ctx, files)
 }
 
 func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
@@ -268,7 +277,7 @@ func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
 		counted.Rows += int64(len(part.IDs))
 		counted.Bytes += int64(len(part.Values))
 	}
-	return m.renew(ctx, table, rows.IDs, live, differing.IDs)
+	return m.settleUnchanged(ctx, rows, live, differing.IDs)
 }
 
 // announceTower publishes the layout and the tag of a module's weights: those that differ, or else the live ones.
@@ -374,7 +383,7 @@ func (m *importer) publish(ctx context.Context, rows client.Batch) error {
 		return ctx.Err()
 	}
 	rows.Table = catalog.Explicit(rows.Table)
-	rows.Rollback = m.rollback
+	rows.Rollback = rows.Rollback || m.rollback
 	_, err := callWithTimeout(ctx, m.publisher.Publish, rows)
 	return err
 }

@@ -58,6 +58,10 @@ func (m *importer) liveRows(ctx context.Context, rows fileRows) ([]client.Publis
 	if m.wasEmpty[rows.table] {
 		return make([]client.PublishedRow, len(rows.IDs)), nil
 	}
+	return m.readRows(ctx, rows)
+}
+
+func (m *importer) readRows(ctx context.Context, rows fileRows) ([]client.PublishedRow, error) {
 	return callWithTimeout(ctx, func(ctx context.Context, ids []uint64) ([]client.PublishedRow, error) {
 		return m.Origin.Read(ctx, rows.table.Name, ids)
 	}, rows.IDs)

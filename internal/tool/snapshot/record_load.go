@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
@@ -36,7 +37,15 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 	request.Name += fmt.Sprintf(" (ids %08x, writer %s)", keys>>32, m.Name)
 	var partial []string
 	if finished {
-		partial = files.partialTables()
+		var served []string
+		for _, table := range files.partialTables() {
+			if m.needsNoCompletion(catalog.ReleaseOf(table)) {
+				served = append(served, table)
+			} else {
+				partial = append(partial, table)
+			}
+		}
+		m.note("these tables were exported during an import, so run that import again if you want the rest of it", served)
 		m.note("these tables were exported while their release was loading, so import the rest of it before you complete it", partial)
 	}
 	rows := files.rowsByTable()
@@ -51,4 +60,11 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return m.Origin.RecordLoad(ctx, request)
+}
+
+// needsNoCompletion reports whether a release is its model's first, and live. It is served as it is, and no later step would end the record of its import.
+func (m *importer) needsNoCompletion(name string) bool {
+	isLiveNowhere := func(release *freshetv1.Release) bool { return release.Name == name && len(release.LiveIn) == 0 }
+	isFirst := name == catalog.BaseRelease || name == m.Origin.ModelOf(name)
+	return isFirst && !slices.ContainsFunc(m.Origin.Releases(), isLiveNowhere)
 }

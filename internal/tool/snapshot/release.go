@@ -14,6 +14,11 @@ import (
 // intoRelease returns the tables that an import may write. For an import into a release,
 // it also has the tables' short names stand for that release's, in the files and in the flags.
 func (m *Import) intoRelease(ctx context.Context) ([]client.Table, error) {
+	for _, release := range m.Origin.Releases() {
+		if catalog.ReleaseState(release.State).Ended() {
+			m.endedReleases = append(m.endedReleases, release.Name)
+		}
+	}
 	if m.Release == "" {
 		return m.Origin.Tables(), nil
 	}
@@ -98,7 +103,10 @@ func (m *Import) matchReleases(manifest *Manifest, cluster []client.Table) error
 		switch {
 		case release == m.Release && hasBase:
 			return fmt.Errorf("--release would mix the snapshot's rows of base with those of %s: leave it out, and choose tables with --table, as in --table %s", release, name)
-		case !exists && m.Release == "" && len(m.Tables) == 0:
+		case exists, m.Release != "", len(m.Tables) > 0:
+		case slices.Contains(m.endedReleases, release):
+			return m.errRetired(client.Table{Name: name})
+		default:
 			return fmt.Errorf("the snapshot has rows of release %s, which the cluster lacks: run `%s`, or choose others with --table",
 				release, (&Exported{m.Paths[0], manifest}).createCommand(name))
 		}
@@ -168,4 +176,12 @@ func (m Import) isSpare(manifest *Manifest, cluster []client.Table) func(*source
 		spare[name] = manifest.listsAsEmpty(name) && !slices.ContainsFunc(cluster, func(table client.Table) bool { return table.Name == into })
 	}
 	return func(s *source) bool { return spare[s.listed.Table] }
+}
+
+// errRetired refuses rows for a table that is retired, by itself or with its release.
+func (m Import) errRetired(table client.Table) error {
+	if slices.Contains(m.endedReleases, table.Release()) {
+		return fmt.Errorf("table %s is of release %s, which is retired for good: choose other tables with --table, or name another --release", table.Name, table.Release())
+	}
+	return fmt.Errorf("table %s is retired: choose other tables with --table, or remove `retired` from the configuration", table.Name)
 }

@@ -122,7 +122,7 @@ func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unprove
 	return loading, unproved
 }
 
-// partialTables names those that an export fills with only a part of a release. Their import stays on record as unfinished.
+// partialTables names those that an export fills with only a part of a release.
 func (c *contents) partialTables() (names []string) {
 	for _, s := range c.sources {
 		if s.listed == nil || s.listed.Release != wasUnfinished && s.listed.Release != wasImporting {

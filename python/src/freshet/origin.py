@@ -39,9 +39,13 @@ class OriginReader:
         self._groups = groups
         self._wanted = wanted
         self._deadline = deadline
+        self._doubted_at: dict[int, int] = {}  # by group
 
-    def read(self, table: Table, ids: Ids) -> list[bytes]:
-        """Returns each row's bytes, which are empty if the origin does not have it."""
+    def read(self, table: Table, ids: Ids, *, only_settled: bool = False) -> list[bytes]:
+        """Returns each row's bytes, which are empty if the origin does not have it.
+
+        With only_settled they are also empty if a salvage may yet replace the row, unless it is published again.
+        """
         values = [b""] * len(ids)
         most = max(_READ_BYTES // (table.width + 16), 1)
         for group, positions in split(table.partitions(ids, self._partitions) % np.uint16(self._groups)):
@@ -49,9 +53,18 @@ class OriginReader:
                 some = positions[start : start + most]
                 request = ReadRequest(table=table.name, ids=ids[some].tolist())
                 answer = self._ask(group, Node.read, request, read_intact)
-                for position, value in zip(some.tolist(), answer.values, strict=True):
-                    values[position] = value
+                doubted_at = self._find_doubted_at(table, group) if only_settled else 0
+                for position, value, version in zip(some.tolist(), answer.values, answer.versions, strict=True):
+                    if version > doubted_at:
+                        values[position] = value
         return values
+
+    def _find_doubted_at(self, table: Table, group: int) -> int:
+        if group not in self._doubted_at:
+            last_page = ListRequest(table=table.name, partition=group, without_values=True)
+            setattr(last_page, "from", 2**64 - 1)
+            self._doubted_at[group] = self._ask(group, Node.list_rows, last_page, listing_intact).doubted_at
+        return self._doubted_at[group]
 
     def list_ids(self, table: Table) -> Iterator[Ids]:
         """Yields the ids of all the table's rows, a page at a time."""

@@ -82,7 +82,7 @@ class ListRequest(_message.Message):
     def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., without_values: bool = ..., for_rescue: bool = ..., **kwargs) -> None: ...
 
 class ListResponse(_message.Message):
-    __slots__ = ("ids", "versions", "values", "next", "as_of", "checksum", "terms")
+    __slots__ = ("ids", "versions", "values", "next", "as_of", "checksum", "terms", "restarted_at", "doubted_at")
     IDS_FIELD_NUMBER: _ClassVar[int]
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
@@ -90,6 +90,8 @@ class ListResponse(_message.Message):
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     TERMS_FIELD_NUMBER: _ClassVar[int]
+    RESTARTED_AT_FIELD_NUMBER: _ClassVar[int]
+    DOUBTED_AT_FIELD_NUMBER: _ClassVar[int]
     ids: _containers.RepeatedScalarFieldContainer[int]
     versions: _containers.RepeatedScalarFieldContainer[int]
     values: bytes
@@ -97,7 +99,9 @@ class ListResponse(_message.Message):
     as_of: int
     checksum: int
     terms: _containers.RepeatedCompositeFieldContainer[RescueRequest.Term]
-    def __init__(self, ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., next: _Optional[int] = ..., as_of: _Optional[int] = ..., checksum: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ...) -> None: ...
+    restarted_at: int
+    doubted_at: int
+    def __init__(self, ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., next: _Optional[int] = ..., as_of: _Optional[int] = ..., checksum: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., restarted_at: _Optional[int] = ..., doubted_at: _Optional[int] = ...) -> None: ...
 
 class DropRequest(_message.Message):
     __slots__ = ("table", "group", "release")
