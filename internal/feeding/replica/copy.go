@@ -55,6 +55,8 @@ type Copy struct {
 	upkeep     upkeep
 	// KeepsTombstones stops their sweep, however old they are.
 	KeepsTombstones bool
+	// JudgesSalvages is set at the origin; see sparesTombstones.
+	JudgesSalvages bool
 	// partialLayer is what the last session with another site left for the next.
 	partialLayer feed.PartialLayer
 }

@@ -18,6 +18,7 @@ type upkeep struct {
 	// A sweep goes through the tables, one range of keys a tick.
 	sweep     rowset.Cursor
 	nextSweep time.Duration
+	sweeping  bool
 	// still is the frontier, as sweeps have found it since stillSince.
 	still      row.Version
 	stillSince time.Duration
@@ -71,13 +72,25 @@ func (c *Copy) sweepTombstones(now time.Duration) {
 		return
 	}
 	upTo := min(c.upkeep.durable, c.versionOlderThan(now, 2*c.Bound()))
+	if !c.upkeep.sweeping && c.sparesTombstones() {
+		c.upkeep.nextSweep = now + c.Options.Target/2
+		return
+	}
 	table, keys := c.upkeep.sweep.Next(c.Partition.Rows, sweptRows, func(table *rowset.Table) bool { return upTo > 0 && table.Tombstones() > 0 })
-	if table == nil {
+	if c.upkeep.sweeping = table != nil; !c.upkeep.sweeping {
 		c.upkeep.nextSweep = now + c.Options.Target/2
 		return
 	}
 	c.Partition.DropTombstones(table, keys, upTo)
 	c.endBelowHorizon()
+}
+
+// sparesTombstones reports whether a copy that judges salvages can afford to keep them all. After an override a salvage may turn
+// up at any time, and once one tombstone is gone, no row that the copy lacks can be shown not to have been deleted.
+func (c *Copy) sparesTombstones() bool {
+	const rowsForATombstone = 16 // each keeps its row's slot
+	rows, tombstones, _ := c.Partition.Rows.Size()
+	return c.JudgesSalvages && c.Partition.Rows.Restamped != 0 && tombstones*rowsForATombstone <= rows
 }
 
 // versionOlderThan returns a version that was published at least some time ago.

@@ -177,10 +177,10 @@ func TestAMergeAddsARowThoughAnotherWasDeletedBeforeTheOverride(t *testing.T) {
 	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
 }
 
-func TestAGroupKeepsItsTombstonesUntilItIsReopened(t *testing.T) {
-	f := newForked(t)
+// hours returns a function that lets one pass, with all rows on disk.
+func (f forked) hours() func() {
 	var now time.Duration
-	waitAnHour := func() {
+	return func() {
 		for _, held := range f.copies {
 			held.Saved(f.version)
 		}
@@ -189,6 +189,36 @@ func TestAGroupKeepsItsTombstonesUntilItIsReopened(t *testing.T) {
 			f.node.Tick(now)
 		}
 	}
+}
+
+func TestALateSalvageIsJudgedExactlyWhileFewRowsHaveBeenDeleted(t *testing.T) {
+	f := newForked(t)
+	waitAnHour := f.hours()
+	changeRows := func(count uint64, value byte) {
+		for id := range count {
+			f.mustApply(changeOfRow(afterTheLoss, 10+id, value))
+		}
+	}
+	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
+	changeRows(2000, 1)
+	changeRows(20, 0)
+	f.reload()
+	waitAnHour()
+	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
+	f.expectJudged(f.writtenAt(10, 1), f.salvageUpTo(1), Conflicting, true)
+
+	changeRows(500, 0)
+	waitAnHour()
+	for _, held := range f.copies {
+		if _, left, _ := held.Partition.Rows.Size(); left > 0 {
+			t.Errorf("%d tombstones are left of a quarter of the rows", left)
+		}
+	}
+}
+
+func TestAGroupKeepsItsTombstonesUntilItIsReopened(t *testing.T) {
+	f := newForked(t)
+	waitAnHour := f.hours()
 	f.mustApply(TermEntry(TermID(8, true)), nil)
 	for id := range uint64(20) {
 		f.mustApply(changeOfRow(afterTheLoss, 10+id, 0))
