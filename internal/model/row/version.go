@@ -31,6 +31,11 @@ func (v Version) Era() uint64 { return uint64(v / perEra) }
 // NextEra returns the first version of the era that follows v's.
 func (v Version) NextEra(now time.Time) Version { return (v/perEra+1)*perEra + withinEra(now) }
 
+// Earlier returns the first version of v's era that was stamped so long before v.
+func (v Version) Earlier(by time.Duration) Version {
+	return v/perEra*perEra + withinEra(v.Time().Add(-max(0, by)))
+}
+
 func withinEra(now time.Time) Version {
 	const lastSecond = perEra/PerSecond - 1
 	return Version(min(max(now.Unix(), 0), lastSecond)) * PerSecond

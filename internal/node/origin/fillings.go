@@ -34,6 +34,32 @@ func (s *releaseService) recordFilling(ctx context.Context, request *freshetv1.R
 	return nil
 }
 
+// recordPastFilling takes in a trainer's first publish. Unlike an import it is recorded only afterwards: a trainer
+// that is killed is not run again as the same load, so nothing would end the record.
+func (o *origin) recordPastFilling(ctx context.Context, load uint64, name string, lasted time.Duration) error {
+	name = catalog.Recorded(name)
+	table, recorded := o.ledgers[0].Catalog().Table(name)
+	if !recorded {
+		return refusal("table: the cluster has no table %q", name)
+	}
+	ended, err := (&releaseService{origin: o}).takeVersions(ctx)
+	if err != nil {
+		return err
+	}
+	end := ledger.ImportStep{ID: load, Release: catalog.ReleaseOf(name), Tables: []row.Table{table}, Finished: true, Versions: ended}
+	beginning := ledger.ImportStep{ID: load, Release: end.Release, Unserved: end.Tables}
+	for _, version := range ended {
+		beginning.Versions = append(beginning.Versions, version.Earlier(lasted))
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forwardTimeout) // the caller's death must not part the two steps
+	defer cancel()
+	if _, err := o.proposeAndWait(ctx, 0, ledger.ImportEntry(beginning)); err != nil {
+		return err
+	}
+	_, err = o.proposeAndWait(ctx, 0, ledger.ImportEntry(end))
+	return err
+}
+
 // importSteps returns a step for each release that a request names.
 func (s *releaseService) importSteps(ctx context.Context, request *freshetv1.RecordLoadRequest) map[string]ledger.ImportStep {
 	var poll catalog.Poll

@@ -161,6 +161,7 @@ class Sender:
 
         self._changed = Condition()  # guards the queues, and what follows
         self._as_attached = not options.initial  # The queues hold only weights that the origin should have already.
+        self._attaching = True
         self._flushing = False
         self._has_rows = False  # Some have been put in the queues since the last round.
         self._in_hand = 0  # the size of the copies that the thread has taken out of the queues, and not yet published
@@ -260,7 +261,7 @@ class Sender:
     def end_attach(self) -> None:
         """From now on copies may have trained weights, so no row is left unpublished because the origin lacks it."""
         with self._changed:
-            self._as_attached = False
+            self._as_attached = self._attaching = False
 
     @contextlib.contextmanager
     def flushing(self) -> Iterator[None]:
@@ -342,6 +343,8 @@ class Sender:
                 self.load.begin()
             for queue in self._embeddings:
                 self._survey(queue.changes)
+                if queue.changes not in self._resumed:
+                    self.load.note_empty(queue.changes.table.name, queue.rows)
             with self._changed:
                 self.surveyed = True
                 self._changed.notify_all()
@@ -536,7 +539,7 @@ class Sender:
         """Sends what there is room for. Once no row waits, the rounds so far are done."""
         self._send_granted()
         if not self._waiting:
-            self.load.end_round(self._publisher.release, had_all_rows=self._had_all_rows)
+            self.load.end_round(self._publisher.release, had_all_rows=self._had_all_rows, attaching=self._attaching)
             # What the origin has acknowledged counts only if no fence has come since.
             if self._rounds_done < self._confirm_in <= self._rounds_begun:
                 self._confirm()
