@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 )
@@ -82,16 +84,30 @@ type releases struct {
 func (r releases) updated(description *freshetv1.DescribeResponse) releases {
 	confirmed := !description.ReleasesUnconfirmed
 	fromHost := description.Role == freshetv1.Role_ROLE_HOST
-	r.confirmed = r.confirmed || confirmed
 	overrulesHost := r.fromHost && confirmed && !fromHost
 	if description.ReleasesRevision > r.revision || overrulesHost {
-		r.revision, r.region, r.all = description.ReleasesRevision, description.Site, description.Releases
+		r.revision, r.region, r.all = description.ReleasesRevision, description.Site, r.withLastChoices(description)
 		r.tables, r.fromHost = tablesOf(description), fromHost
 	}
+	r.confirmed = r.confirmed || confirmed
 	if confirmed && r.firstLive == "" {
 		r.firstLive = r.live()
 	}
 	return r
+}
+
+// withLastChoices returns a description's releases. A model for which the region has none chosen keeps the one that was last live.
+func (r releases) withLastChoices(description *freshetv1.DescribeResponse) []*freshetv1.Release {
+	isLive := func(release *freshetv1.Release) bool { return slices.Contains(release.GetLiveIn(), description.Site) }
+	all := slices.Clone(description.Releases)
+	for i, release := range all {
+		isChosen := func(other *freshetv1.Release) bool { return other.Model == release.Model && isLive(other) }
+		if r.confirmed && isLive(releaseNamed(r.all, release.Name)) && !slices.ContainsFunc(all, isChosen) {
+			all[i] = proto.CloneOf(release)
+			all[i].LiveIn = append(all[i].LiveIn, description.Site)
+		}
+	}
+	return all
 }
 
 // inDoubt reports whether the cluster has releases, and what is known of them may be from before a switch.

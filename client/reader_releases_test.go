@@ -38,3 +38,17 @@ func TestAReaderOfAClusterWithOneReleaseWaitsForNoConfirmation(t *testing.T) {
 		t.Error("the reader would wait")
 	}
 }
+
+func TestAModelWithNoChosenReleaseKeepsItsLastAndHoldsNoOtherBack(t *testing.T) {
+	liveAt := func(revision uint64, live ...string) *freshetv1.DescribeResponse {
+		all := []*freshetv1.Release{{Name: "base"}, {Name: "v2"}, {Name: "ads", Model: "ads"}, {Name: "ads-v2", Model: "ads"}}
+		for _, name := range live {
+			releaseNamed(all, name).LiveIn = []string{"asia"}
+		}
+		return &freshetv1.DescribeResponse{Site: "asia", ReleasesRevision: revision, Releases: all, ReleasesUnconfirmed: len(live) < 2}
+	}
+	heard := releases{}.updated(liveAt(7, "base", "ads-v2")).updated(liveAt(8)).updated(liveAt(9, "v2"))
+	if heard.live() != "v2" || heard.liveInPlaceOf("ads") != "ads-v2" {
+		t.Errorf("%s and %s are live", heard.live(), heard.liveInPlaceOf("ads"))
+	}
+}

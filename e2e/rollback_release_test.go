@@ -190,6 +190,17 @@ func TestADropEndsTheKilledImportOfItsTable(t *testing.T) {
 	c.checkOnlyFillingHasEnded()
 }
 
+func TestARescueEndsTheImportThatTheBackupCaughtRunning(t *testing.T) {
+	c := startForRankers(t)
+	checkpoint := c.killImport("items")
+	backups := c.backUpOrigin()
+	c.awaitCommand("import", checkpoint)
+	c.awaitRegionRows(70_000 + 3)
+	c.restoreAndOverride(backups)
+	c.mustCommand("reopen")
+	c.checkOnlyFillingHasEnded()
+}
+
 func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {
 	c := startForRankersWithHistory(t)
 	c.mustCommand("release", "create", "v2")

@@ -171,7 +171,7 @@ func (e Edit) update(name string, release Release) {
 func (e Edit) callOffSwitchesTo(name string) {
 	for key, present := range e.draft.Switches {
 		if present.Next == name {
-			e.draft.Switches[key] = Switch{Live: present.Live, Revision: present.Revision, NextRevision: e.revision}
+			e.draft.Switches[key] = Switch{Live: present.Live, Was: present.Was, Revision: present.Revision, NextRevision: e.revision}
 		}
 	}
 }

@@ -102,7 +102,7 @@ func (c *Catalog) absorb(lost *Catalog, shared, revision uint64, poll Poll) {
 		}
 	}
 	c.absorbModels(lost)
-	c.absorbReleases(lost, poll)
+	c.absorbReleases(lost, shared, poll)
 	if lost.AnyBound() > c.AnyBound() {
 		c.LongestBound = lost.AnyBound()
 	}

@@ -22,12 +22,20 @@ func (c *Catalog) LastCompletionBeyond(earlier *Catalog) (last row.Version) {
 	return last
 }
 
-// lastFilled returns a version of group 0. The release must have been completed.
-func (r Release) lastFilled() row.Version { return slices.Concat(r.Latest, r.Filled, r.Versions)[0] }
+// lastFilled returns a version of group 0, or zero.
+func (r Release) lastFilled() row.Version {
+	return slices.Concat(r.Latest, r.Filled, r.Versions, []row.Version{0})[0]
+}
 
 // filledSince reports whether r is the same completion as before, with later rows.
 func (r Release) filledSince(before Release) bool {
-	return len(r.Versions) > 0 && r.SameCompletion(before) && r.lastFilled() > before.lastFilled()
+	return r.SameCompletion(before) && r.lastFilled() > before.lastFilled()
+}
+
+// filledApartFrom is filledSince for a record that may have had other rows itself since the two parted, at the revision shared.
+func (r Release) filledApartFrom(other Release, shared uint64) bool {
+	changedSince := r.Changed > shared && len(r.Latest) > 0 && r.lastFilled() != other.lastFilled()
+	return r.filledSince(other) || changedSince && r.SameCompletion(other)
 }
 
 func (r Release) completedSince(before Release) bool {
@@ -35,7 +43,7 @@ func (r Release) completedSince(before Release) bool {
 }
 
 // absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
-func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
+func (c *Catalog) absorbReleases(lost *Catalog, shared uint64, poll Poll) {
 	if !lost.HasReleases() {
 		return
 	}
@@ -46,14 +54,14 @@ func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 		case c.hasNamesakeOf(lost, name):
 			continue
 		case !poll.RescueOver: // `freshet reopen` will hold the record against the rows
-		case theirs.filledSince(ours) && !c.IsLive(name):
+		case theirs.filledApartFrom(ours, shared) && !c.IsLive(name):
 			// The origin has only the rows of an earlier completion, and nobody has chosen to serve those.
 			ours.Changed = max(ours.Changed, theirs.Changed)
 			c.Releases[name] = ours.loadingAgain()
 			continue
 		case theirs.completedSince(ours) && ours.State == Complete:
 			continue
-		case theirs.completedSince(ours):
+		case theirs.completedSince(ours), theirs.State == Complete && ours.State == Loading:
 			// The origin has lost the completion, and so may have lost any of the rows.
 			theirs = theirs.loadingAgain()
 		case theirs.State == Retired && recorded && !ours.State.Ended():

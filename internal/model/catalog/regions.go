@@ -25,7 +25,7 @@ func (e Edit) ChooseForAll(model partition.Model) {
 	for _, region := range e.draft.Regions() {
 		if key := switchKey(model, region); e.draft.Switches[key].Was != "" {
 			own := e.draft.Switches[key]
-			own.Was, own.Revision = "", e.revision
+			own.Was, own.Next, own.Revision = "", "", e.revision
 			e.draft.Switches[key] = own
 		}
 	}
@@ -44,19 +44,16 @@ func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 		for _, region := range c.Regions() {
 			key, own := switchKey(model, region), before.SwitchOf(model, region)
 			newest = max(newest, own.Revision)
+			isRemoved := poll.agrees(func(file *Catalog) bool { return file.Relays[region] == nil })
+			if !isRemoved {
+				own = c.putBack(own)
+			}
 			switch {
-			case poll.agrees(func(file *Catalog) bool { return file.Relays[region] == nil }):
+			case isRemoved:
 				if own.Live != "" {
 					removed = append(removed, own)
 				}
-				was := cmp.Or(own.Live, own.Was)
-				if own.Next != "" { // the operator has chosen to leave that release
-					was = ""
-				}
-				own = Switch{Was: was, Revision: own.Revision}
-			case own.Live == "" && c.Releases[own.Was].State == Complete:
-				own.Live, own.Was = own.Was, ""
-				present = append(present, own)
+				own = own.removed()
 			case own.Live != "":
 				present = append(present, own)
 			case own.Next == "":
@@ -74,6 +71,27 @@ func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 		}
 	}
 }
+
+// removed returns what a region that has left the files remembers.
+func (s Switch) removed() Switch {
+	s.Live, s.Was = "", cmp.Or(s.Live, s.Was)
+	if s.Was == "" {
+		return Switch{Revision: s.Revision}
+	}
+	return s
+}
+
+// putBack undoes removed, unless the release can no longer be served.
+func (c *Catalog) putBack(s Switch) Switch {
+	if s.Live == "" && c.Releases[s.Was].State == Complete {
+		s.Live = s.Was
+	}
+	s.Was = ""
+	return s
+}
+
+// IsPending reports whether the region is to switch as soon as it is ready. That of a removed region rests until it is put back.
+func (s Switch) IsPending() bool { return s.Next != "" && s.Was == "" }
 
 // agreed returns the releases that all of some switches name, or none if they differ.
 func agreed(switches []Switch) Switch {

@@ -109,15 +109,23 @@ func TestALostSecondCompletionVoidsAReleaseUnlessItHasGoneLiveSince(t *testing.T
 	}
 }
 
-func TestARegionThatIsRemovedBeforeItsSwitchComesBackAsANewOne(t *testing.T) {
+func TestARegionThatIsRemovedBeforeItsSwitchGoesOnWithIt(t *testing.T) {
 	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
 	c = edited(t, c, func(e Edit) error {
 		return errors.Join(e.Promote("v2", "europe", true, true), e.Promote("v2", "asia", false, true))
 	})
 	files := filesOfTwoRegions()
 	delete(files.Files[0].Relays, "asia")
-	if got := c.Amend(files).Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != "v2" {
+	c = c.Amend(files)
+	if c.Switches["asia"].IsPending() || c.IsLive(BaseRelease) || c.Amend(files) != c {
+		t.Errorf("while it is removed: %+v", c.Switches)
+	}
+	if got := c.Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != BaseRelease || got.Next != "v2" || !got.IsPending() {
 		t.Errorf("asia has %+v", got)
+	}
+	retired := edited(t, c, func(e Edit) error { return e.Retire(BaseRelease) })
+	if got := retired.Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != "" || !got.IsPending() {
+		t.Errorf("once its release is retired, asia has %+v", got)
 	}
 }
 
@@ -128,5 +136,38 @@ func TestALostRollbackVoidsAWaitingRelease(t *testing.T) {
 	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return nil })}
 	if got := backup.Amend(files).Releases["v2"]; got.State != Loading {
 		t.Errorf("it has become %+v", got)
+	}
+}
+
+func TestALostRollbackVoidsAWaitingFirstRelease(t *testing.T) {
+	backup := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error {
+		return errors.Join(e.Promote("v2", "europe", true, false), e.Promote("v2", "asia", true, false))
+	})
+	rolledBack := edited(t, backup, func(e Edit) error { e.FinishRollback(BaseRelease, []row.Version{1 << 50}); return nil })
+	promoted := edited(t, rolledBack, func(e Edit) error { return e.Promote(BaseRelease, "asia", true, false) })
+	c, files := backup, filesOfTwoRegions()
+	files.RescueOver = true
+	for _, lost := range []*Catalog{rolledBack, promoted} {
+		files.Lost = []*Catalog{lost}
+		if c = c.Amend(files); c.Releases[BaseRelease].State != Loading {
+			t.Errorf("it has become %+v", c.Releases[BaseRelease])
+		}
+	}
+}
+
+func TestARollbackAfterTheRescueHidesNoLostCompletion(t *testing.T) {
+	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	backup = edited(t, backup, func(e Edit) error { return e.Complete("v2", []row.Version{1 << 49}) })
+	c := edited(t, backup, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 60}); return nil })
+	files := filesOfTwoRegions()
+	files.RescueOver = true
+	for want, change := range map[ReleaseState]func(Edit) error{
+		Loading:  func(e Edit) error { return e.Complete("v2", []row.Version{1 << 50}) },
+		Complete: func(e Edit) error { return e.Promote("v2", "asia", true, false) },
+	} {
+		files.Lost = []*Catalog{edited(t, backup, change)}
+		if got := c.Amend(files).Releases["v2"]; got.State != want {
+			t.Errorf("it has become %+v, want state %d", got, want)
+		}
 	}
 }

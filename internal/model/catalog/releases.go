@@ -83,7 +83,7 @@ func (r Release) ReadyAt(group int, frontier row.Version) bool {
 type Switch struct {
 	// Live is empty in a region that was removed, or for which none has been chosen yet. See regions.go.
 	Live string
-	// Was has the release that a removed region served. It serves that again if it is put back before the next promotion in all regions.
+	// Was has the release that a removed region served. It serves that again, and goes on to Next, if it is put back before the next promotion in all regions.
 	Was string `json:",omitzero"`
 	// Next, if set, is to become live once the region has all of it.
 	Next string `json:",omitzero"`

@@ -87,7 +87,6 @@ func overlayReleases(description *freshetv1.DescribeResponse, recorded *catalog.
 	description.ReleasesRevision = recorded.Revision
 	if description.Role != freshetv1.Role_ROLE_ORIGIN && recorded.CheckChosen(description.Site, recorded.ModelNames()...) != nil {
 		description.ReleasesUnconfirmed = true // or a new reader would take a first release for the live one
-		description.ReleasesRevision = 1       // and so would a running one, which now keeps the release that it last heard of
 	}
 	for _, name := range recorded.ReleaseNames() {
 		release := recorded.Releases[name]

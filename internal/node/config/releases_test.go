@@ -65,7 +65,7 @@ func TestTwoNamesWithOneHashAreRefused(t *testing.T) {
 }
 
 // A reader believes the highest revision, and takes a model with no live release to be on its first.
-func TestARegionWithNoChosenReleaseMovesNoRunningReader(t *testing.T) {
+func TestARegionWithNoChosenReleaseConfirmsNone(t *testing.T) {
 	describe := func(revision uint64, own catalog.Switch) *freshetv1.DescribeResponse {
 		description := &freshetv1.DescribeResponse{Role: freshetv1.Role_ROLE_RELAY, Site: "europe"}
 		overlayReleases(description, &catalog.Catalog{
@@ -74,7 +74,7 @@ func TestARegionWithNoChosenReleaseMovesNoRunningReader(t *testing.T) {
 		return description
 	}
 	listed, removed := describe(7, catalog.Switch{Live: "v2"}), describe(8, catalog.Switch{Was: "v2"})
-	if removed.ReleasesRevision > listed.ReleasesRevision || removed.ReleasesRevision == 0 || !removed.ReleasesUnconfirmed {
+	if removed.ReleasesRevision <= listed.ReleasesRevision || !removed.ReleasesUnconfirmed {
 		t.Errorf("after %v, the relay says %v", listed, removed)
 	}
 }

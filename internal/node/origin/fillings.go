@@ -60,6 +60,19 @@ func (o *origin) recordPastFilling(ctx context.Context, load uint64, name string
 	return err
 }
 
+// endFillings records that no import will go on filling some tables.
+func (o *origin) endFillings(ctx context.Context, tables ...string) error {
+	return (&releaseService{origin: o}).recordFilling(ctx, &freshetv1.RecordLoadRequest{Tables: tables, Finished: true})
+}
+
+// endRestoredFillings ends a rescue. A backup may have the beginning of an import, and no region hands back its end.
+// They do hand back the catalog, so one that is unfinished by that stays on record.
+func (o *origin) endRestoredFillings(ctx context.Context) error {
+	known := o.replica.Catalog()
+	isLoading := func(table string) bool { return len(known.Releases[catalog.ReleaseOf(table)].Loads) > 0 }
+	return o.endFillings(ctx, slices.DeleteFunc(known.Names(), isLoading)...)
+}
+
 // importSteps returns a step for each release that a request names.
 func (s *releaseService) importSteps(ctx context.Context, request *freshetv1.RecordLoadRequest) map[string]ledger.ImportStep {
 	var poll catalog.Poll

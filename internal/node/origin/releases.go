@@ -149,8 +149,7 @@ func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.Reco
 // CompleteRelease is part of the ReleaseService.
 func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1.CompleteReleaseRequest) (*freshetv1.CompleteReleaseResponse, error) {
 	if request.Force {
-		filled := &freshetv1.RecordLoadRequest{Tables: fullNames(s.origin.replica.Catalog(), request.Name), Finished: true}
-		if err := s.recordFilling(ctx, filled); err != nil {
+		if err := s.origin.endFillings(ctx, fullNames(s.origin.replica.Catalog(), request.Name)...); err != nil {
 			return nil, asStatus(err)
 		}
 	}
@@ -269,7 +268,7 @@ func (s *releaseService) promoteWhenReady(ctx context.Context) {
 		attempt, cancel := context.WithTimeout(ctx, recordTimeout)
 		_, _ = s.record(attempt, func(known *catalog.Catalog, edit catalog.Edit) error { // the next tick tries again
 			for region, present := range known.AllSwitches {
-				if present.Next == "" {
+				if !present.IsPending() {
 					continue
 				}
 				ready := isReady(state, known, present.Next, region) && s.checkNotRolledBackInPart(present.Next) == nil
@@ -289,7 +288,7 @@ func awaitsRegion(known *catalog.Catalog) bool {
 		return false
 	}
 	for _, present := range known.Switches {
-		if known.Releases[present.Next].State == catalog.Complete {
+		if present.IsPending() && known.Releases[present.Next].State == catalog.Complete {
 			return true
 		}
 	}

@@ -97,6 +97,11 @@ func (o *origin) Reopen(ctx context.Context, request *freshetv1.ReopenRequest) (
 	if err := o.dropEndedReleases(ctx, number); err != nil {
 		return nil, err
 	}
+	if number == 0 {
+		if err := o.endRestoredFillings(ctx); err != nil {
+			return nil, asStatus(err)
+		}
+	}
 	if _, err := o.proposeAndWait(ctx, number, entry); err != nil {
 		return nil, asStatus(err)
 	}

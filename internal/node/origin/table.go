@@ -165,8 +165,7 @@ func (o *origin) Drop(ctx context.Context, request *freshetv1.DropRequest) (*fre
 	}
 	version, err := o.proposeAndWait(ctx, int(request.Group), entry)
 	if err == nil && request.Group == 0 && request.Release == "" { // no import will ever finish filling the table
-		givenUp := &freshetv1.RecordLoadRequest{Tables: []string{catalog.Recorded(request.Table)}, Finished: true}
-		err = (&releaseService{origin: o}).recordFilling(ctx, givenUp)
+		err = o.endFillings(ctx, catalog.Recorded(request.Table))
 	}
 	return &freshetv1.DropResponse{Version: version}, asStatus(err)
 }

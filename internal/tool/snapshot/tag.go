@@ -104,11 +104,14 @@ func (m *importer) tag(ctx context.Context, b *block, value []byte) error {
 var recordMark = tag([]byte("trained\x01"))
 
 // toTag returns the write that adds a tag and voids any record, unless the origin needs neither.
+// A salvage brings its weights' own record with it, so it leaves alone a row that has their tag.
 func (m *importer) toTag(ctx context.Context, table client.Table, ours tag, inEval bool) ([]client.Batch, error) {
 	id := tagsID(table, m.ids.partitions)
 	live, err := readLayer(ctx, m.Origin, table, id)
 	tags := decodeTags(table.Format, live)
-	if err != nil || slices.Contains(tags, ours) && (!inEval || slices.Contains(tags, ours.inEval())) && tags[0] != recordMark {
+	isTagged := slices.Contains(tags, ours) && (!inEval || slices.Contains(tags, ours.inEval()))
+	isSalvage := m.publisher == nil
+	if err != nil || isTagged && (isSalvage || tags[0] != recordMark) {
 		return nil, err
 	}
 	tags = slices.DeleteFunc(tags, func(other tag) bool { return other == ours || other == recordMark })

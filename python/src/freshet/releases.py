@@ -1,5 +1,6 @@
 """Releases are the training runs of a model. Each has tables of its own, named like "items@v2"."""
 
+from copy import deepcopy
 from dataclasses import dataclass, field, replace
 
 from freshet.errors import FreshetError
@@ -49,11 +50,24 @@ class Releases:
         overrules_host = knows and self.source.role == ROLE_HOST and description.role != ROLE_HOST
         if description.releases_revision <= self.revision and not overrules_host:
             return replace(self, confirmed=confirmed, first_live=self.first_live or (self.live if knows else None))
+        description = self._with_last_choices(description)
         live = _live_in_place_of(BASE, description)
         states: dict[str, int] = {each.name: each.state for each in description.releases}
         first_live = self.first_live or (live if knows else None)
         revision = description.releases_revision
         return Releases(revision, live, states or Releases().states, description, confirmed, first_live)
+
+    def _with_last_choices(self, description: DescribeResponse) -> DescribeResponse:
+        """A model for which the region has no release chosen keeps the one that was last live."""
+        if not self.confirmed:
+            return description
+        description, site = deepcopy(description), description.site
+        chosen = {each.model for each in description.releases if site in each.live_in}
+        were_live = {each.name for each in self.source.releases if site in each.live_in}
+        for each in description.releases:
+            if each.name in were_live and each.model not in chosen:
+                each.live_in.append(site)
+        return description
 
     def live_in_place_of(self, name: str) -> str:
         """The live release of the model that some release belongs to.

@@ -68,3 +68,13 @@ def test_a_reader_that_reaches_no_relay_hears_of_a_switch_from_its_hosts(cluster
         )
         reader._doubt.set()
         eventually(lambda: reader.live().release == "v2")
+
+
+def test_a_model_with_no_chosen_release_keeps_its_last_and_holds_no_other_back():
+    heard = Releases()
+    for revision, live in enumerate([("base", "ads-v2"), (), ("v2",)], 7):
+        description = DescribeResponse(site="asia", releases_revision=revision, releases_unconfirmed=len(live) < 2)
+        for name, model in {"base": "", "v2": "", "ads": "ads", "ads-v2": "ads"}.items():
+            description.releases.add(name=name, model=model, live_in=["asia"] * (name in live))
+        heard = heard.updated(description)
+    assert (heard.live, heard.live_in_place_of("ads")) == ("v2", "ads-v2")

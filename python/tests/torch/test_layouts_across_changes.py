@@ -214,6 +214,18 @@ def test_a_salvage_leaves_the_layout_of_the_weights_that_the_origin_has(eventual
         assert is_described(publisher, "tower", old)
 
 
+def test_a_salvage_leaves_a_mirrors_record_of_its_options(eventually, tmp_path):
+    tables = [*dense("tower"), {"name": "users", "format": "fp32", "dimension": 4}]
+    with Cluster(tables) as cluster, Publisher(cluster.origin_addresses, "trainer") as publisher:
+        freshet.torch.attach(publisher, [], {"tower": matrix(4, 8), "users": nn.EmbeddingBag(2, 4)}).close()
+        id = tags_id(publisher.table("tower"), publisher._origin(lambda: True)._partitions)
+        recorded = read(publisher, "tower", id)
+        wait_for_the_host(cluster, eventually, {id: recorded})
+        salvage(cluster, tmp_path / "saved")
+        run(cluster, "import", tmp_path / "saved")
+        assert np.array_equal(read(publisher, "tower", id), recorded)
+
+
 def wait_for_the_host(cluster, eventually, rows):
     with Reader(cluster.relay_addresses) as reader:
         (host,) = (host.node for host in reader._routes.hosts() if host.node.address == cluster.hosts[0].address)
