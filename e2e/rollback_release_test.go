@@ -201,6 +201,43 @@ func TestARescueEndsTheImportThatTheBackupCaughtRunning(t *testing.T) {
 	c.checkOnlyFillingHasEnded()
 }
 
+func TestTheMiddleOfARollbackPassesForNoWholeRelease(t *testing.T) {
+	plan := smallest()
+	plan.Settings = rankerSettings + "\nstaleness: {target: 10s, bound: 15s}"
+	c, export := startWithHistory(t, plan), t.TempDir()
+	c.fillRelease("v2", 2)
+	c.mustCommand("import", c.checkpointOf(2, 40_000, 8), "--release", "v2")
+	c.mustCommand("release", "complete", "v2")
+	whole := c.awaitRestorePoint()
+	c.mustCommand("import", c.checkpointOf(3, 100, 8), "--release", "v2", "--others", "delete")
+	c.awaitStatus(`v2 +complete +ready`)
+	c.must(c.SetBudget(c.ctx, "europe", 100e3))
+	rollingBack := c.launch("rollback", "--release", "v2", "--to", whole)
+	c.awaitStatus(`rollback of v2 `)
+	halfWay := c.awaitRestorePoint()
+	c.mustCommand("export", export, "--release", "v2")
+	c.must(c.SetBudget(c.ctx, "europe", 1e9))
+	c.must(rollingBack.Wait())
+
+	c.refusedRollback("still being filled", "--release", "v2", "--to", halfWay)
+	c.mustCommand("rollback", "--release", "v2", "--resume-writers")
+	c.checkCommandRefused("the export lacks", "import", export)
+}
+
+func TestAnExportOfARetiredReleaseIsRefusedWithARemedyThatExists(t *testing.T) {
+	c, export := startForRankers(t), t.TempDir()
+	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.fillRelease("v2", 2)
+	c.fillRelease("v3", 3)
+	c.switchTo("v2", 2)
+	c.mustCommand("export", export)
+	c.mustCommand("release", "retire", "base", "--force")
+	c.checkCommandRefused("release base, which is retired for good", "import", export)
+	c.mustCommand("release", "abort", "v3")
+	c.checkCommandRefused("release v3, which is retired for good", "import", export)
+	c.mustCommand("import", export, "--table", "items@v2,tower@v2")
+}
+
 func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {
 	c := startForRankersWithHistory(t)
 	c.mustCommand("release", "create", "v2")

@@ -244,7 +244,7 @@ type Completion struct {
 	Filled []uint64 `protobuf:"fixed64,6,rep,packed,name=filled,proto3" json:"filled,omitempty"`
 	// An import into it is unfinished, or the cluster's first load is running.
 	Importing bool `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`
-	// The newest imports into tables that were empty, or live nowhere.
+	// The newest imports into tables that were empty, or live nowhere, and the newest first publishes and rollbacks.
 	Fillings      []*Filling `protobuf:"bytes,8,rep,name=fillings,proto3" json:"fillings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

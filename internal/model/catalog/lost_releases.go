@@ -34,7 +34,7 @@ func (r Release) filledSince(before Release) bool {
 
 // filledApartFrom is filledSince for a record that may have had other rows itself since the two parted, at the revision shared.
 func (r Release) filledApartFrom(other Release, shared uint64) bool {
-	changedSince := r.Changed > shared && len(r.Latest) > 0 && r.lastFilled() != other.lastFilled()
+	changedSince := r.Changed > shared && r.LastRefilled() != 0 && r.lastFilled() != other.lastFilled()
 	return r.filledSince(other) || changedSince && r.SameCompletion(other)
 }
 

@@ -74,6 +74,11 @@ func (r Release) SameCompletion(other Release) bool {
 	return r.State == other.State && r.Created == other.Created && slices.Equal(r.Versions, other.Versions)
 }
 
+// LastRefilled returns group 0's version when the release last got rows that a switch waits for, after its first completion. It is zero if it has got none.
+func (r Release) LastRefilled() row.Version {
+	return slices.Concat(r.Latest, r.Filled, []row.Version{0})[0]
+}
+
 // ReadyAt is HeldAt for a switch, which also waits for the rows that later completions cover.
 func (r Release) ReadyAt(group int, frontier row.Version) bool {
 	return r.HeldAt(group, frontier) && (group >= len(r.Latest) || frontier >= r.Latest[group])

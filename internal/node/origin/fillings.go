@@ -60,7 +60,18 @@ func (o *origin) recordPastFilling(ctx context.Context, load uint64, name string
 	return err
 }
 
-// endFillings records that no import will go on filling some tables.
+// beginRestoring records a rollback as a filling. Until it ends, the release has rows of two times, or lacks some.
+func (o *origin) beginRestoring(ctx context.Context, r ledger.Rollback) error {
+	versions, err := (&releaseService{origin: o}).takeVersions(ctx)
+	if err != nil {
+		return err
+	}
+	step := ledger.ImportStep{ID: r.ID, Release: r.Release, Unserved: o.ledgers[0].TablesOf(r.Release), Versions: versions}
+	_, err = o.proposeAndWait(ctx, 0, ledger.ImportEntry(step))
+	return err
+}
+
+// endFillings records that nothing will go on filling some tables.
 func (o *origin) endFillings(ctx context.Context, tables ...string) error {
 	return (&releaseService{origin: o}).recordFilling(ctx, &freshetv1.RecordLoadRequest{Tables: tables, Finished: true})
 }
@@ -105,13 +116,13 @@ func (s *releaseService) importSteps(ctx context.Context, request *freshetv1.Rec
 
 // checkNoFillingAt refuses a rollback to a time at which an import was filling the release.
 func (o *origin) checkNoFillingAt(release string, to time.Time) error {
-	const refused = "release %s was still being filled at %s, and had only a part of that import, which began at %s and %s: choose another time, or add --force"
+	const refused = "release %s was still being filled at %s, and had only a part of that import, first publish or rollback, which began at %s and %s: choose another time, or add --force"
 	for _, filling := range o.ledgers[0].Fillings() {
 		for group, began := range filling.Began {
 			switch {
 			case filling.Release != release || !to.After(began.Time()):
 			case filling.Ended == nil:
-				return refusal(refused+". If that import was given up, `freshet release complete %[1]s --force` ends it for the times to come",
+				return refusal(refused+". If it was given up, `freshet release complete %[1]s --force` ends it for the times to come",
 					release, formatTime(to), formatTime(began.Time()), "has not finished")
 			case !to.After(filling.Ended[group].Time()):
 				return refusal(refused, release, formatTime(to), formatTime(began.Time()), "ended at "+formatTime(filling.Ended[group].Time()))

@@ -88,7 +88,7 @@ func (m *member) mayServePartOf(now time.Duration, known *catalog.Catalog, name 
 	release, said := known.Releases[name], m.report.Releases
 	mayAnswer := m.lost(now) && now-m.heard < boundOf(known, release) && serves(m.report, release.Model) && said.GetRevision() >= release.Created
 	hadAll := said.GetRevision() >= release.Changed && slices.Contains(said.GetHeld(), name)
-	return len(release.Filled) > 0 && mayAnswer && !hadAll
+	return release.LastRefilled() != 0 && mayAnswer && !hadAll
 }
 
 // boundOf is zero for a model with none. No wait would make a host of that refuse.
@@ -104,7 +104,7 @@ func boundOf(known *catalog.Catalog, release catalog.Release) time.Duration {
 func (r *Relay) recalledMayServePartOf(now time.Duration, name string) bool {
 	release := r.known.Releases[name]
 	bound := boundOf(r.known, release)
-	if len(release.Filled) == 0 || now-r.recalledAt >= bound || time.Since(release.Filled[0].Time()) >= bound {
+	if release.LastRefilled() == 0 || now-r.recalledAt >= bound || time.Since(release.LastRefilled().Time()) >= bound {
 		return false
 	}
 	for host := range r.recalled {

@@ -17,6 +17,7 @@ const kindImport = 83
 const mostFillings = 256
 
 // Filling is an import into tables that were empty, or live nowhere, or that another filling had not finished.
+// A mirror's first publish counts as one, and so does a rollback.
 type Filling struct {
 	// ID is the same in every run of the import.
 	ID      uint64

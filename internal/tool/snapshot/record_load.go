@@ -62,9 +62,13 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 	return m.Origin.RecordLoad(ctx, request)
 }
 
-// needsNoCompletion reports whether a release is its model's first, and live. It is served as it is, and no later step would end the record of its import.
+// needsNoCompletion reports whether a release is the only live one of its model. It is
+// served as it is, and no later step would end the record of its import.
 func (m *importer) needsNoCompletion(name string) bool {
-	isLiveNowhere := func(release *freshetv1.Release) bool { return release.Name == name && len(release.LiveIn) == 0 }
-	isFirst := name == catalog.BaseRelease || name == m.Origin.ModelOf(name)
-	return isFirst && !slices.ContainsFunc(m.Origin.Releases(), isLiveNowhere)
+	return !slices.ContainsFunc(m.Origin.Releases(), func(other *freshetv1.Release) bool {
+		if other.Name == name {
+			return len(other.LiveIn) == 0 || catalog.ReleaseState(other.State) != catalog.Complete
+		}
+		return len(other.LiveIn) > 0 && m.Origin.ModelOf(other.Name) == m.Origin.ModelOf(name)
+	})
 }

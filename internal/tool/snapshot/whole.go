@@ -68,7 +68,7 @@ func isBefore(byGroup []uint64, p int, version uint64) bool {
 	return len(byGroup) > 0 && version < byGroup[partition.ID(p).Group(len(byGroup))]
 }
 
-// meetsFilling reports whether a first import was under way at any of a partition's versions from first to last.
+// meetsFilling reports whether a filling was under way at any of a partition's versions from first to last.
 func meetsFilling(release *freshetv1.Completion, p int, first, last uint64) bool {
 	return slices.ContainsFunc(release.Fillings, func(filling *freshetv1.Filling) bool {
 		return !isBefore(filling.Began, p, last) && (len(filling.Ended) == 0 || isBefore(filling.Ended, p, first))
@@ -112,8 +112,9 @@ func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unprove
 			isEarly := isBefore(release.Filled, s.listed.partition, s.listed.First)
 			isWhole := isOwn && !isEarly && s.listed.Release == wasComplete
 			if release.Release == release.Model { // a first release is never loading, so even an older export has all of it
-				isWhole = s.listed.Release != wasImporting && !meetsFilling(release, s.listed.partition, s.listed.First, s.listed.Last)
+				isWhole = s.listed.Release != wasImporting
 			}
+			isWhole = isWhole && !meetsFilling(release, s.listed.partition, s.listed.First, s.listed.Last)
 			if !isWhole && !slices.Contains(unproved, table) {
 				unproved = append(unproved, table)
 			}
