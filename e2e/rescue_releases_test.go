@@ -43,6 +43,22 @@ func TestABackupFromTheMiddleOfALoadIsNotReopenedAsTheRelease(t *testing.T) {
 	c.awaitRanking(3, c.reader("europe").Live)
 }
 
+func TestAReleaseWhoseImportWasLostIsNotCompletedUnasked(t *testing.T) {
+	c := startForRankers(t)
+	c.fillRelease("v2", 2)
+	c.fillRelease("v3", 3)
+	backups, rest := c.backUpOrigin(), c.checkpointOf(2, 200, 8)
+	c.awaitCommand("import", rest, "--release", "v2")
+	c.awaitRegionRows(200 + 100 + 2*3)
+	c.expectNothingToRepair() // by its end, the relays have the catalog
+	c.restoreAndOverride(backups)
+	c.mustCommand("reopen")
+	c.mustCommand("release", "complete", "v3")
+	c.checkCommandRefused("restored after its import", "release", "complete", "v2")
+	c.mustCommand("import", rest, "--release", "v2")
+	c.mustCommand("release", "complete", "v2")
+}
+
 func TestAReleaseThatWasSalvagedOnlyInPartGoesBackToLoading(t *testing.T) {
 	c := startForRankers(t)
 	c.mustCommand("import", c.checkpointOf(1, 100, 4))

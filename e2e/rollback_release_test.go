@@ -231,10 +231,10 @@ func TestAnExportOfARetiredReleaseIsRefusedWithARemedyThatExists(t *testing.T) {
 	c.fillRelease("v3", 3)
 	c.switchTo("v2", 2)
 	c.mustCommand("export", export)
-	c.mustCommand("release", "retire", "base", "--force")
-	c.checkCommandRefused("release base, which is retired for good", "import", export)
 	c.mustCommand("release", "abort", "v3")
 	c.checkCommandRefused("release v3, which is retired for good", "import", export)
+	c.mustCommand("release", "retire", "base", "--force")
+	c.checkCommandRefused("release base, which is retired for good", "import", export)
 	c.mustCommand("import", export, "--table", "items@v2,tower@v2")
 }
 

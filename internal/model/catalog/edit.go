@@ -143,12 +143,16 @@ func (e Edit) Complete(name string, versions []row.Version) error {
 	return nil
 }
 
-// Void takes back that a release is complete, once an override may have lost some of its rows.
+// Void takes back that a release is complete, or that its import has finished, once an override may have lost some of its rows.
 // No host answers from it, and no region switches to it, until it is completed and promoted again.
 func (e Edit) Void(name string) error {
 	release, err := e.inUse(name)
 	if err != nil {
 		return err
+	}
+	if release.State == Loading && len(release.Written) > 0 {
+		release.Loads = copyOf(release.Loads)
+		release.Loads[lostLoad] = slices.Sorted(maps.Keys(e.draft.TablesOf(name)))
 	}
 	e.update(name, release.loadingAgain())
 	e.callOffSwitchesTo(name)
@@ -156,7 +160,7 @@ func (e Edit) Void(name string) error {
 }
 
 func (r Release) loadingAgain() Release {
-	r.State, r.Versions, r.Latest, r.Filled = Loading, nil, nil, nil
+	r.State, r.Versions, r.Latest, r.Filled, r.Written = Loading, nil, nil, nil, nil
 	return r
 }
 

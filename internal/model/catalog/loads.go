@@ -14,12 +14,19 @@ import (
 // maxLoadBytes bounds the names in all records of unfinished imports, since a catalog must fit in a frame.
 const maxLoadBytes = 256 << 10
 
+// lostLoad stands for finished imports of which an override may have lost rows. Any later import of a table makes up for it.
+const lostLoad = "lost in a restore"
+
 // UnfinishedLoads names the imports that are running or were interrupted, in order.
 func (r Release) UnfinishedLoads() []string { return slices.Sorted(maps.Keys(r.Loads)) }
 
 func (r Release) checkLoaded(name string) error {
 	if len(r.Loads) == 0 {
 		return nil
+	}
+	if lost := r.Loads[lostLoad]; len(lost) > 0 {
+		return fmt.Errorf("release %s may lack rows, since the origin was restored after its import: import table %s again, "+
+			"or run `freshet release complete %[1]s --force` if it has all that it needs", name, lost[0])
 	}
 	return fmt.Errorf("release %s may lack rows, since the import of %q has not finished: wait for it or run it again, "+
 		"or run `freshet release complete %[1]s --force` if its rows are not needed", name, r.UnfinishedLoads()[0])
@@ -53,10 +60,13 @@ func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
 			continue
 		}
 		release.Loads = copyOf(release.Loads)
-		release.Loads[load] = slices.DeleteFunc(slices.Clone(release.Loads[load]), func(table string) bool { return slices.Contains(shortNames, table) })
-		if len(release.Loads[load]) == 0 {
-			delete(release.Loads, load)
+		for _, load := range []string{load, lostLoad} {
+			release.Loads[load] = slices.DeleteFunc(slices.Clone(release.Loads[load]), func(table string) bool { return slices.Contains(shortNames, table) })
+			if len(release.Loads[load]) == 0 {
+				delete(release.Loads, load)
+			}
 		}
+		release.Written = versions
 		if e.draft.AwaitsSwitch(name) {
 			release.Latest = versions
 		}
@@ -74,8 +84,11 @@ func (c *Catalog) AwaitsSwitch(name string) bool {
 
 // FinishRollback is FinishLoad for the rows that a rollback has restored.
 func (e Edit) FinishRollback(name string, versions []row.Version) {
-	if release := e.draft.Releases[name]; e.draft.AwaitsSwitch(name) {
-		release.Latest = versions
+	if release := e.draft.Releases[name]; release.State == Complete {
+		release.Written = versions
+		if e.draft.AwaitsSwitch(name) {
+			release.Latest = versions
+		}
 		e.update(name, release)
 	}
 }

@@ -57,7 +57,7 @@ func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 			case own.Live != "":
 				present = append(present, own)
 			case own.Next == "":
-				unchosen = append(unchosen, key)
+				unchosen = append(unchosen, region)
 			}
 			c.Switches[key] = own
 		}
@@ -66,8 +66,13 @@ func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 		}
 		inherited := agreed(present)
 		inherited.Revision = newest
-		for _, key := range unchosen {
-			c.Switches[key] = inherited
+		for _, region := range unchosen {
+			own := inherited
+			// A new region serves nothing until it has every row. One that has run before may be ready without this release's.
+			if before.Relays[region] != nil && own.Next == "" {
+				own.Live, own.Next = "", own.Live
+			}
+			c.Switches[switchKey(model, region)] = own
 		}
 	}
 }

@@ -23,8 +23,9 @@ func TestANewRegionInheritsOnlyWhatAllPresentRegionsServe(t *testing.T) {
 		t.Errorf("after a promotion: %v", chosen.Switches)
 	}
 	delete(files.Files[0].Relays, "asia")
-	for _, before := range []*Catalog{canary, c} {
-		if after := before.Amend(files); after.Switches["us"].Live != BaseRelease || after.IsLive("v2") {
+	for before, want := range map[*Catalog]Switch{canary: {Live: BaseRelease}, c: {Next: BaseRelease}} {
+		after := before.Amend(files)
+		if got := after.Switches["us"]; got.Live != want.Live || got.Next != want.Next || after.IsLive("v2") || after.Amend(files) != after {
 			t.Errorf("once the canary's region is removed: %v", after.Switches)
 		}
 	}
@@ -88,7 +89,7 @@ func TestAPromotionInAllRegionsHoldsForOneThatIsPutBackAfterARestore(t *testing.
 	delete(files.Files[0].Relays, "asia")
 	backup := canary.Amend(files)
 	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.ChooseForAll(partition.BaseModel); return nil })}
-	if got := backup.Amend(files).Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != BaseRelease {
+	if got := backup.Amend(files).Amend(filesOfTwoRegions()).Switches["asia"]; got.Live != "" || got.Next != BaseRelease {
 		t.Errorf("asia has %+v", got)
 	}
 }
@@ -169,5 +170,15 @@ func TestARollbackAfterTheRescueHidesNoLostCompletion(t *testing.T) {
 		if got := c.Amend(files).Releases["v2"]; got.State != want {
 			t.Errorf("it has become %+v, want state %d", got, want)
 		}
+	}
+}
+
+func TestASwitchBackWaitsForARollbackThatEndedWhileItsReleaseWasLiveEverywhere(t *testing.T) {
+	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error {
+		return errors.Join(e.Promote("v2", "europe", true, false), e.Promote("v2", "asia", true, false))
+	})
+	rolledBack := edited(t, c, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return nil })
+	if v2 := rolledBack.Releases["v2"]; v2.ReadyAt(0, 1<<49) || !v2.HeldAt(0, 1<<49) || !v2.ReadyAt(0, 1<<50) || rolledBack.HasCompletionsBeyond(c) {
+		t.Errorf("it has become %+v", v2)
 	}
 }

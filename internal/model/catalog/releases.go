@@ -58,9 +58,12 @@ type Release struct {
 	// Filled has the same for the last time that it was completed again, or that an import ended while it was live nowhere.
 	// Before then it may have lacked rows, so going back further deletes none unasked.
 	Filled []row.Version `json:",omitempty"`
+	// Written has the same for the last time that any import or rollback ended. A switch waits for those rows too, since a release
+	// that was live everywhere may be left and promoted again. But a complete release is whole without them.
+	Written []row.Version `json:",omitempty"`
 	// Loads has the imports that have begun and not finished, by name, each with the short names of its tables. See loads.go.
 	Loads map[string][]string `json:",omitempty"`
-	// Changed is the revision that last changed Versions, Latest or Loads. What a node said of the release before it knew that one is void.
+	// Changed is the revision that last changed Versions, Latest, Written or Loads. What a node said of the release before it knew that one is void.
 	Changed uint64 `json:",omitzero"`
 }
 
@@ -81,7 +84,8 @@ func (r Release) LastRefilled() row.Version {
 
 // ReadyAt is HeldAt for a switch, which also waits for the rows that later completions cover.
 func (r Release) ReadyAt(group int, frontier row.Version) bool {
-	return r.HeldAt(group, frontier) && (group >= len(r.Latest) || frontier >= r.Latest[group])
+	hasReached := func(versions []row.Version) bool { return group >= len(versions) || frontier >= versions[group] }
+	return r.HeldAt(group, frontier) && hasReached(r.Latest) && hasReached(r.Written)
 }
 
 // Switch says which release a region serves.

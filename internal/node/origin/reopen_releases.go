@@ -25,7 +25,7 @@ func (o *origin) checkCatalogWhole(ctx context.Context, others *siblings) error 
 	return nil
 }
 
-// releasesToVoid lists the complete releases of which a closed group may lack rows. Unless forced, it fails
+// releasesToVoid lists the complete or imported releases of which a closed group may lack rows. Unless forced, it fails
 // for one that rankers read, and for one whose rows nobody has tried to salvage.
 func (o *origin) releasesToVoid(number int, force bool) (void []string, _ error) {
 	known := o.replica.Catalog()
@@ -35,14 +35,17 @@ func (o *origin) releasesToVoid(number int, force bool) (void []string, _ error)
 		if len(versions) > 0 && len(release.Latest) > 0 {
 			versions = release.Latest
 		}
-		if release.State != catalog.Complete || number >= len(versions) {
+		if release.State == catalog.Loading {
+			versions = release.Written
+		}
+		if number >= len(versions) {
 			continue
 		}
 		for _, table := range fullNames(known, name) {
 			settings, _ := o.watcher.Current().RecordedTable(known, table) // one that is unknown is not retired
 			switch survival := o.ledgers[number].SurvivalOf(known.Tables[table], versions[number]); {
 			case survival == ledger.Whole, settings.Retired: // a retired table takes no salvage
-			case force, survival == ledger.PartlySalvaged && !isLive:
+			case force, release.State == catalog.Loading, survival == ledger.PartlySalvaged && !isLive:
 				void = append(void, name)
 			default:
 				return nil, grpcstatus.Errorf(codes.FailedPrecondition, "release %s is complete, but the origin has no rows of table %s, or not all: import a salvage that has them, "+

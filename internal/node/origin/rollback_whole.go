@@ -59,7 +59,7 @@ func (s *rollbackService) count(ctx context.Context, r ledger.Rollback) (total l
 
 // holdSwitchesBack follows a rollback's last row.
 func (s *rollbackService) holdSwitchesBack(ctx context.Context, release string) error {
-	if !s.origin.ledgers[0].Catalog().AwaitsSwitch(release) {
+	if s.origin.ledgers[0].Catalog().Releases[release].State != catalog.Complete {
 		return nil
 	}
 	releases := &releaseService{origin: s.origin, others: s.others}

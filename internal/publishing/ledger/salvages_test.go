@@ -169,6 +169,19 @@ func TestASalvageThatAResumedLogHasFedProvesNoLostCompletion(t *testing.T) {
 	expectAfter(fed, Whole)
 }
 
+func TestASalvageOfAnotherRestoreProvesNoLostCompletion(t *testing.T) {
+	if knownbug.StillFails(t, "has proved it") {
+		return
+	}
+	f := newForked(t)
+	third := f.history.Begin(history.Term{ID: TermID(8, true), After: f.fork})
+	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	f.mustApply(SalvagedEntry(afterTheLoss, Salvage{ID: 1, Position: third.At(f.lostAt(2))}, table, f.lostAt(2)), nil)
+	if f.SurvivalOf(table, f.lostAt(1)) == Whole {
+		t.Error("a history that never had the completion has proved it")
+	}
+}
+
 func TestAMergeAddsARowThoughAnotherWasDeletedBeforeTheOverride(t *testing.T) {
 	f := newForked(t)
 	f.mustApply(TermEntry(TermID(8, true)), nil)
