@@ -59,6 +59,21 @@ func TestAReleaseWhoseImportWasLostIsNotCompletedUnasked(t *testing.T) {
 	c.mustCommand("release", "complete", "v2")
 }
 
+func TestReopenAsksAboutAFirstReleaseThatWasFilledAnew(t *testing.T) {
+	c := startForRankers(t)
+	c.fillRelease("v2", 2)
+	c.switchTo("v2", 2)
+	backups := c.backUpOrigin()
+	c.awaitCommand("import", c.checkpointOf(3, 200, 4), "--release", "base")
+	c.awaitStatus(`base +complete +ready`)
+	c.restoreAndOverride(backups)
+	c.checkCommandRefused("release base is complete, but", "reopen")
+	c.mustCommand("reopen", "--force")
+	c.checkCommandRefused("still loading", "release", "promote", "base")
+	c.mustCommand("import", c.checkpointOf(3, 200, 4), "--release", "base")
+	c.switchTo("base", 3)
+}
+
 func TestAReleaseThatWasSalvagedOnlyInPartGoesBackToLoading(t *testing.T) {
 	c := startForRankers(t)
 	c.mustCommand("import", c.checkpointOf(1, 100, 4))

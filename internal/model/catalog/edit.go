@@ -151,8 +151,7 @@ func (e Edit) Void(name string) error {
 		return err
 	}
 	if release.State == Loading && len(release.Written) > 0 {
-		release.Loads = copyOf(release.Loads)
-		release.Loads[lostLoad] = slices.Sorted(maps.Keys(e.draft.TablesOf(name)))
+		release = e.withLoadOfAll(lostLoad, name)
 	}
 	e.update(name, release.loadingAgain())
 	e.callOffSwitchesTo(name)

@@ -14,8 +14,29 @@ import (
 // maxLoadBytes bounds the names in all records of unfinished imports, since a catalog must fit in a frame.
 const maxLoadBytes = 256 << 10
 
-// lostLoad stands for finished imports of which an override may have lost rows. Any later import of a table makes up for it.
-const lostLoad = "lost in a restore"
+// These loads are no imports. Any later import of their tables makes up for them.
+const (
+	// lostLoad stands for finished imports of which an override may have lost rows.
+	lostLoad = "lost in a restore"
+	// rollbackLoad is a rollback that has not ended. Group 0 knows that too, but regions hand back only the catalog.
+	rollbackLoad = "rollback"
+)
+
+// withLoadOfAll adds one of those. It names only so many tables, since it cannot be refused for its size.
+func (e Edit) withLoadOfAll(load, name string) Release {
+	const mostTables = 64
+	release, tables := e.draft.Releases[name], slices.Sorted(maps.Keys(e.draft.TablesOf(name)))
+	release.Loads = copyOf(release.Loads)
+	release.Loads[load] = tables[:min(len(tables), mostTables)]
+	return release
+}
+
+// BeginRollback keeps a release from being completed or promoted until FinishRollback.
+func (e Edit) BeginRollback(name string) {
+	if _, err := e.inUse(name); err == nil {
+		e.update(name, e.withLoadOfAll(rollbackLoad, name))
+	}
+}
 
 // UnfinishedLoads names the imports that are running or were interrupted, in order.
 func (r Release) UnfinishedLoads() []string { return slices.Sorted(maps.Keys(r.Loads)) }
@@ -23,6 +44,10 @@ func (r Release) UnfinishedLoads() []string { return slices.Sorted(maps.Keys(r.L
 func (r Release) checkLoaded(name string) error {
 	if len(r.Loads) == 0 {
 		return nil
+	}
+	if tables := r.Loads[rollbackLoad]; len(tables) > 0 {
+		return fmt.Errorf("release %s was being rolled back when the origin was lost: import table %s again, "+
+			"or run `freshet release complete %[1]s --force` to accept its rows", name, tables[0])
 	}
 	if lost := r.Loads[lostLoad]; len(lost) > 0 {
 		return fmt.Errorf("release %s may lack rows, since the origin was restored after its import: import table %s again, "+
@@ -60,7 +85,7 @@ func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
 			continue
 		}
 		release.Loads = copyOf(release.Loads)
-		for _, load := range []string{load, lostLoad} {
+		for _, load := range []string{load, lostLoad, rollbackLoad} {
 			release.Loads[load] = slices.DeleteFunc(slices.Clone(release.Loads[load]), func(table string) bool { return slices.Contains(shortNames, table) })
 			if len(release.Loads[load]) == 0 {
 				delete(release.Loads, load)
@@ -84,13 +109,17 @@ func (c *Catalog) AwaitsSwitch(name string) bool {
 
 // FinishRollback is FinishLoad for the rows that a rollback has restored.
 func (e Edit) FinishRollback(name string, versions []row.Version) {
-	if release := e.draft.Releases[name]; release.State == Complete {
-		release.Written = versions
-		if e.draft.AwaitsSwitch(name) {
-			release.Latest = versions
-		}
-		e.update(name, release)
+	release, err := e.inUse(name)
+	if err != nil {
+		return // it has been retired meanwhile
 	}
+	release.Loads = maps.Clone(release.Loads)
+	delete(release.Loads, rollbackLoad)
+	release.Written = versions
+	if e.draft.AwaitsSwitch(name) {
+		release.Latest = versions
+	}
+	e.update(name, release)
 }
 
 // ForgetLoads takes an operator's word that a release needs no more rows of its unfinished imports.

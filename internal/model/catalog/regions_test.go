@@ -182,3 +182,14 @@ func TestASwitchBackWaitsForARollbackThatEndedWhileItsReleaseWasLiveEverywhere(t
 		t.Errorf("it has become %+v", v2)
 	}
 }
+
+func TestARollbackThatWasLostHalfWayHoldsASwitchBack(t *testing.T) {
+	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
+	files := filesOfTwoRegions()
+	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.BeginRollback("v2"); return nil })}
+	promote := func(e Edit) error { return e.Promote("v2", "asia", true, false) }
+	if _, err := backup.Amend(files).Edit(0, promote); err == nil {
+		t.Error("it was promoted")
+	}
+	edited(t, files.Lost[0], func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return promote(e) })
+}

@@ -201,14 +201,12 @@ func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.
 			edit.ChooseForAll(known.ModelOfRelease(request.Name))
 		}
 		for _, region := range regions {
-			if err := edit.Promote(request.Name, region, isReady(state, known, request.Name, region), request.WhenReady); err != nil {
-				return err
-			}
+			refused := edit.Promote(request.Name, region, isReady(state, known, request.Name, region), request.WhenReady)
 			live := known.SwitchOf(known.ModelOfRelease(request.Name), region).Live
-			if live == request.Name {
+			if live == request.Name && refused == nil {
 				continue
 			}
-			if err := s.checkNotRolledBackInPart(request.Name); err != nil {
+			if err := cmp.Or(s.checkNotRolledBackInPart(request.Name), refused); err != nil {
 				return err
 			}
 			if regionOf(state, live, region).GetReadUnnamed() && !request.Force {

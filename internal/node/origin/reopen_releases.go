@@ -32,7 +32,7 @@ func (o *origin) releasesToVoid(number int, force bool) (void []string, _ error)
 	for _, name := range known.ReleaseNames() {
 		release, isLive := known.Releases[name], len(known.LiveIn(name)) > 0
 		versions := release.Versions
-		if len(versions) > 0 && len(release.Latest) > 0 {
+		if len(release.Latest) > 0 {
 			versions = release.Latest
 		}
 		if release.State == catalog.Loading {

@@ -109,7 +109,7 @@ func (r *rollbackRun) finishPhase(ctx context.Context) (next ledger.Rollback, er
 		next.Phase = ledger.Restoring
 		next.Total, err = r.stopAndCount(ctx)
 		if err == nil && next.Total.Restored+next.Total.Deleted > 0 {
-			err = r.service.origin.beginRestoring(ctx, r.record)
+			err = r.service.announceRestoring(ctx, r.record)
 		}
 	case ledger.Restoring:
 		next.Phase = ledger.Done

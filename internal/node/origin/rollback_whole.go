@@ -57,9 +57,23 @@ func (s *rollbackService) count(ctx context.Context, r ledger.Rollback) (total l
 	return total, err
 }
 
+// announceRestoring precedes a rollback's first row.
+func (s *rollbackService) announceRestoring(ctx context.Context, r ledger.Rollback) error {
+	known := s.origin.ledgers[0].Catalog()
+	mayGoLive := known.AwaitsSwitch(r.Release) || known.Releases[r.Release].State == catalog.Loading
+	if err := s.origin.beginRestoring(ctx, r); err != nil || !mayGoLive {
+		return err
+	}
+	_, err := (&releaseService{origin: s.origin, others: s.others}).record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
+		edit.BeginRollback(r.Release)
+		return nil
+	})
+	return err
+}
+
 // holdSwitchesBack follows a rollback's last row.
 func (s *rollbackService) holdSwitchesBack(ctx context.Context, release string) error {
-	if s.origin.ledgers[0].Catalog().Releases[release].State != catalog.Complete {
+	if !s.origin.ledgers[0].Catalog().HasReleases() {
 		return nil
 	}
 	releases := &releaseService{origin: s.origin, others: s.others}

@@ -74,7 +74,7 @@ func (s survived) afterCatalog(last, next []row.Version) survived {
 func (l *Ledger) completionsIn(logged *catalog.Catalog) (versions []row.Version) {
 	for _, name := range logged.ReleaseNames() {
 		release := logged.Releases[name]
-		for _, byGroup := range [][]row.Version{release.Versions, release.Latest} {
+		for _, byGroup := range [][]row.Version{release.Versions, release.Latest, release.Written} {
 			if l.group < len(byGroup) {
 				versions = append(versions, byGroup[l.group])
 			}
