@@ -185,8 +185,10 @@ func TestAClusterThatWasLoadedFromAnExportBesideAnImportCanBeRolledBack(t *testi
 func TestADropEndsTheKilledImportOfItsTable(t *testing.T) {
 	c := startForRankers(t)
 	c.killImport("items")
-	c.retire("items", true)
-	c.mustCommand("drop", "items", "--accept-data-loss")
+	for _, table := range []string{"items", "tower"} {
+		c.retire(table, true)
+		c.mustCommand("drop", table, "--accept-data-loss")
+	}
 	c.checkOnlyFillingHasEnded()
 }
 
