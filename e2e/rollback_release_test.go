@@ -3,6 +3,8 @@ package e2e
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/larkfeed/freshet/client"
@@ -216,6 +218,7 @@ func TestTheMiddleOfARollbackPassesForNoWholeRelease(t *testing.T) {
 	c.must(c.SetBudget(c.ctx, "europe", 100e3))
 	rollingBack := c.launch("rollback", "--release", "v2", "--to", whole)
 	c.awaitStatus(`rollback of v2 `)
+	c.checkCommandRefused("being rolled back", "release", "complete", "v2", "--force") // which must end no record
 	halfWay := c.awaitRestorePoint()
 	c.mustCommand("export", export, "--release", "v2")
 	c.must(c.SetBudget(c.ctx, "europe", 1e9))
@@ -238,6 +241,45 @@ func TestAnExportOfARetiredReleaseIsRefusedWithARemedyThatExists(t *testing.T) {
 	c.mustCommand("release", "retire", "base", "--force")
 	c.checkCommandRefused("release base, which is retired for good", "import", export)
 	c.mustCommand("import", export, "--table", "items@v2,tower@v2")
+}
+
+func TestAnExportGoesOnFromNoFileOfAReleasesEarlierCheckpoint(t *testing.T) {
+	c, export := startForRankers(t), t.TempDir()
+	c.fillRelease("v2", 2)
+	c.mustCommand("export", export)
+	c.must(os.Remove(filepath.Join(export, "manifest.json"))) // as if it was interrupted
+	c.mustCommand("import", c.checkpointOf(3, 100, 8), "--release", "v2")
+	c.mustCommand("export", export)
+	c.mustCommand("import", export)
+	c.switchTo("v2", 3)
+}
+
+func TestAKilledImportOfASalvageHoldsANewClustersReleaseBack(t *testing.T) {
+	c, rescued := startForRankers(t), t.TempDir()
+	c.mustCommand("release", "create", "v2")
+	c.mustCommand("import", c.checkpointOf(2, 5000, 4), "--release", "v2")
+	c.awaitRegionRows(5000 + 3)
+	c.stopAll(c.Hosts[0])
+	if output, err := c.salvage(rescued, c.Hosts[0].Data); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.awaitCommand("release", "create", "v2")
+	c.awaitTableKnown("items@v2", c.Origins)
+	importing := c.launch("import", rescued, "--table", "items@v2", "--rate", "1kbps")
+	c.await(func() error {
+		if completions, err := c.origin().Completions(c.ctx); err != nil || !completions[1].Importing {
+			return errors.Join(err, errors.New("the import is not on record"))
+		}
+		return nil
+	})
+	c.must(importing.Process.Kill())
+	_ = importing.Wait() // it was killed
+	c.checkCommandRefused("may lack rows", "release", "complete", "v2")
+	c.mustCommand("import", rescued, "--table", "items@v2")
+	c.mustCommand("import", rescued)
+	c.mustCommand("release", "complete", "v2")
 }
 
 func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {

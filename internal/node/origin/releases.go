@@ -148,11 +148,6 @@ func (s *releaseService) RecordLoad(ctx context.Context, request *freshetv1.Reco
 
 // CompleteRelease is part of the ReleaseService.
 func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1.CompleteReleaseRequest) (*freshetv1.CompleteReleaseResponse, error) {
-	if request.Force {
-		if err := s.origin.endFillings(ctx, fullNames(s.origin.replica.Catalog(), request.Name)...); err != nil {
-			return nil, asStatus(err)
-		}
-	}
 	versions, err := s.takeVersions(ctx)
 	if err != nil {
 		return nil, asStatus(err)
@@ -171,6 +166,9 @@ func (s *releaseService) CompleteRelease(ctx context.Context, request *freshetv1
 		}
 		return cmp.Or(s.checkNotRolledBackInPart(request.Name), edit.Complete(request.Name, versions))
 	})
+	if err == nil && request.Force {
+		err = asStatus(s.origin.endFillings(ctx, fullNames(s.origin.replica.Catalog(), request.Name)...))
+	}
 	return &freshetv1.CompleteReleaseResponse{}, err
 }
 

@@ -76,24 +76,17 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 			return nil, err
 		}
 	}
-	earlier, err := e.Folder.List()
-	if err != nil {
+	pieces, partitions := map[slice][]Piece{}, e.Origin.Partitions()
+	if err := e.exportTables(ctx, tables, pieces); err != nil {
 		return nil, err
 	}
-	e.Progress.begin("exporting")
-	var mu sync.Mutex
-	pieces, partitions := map[slice][]Piece{}, e.Origin.Partitions()
-	if err := eachSlice(ctx, tables, partitions, func(ctx context.Context, s slice) error {
-		made, err := e.exportSlice(ctx, s, earlier, 1/float64(len(tables)*partitions))
-		if err == nil && e.Salvage != nil && e.Salvage.HasDeletes {
-			err = e.writeDeletes(s)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		pieces[s] = made
-		return err
-	}); err != nil {
+	if err := e.readCompletions(ctx); err != nil {
 		return nil, err
+	}
+	if refilled := e.refilledTables(pieces); len(refilled) > 0 {
+		if err := e.exportTables(ctx, refilled, pieces); err != nil {
+			return nil, err
+		}
 	}
 	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, Salvage: e.Salvage}
 	if e.Salvage != nil {
@@ -106,6 +99,27 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 		}
 	}
 	return manifest, manifest.write(e.Folder)
+}
+
+// exportTables sets the pieces of all their slices.
+func (e Export) exportTables(ctx context.Context, tables []client.Table, pieces map[slice][]Piece) error {
+	earlier, err := e.Folder.List()
+	if err != nil {
+		return err
+	}
+	e.Progress.begin("exporting")
+	var mu sync.Mutex
+	partitions := e.Origin.Partitions()
+	return eachSlice(ctx, tables, partitions, func(ctx context.Context, s slice) error {
+		made, err := e.exportSlice(ctx, s, earlier, 1/float64(len(tables)*partitions))
+		if err == nil && e.Salvage != nil && e.Salvage.HasDeletes {
+			err = e.writeDeletes(s)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		pieces[s] = made
+		return err
+	})
 }
 
 func (e Export) chooseTables(ctx context.Context) ([]client.Table, error) {
@@ -136,6 +150,7 @@ func (e Export) exportSlice(ctx context.Context, s slice, earlier []string, shar
 		var err error
 		if inheriting {
 			piece, inheriting, err = e.inherit(name, from)
+			inheriting = inheriting && !e.wasRefilledSince(s, piece)
 			if err == nil && !inheriting {
 				err = e.removePieces(s, len(pieces), earlier)
 			}

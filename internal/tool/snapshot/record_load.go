@@ -14,7 +14,9 @@ import (
 
 // recordLoad tells the origin that the import begins, or has finished, so that no release goes live with a part of its rows.
 func (m *importer) recordLoad(ctx context.Context, files *contents, finished bool) (err error) {
-	if m.publisher == nil {
+	// The salvage of a cluster's own rows is proved by `freshet reopen`, and may come while the origin can record nothing.
+	loadsNewCluster := files.salvage != nil && m.isForeign(files.salvage) && !m.DryRun && !m.Redelete
+	if m.publisher == nil && !loadsNewCluster {
 		return nil
 	}
 	request := &freshetv1.RecordLoadRequest{Name: strings.TrimRight(slices.Min(m.Paths), "/"), Finished: finished}
@@ -53,7 +55,7 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 		if rows[table] == 0 {
 			request.WithoutRows = append(request.WithoutRows, table.Name)
 		}
-		if !slices.Contains(partial, table.Name) {
+		if !table.Retired && !slices.Contains(partial, table.Name) {
 			request.Tables = append(request.Tables, table.Name)
 		}
 	}

@@ -8,6 +8,8 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -61,6 +63,25 @@ func (e Export) releaseOf(s slice, asOf uint64) (model string, _ releaseState) {
 	default:
 		return c.Model, wasComplete
 	}
+}
+
+// wasRefilledSince reports whether a piece passes for part of one model, though its release has been filled
+// anew since its first row was read. Together with later pieces it would be a mix of two.
+func (e Export) wasRefilledSince(s slice, piece Piece) bool {
+	isRefilled := func(c *freshetv1.Completion) bool {
+		return c.Release == s.table.Release() && meetsFilling(c, s.partition, piece.First, math.MaxUint64)
+	}
+	return e.At.IsZero() && (piece.Release == wasComplete || piece.Release == wasLoading) && slices.ContainsFunc(e.completions, isRefilled)
+}
+
+func (e Export) refilledTables(pieces map[slice][]Piece) []client.Table {
+	refilled := map[client.Table]bool{}
+	for s, made := range pieces {
+		if slices.ContainsFunc(made, func(piece Piece) bool { return e.wasRefilledSince(s, piece) }) {
+			refilled[s.table] = true
+		}
+	}
+	return slices.Collect(maps.Keys(refilled))
 }
 
 // isBefore compares a partition's version with that of its group, if there are any.
