@@ -36,4 +36,6 @@ What an earlier version saved or imported is judged as coarsely as before.
 - Changing `take` to spare a writer's rows needs no new choice. But an export that was imported after the override is a writer's too, and would have stood in silence.
 - Changing `merge` to replace another salvage's rows is wrong when the two are of regions with different backlogs, and nothing proves that one salvage has read all of another's folders.
 
-**What is left.** [No record of bounded size](late-salvage.md) can say which absent rows a trainer has deleted. `TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother` is expected to fail.
+**Keeping tombstones.** That [no record of bounded size](late-salvage.md) holds every delete is no reason to give up at the first. After an override, an origin node now keeps a partition's tombstones until they are a sixteenth of its rows, and takes that much more memory. `TestALateSalvageIsJudgedExactlyWhileFewRowsHaveBeenDeleted` shows it in the ledger's rig only.
+
+**What is left.** More deletes than that, or one on a resumed backup two bounds before the loss is seen. A log of deleted ids on the origin's disks would cover far more. It would have to travel with snapshots and moves, and there was no time for it. `TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother` is expected to fail.

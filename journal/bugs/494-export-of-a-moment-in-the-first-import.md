@@ -9,4 +9,11 @@
 - **Cost.** A new kind of entry, and a record of the last 256 such imports in group 0's image. Each import asks the origin nodes which tables have rows. After one that was killed and never run again, rollbacks and exports need their flags until `release complete --force`.
 - **Not built.** A record in the catalog would send each first import to every host, and make each restore from before it a lost catalog. A record of only the end would refuse the very export that a new cluster was loaded from.
 
-A trainer's own first publish is not recorded, since Freshet cannot tell when that has ended. The earlier test is kept for that case, and is expected to fail: `TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked`.
+## A trainer's first publish
+
+- **Fix.** A mirror that has found a table empty says, after each round of its first rows, how long it has been filling. The origin records that span, which is closed at once.
+- **Test.** `test_no_rollback_goes_back_into_a_first_publish_unasked`.
+- **Cost.** Two entries for each round of about 200 MB, each of which takes one of the 256 places. The span begins up to a second early.
+- **Not built.** An open record, as for an import, would refuse every rollback after a trainer was killed, as in [525](525-unfinished-filling-refuses-rollbacks.md). Going by the pacer's first load would cover only a mirror's first round, or else the whole life of a table that grows.
+
+**What is left.** A round that has not ended is not covered, nor is a rank that found another's rows there. A trainer with no mirror does not say when its model is whole: `TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked` is expected to fail.

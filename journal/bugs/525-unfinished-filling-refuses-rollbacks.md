@@ -1,7 +1,8 @@
 # An import that stays on record refuses every later rollback
 
-**Open.** Found by a model that tested the fix of 494, which caused it.
+**Fixed.** Found by a model that tested the fix of 494, which caused it.
 
-- **Cause.** The import of an export that ran beside another import stays on record as unfinished. So does a killed one whose table is then dropped. Status shows neither.
-- **To try.** Warn in status, and let a drop end the record. Nothing has been built. The fix of 494 stays, since the bug that it mends deleted rows.
-- **Test.** None yet.
+- **Cause.** The import of an export that ran beside another import stayed on record until `complete`, which nobody runs for a live release. So did a killed one whose table was then dropped.
+- **Fix.** Such an import ends its record if its release is the only live one of its model. A drop ends its table's. The refusal names the command that ends any other.
+- **Tests.** `TestAClusterThatWasLoadedFromAnExportBesideAnImportCanBeRolledBack` and `TestADropEndsTheKilledImportOfItsTable`.
+- **Cost.** Only a note now says that such a live release may lack rows. Status still does not show a killed import.

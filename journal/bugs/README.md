@@ -384,6 +384,26 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 531: [A reader that reaches only a stale relay never follows a switch](531-reader-beside-a-stale-relay.md)
 - 522: [A host of another model held a rollback back](522-host-of-another-model-holds-a-rollback.md)
 - 543: [The partitions of a lost relay get only half of the link, however late they are](543-late-partitions-get-half-a-link.md)
+- 528: [A rescue erases a mirror's record of its options](528-rescue-erases-a-mirrors-record.md)
+- 529: [A rescue leaves a finished import on record](529-rescue-leaves-an-import-open.md)
+- 530: [A region that is put back with a switch pending takes the others' release](530-put-back-loses-its-switch.md)
+- 532: [A model with no chosen release keeps readers from every other's switches](532-unchosen-model-holds-the-others.md)
+- 533: [A region that is put back goes live on another's canary, or before it is ready](533-put-back-on-a-canary.md)
+- 534: [A lost rollback of a model's first release is believed after `reopen`](534-lost-rollback-of-a-first-release.md)
+- 535: [A rollback or an import after `reopen` hides a lost completion](535-later-rows-hide-a-lost-completion.md)
+- 536: [The middle of a rollback counts as a whole release](536-middle-of-a-rollback.md)
+- 538: [A switch does not wait for a cut-off host that has missed a rollback](538-cut-off-host-misses-a-rollback.md)
+- 539: [A release whose import was lost in part can be completed](539-lost-import-of-a-loading-release.md)
+- 540: [A salvage of another restore of the same backup proves a lost release](540-salvage-of-another-restore.md)
+- 541: [A release is ready before the rows of its rollback have crossed](541-switch-back-before-a-rollback-has-crossed.md)
+- 542: [A region that is put back inherits a release before it has its rows](542-put-back-before-it-is-ready.md)
+- 544: [A rescue forgets a rollback that was running](544-rescue-forgets-a-running-rollback.md)
+- 545: [`reopen` passes a first release that has lost part of its last filling](545-reopen-passes-a-first-release.md)
+- 547: [An interrupted import of a salvage is not recorded](547-killed-import-of-a-salvage.md)
+- 548: [An export that spans the refilling of a release counts as whole](548-export-spans-a-refilling.md)
+- 549: [Going back to an export that ran beside an import stays unfinished](549-going-back-stays-unfinished.md)
+- 550: [A refused `complete --force` ends the record of a killed import](550-refused-complete-ends-a-record.md)
+- 551: [`merge` undoes the rows that a resumed mirror found right](551-merge-undoes-a-resumed-mirror.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

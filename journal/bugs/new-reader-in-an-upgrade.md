@@ -14,4 +14,4 @@ It would also lead new readers to nodes that are refused because [their word can
 In one run from a173961, with two relays, two hosts and an idle link, a new reader got its rows after each restart in that order. In the guide's order it failed after the second relay's.
 On a full link each upgraded host [waits for the frontier](08-fast-restore.md), which counts against the bound. That was not measured.
 
-**Outcome.** Closed. That order is now [the procedure](../../docs/upgrade.md#if-a-protocol-has-changed), and `TestANewReaderFindsAHostThroughoutAnUpgrade` follows it. No code is [kept for older peers](../one-version-at-a-time.md).
+**Outcome.** Closed. That order is now [the procedure](../../docs/upgrade.md#if-the-feed-protocol-has-changed), and `TestANewReaderFindsAHostThroughoutAnUpgrade` follows it. No code is [kept for older peers](../one-version-at-a-time.md).
