@@ -63,6 +63,8 @@ class Load:
     def end_round(self, release: str, *, had_all_rows: bool, attaching: bool) -> None:
         """Takes the load out of the cluster's status once it is over. It goes on while the release is live nowhere."""
         is_over = (had_all_rows or self._granted >= self._model_rows() > 0) and release in self._live
+        if self._granted and release not in self._live:
+            self._filling = None  # Training is paced too until a switch, and the completion says when it was whole.
         filling = self._filling
         if filling and (filling.recorded >= filling.rows or (filling.recorded == self._granted and not attaching)):
             filling = self._filling = None  # Later rows, as of a table that grows, add to a whole model.
