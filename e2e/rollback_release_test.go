@@ -282,6 +282,21 @@ func TestAKilledImportOfASalvageHoldsANewClustersReleaseBack(t *testing.T) {
 	c.mustCommand("release", "complete", "v2")
 }
 
+func TestANewClusterGoesBackToNoFirstReleaseThatWasExportedInPart(t *testing.T) {
+	c, export := startForRankers(t), t.TempDir()
+	c.fillRelease("v2", 2)
+	c.switchTo("v2", 2)
+	c.killImport("items", "--release", "base")
+	c.mustCommand("export", export)
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.awaitCommand("release", "create", "v2", "--table", "items=fp16:8")
+	c.awaitTableKnown("items@v2", c.Origins)
+	c.mustCommand("import", export)
+	c.switchTo("v2", 2)
+	c.checkCommandRefused("may lack rows", "release", "promote", "base")
+}
+
 func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {
 	c := startForRankersWithHistory(t)
 	c.mustCommand("release", "create", "v2")

@@ -405,6 +405,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 550: [A refused `complete --force` ends the record of a killed import](550-refused-complete-ends-a-record.md)
 - 551: [`merge` undoes the rows that a resumed mirror found right](551-merge-undoes-a-resumed-mirror.md)
 - 552: [The training of a new release counts as its first publish](552-training-counts-as-a-first-publish.md)
+- 553: [The import of another file hides that an earlier one was lost](553-next-file-hides-a-lost-import.md)
+- 554: [A new cluster takes a first release for whole that was exported in part](554-new-cluster-takes-a-mixed-base.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -151,7 +151,7 @@ func (e Edit) Void(name string) error {
 		return err
 	}
 	if release.State == Loading && len(release.Written) > 0 {
-		release = e.withLoadOfAll(lostLoad, name)
+		release = release.withLoad(lostLoad)
 	}
 	e.update(name, release.loadingAgain())
 	e.callOffSwitchesTo(name)

@@ -14,7 +14,7 @@ import (
 // maxLoadBytes bounds the names in all records of unfinished imports, since a catalog must fit in a frame.
 const maxLoadBytes = 256 << 10
 
-// These loads are no imports. Any later import of their tables makes up for them.
+// These loads are no imports. No later one ends them, since it may be of other rows.
 const (
 	// lostLoad stands for finished imports of which an override may have lost rows.
 	lostLoad = "lost in a restore"
@@ -22,19 +22,16 @@ const (
 	rollbackLoad = "rollback"
 )
 
-// withLoadOfAll adds one of those. It names only so many tables, since it cannot be refused for its size.
-func (e Edit) withLoadOfAll(load, name string) Release {
-	const mostTables = 64
-	release, tables := e.draft.Releases[name], slices.Sorted(maps.Keys(e.draft.TablesOf(name)))
-	release.Loads = copyOf(release.Loads)
-	release.Loads[load] = tables[:min(len(tables), mostTables)]
-	return release
+func (r Release) withLoad(load string) Release {
+	r.Loads = copyOf(r.Loads)
+	r.Loads[load] = []string{}
+	return r
 }
 
 // BeginRollback keeps a release from being completed or promoted until FinishRollback.
 func (e Edit) BeginRollback(name string) {
-	if _, err := e.inUse(name); err == nil {
-		e.update(name, e.withLoadOfAll(rollbackLoad, name))
+	if release, err := e.inUse(name); err == nil {
+		e.update(name, release.withLoad(rollbackLoad))
 	}
 }
 
@@ -45,13 +42,12 @@ func (r Release) checkLoaded(name string) error {
 	if len(r.Loads) == 0 {
 		return nil
 	}
-	if tables := r.Loads[rollbackLoad]; len(tables) > 0 {
-		return fmt.Errorf("release %s was being rolled back when the origin was lost: import table %s again, "+
-			"or run `freshet release complete %[1]s --force` to accept its rows", name, tables[0])
+	const remedy = ": import all of it again, and then run `freshet release complete %[1]s --force`"
+	if _, found := r.Loads[rollbackLoad]; found {
+		return fmt.Errorf("release %s was being rolled back when the origin was lost"+remedy, name)
 	}
-	if lost := r.Loads[lostLoad]; len(lost) > 0 {
-		return fmt.Errorf("release %s may lack rows, since the origin was restored after its import: import table %s again, "+
-			"or run `freshet release complete %[1]s --force` if it has all that it needs", name, lost[0])
+	if _, found := r.Loads[lostLoad]; found {
+		return fmt.Errorf("release %s may lack rows, since the origin was restored after its import"+remedy, name)
 	}
 	return fmt.Errorf("release %s may lack rows, since the import of %q has not finished: wait for it or run it again, "+
 		"or run `freshet release complete %[1]s --force` if its rows are not needed", name, r.UnfinishedLoads()[0])
@@ -85,11 +81,9 @@ func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
 			continue
 		}
 		release.Loads = copyOf(release.Loads)
-		for _, load := range []string{load, lostLoad, rollbackLoad} {
-			release.Loads[load] = slices.DeleteFunc(slices.Clone(release.Loads[load]), func(table string) bool { return slices.Contains(shortNames, table) })
-			if len(release.Loads[load]) == 0 {
-				delete(release.Loads, load)
-			}
+		release.Loads[load] = slices.DeleteFunc(slices.Clone(release.Loads[load]), func(table string) bool { return slices.Contains(shortNames, table) })
+		if len(release.Loads[load]) == 0 {
+			delete(release.Loads, load)
 		}
 		release.Written = versions
 		if e.draft.AwaitsSwitch(name) {

@@ -82,6 +82,8 @@ type Import struct {
 	keepsFullNames bool
 	// endedReleases are the cluster's retired and aborted ones.
 	endedReleases []string
+	// cluster is as in a Manifest.
+	cluster string
 }
 
 // Outcome counts one table's rows by what became of them.
@@ -133,6 +135,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 		return nil, err
 	}
 	defer ids.file.Close()
+	m.cluster = Export{Origin: m.Origin}.cluster()
 	tables, err := m.intoRelease(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)

@@ -41,7 +41,7 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 	if finished {
 		var served []string
 		for _, table := range files.partialTables() {
-			if m.needsNoCompletion(catalog.ReleaseOf(table)) {
+			if m.needsNoCompletion(files, catalog.ReleaseOf(table)) {
 				served = append(served, table)
 			} else {
 				partial = append(partial, table)
@@ -66,11 +66,13 @@ func (m *importer) recordLoad(ctx context.Context, files *contents, finished boo
 
 // needsNoCompletion reports whether a release is the only live one of its model. It is
 // served as it is, and no later step would end the record of its import.
-func (m *importer) needsNoCompletion(name string) bool {
+// But a new cluster has its first release live by default, though that may have been waiting beside the others in the old one.
+func (m *importer) needsNoCompletion(files *contents, name string) bool {
 	return !slices.ContainsFunc(m.Origin.Releases(), func(other *freshetv1.Release) bool {
 		if other.Name == name {
 			return len(other.LiveIn) == 0 || catalog.ReleaseState(other.State) != catalog.Complete
 		}
-		return len(other.LiveIn) > 0 && m.Origin.ModelOf(other.Name) == m.Origin.ModelOf(name)
+		mayBeLive := len(other.LiveIn) > 0 || files.ofAnotherCluster && !catalog.ReleaseState(other.State).Ended()
+		return mayBeLive && m.Origin.ModelOf(other.Name) == m.Origin.ModelOf(name)
 	})
 }
