@@ -407,6 +407,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 552: [The training of a new release counts as its first publish](552-training-counts-as-a-first-publish.md)
 - 553: [The import of another file hides that an earlier one was lost](553-next-file-hides-a-lost-import.md)
 - 554: [A new cluster takes a first release for whole that was exported in part](554-new-cluster-takes-a-mixed-base.md)
+- 555: [A release that `reopen` has taken back can be completed without its rows](555-void-release-is-completed-as-it-is.md)
+- 556: [A rescue forgets the running rollback of a release that was live everywhere](556-rescue-forgets-a-live-rollback.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)
