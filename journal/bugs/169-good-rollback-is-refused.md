@@ -21,3 +21,5 @@ A relay that feeds another region could not tell a restored row. Such rows now t
 **Test.** `TestARollbackFindsARestorePointOfTheLongerHistoryThatWasKept`.
 
 **Cost.** With a history of under 30 minutes, the groups are checked once more.
+
+No fix of what is left was built, for lack of time.

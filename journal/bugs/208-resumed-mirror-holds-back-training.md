@@ -11,3 +11,5 @@
 **Test.** `test_a_tower_does_not_wait_for_rows_that_are_paced`, whose dense case is an expected failure.
 
 **Cost.** `attach` hands over 48 million weights at once, where it did 64. Each row of a load is sorted and copied once more.
+
+No fix of what is left was built, for lack of time.

@@ -11,3 +11,5 @@
 **Cost.** A relay's log has a new kind of step. A dropped table leaves a relay's disk with the next regular checkpoint, within three targets, where it was a tenth of one.
 
 **Open.** A repair, a refill or an override still ends the log until the next checkpoint: `TestARelaysLogGoesOnThroughARepair`. That comes within a tenth of the target, or within three targets if the log ended during a checkpoint.
+
+No fix of what is left was built, for lack of time.
