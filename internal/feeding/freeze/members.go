@@ -13,19 +13,26 @@ import (
 // A member that has restarted during the freeze has no boot clock to compare. But its wall clock is then further ahead than before.
 // That may also be a wrong clock, so the time is only *suspected*. It is lost unless a member that ran on soon shows otherwise.
 //
+// A member that was frozen too shows nothing. So the clock counts as checked only once every member has answered,
+// apart from those that have answered no question of the last suspectFor. That is by this clock, so a freeze uses none of it up.
+//
 // The zero value is ready, and it is safe for concurrent use.
 type Members struct {
 	mu     sync.Mutex
 	clocks map[string]memberClock
 	// lastHeard names the member with whose wall clock that of a new member is compared.
 	lastHeard string
-	found     Finding
+	// comparedAt is when a member was last asked whose boot clock then showed no loss.
+	comparedAt time.Duration
+	found      Finding
 }
 
 // memberClock says that at some time one process's clock was ahead of this node's by at most lead.
 type memberClock struct {
 	process  uint64
 	lead, at time.Duration
+	// askedAt is when the newest question was sent that it has answered.
+	askedAt time.Duration
 	// wallLead is lead for its wall clock.
 	wallLead time.Duration
 	// suspected is the time that this node may have lost before suspectedAt. Until that is settled, the process checks nothing.
@@ -53,10 +60,11 @@ func (m *Members) Observe(reading Reading) (lost time.Duration) {
 	now := reading.Before
 	next := memberClock{process: reading.Incarnation, lead: reading.Boot - reading.After, wallLead: reading.Wall - reading.After, at: now}
 	known, met := m.clocks[reading.Name]
+	next.askedAt = max(reading.After, known.askedAt)
 	if !met {
 		known = m.clocks[m.lastHeard]
 	}
-	if known.suspectedAt > m.found.CheckedAt {
+	if known.suspectedAt > m.comparedAt {
 		next.suspected, next.suspectedAt = known.suspected, known.suspectedAt
 	}
 	drift := 2 * frontier.Drift(now-known.at)
@@ -73,7 +81,7 @@ func (m *Members) Observe(reading Reading) (lost time.Duration) {
 	default:
 		next.lead = min(next.lead, known.lead+drift)
 		if next.suspected <= minTolerance {
-			m.found.CheckedAt = max(m.found.CheckedAt, reading.After)
+			m.comparedAt = max(m.comparedAt, reading.After)
 		} else if now-next.suspectedAt >= suspectFor {
 			lost, next.suspected = next.suspected, 0
 		}
@@ -82,7 +90,19 @@ func (m *Members) Observe(reading Reading) (lost time.Duration) {
 		m.count(now, lost)
 	}
 	m.clocks[reading.Name], m.lastHeard = next, reading.Name
+	m.found.CheckedAt = max(m.found.CheckedAt, m.answeredByAll(now))
 	return lost
+}
+
+// answeredByAll returns a time, at most comparedAt, since which every member in reach has been asked and has answered.
+func (m *Members) answeredByAll(now time.Duration) time.Duration {
+	since := m.comparedAt
+	for _, member := range m.clocks {
+		if now-member.askedAt < suspectFor {
+			since = min(since, member.askedAt)
+		}
+	}
+	return since
 }
 
 // count also keeps the other members' clocks from showing the same time again.

@@ -75,15 +75,46 @@ func TestARestartIsNoFreeze(t *testing.T) {
 }
 
 func TestAFreezeIsSeenThoughAnotherMemberWasFrozenToo(t *testing.T) {
+	freezeBesideAMemberThatShowsNothing(t, 1, time.Second)
+}
+
+func TestAFreezeIsSeenThoughAMemberRestartsWithItsWallClockBehind(t *testing.T) {
+	freezeBesideAMemberThatShowsNothing(t, 2, time.Second)
+}
+
+// To the two, this looks just like the death of the third.
+func TestAFreezeOfTwoMembersIsSeenThoughTheThirdIsOutOfReach(t *testing.T) {
 	if knownbug.StillFails(t, "counts as checked") {
 		return
 	}
+	freezeBesideAMemberThatShowsNothing(t, 1, time.Minute)
+}
+
+func freezeBesideAMemberThatShowsNothing(t *testing.T, itsProcess uint64, thirdAnswersAfter time.Duration) {
 	var m Members
-	m.Observe(answerOf("frozen", 1, time.Second, 0, 0))
-	m.Observe(answerOf("running", 1, time.Second, 0, 0))
-	m.Observe(answerOf("frozen", 1, 2*time.Second, 0, 0))
+	m.Observe(answerOf("second", 1, time.Second, 0, 0))
+	m.Observe(answerOf("third", 1, time.Second, 0, 0))
+	now := time.Second
+	for now < time.Second+thirdAnswersAfter {
+		now += time.Second / 4
+		m.Observe(answerOf("second", itsProcess, now, 0, 0))
+	}
 	checkedAt := m.Finding().CheckedAt
-	if lost := m.Observe(answerOf("running", 1, 2*time.Second, 0, time.Hour)); lost > 0 && checkedAt > time.Second {
+	if lost := m.Observe(answerOf("third", 1, now, 0, time.Hour)); lost != time.Hour {
+		t.Fatalf("the third member shows %v as lost", lost)
+	}
+	if checkedAt > time.Second {
 		t.Error("the clock has missed an hour, and counts as checked until the third member answers")
+	}
+}
+
+func TestADeadOrSlowMemberHoldsUpTheCheckForTwoSeconds(t *testing.T) {
+	var m Members
+	m.Observe(answerOf("dead", 1, time.Second, 0, 0))
+	m.Observe(answerOf("running", 1, time.Second, 0, 0))
+	m.Observe(answerOf("slow", 1, time.Second, 2*time.Second, 0))
+	m.Observe(answerOf("running", 1, 3*time.Second, 0, 0))
+	if found := m.Finding(); found != (Finding{CheckedAt: 3 * time.Second}) {
+		t.Errorf("2 s after a death: %+v", found)
 	}
 }
