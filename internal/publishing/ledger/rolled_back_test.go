@@ -135,14 +135,25 @@ func rollBackWhileTheRegionIsAway(t *testing.T, clocks rolledBackClocks) *leader
 
 // The relay's last seal is from the very second of the snapshot, whose tag both futures share.
 func TestALossIsSeenThoughItEndsInTheSecondOfTheSnapshot(t *testing.T) {
+	loseAPublishOfTheSnapshotsSecond(t, 0)
+	loseAPublishOfTheSnapshotsSecond(t, 32_000)
+}
+
+func TestALossInTheSecondOfTheSnapshotIsSeenThoughItsRelayReturnsLate(t *testing.T) {
 	if knownbug.StillFails(t, "the loss is not seen") {
 		return
 	}
+	loseAPublishOfTheSnapshotsSecond(t, 33_000)
+}
+
+func loseAPublishOfTheSnapshotsSecond(t *testing.T, versionsBeforeTheRelayReturns int) {
 	lost := newSealingLeader(t)
 	kept := lost.restored(lost.backUp())
 	second := lost.version.Time()
 	lost.applyAll(SalvageEntry(second, 1))
-	kept.applyAll(SalvageEntry(second, 2))
+	for range 1 + versionsBeforeTheRelayReturns {
+		kept.applyAll(SalvageEntry(second, 2))
+	}
 	if kept.hearOfSeals(time.Second, "relay", lost.seal(wire.Claim_KIND_SEALED)); kept.Refusals().Halted(time.Hour) == nil {
 		t.Error("the loss is not seen")
 	}

@@ -5,7 +5,7 @@ package lineage
 //
 // So a member keeps a hash of its term's entries, and each run of versions has a tag: 16 bits of that hash as the run began.
 // A run begins with each second that has a version. Seals carry their version's tag, and members show each other their newest.
-// Futures therefore differ from the first second after the snapshot on, but for one chance in 65,536.
+// Futures therefore differ from the first second after the snapshot on, but for one chance in 65,536. For that second itself, see recent.go.
 //
 // Relays, hosts and salvages go by terms alone. So the override that follows gives the term another id; see ForkedTerm.
 
@@ -51,7 +51,7 @@ func (l *Refusals) Newest() (row.Version, Tag) {
 func (l *Refusals) Contradicts(version row.Version, tag Tag) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return version <= l.past.position.Highest && l.past.contradicts(version, tag) && l.sound()
+	return version <= l.past.position.Highest && l.past.contradicts(version, tags{run: tag}) && l.sound()
 }
 
 // showsFork reports whether a witness is ahead of the log, though it would not be by terms and versions alone.

@@ -26,6 +26,8 @@ type past struct {
 	live bool
 	// runs is the newest versions, in rising order.
 	runs []run
+	// recent has the fine tags of the very newest.
+	recent recent
 	// hash covers the term's entries that have taken a version. It is zero if this member has not followed the term from its start.
 	hash history.Thrice[uint64]
 	// damaged says that a check has failed; see damage.go.
@@ -58,6 +60,7 @@ func (p *past) add(term history.Term, beginsTerm bool, version row.Version, entr
 	}
 	hash = nextHash(hash, version, entryHash)
 	p.hash = history.Keep(hash)
+	p.recent = p.recent.with(version, hash)
 	if n := len(p.runs); n > 0 && !beginsTerm {
 		if newest := p.run(n - 1); newest.last+1 == version {
 			p.runs[n-1] = newRun(newest.first, version, newest.tag)
@@ -82,15 +85,18 @@ func (p *past) find(version row.Version) (tag Tag, inGap bool) {
 	return 0, true
 }
 
-// covers is history.Position.Covers for a mark, with its tag or zero. A mark's version was issued, so it cannot lie in a gap.
-func (p *past) covers(mark history.Claim, tag Tag) bool {
-	return p.position.Covers(mark) && (mark.Version < p.position.Restamped || !p.contradicts(mark.Version, tag))
+// covers is history.Position.Covers for a mark, with its tags or zeros. A mark's version was issued, so it cannot lie in a gap.
+func (p *past) covers(mark history.Claim, theirs tags) bool {
+	return p.position.Covers(mark) && (mark.Version < p.position.Restamped || !p.contradicts(mark.Version, theirs))
 }
 
-func (p *past) contradicts(version row.Version, tag Tag) bool {
+func (p *past) contradicts(version row.Version, theirs tags) bool {
 	own, inGap := p.find(version)
-	return inGap || own != 0 && tag != 0 && own != tag
+	return inGap || differ(own, theirs.run) || differ(p.recent.tagOf(version), theirs.fine)
 }
+
+// differ reports whether two tags are both known, and not the same.
+func differ[T Tag | fineTag](a, b T) bool { return a != 0 && b != 0 && a != b }
 
 // forgotten reports whether a version is from before the oldest term that the log remembers.
 func (p *past) forgotten(version row.Version) bool {

@@ -24,16 +24,23 @@ const (
 // Key must be random, and belongs to one group.
 type Key [32]byte
 
-// seal puts a tag that is known in the low bits of the MAC, where relays keep it without knowing. The other 48 cover it.
-func (k *Key) seal(claim history.Claim, tag Tag) history.Seal {
+// seal puts the tags that are known in the low bits of the MAC, where relays keep them without knowing. The other bits, at least 40, cover them.
+func (k *Key) seal(claim history.Claim, known tags) history.Seal {
 	mac := hmac.New(sha256.New, k[:])
 	mac.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, claim.Term), uint64(claim.Version)))
-	if tag == 0 {
+	if known == (tags{}) {
 		return history.Seal{Claim: claim, MAC: max(binary.LittleEndian.Uint64(mac.Sum(nil)), 1)}
 	}
-	mac.Write(binary.LittleEndian.AppendUint16(nil, uint16(tag)))
-	return history.Seal{Claim: claim, MAC: binary.LittleEndian.Uint64(mac.Sum(nil))<<16 | uint64(tag)}
+	covered := []byte{byte(known.run), byte(known.run >> 8), byte(known.fine)}
+	if known.fine == 0 {
+		covered = covered[:2]
+	}
+	mac.Write(covered)
+	return history.Seal{Claim: claim, MAC: binary.LittleEndian.Uint64(mac.Sum(nil))<<(8*len(covered)) | uint64(known.fine)<<16 | uint64(known.run)}
 }
+
+// tagsIn returns the tags that a MAC has, if it has both.
+func tagsIn(mac uint64) tags { return tags{run: Tag(mac), fine: fineTag(mac >> 16)} }
 
 // sealing is the part of Refusals that makes and checks seals.
 type sealing struct {
@@ -47,7 +54,7 @@ func (l *Refusals) sealNewest() {
 	newest := history.Seal{Claim: l.past.position.ClaimOf(l.past.position.Highest)}
 	if len(l.keys) > 0 {
 		tag, _ := l.past.find(newest.Version)
-		newest = l.keys[len(l.keys)-1].seal(newest.Claim, tag)
+		newest = l.keys[len(l.keys)-1].seal(newest.Claim, tags{run: tag, fine: l.past.recent.tagOf(newest.Version)})
 	}
 	if l.sound() {
 		l.newest = history.Keep(newest)
@@ -60,23 +67,23 @@ func (l *Refusals) isSealed(t exporter.Testimony) bool {
 	return sealed
 }
 
-// unseal is isSealed, and also returns the tag of a good seal that has one.
-func (l *Refusals) unseal(t exporter.Testimony) (_ Tag, sealed bool) {
-	for _, tag := range []Tag{Tag(t.MAC), 0} {
-		if t.MAC != 0 && slices.ContainsFunc(l.keys, func(key Key) bool { return key.seal(t.Claim, tag).MAC == t.MAC }) {
-			return tag, true
+// unseal is isSealed, and also returns the tags that a good seal has.
+func (l *Refusals) unseal(t exporter.Testimony) (_ tags, sealed bool) {
+	for _, known := range []tags{tagsIn(t.MAC), {run: Tag(t.MAC)}, {}} {
+		if t.MAC != 0 && slices.ContainsFunc(l.keys, func(key Key) bool { return key.seal(t.Claim, known).MAC == t.MAC }) {
+			return known, true
 		}
 	}
-	return 0, false
+	return tags{}, false
 }
 
-// covers is past.covers, by the tag in a good seal. It checks the MAC, which is slow, only if the tag would matter.
+// covers is past.covers, by the tags in a good seal. It checks the MAC, which is slow, only if they would matter.
 func (l *Refusals) covers(t exporter.Testimony) bool {
-	if l.past.covers(t.Claim, Tag(t.MAC)) {
+	if l.past.covers(t.Claim, tagsIn(t.MAC)) {
 		return true
 	}
-	tag, _ := l.unseal(t)
-	return l.past.covers(t.Claim, tag)
+	known, _ := l.unseal(t)
+	return l.past.covers(t.Claim, known)
 }
 
 func isSeal(t exporter.Testimony) bool {
