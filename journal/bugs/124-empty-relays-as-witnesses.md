@@ -21,3 +21,5 @@
 **Cost.** One more field in the register, and up to one more entry for each relay and group. A cluster with no rows needs `freshet resume` if a relay loses its folder in a cold start.
 
 **Open.** A backup from before any relay has saved a seal, which takes seconds once it has connected, still passes: `TestAnEmptiedRelayIsNoWitnessToALogFromBeforeItsFirstSeal`. Closing that would make every new cluster need `freshet resume` whose origin restarts before all its relays have run.
+
+**Why no rule can tell.** Take a new cluster that loses power before its relays have run, and one that is put back to that moment beside emptied relays. Every origin and relay folder is the same in both. The first must go on, and the second must not. So only refusing both closes the rest. That was not built. It would also leave the same case with every folder empty, which is each cluster's first start.

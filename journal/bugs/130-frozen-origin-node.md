@@ -24,4 +24,16 @@ Taking every new process whose boot clock is ahead for a freeze was considered: 
 
 **Cost.** A field in members' answers. If a member restarts with its wall clock ahead while no other is in reach, the node ages its old marks by that much, so a region that is behind may refuse early.
 
-**Open.** One member's answer counts as a check, and one that was frozen too shows nothing: `TestAFreezeIsSeenThoughAnotherMemberWasFrozenToo`. Nor does one that restarts with its wall clock behind by the length of the freeze. The third shows it when it answers. Waiting for all members would delay the marks after every death of a node.
+## A member that shows nothing
+
+**Cause.** One member's answer counted as a check. One that was frozen too shows nothing, and nor does one that restarts with its wall clock behind.
+
+**Fix.** A check needs every node that has answered a question of the last 2 s. That is by the node's own clock, so after a freeze it is all those that were in reach before.
+
+**Tests.** `TestAFreezeIsSeenThoughAnotherMemberWasFrozenToo` and `TestAFreezeIsSeenThoughAMemberRestartsWithItsWallClockBehind`. `TestADeadOrSlowMemberHoldsUpTheCheckForTwoSeconds` bounds the cost.
+
+**Cost.** Until 2 s after an origin node's death, a new connection gets no marks, and a plain `Publish` is passed to no new leader. Nodes that share no group ask each other seldom, so in a larger origin that wait can come with no death. The Go and Python clients do not use plain `Publish`.
+
+**Open.** The member that ran on may be out of reach for those 2 s: `TestAFreezeOfTwoMembersIsSeenThoughTheThirdIsOutOfReach`. By members' clocks no fix can exist: the two see just what they would if the third had died, and must then go on. Likewise a third that has restarted looks like one whose wall clock is ahead.
+
+**Untried, for lack of time.** A relay's clock could count as a suspicion in the marks for that relay alone, as a caller's does on a host.

@@ -19,4 +19,20 @@ The hash begins anew with each term, and is unknown after a load of an older ima
 
 **Considered.** A new term every few seconds would need no new rule at all, but every copy keeps and checks its terms, and forgets all but 4,096.
 
-**Open.** Futures share the tag of the snapshot's own second: `TestALossIsSeenThoughItEndsInTheSecondOfTheSnapshot`. A tag for each version would close that, at 650 MB a group for the 18 hours that runs are kept, at 5,000 versions a second. Tags agree by chance once in 65,536. If the lost future went on to an election, the loss is seen by its term, and no term is renamed: a salvage then takes the lost rows from before that election for superseded.
+## The second of the snapshot
+
+**Cause.** Both futures share the tag of the run in which they part.
+
+**Fix.** A seal has 8 more bits, of the hash as its own version was issued. Each member keeps those fine tags for its newest 32,768 versions, in memory (`recent.go`). Seals without one stay good, and a damaged tag counts as unknown.
+
+**Tests.** `TestALossIsSeenThoughItEndsInTheSecondOfTheSnapshot`, `TestASealWithOnlyItsRunsTagIsGoodAndShowsNoLoss` and `TestAFlippedBitGivesNoVersionAnotherFineTag`.
+
+**Cost.** About 650 KB for each busy group, and one append for each version. A forged seal has to hit 40 bits, where it was 48. No message or file changes, but an origin node with older software takes the new seals for a relay's bare word.
+
+**Open.** A loss that ends in that second is still missed if its relay returns after the fine tag is forgotten: `TestALossInTheSecondOfTheSnapshotIsSeenThoughItsRelayReturnsLate`. Fine tags agree by chance once in 255, and runs' tags once in 65,536. If the lost future went on to an election, the loss is seen by its term, and no term is renamed: a salvage then takes the lost rows from before that election for superseded.
+
+**Untried, for lack of time.**
+
+- Keeping fine tags on disk for the 18 hours that runs are kept: 325 MB a group at 5,000 versions a second.
+- Fine tags in members' questions, which have only the run's.
+- For the election: a seal of each term's last version that relays keep, so that the fork can still be proved.

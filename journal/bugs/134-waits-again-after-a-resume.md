@@ -11,3 +11,5 @@
 **Open.** `chaos` has stopped publishes for a minute. Whether [a stuck disk](126-stuck-disk-holds-a-cold-start.md) or [a removed relay](125-cold-start-waits-for-a-removed-relay.md) caused that is not known.
 
 [Those runs](../releases.md) had a group in a cold start, waiting for relays that other faults had hit. `TestAColdStartOutlastsTheDeathOfOneRelayInFour` is expected to fail, and shows that wait. It does not show that nothing else was wrong. The wait is deliberate: to do without one relay, every version would have to be on two relays' disks before either took it.
+
+With today's feeding, no safe fix can exist: the dead relay may be the only one that had a lost version, and the origin sees the same whether it had or not. Saving each seal on two relays first is untried, for lack of time.

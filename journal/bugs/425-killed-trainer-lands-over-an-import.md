@@ -14,3 +14,5 @@ That makes a crowd dearer. 1,024 trainers each opened and published one batch to
 **Considered.** Excusing everybody once many writers have been refused would excuse the ranks of a large job that is killed as a whole. Letting an opening count only once somebody reads the table would spare a crowd, but that read would have to wait for every entry that was proposed before it. That has [since been built](135-many-openings.md).
 
 **Open.** As in 127: a trainer that another opening has refused in the last 30 s is racing, and can land within its allowance.
+
+[Both rules that were tried there](127-killed-trainer-lands-late.md#tried-excusing-no-request) also dropped this excuse, and failed on shared rows. Dropping it alone is untried, for lack of time. Writers that keep opening and reading would then starve a far trainer, as `TestAnOpeningShutsOutEarlierRequestsAndStarvesNobody` forbids.
