@@ -17,3 +17,5 @@
 | a backup | both emptied, and one not yet started | Resumed. The host served 100 of 100 rows at lower versions. |
 
 To close the last line, a relay that is absent would have to count as emptied. And one relay that has kept its folder proves nothing either, since another may have been the only one that was ahead. So the only refusal that closes the bug is that of every resume that is needed. The partial one was not kept: it breaks two documented jobs, and the promise still rests on the operator's word.
+
+**Untried, for lack of time.** Another model checked that argument. It rules out refusals, and any fix that keeps versions, but not every fix: no promise says that a row keeps its version. A resume that stamps every row again, without covering lost versions, would be one wherever the wall clock is right and no override was lost.
