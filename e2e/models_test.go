@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
@@ -170,6 +171,13 @@ func TestATrainersCertificateCanBeLimitedToOneModel(t *testing.T) {
 	_, err = publisher.Publish(c.ctx, client.Batch{Table: "items", Deletes: []uint64{1}})
 	if !strings.Contains(fmt.Sprint(err), "only for model ads") {
 		t.Errorf("a publish to another model: %v", err)
+	}
+	// The Go client uses PublishToNode, which has a check of its own.
+	stream, err := freshetv1.NewPublishServiceClient(c.dialAs(c.Origins[0].Address, limited.DialOption())).PublishToGroup(c.ctx)
+	c.must(err)
+	c.must(stream.Send(&freshetv1.PublishToGroupRequest{Rows: &freshetv1.Rows{Table: "items", Ids: []uint64{1}, Values: make([]byte, 16)}}))
+	if _, err = stream.Recv(); !strings.Contains(fmt.Sprint(err), "only for model ads") {
+		t.Errorf("PublishToGroup for another model: %v", err)
 	}
 	_, err = other.Publish(c.ctx, client.Batch{Table: "items", Deletes: []uint64{1}})
 	c.must(err)

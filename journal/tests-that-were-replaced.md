@@ -519,3 +519,19 @@ No skip was added: CI skips the same 18 tests. Each new expected failure runs, a
 | The simulation makes its plan after its options, and takes the bound from those. | The plan draws nothing, so each seed plays the same faults. |
 | Three mutants quote new text. | The same bugs. |
 | `TestKeepingARegionsRowsDeletesNoneThatTheBackupHas`, `TestPublishesToABackupDoNotProveALostRelease`, `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestAFreezeIsSeenThoughTheOtherMembersRestartMeanwhile` | Stricter. |
+
+## Changes from f3198efd to f99573ec
+
+**Checked** by reading, by a model that wrote none of these. No limit or seed has changed, and no skip was added.
+
+| what changed | verdict |
+|---|---|
+| `TestARegionThatASilentNeighbourMayFeedPacesALoad` became `TestARegionThatASilentNeighbourFeedsPacesALoad`. | Its input has the report that the fix of bug 523 passes on, and it asserts more. A simulation shows that the report arrives. |
+| `TestARegionThatIsRemovedBeforeItsSwitchComesBackAsANewOne` became `TestARegionThatIsRemovedBeforeItsSwitchGoesOnWithIt`. Two more tests of the catalog expect an inherited release to be pending, and not live. | The old ones demanded a switch before readiness, which is bugs 533 and 542. The new ones pin both fields. |
+| `TestARegionWithNoChosenReleaseMovesNoRunningReader` became `TestARegionWithNoChosenReleaseConfirmsNone`. | The old one demanded bug 532. What it guarded is now in `TestAModelWithNoChosenReleaseKeepsItsLastAndHoldsNoOtherBack`, which its mutant names. |
+| `TestAFreezeIsSeenThoughAnotherMemberWasFrozenToo`, `TestALossIsSeenThoughItEndsInTheSecondOfTheSnapshot`, and both clients' tests of a reader that reaches no relay | Each keeps its old case, and gains some. |
+| `test_noise_that_stays_on_through_a_step_is_not_published` requires a refusal, and its noise has a seed. | It still fails if any noisy weight is copied. |
+| The fixture `brief_doubt` is gone, and several tests are no longer expected to fail. | Stricter. |
+
+**Arguments that no fix exists.** None of the four moves a bug out of the known issues. Those of bugs [130](bugs/130-frozen-origin-node.md) and [134](bugs/134-waits-again-after-a-resume.md) hold for today's evidence, and each names an untried fix with more.
+That of [124](bugs/124-empty-relays-as-witnesses.md) holds only if the hosts have lost their folders too, and leaves a refusal. That of [128](bugs/128-resume-lets-a-host-go-backward.md) leaves a resume that gives every row a new version.
