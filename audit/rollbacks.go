@@ -5,9 +5,9 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -64,9 +64,13 @@ func (r *run) undo(whileStopped func()) (succeeded bool) {
 
 	// The rollback is in the record as a publish of every row with no acknowledgement, which cannot land once it is done.
 	r.fault("rollback", "to", seconds(at))
-	b := &Batch{Writer: fmt.Sprint("the rollback at ", seconds(r.now())), Sent: r.now(), Impatient: true}
-	r.interruptRollback(text)
-	if !r.insist("P94", "rollback", "--release", baseRelease, "--to", text) {
+	b := &Batch{Writer: rollbackWriter + seconds(r.now()), Sent: r.now(), Impatient: true}
+	command := []string{"rollback", "--release", baseRelease, "--to", text}
+	if r.wasRollingBack(at) {
+		command = append(command, "--force")
+	}
+	r.interruptRollback(command)
+	if !r.insist("P94", command...) {
 		return false
 	}
 	r.finish(b, nil, errors.New("a rollback gives no versions"))
@@ -89,9 +93,22 @@ func (r *run) undo(whileStopped func()) (succeeded bool) {
 	return succeeded
 }
 
+// rollbackWriter begins the name under which a rollback is in the record.
+const rollbackWriter = "the rollback at "
+
+// wasRollingBack says whether a rollback may have been running at some moment. docs/rollback.md asks for --force to go back to it.
+func (r *run) wasRollingBack(at moment) (was bool) {
+	r.update(func(record *Record) {
+		was = slices.ContainsFunc(record.Batches, func(b *Batch) bool {
+			return strings.HasPrefix(b.Writer, rollbackWriter) && b.Sent <= at && at <= b.Done
+		})
+	})
+	return was
+}
+
 // interruptRollback gives the command and kills it, and half of the time an origin node as well.
-func (r *run) interruptRollback(to string) {
-	r.command(between(r.random, 0.05, 0.8), "rollback", "--release", baseRelease, "--to", to)
+func (r *run) interruptRollback(command []string) {
+	r.command(between(r.random, 0.05, 0.8), command...)
 	n := pick(r.random, r.origins())
 	if r.random.IntN(2) == 0 {
 		using(one(n), func() { r.powerOff(n)() })
