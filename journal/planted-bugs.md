@@ -75,3 +75,15 @@ and on those seeds the founding and the first acknowledgement took 1.24 to 1.39 
 The 400 seeds from 41000 pass.
 
 **Tests changed.** That one was replaced. `TestARemovedRelayTakesNoRowThatFollowsTheNews` and `TestAllLinksTogetherKeepTheEgressBudget` keep their old case, and gain one each. None was deleted.
+
+## A part of them at f3198efd
+
+138 of the 223 were planted, on two to four cores. **136 were caught, 1 survived and 1 did not compile.** The other 85, mostly of `e2e`, were only seen to compile.
+
+| mutant | what happened | now |
+|---|---|---|
+| `model-certificate-covers-all` | It survived. The Go client has moved to `PublishToNode`, which has its own check, so no test sent a limited certificate to `PublishToGroup`. The product was right. | The test tries both, and `model-certificate-passes-node-streams` plants the other. Both are caught. |
+| `history-fills-the-disk` | It left a variable unused. | Planted again, and caught. |
+
+Eight new mutants undo the fixes of bugs 449, 509, 512, 518, 519 and 521, whose tests had not been seen to fail. Each was caught by its own check.
+Those tests are of units, so the calls that wire them in are not covered. The fix of 507 was undone by hand, since its test is in Python, and that failed too.

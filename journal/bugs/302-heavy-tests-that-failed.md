@@ -14,4 +14,15 @@ Each now runs `freshet resume`, as the manual says. No size, limit or assertion 
 By reading, each call of it had 3 s, so a leader that was always slower resumed and was never heard. That time now doubles, and the error says whether anything may have been resumed: `TestResumeWaitsForALeaderThatIsAlwaysSlow`, `TestAResumeThatIsNotAnsweredSaysThatItMayHaveTakenEffect`.
 A profile of such a start, which took 23 s on three cores, has 21% in loading checkpoints, 33% in replay and 17% in the collector. Each node makes 600,000 tables. That is unchanged.
 
-`TestAFailoverSettlesWhileRegionsHaveASmallBacklog`, `TestAnOriginNodeHoldsFourHundredTables` and `TestAnOriginNodeHoldsSixHundredTables` have each passed once since, on four cores. The other 12 tests of `lanes/skips.txt` were not run.
+`TestAFailoverSettlesWhileRegionsHaveASmallBacklog`, `TestAnOriginNodeHoldsFourHundredTables` and `TestAnOriginNodeHoldsSixHundredTables` have each passed once since, on four cores.
+
+## All 18 at f3198efd
+
+Each ran by itself on two cores, in 47 minutes together. `TestRandomFlipsGiveNoWrongAnswer` had 10 rounds. **16 passed, and two failed.** Neither test was changed.
+
+| failed | how | trace |
+|---|---|---|
+| `TestAClusterHoldsTenThousandTables`, in two runs of two | `freshet resume` gave up after its 30 s. | The profiled origin node had 0.4 of a core, and was still replaying its log after 32 s. Status and the relays' connections waited for the copies' locks meanwhile. |
+| `TestARegionWithALargeBacklogIsFedAfterTheOriginRestarts` | The same. | Two nodes took 24 s to load their checkpoints. The group resumed at 26 s, but the command had no answer in time. |
+
+The error names the remedy, a longer `--timeout`. Both have passed on three cores.

@@ -381,6 +381,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 525: [An import that stays on record refuses every later rollback](525-unfinished-filling-refuses-rollbacks.md)
 - 526: [A reader that reaches no relay asks only hosts that were last listed as ready](526-reader-asks-only-hosts-listed-as-ready.md)
 - 527: [The audit's `planted` failed with five origin nodes](527-planted-beside-nodes-that-stand-by.md)
+- 562: [The audit rolled back into a rollback without `--force`](562-audit-rolls-back-into-a-rollback.md)
 - 531: [A reader that reaches only a stale relay never follows a switch](531-reader-beside-a-stale-relay.md)
 - 522: [A host of another model held a rollback back](522-host-of-another-model-holds-a-rollback.md)
 - 543: [The partitions of a lost relay get only half of the link, however late they are](543-late-partitions-get-half-a-link.md)
