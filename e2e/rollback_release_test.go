@@ -297,6 +297,32 @@ func TestANewClusterGoesBackToNoFirstReleaseThatWasExportedInPart(t *testing.T) 
 	c.checkCommandRefused("may lack rows", "release", "promote", "base")
 }
 
+// Regions hand back only the catalog, so a rescue knows of no rollback that it lacks.
+func TestTheCatalogHasTheRollbackOfALiveReleaseWhileItRuns(t *testing.T) {
+	plan := smallest()
+	plan.Settings = rankerSettings + "\nstaleness: {target: 10s, bound: 15s}"
+	c := startWithHistory(t, plan)
+	c.fillRelease("v2", 2)
+	c.mustCommand("import", c.checkpointOf(2, 40_000, 8), "--release", "v2")
+	c.switchTo("v2", 2)
+	whole := c.awaitRestorePoint()
+	c.mustCommand("import", c.checkpointOf(3, 100, 8), "--release", "v2", "--others", "delete")
+	c.awaitRegionRows(100 + 3)
+	c.must(c.SetBudget(c.ctx, "europe", 100e3))
+	expectOnRecord := func(want bool) {
+		completions, err := c.origin().Completions(c.ctx)
+		if c.must(err); completions[1].Importing != want {
+			t.Errorf("want the rollback on record: %t; got %v", want, completions[1])
+		}
+	}
+	rollingBack := c.launch("rollback", "--to", whole)
+	c.awaitStatus(`rollback of v2 `)
+	expectOnRecord(true)
+	c.must(c.SetBudget(c.ctx, "europe", 1e9))
+	c.must(rollingBack.Wait())
+	expectOnRecord(false)
+}
+
 func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {
 	c := startForRankersWithHistory(t)
 	c.mustCommand("release", "create", "v2")

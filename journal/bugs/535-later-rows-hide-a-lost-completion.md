@@ -5,4 +5,4 @@
 - **Cause.** The two records were compared by version, and those of a new era are always higher.
 - **Fix.** A lost filling counts if it changed the record after the last catalog that both sides share.
 - **Test.** `TestARollbackAfterTheRescueHidesNoLostCompletion`.
-- **Cost.** A waiting release that was rightly filled anew meanwhile needs one more `complete`.
+- **Cost.** A waiting release that was rightly filled anew meanwhile needs `complete --force`.

@@ -1,6 +1,6 @@
 # A release whose import was lost in part can be completed
 
-**Fixed in part.** The rest is [555](555-void-release-is-completed-as-it-is.md). Found by a model that tested rescues, with a script on the real programs. It went live with 9,480 of 40,000 rows.
+**Fixed in part.** See also [555](555-void-release-is-completed-as-it-is.md). Found by a model that tested rescues, with a script on the real programs. It went live with 9,480 of 40,000 rows.
 
 - **Cause.** The regions handed back that the import had finished, and `reopen` checked only complete releases.
 - **Fix.** The catalog has each group's version at an import's end. If neither the log nor a salvage proves that, `reopen` puts an unfinished load on record.

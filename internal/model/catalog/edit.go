@@ -159,6 +159,9 @@ func (e Edit) Void(name string) error {
 }
 
 func (r Release) loadingAgain() Release {
+	if r.State == Complete {
+		r = r.withLoad(voidLoad)
+	}
 	r.State, r.Versions, r.Latest, r.Filled, r.Written = Loading, nil, nil, nil, nil
 	return r
 }

@@ -22,6 +22,9 @@ const (
 	rollbackLoad = "rollback"
 )
 
+// voidLoad marks a release whose completion was taken back. Whoever imports into it again knows that, so any import ends it.
+const voidLoad = "taken back in a restore"
+
 func (r Release) withLoad(load string) Release {
 	r.Loads = copyOf(r.Loads)
 	r.Loads[load] = []string{}
@@ -48,6 +51,10 @@ func (r Release) checkLoaded(name string) error {
 	}
 	if _, found := r.Loads[lostLoad]; found {
 		return fmt.Errorf("release %s may lack rows, since the origin was restored after its import"+remedy, name)
+	}
+	if _, found := r.Loads[voidLoad]; found && len(r.Loads) == 1 {
+		return fmt.Errorf("release %s may lack rows, since the origin was restored after it was filled: import it again, "+
+			"or run `freshet release complete %[1]s --force` if it has all of them by now", name)
 	}
 	return fmt.Errorf("release %s may lack rows, since the import of %q has not finished: wait for it or run it again, "+
 		"or run `freshet release complete %[1]s --force` if its rows are not needed", name, r.UnfinishedLoads()[0])
@@ -85,6 +92,7 @@ func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
 		if len(release.Loads[load]) == 0 {
 			delete(release.Loads, load)
 		}
+		delete(release.Loads, voidLoad)
 		release.Written = versions
 		if e.draft.AwaitsSwitch(name) {
 			release.Latest = versions

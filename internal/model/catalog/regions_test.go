@@ -7,7 +7,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestANewRegionInheritsOnlyWhatAllPresentRegionsServe(t *testing.T) {
@@ -196,9 +195,6 @@ func TestARollbackThatWasLostHalfWayHoldsASwitchBack(t *testing.T) {
 }
 
 func TestAReleaseThatWasMadeVoidIsNotCompletedAsItIs(t *testing.T) {
-	if knownbug.StillFails(t, "with no new rows") {
-		return
-	}
 	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error { return e.Void("v2") })
 	if _, err := c.Edit(0, func(e Edit) error { return e.Complete("v2", []row.Version{1 << 50}) }); err == nil {
 		t.Error("it was completed with no new rows")

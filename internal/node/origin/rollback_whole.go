@@ -59,9 +59,7 @@ func (s *rollbackService) count(ctx context.Context, r ledger.Rollback) (total l
 
 // announceRestoring precedes a rollback's first row.
 func (s *rollbackService) announceRestoring(ctx context.Context, r ledger.Rollback) error {
-	known := s.origin.ledgers[0].Catalog()
-	mayGoLive := known.AwaitsSwitch(r.Release) || known.Releases[r.Release].State == catalog.Loading
-	if err := s.origin.beginRestoring(ctx, r); err != nil || !mayGoLive {
+	if err := s.origin.beginRestoring(ctx, r); err != nil || !s.origin.ledgers[0].Catalog().HasReleases() {
 		return err
 	}
 	_, err := (&releaseService{origin: s.origin, others: s.others}).record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
