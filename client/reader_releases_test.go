@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestARelayOnAnOldDiskTakesNoReaderBackToAnEarlierRelease(t *testing.T) {
@@ -50,5 +51,18 @@ func TestAModelWithNoChosenReleaseKeepsItsLastAndHoldsNoOtherBack(t *testing.T) 
 	heard := releases{}.updated(liveAt(7, "base", "ads-v2")).updated(liveAt(8)).updated(liveAt(9, "v2"))
 	if heard.live() != "v2" || heard.liveInPlaceOf("ads") != "ads-v2" {
 		t.Errorf("%s and %s are live", heard.live(), heard.liveInPlaceOf("ads"))
+	}
+}
+
+func TestARelayThatHasJustBeenCutOffTakesNoReaderBack(t *testing.T) {
+	if knownbug.StillFails(t, "has gone back") {
+		return
+	}
+	liveAt := func(role freshetv1.Role, revision uint64, name string) *freshetv1.DescribeResponse {
+		return &freshetv1.DescribeResponse{Role: role, Site: "asia", ReleasesRevision: revision, Releases: []*freshetv1.Release{{Name: name, LiveIn: []string{"asia"}}}}
+	}
+	relay := liveAt(freshetv1.Role_ROLE_RELAY, 7, "base")
+	if heard := (releases{}).updated(relay).updated(liveAt(freshetv1.Role_ROLE_HOST, 8, "v2")).updated(relay); heard.live() != "v2" {
+		t.Errorf("the reader has gone back to %s", heard.live())
 	}
 }

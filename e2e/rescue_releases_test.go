@@ -71,7 +71,7 @@ func TestReopenAsksAboutAFirstReleaseThatWasFilledAnew(t *testing.T) {
 	c.restoreAndOverride(backups)
 	c.checkCommandRefused("release base is complete, but", "reopen")
 	c.mustCommand("reopen", "--force")
-	c.checkCommandRefused("still loading", "release", "promote", "base")
+	c.checkCommandRefused("restored after it was filled", "release", "promote", "base")
 	c.mustCommand("import", c.checkpointOf(3, 200, 4), "--release", "base")
 	c.switchTo("base", 3)
 }

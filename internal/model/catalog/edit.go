@@ -170,6 +170,9 @@ func (r Release) loadingAgain() Release {
 func (e Edit) update(name string, release Release) {
 	if !reflect.DeepEqual(release, e.draft.Releases[name]) {
 		release.Changed = e.revision
+		if !slices.Equal(release.Latest, e.draft.Releases[name].Latest) {
+			release.Refilled = e.revision
+		}
 		e.draft.Releases[name] = release
 	}
 }
@@ -195,8 +198,10 @@ func (e Edit) Promote(name, region string, ready, orLater bool) error {
 	switch {
 	case !isRegion || strings.Contains(region, releaseSeparator):
 		return fmt.Errorf("there is no region %q: use one of %s", region, strings.Join(e.draft.Regions(), ", "))
-	case present.Live == name, ready && release.State == Complete && len(release.Loads) == 0:
+	case present.Live == name, ready && release.State == Complete && !e.draft.LoadsHoldBack(name, region):
 		wanted.Live, wanted.Next = name, ""
+	case orLater && present.Live == "" && present.Next != "" && e.draft.IsLive(present.Next) && release.State == Loading:
+		return fmt.Errorf("%s has no live release until it is ready for %s: wait for that, or choose other regions with --region", region, present.Next)
 	case orLater:
 		wanted.Next = name
 	case len(release.Loads) > 0:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
@@ -18,12 +19,15 @@ const maxLoadBytes = 256 << 10
 const (
 	// lostLoad stands for finished imports of which an override may have lost rows.
 	lostLoad = "lost in a restore"
-	// rollbackLoad is a rollback that has not ended. Group 0 knows that too, but regions hand back only the catalog.
-	rollbackLoad = "rollback"
+	// rollbackLoad begins the name of a rollback that has not ended. Group 0 knows that too, but regions hand back only the catalog.
+	rollbackLoad = "rollback in era "
 )
 
 // voidLoad marks a release whose completion was taken back. Whoever imports into it again knows that, so any import ends it.
 const voidLoad = "taken back in a restore"
+
+// rollbackLoadAt takes a version of group 0. No rollback reaches back past an override, so none makes up for one of an earlier era.
+func rollbackLoadAt(version row.Version) string { return fmt.Sprint(rollbackLoad, version.Era()) }
 
 func (r Release) withLoad(load string) Release {
 	r.Loads = copyOf(r.Loads)
@@ -32,9 +36,9 @@ func (r Release) withLoad(load string) Release {
 }
 
 // BeginRollback keeps a release from being completed or promoted until FinishRollback.
-func (e Edit) BeginRollback(name string) {
+func (e Edit) BeginRollback(name string, version row.Version) {
 	if release, err := e.inUse(name); err == nil {
-		e.update(name, release.withLoad(rollbackLoad))
+		e.update(name, release.withLoad(rollbackLoadAt(version)))
 	}
 }
 
@@ -46,7 +50,7 @@ func (r Release) checkLoaded(name string) error {
 		return nil
 	}
 	const remedy = ": import all of it again, and then run `freshet release complete %[1]s --force`"
-	if _, found := r.Loads[rollbackLoad]; found {
+	if slices.ContainsFunc(r.UnfinishedLoads(), func(load string) bool { return strings.HasPrefix(load, rollbackLoad) }) {
 		return fmt.Errorf("release %s was being rolled back when the origin was lost"+remedy, name)
 	}
 	if _, found := r.Loads[lostLoad]; found {
@@ -104,6 +108,13 @@ func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
 	}
 }
 
+// LoadsHoldBack reports whether unfinished loads keep a region from switching to a release.
+// A region that has none to serve meanwhile may take one that others are serving.
+func (c *Catalog) LoadsHoldBack(name, region string) bool {
+	release := c.Releases[name]
+	return len(release.Loads) > 0 && (c.SwitchOf(release.Model, region).Live != "" || !c.IsLive(name))
+}
+
 // AwaitsSwitch reports whether a release is complete, and some region could still switch to it.
 func (c *Catalog) AwaitsSwitch(name string) bool {
 	return c.HasReleases() && c.Releases[name].State == Complete && len(c.LiveIn(name)) < len(c.Regions())
@@ -116,7 +127,7 @@ func (e Edit) FinishRollback(name string, versions []row.Version) {
 		return // it has been retired meanwhile
 	}
 	release.Loads = maps.Clone(release.Loads)
-	delete(release.Loads, rollbackLoad)
+	delete(release.Loads, rollbackLoadAt(versions[0]))
 	release.Written = versions
 	if e.draft.AwaitsSwitch(name) {
 		release.Latest = versions

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
@@ -186,10 +187,14 @@ func TestASwitchBackWaitsForARollbackThatEndedWhileItsReleaseWasLiveEverywhere(t
 func TestARollbackThatWasLostHalfWayHoldsASwitchBack(t *testing.T) {
 	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
 	files := filesOfTwoRegions()
-	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.BeginRollback("v2"); return nil })}
+	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.BeginRollback("v2", 30); return nil })}
 	promote := func(e Edit) error { return e.Promote("v2", "asia", true, false) }
 	if _, err := backup.Amend(files).Edit(0, promote); err == nil {
 		t.Error("it was promoted")
+	}
+	afterOverride := []row.Version{row.Version(30).NextEra(time.Time{})}
+	if _, err := edited(t, backup.Amend(files), func(e Edit) error { e.FinishRollback("v2", afterOverride); return nil }).Edit(0, promote); err == nil {
+		t.Error("a rollback after the rescue has made up for it")
 	}
 	edited(t, files.Lost[0], func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return promote(e) })
 }
@@ -198,5 +203,20 @@ func TestAReleaseThatWasMadeVoidIsNotCompletedAsItIs(t *testing.T) {
 	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error { return e.Void("v2") })
 	if _, err := c.Edit(0, func(e Edit) error { return e.Complete("v2", []row.Version{1 << 50}) }); err == nil {
 		t.Error("it was completed with no new rows")
+	}
+}
+
+func TestARegionThatIsPutBackWaitsForNoImportAndNoLoadingRelease(t *testing.T) {
+	files := filesOfTwoRegions()
+	delete(files.Files[0].Relays, "asia")
+	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())).Amend(files), func(e Edit) error {
+		e.ChooseForAll(partition.BaseModel)
+		return errors.Join(e.Promote("v2", "europe", true, false), e.BeginLoad("patch", []string{"items@v2"}), e.Create(partition.BaseModel, "v3", narrowItems, 0))
+	}).Amend(filesOfTwoRegions())
+	if _, err := c.Edit(0, func(e Edit) error { return e.Promote("v3", "asia", false, true) }); err == nil {
+		t.Error("asia is to serve nothing until v3 is trained")
+	}
+	if got := edited(t, c, func(e Edit) error { return e.Promote("v2", "asia", true, true) }).Switches["asia"]; got.Live != "v2" {
+		t.Errorf("once it is ready, asia has %+v", got)
 	}
 }

@@ -65,6 +65,8 @@ type Release struct {
 	Loads map[string][]string `json:",omitempty"`
 	// Changed is the revision that last changed Versions, Latest, Written or Loads. What a node said of the release before it knew that one is void.
 	Changed uint64 `json:",omitzero"`
+	// Refilled is the revision that last changed Latest. Older catalogs lack it.
+	Refilled uint64 `json:",omitzero"`
 }
 
 // HeldAt reports whether a copy of some group's rows has all of the release, going by its frontier.

@@ -63,7 +63,7 @@ func (s *rollbackService) announceRestoring(ctx context.Context, r ledger.Rollba
 		return err
 	}
 	_, err := (&releaseService{origin: s.origin, others: s.others}).record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
-		edit.BeginRollback(r.Release)
+		edit.BeginRollback(r.Release, row.Version(r.ID))
 		return nil
 	})
 	return err

@@ -87,7 +87,7 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 func (m *member) mayServePartOf(now time.Duration, known *catalog.Catalog, name string) bool {
 	release, said := known.Releases[name], m.report.Releases
 	mayAnswer := m.lost(now) && now-m.heard < boundOf(known, release) && serves(m.report, release.Model) && said.GetRevision() >= release.Created
-	hadAll := said.GetRevision() >= release.Changed && slices.Contains(said.GetHeld(), name)
+	hadAll := said.GetRevision() >= cmp.Or(release.Refilled, release.Changed) && slices.Contains(said.GetHeld(), name)
 	return release.LastRefilled() != 0 && mayAnswer && !hadAll
 }
 
@@ -187,7 +187,7 @@ func describeReleases(cluster *config.Config, known *catalog.Catalog, reports []
 		m := newMerger(cluster, reportsOf(model, reports))
 		for _, region := range cluster.Regions {
 			there := m.releaseIn(region, name)
-			there.Ready = there.Ready && there.Revision >= known.Releases[name].Changed && len(known.Releases[name].Loads) == 0
+			there.Ready = there.Ready && there.Revision >= known.Releases[name].Changed && !known.LoadsHoldBack(name, region.Name)
 			there.Live = known.SwitchOf(model, region.Name).Live == name
 			there.Next = known.SwitchOf(model, region.Name).Next == name
 			release.Regions = append(release.Regions, there)

@@ -53,6 +53,15 @@ func TestAHostThatHasMissedARollbackHoldsASwitchBack(t *testing.T) {
 	}
 }
 
+func TestADeadHostThatHadTheLastFillingHoldsNoSwitchBack(t *testing.T) {
+	known := &catalog.Catalog{Releases: map[string]catalog.Release{"v2": {State: catalog.Complete, Created: 1, Refilled: 2, Changed: 3, Latest: []row.Version{9}}}}
+	known.Bound = 15 * time.Minute
+	hosts := knownHosts{"dead": &member{report: &report.Host{Releases: &report.Releases{Revision: 2, Held: []string{"v2"}}}}}
+	if sum := hosts.sumReleases(14*time.Minute, known, &report.Releases{}); len(sum.Held) != 1 {
+		t.Errorf("the relay says %v", sum)
+	}
+}
+
 func TestARestartedRelayHoldsARefilledReleaseBackForTheHostsOfItsLastRun(t *testing.T) {
 	filled := func(ago time.Duration) catalog.Release {
 		return catalog.Release{State: catalog.Complete, Filled: []row.Version{row.Version(0).Next(time.Now().Add(-ago))}}

@@ -15,6 +15,10 @@ _MOST_LEFT = 0.75
 _LEFT_BY_CHANCE = 1 / 3
 _FEWEST_EDITED = 32
 _MOST_GROWTH = 3
+#: New noise is at least this share of the old in size. Two rescalings of a tensor that cancel out leave less.
+_LEAST_NEW = 0.5
+#: A change of so many roundings is no edit: normalising a unit row again may flip it between neighbouring floats.
+_ROUNDINGS = 4
 
 
 class Watched(NamedTuple):
@@ -47,7 +51,11 @@ class Sample:
     def change_since(self, earlier: "Sample", table: str) -> torch.Tensor:
         """Of the evenly spread weights, which are the same in every sample. It is empty if the table's shape is not."""
         now, then = (sample._spread(table) for sample in (self, earlier))
-        return now - then if now.shape == then.shape else now[:0]
+        if now.shape != then.shape:
+            return now[:0]
+        dtype = self._weights[table].dtype
+        rounding = _ROUNDINGS * torch.finfo(dtype).eps if dtype.is_floating_point else 0
+        return (now - then).where((now - then).abs() > rounding * then.abs(), 0)
 
     def _spread(self, table: str) -> torch.Tensor:
         watched = self._tables[table]
@@ -83,7 +91,8 @@ class FirstEdits:
         second = later.change_since(earlier, table)
         if second.shape != first.shape or second.norm() > _MOST_GROWTH * first.norm():
             return False
-        return bool(abs((first + second) @ first) < _LEFT_BY_CHANCE * (first @ first))
+        left = first + second
+        return bool(abs(left @ first) < _LEFT_BY_CHANCE * (first @ first) and left.norm() > _LEAST_NEW * first.norm())
 
 
 def _are_equal(some: torch.Tensor, others: torch.Tensor) -> bool:
