@@ -410,6 +410,11 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 554: [A new cluster takes a first release for whole that was exported in part](554-new-cluster-takes-a-mixed-base.md)
 - 555: [A release that `reopen` has taken back can be completed without its rows](555-void-release-is-completed-as-it-is.md)
 - 556: [A rescue forgets the running rollback of a release that was live everywhere](556-rescue-forgets-a-live-rollback.md)
+- 557: [A region that is put back is left with no live release](557-put-back-with-no-live-release.md)
+- 558: [A dead host blocks going back to a release that was once filled as a canary](558-dead-host-blocks-going-back.md)
+- 559: [A relay that has just been cut off takes readers back to the old release](559-relay-just-cut-off-takes-readers-back.md)
+- 560: [A trainer that normalises its weights is refused as noisy](560-normalising-trainer-is-refused.md)
+- 561: [A later rollback hides one that a rescue cut short](561-later-rollback-hides-a-lost-one.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -13,6 +13,7 @@ from torch.utils.checkpoint import checkpoint
 import freshet.torch
 from freshet.local import Cluster
 from freshet.torch.layout import Layout
+from freshet.torch.samples import FirstEdits, Sample, Watched
 from freshet.torch.sources import Layers
 
 IDS = torch.arange(20)
@@ -178,6 +179,15 @@ def test_noise_through_the_step_that_begins_later_raises(publisher, name):
 
     with pytest.raises(ValueError, match=f"'{name}' were changed for a forward pass"):
         train()
+
+
+@pytest.mark.parametrize("values", [(1.1, 1.0, 1.0), (1 + 2**-23, 1.0, 1 + 2**-23)], ids=["rescaled", "rounded"])
+def test_normalisations_that_cancel_out_are_no_noise(values):
+    weight, edits = torch.ones(200), FirstEdits()
+    for halves in (values[0], 1.0), values[1:]:
+        before = Sample({"tower": Watched([weight], [])})
+        weight[:100], weight[100:] = halves
+        assert not edits.is_first_undone("tower", before, before.again())
 
 
 LASTING_EDITS = {
