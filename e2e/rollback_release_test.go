@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -310,14 +311,20 @@ func TestTheCatalogHasTheRollbackOfALiveReleaseWhileItRuns(t *testing.T) {
 	c.awaitRegionRows(100 + 3)
 	c.must(c.SetBudget(c.ctx, "europe", 100e3))
 	expectOnRecord := func(want bool) {
-		completions, err := c.origin().Completions(c.ctx)
-		if c.must(err); completions[1].Importing != want {
-			t.Errorf("want the rollback on record: %t; got %v", want, completions[1])
-		}
+		c.await(func() error {
+			if loads := c.origin().Releases()[1].UnfinishedLoads; len(loads) > 0 != want {
+				return fmt.Errorf("the loads on record are %q", loads)
+			}
+			return nil
+		})
 	}
 	rollingBack := c.launch("rollback", "--to", whole)
 	c.awaitStatus(`rollback of v2 `)
 	expectOnRecord(true)
+	completions, err := c.origin().Completions(c.ctx)
+	if c.must(err); completions[1].Importing || completions[1].Unproved {
+		t.Errorf("an export of an earlier moment would count as partial: %v", completions[1])
+	}
 	c.must(c.SetBudget(c.ctx, "europe", 1e9))
 	c.must(rollingBack.Wait())
 	expectOnRecord(false)

@@ -36,6 +36,8 @@ func (c *reopenCommand) Run(ctx context.Context) error {
 	for _, release := range completions {
 		if !release.Complete {
 			fmt.Printf("Release %s is loading, and the origin may have lost some of its rows: import it again, and then complete and promote it.\n", release.Release)
+		} else if release.Importing {
+			fmt.Printf("Release %s has an unfinished import or rollback: import all of it again, and then run `freshet release complete %[1]s --force`.\n", release.Release)
 		}
 	}
 	fmt.Println("No group is closed. Restart any trainer that ran before the override.")

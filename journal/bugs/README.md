@@ -415,6 +415,11 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 559: [A relay that has just been cut off takes readers back to the old release](559-relay-just-cut-off-takes-readers-back.md)
 - 560: [A trainer that normalises its weights is refused as noisy](560-normalising-trainer-is-refused.md)
 - 561: [A later rollback hides one that a rescue cut short](561-later-rollback-hides-a-lost-one.md)
+- 563: [The record of a live rollback makes good exports count as partial](563-rollback-spoils-good-exports.md)
+- 564: [Any import ends the record of a release that was taken back](564-any-import-ends-a-void.md)
+- 565: [A Ranker's search of a large vocabulary stops its calls](565-search-stops-a-rankers-calls.md)
+- 566: [An import that was held back briefly waits a bound beside an unheard region](566-held-import-waits-a-bound.md)
+- 567: [A restart in another time namespace passes for a step of the clocks](567-time-namespace-passes-for-a-step.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -42,6 +42,11 @@ func (e Edit) BeginRollback(name string, version row.Version) {
 	}
 }
 
+// HasLoadsBeside passes over the record of a running rollback, given its version of group 0, or zero if there is none.
+func (r Release) HasLoadsBeside(rollback row.Version) bool {
+	return slices.ContainsFunc(r.UnfinishedLoads(), func(load string) bool { return rollback == 0 || load != rollbackLoadAt(rollback) })
+}
+
 // UnfinishedLoads names the imports that are running or were interrupted, in order.
 func (r Release) UnfinishedLoads() []string { return slices.Sorted(maps.Keys(r.Loads)) }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestANewRegionInheritsOnlyWhatAllPresentRegionsServe(t *testing.T) {
@@ -218,5 +219,18 @@ func TestARegionThatIsPutBackWaitsForNoImportAndNoLoadingRelease(t *testing.T) {
 	}
 	if got := edited(t, c, func(e Edit) error { return e.Promote("v2", "asia", true, true) }).Switches["asia"]; got.Live != "v2" {
 		t.Errorf("once it is ready, asia has %+v", got)
+	}
+}
+
+func TestAnImportOfAnotherTableDoesNotMakeUpForAVoidRelease(t *testing.T) {
+	if knownbug.StillFails(t, "nothing is on record") {
+		return
+	}
+	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error {
+		return errors.Join(e.Void("v2"), e.BeginLoad("patch", []string{"users@v2"}))
+	})
+	c = edited(t, c, func(e Edit) error { e.FinishLoad("patch", []string{"users@v2"}, []row.Version{30}); return nil })
+	if len(c.Releases["v2"].Loads) == 0 {
+		t.Error("items still lacks rows, and nothing is on record")
 	}
 }

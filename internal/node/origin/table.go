@@ -63,8 +63,12 @@ func (o *origin) completions() (all []*freshetv1.Completion) {
 			continue
 		}
 		completion := &freshetv1.Completion{Release: name, Model: release.Model.String(), Complete: release.State == catalog.Complete}
-		completion.Unproved = !o.isRescueOver() || len(release.Loads) > 0
-		completion.Importing = isFirstLoad || len(release.Loads) > 0
+		var running row.Version // its filling says which versions it has spoilt
+		if latest := o.ledgers[0].Rollbacks()[name]; latest.Phase.Running() {
+			running = row.Version(latest.ID)
+		}
+		completion.Unproved = !o.isRescueOver() || release.HasLoadsBeside(running)
+		completion.Importing = isFirstLoad || release.HasLoadsBeside(running)
 		completion.Versions, completion.Filled = describeVersions(release.Versions), describeVersions(release.Filled)
 		completion.Fillings = o.describeFillings(name)
 		all = append(all, completion)

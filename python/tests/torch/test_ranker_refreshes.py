@@ -274,6 +274,16 @@ def test_a_weight_that_a_global_gets_after_a_call_raises(reader, publish, monkey
         ranker(X)
 
 
+def test_a_slow_search_is_not_repeated(monkeypatch):
+    monkeypatch.setattr("freshet.torch.old_weights._SLOWEST_REPEATED", -1, raising=False)
+    weight, searches = torch.ones(4), []
+    old_weights = freshet.torch.old_weights.OldWeights([weight])
+    for _ in range(2):
+        old_weights.check_before_a_call(searches.append)
+        old_weights.check_in_the_background(searches.append)
+    assert len(searches) == 1
+
+
 kept_weights = []
 
 

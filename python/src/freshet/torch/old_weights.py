@@ -5,6 +5,7 @@ call.
 """
 
 import functools
+import math
 import operator
 import sys
 import time
@@ -23,6 +24,8 @@ Search: TypeAlias = Callable[[set[torch.Tensor]], None]
 _SHARE = 0.01
 #: After so many searches by calls, the program is taken to keep using the original, and calls make no more.
 _SEARCHES_BY_CALLS = 8
+#: A search that passes after more seconds than this, as through a large vocabulary, is the last. Calls would wait.
+_SLOWEST_REPEATED = 1.0
 
 
 class OldWeights:
@@ -41,7 +44,10 @@ class OldWeights:
     def check_before_a_call(self, search: Search) -> None:
         """Searches at the first call, and once a weight has gained or lost a reference or a view."""
         if self._unsearched or (self._searches_left > 0 and self._count_holders() != self._holders):
+            start = time.thread_time()
             search(set(_alive(self._tensors)))
+            if time.thread_time() - start > _SLOWEST_REPEATED:
+                self._stop_searching()
             self._unsearched = set()
             self._holders = self._count_holders()
             self._searches_left -= 1
@@ -58,7 +64,13 @@ class OldWeights:
         finally:
             del tensors
             self._searches_left = searches_left
-        self._due = time.monotonic() + (time.thread_time() - start) / _SHARE
+        took = time.thread_time() - start
+        self._due = time.monotonic() + took / _SHARE
+        if took > _SLOWEST_REPEATED and not self._unsearched:
+            self._stop_searching()
+
+    def _stop_searching(self) -> None:
+        self._searches_left, self._due = 0, math.inf
 
     def _count_holders(self) -> tuple[int, ...]:
         """It runs no Python while it holds a tensor, so no other call counts its references."""
