@@ -1,6 +1,6 @@
 # The cost of a row and of a mirrored step, old beside new
 
-These are all the runs behind [results.md](../docs/results.md#cost-of-a-row). Each section had a fresh virtual machine of 32 AMD EPYC cores (Zen 3, without AVX-512), and lists its runs in order.
+These runs are of `172943cd` and earlier. [Later ones](what-correctness-costs.md#cost) are behind [results.md](../docs/results.md#cost-of-a-row). Each section had a fresh virtual machine of 32 AMD EPYC cores (Zen 3, without AVX-512), and lists its runs in order.
 No run of `cost` had a violation or a failed row. `62fd7946` has the product of `8be687e0`.
 
 ## Finding the rate
