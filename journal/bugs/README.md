@@ -420,6 +420,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 565: [A Ranker's search of a large vocabulary stops its calls](565-search-stops-a-rankers-calls.md)
 - 566: [An import that was held back briefly waits a bound beside an unheard region](566-held-import-waits-a-bound.md)
 - 567: [A restart in another time namespace passes for a step of the clocks](567-time-namespace-passes-for-a-step.md)
+- 568: [A rescue loses a finished rollback of a release that has since been left](568-rescue-loses-a-finished-rollback.md)
+- 569: [A new cluster that imports a partial `base` before it creates a release takes it for whole](569-partial-base-imported-first.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -234,3 +234,19 @@ func TestAnImportOfAnotherTableDoesNotMakeUpForAVoidRelease(t *testing.T) {
 		t.Error("items still lacks rows, and nothing is on record")
 	}
 }
+
+func TestALostRollbackOfAReleaseThatHasSinceBeenLeftNeedsProof(t *testing.T) {
+	if knownbug.StillFails(t, "asks for no proof") {
+		return
+	}
+	promote := func(name string) func(Edit) error {
+		return func(e Edit) error {
+			return errors.Join(e.Promote(name, "europe", true, false), e.Promote(name, "asia", true, false))
+		}
+	}
+	backup := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), promote("v2"))
+	lost := edited(t, backup, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return nil })
+	if !edited(t, lost, promote(BaseRelease)).HasCompletionsBeyond(backup) {
+		t.Error("a rescue asks for no proof of the restored rows")
+	}
+}
