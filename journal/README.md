@@ -167,6 +167,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 
 - [The lab](runs-of-the-lab.md)
 - [The lab's fault scenarios, after the hot path was rebuilt](fault-scenarios-after-the-rebuild.md)
+- [The lab's fault scenarios, after the fixes](fault-scenarios-after-the-fixes.md)
 - [The benchmarks](runs-of-the-benchmarks.md)
 - [The cost of a row and of a mirrored step, old beside new](runs-of-cost.md)
 - [A host and its lookups](runs-of-a-host.md)

@@ -9,6 +9,16 @@
 **Cause.** Not traced.
 
 **What was tried, and what is left.** `restart-behind-relay` was played again at the same size, on cores that were 46% busy. It was ready after 290 s, where 300 are allowed and the first run took 327.
-Those differ by under 4 real seconds, and the first is still not traced. The others were not played again.
+Those differ by under 4 real seconds, and the first is still not traced.
+
+[Later runs](../fault-scenarios-after-the-fixes.md) were of the same small size:
+
+- `restart-behind-relay` took 390 s on cores that were 88% busy. Its relay took as long, so the wait is for the frontier, and not for the host. That suggests that hurrying gains little on so thin a link, which was not measured.
+- In `shared-egress-storm` the others' mean fell by 16%, where it had risen by as much. The cores grew quieter during that run, so the figure may follow their load.
+  But the lab counted two dropouts of one host, whose log shows only one. A probe whose answer arrived just past the bound would explain it.
+- `sick-relay` named a relay with a slow card for 88% of its fault, where 90% is asked.
+
+There was no time for `long-cut`, for any of these at its own size, or for a short twin. `long-cut` [once missed at 32 MB and passed at its own size](../bugs-found-by-the-lab.md), since part of the growth is fixed.
+`cost` needs a whole machine. Its first audit is due 129 real seconds after the origin starts, which would fit the spell if loading takes 50. That was not checked.
 
 **Test.** They have no expected failure.

@@ -26,16 +26,18 @@ its stalest row grows steadily, to 731 s in one run and 795 in the other. That l
 
 Not played, for want of cores and time: `sick-relay`, `sick-origin`, `change-relays`, `tangle`, `cost-faults`, `long-cut`, `shared-egress-storm`, and all that had passed.
 
+[Later runs](../fault-scenarios-after-the-fixes.md) played most of those.
+
 ## What remains
 
-None of these has an expected failure. `$lab` is `sudo go run ./cmd/freshet-lab run`. Each is a failure until it is traced, or played whole on quiet cores with both runs reported.
+Only the first of these has an expected failure. `$lab` is `sudo go run ./cmd/freshet-lab run`. Each is a failure until it is traced, or played whole on quiet cores with both runs reported.
 
 | what happened | to do |
 |---|---|
-| `lost-relay` was void: other regions refused 19,037 rows, six minutes after the relay returned. | `$lab lost-relay --size 64MB --shards 1` |
-| `mesh-cut` was void: 90 s stale after recovery, against a limit of 10. | `$lab mesh-cut` |
-| `sick-relay` and `sick-origin` were void: 2.5 and 3.7 million rows failed. Two of six faults were replayed. | Play both whole, and review 0679b617, which made the judges of sickness more lenient. |
-| `change-relays` did not finish its change, and failed 1,744,102 rows. A second run was counted as a pass. | `$lab change-relays --size 32MB --regions 2`, also on busy cores |
+| `lost-relay` was void: other regions refused 19,037 rows, six minutes after the relay returned. | It has passed twice at that size. At 32 MB it is [bug 543](543-late-partitions-get-half-a-link.md), which has an expected failure. |
+| `mesh-cut` was void: 90 s stale after recovery, against a limit of 10. | It passed on cores that were 65% busy, and still fails on busy ones. |
+| `sick-relay` and `sick-origin` were void: 2.5 and 3.7 million rows failed. Two of six faults were replayed. | Played whole, neither failed a row. `sick-origin` passed, and `sick-relay` missed another limit in each of two runs. Review 0679b617, which made the judges of sickness more lenient. |
+| `change-relays` did not finish its change, and failed 1,744,102 rows. A second run was counted as a pass. | It has passed on cores that were 91% busy. The first run is not traced. |
 | `cut8` is marked fixed, though one seed refuses 111 rows (a0dbef68). | `$lab cut8 --size 32MB --speed 15 --regions 3 --seed 204` |
 | The lab's open publishes went from 128 to 32 after 33,873 timed out (00072ada). | Set `mostCalls` in `lab/traffic/outbox.go` to 128, and run `$lab cost-faults`. |
 | `TestASiblingFillsALinkWhoseWayBackHasATenthOfItsBudget` and `TestTwoRelaysStillFillTheLinkWhileRelaysForNewShardsAreListed` filled 75% and 83% of their links, and got quiet cores (92eff433). | Since bug 500 was fixed, each has filled 98% or more in three runs of three, sharing four cores with five other jobs. That was without the race detector, so they are still `isolated` in `lanes/suites.go`. |
