@@ -72,3 +72,17 @@ No difference in CPU stands out from the noise. Both newer commits lack the tags
 
 The same seeds had been played once before, but our filter dropped their means, errors and CPU. The host was busier then.
 On seed 4701 the cores waited 1,058 s for `172943cd`, whose two runs were void, and 361 s for `f99573ec`, whose worst row under `auto` was 101 s old. The ten runs that were not void passed.
+
+## After the last fixes
+
+We timed `05ee978e` as in the first table.
+
+| | `172943cd` | `05ee978e` |
+|---|---|---|
+| `BenchmarkPublish`, µs of CPU a row | 9.5 (7.8 to 11.9) | 7.7 (7.5 to 8.5) |
+| `BenchmarkLookup/1`, µs | 35 (35 to 45) | 36 (34 to 40) |
+| `BenchmarkLookup/1000`, µs | 623 (595 to 942) | 705 (609 to 769) |
+| what a mirror adds to a step of 3.5 ms, ms | 0.6 (0.4 to 1.0) | **2.5 (2.3 to 3.5)** |
+
+Again only the mirror's cost stands out, and it has grown to about 2 ms a step.
+A rollback now logs its record, and with releases waits for a new catalog, before its first row. We did not time that alone.

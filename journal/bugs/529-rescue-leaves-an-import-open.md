@@ -1,6 +1,6 @@
 # A rescue leaves a finished import on record
 
-**Fixed.** Found by a model that tested rescues, with a script on the real programs. Every later rollback was refused.
+**Fixed in part.** Found by a model that tested rescues, with a script on the real programs. Every later rollback was refused.
 
 - **Cause.** The backup had the import's beginning, and regions hand back only the catalog.
 - **Fix.** `reopen` ends the record, unless the catalog says that an import of that release is unfinished.

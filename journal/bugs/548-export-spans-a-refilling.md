@@ -1,6 +1,6 @@
 # An export that spans the refilling of a release counts as whole
 
-**Fixed.** Found by a model that tested rescues, with a script on the real programs. The export had been interrupted, and was run again after another checkpoint's import.
+**Fixed in part.** Found by a model that tested rescues, with a script on the real programs. The export had been interrupted, and was run again after another checkpoint's import.
 
 - **Cause.** A file kept the state that its release had when its run began.
 - **Fix.** An export writes again each file since whose first row a filling has run. It looks for those at its start, and once more at its end.
