@@ -32,7 +32,7 @@ Taking every new process whose boot clock is ahead for a freeze was considered: 
 
 **Tests.** `TestAFreezeIsSeenThoughAnotherMemberWasFrozenToo` and `TestAFreezeIsSeenThoughAMemberRestartsWithItsWallClockBehind`. `TestADeadOrSlowMemberHoldsUpTheCheckForTwoSeconds` bounds the cost.
 
-**Cost.** Until 2 s after an origin node's death, a new connection gets no marks, and a plain `Publish` is passed to no new leader. Nodes that share no group ask each other seldom, so in a larger origin that wait can come with no death. The Go and Python clients do not use plain `Publish`.
+**Cost.** Until 2 s after an origin node's death, a new connection gets no marks, and a plain `Publish` is passed to no new leader. Nodes that share no group ask each other seldom, so in a larger origin that wait can come with no death, and [a failover can take over 3 s](570-plain-publish-stalls-after-a-failover.md). The Go and Python clients do not use plain `Publish`.
 
 **Open.** The member that ran on may be out of reach for those 2 s: `TestAFreezeOfTwoMembersIsSeenThoughTheThirdIsOutOfReach`. By members' clocks no fix can exist: the two see just what they would if the third had died, and must then go on. Likewise a third that has restarted looks like one whose wall clock is ahead.
 

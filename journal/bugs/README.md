@@ -327,6 +327,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 514: [A rollback makes a shard refuse beside one that has returned past the bound](514-rollback-floods-a-serving-shard.md)
 - 537: [A paced rollback made hosts refuse with no fault](537-rollback-piles-up-in-one-group.md)
 - 546: [Small imports overfilled a link across changes of leader](546-new-leader-forgets-ended-imports.md)
+- 570: [With seven origin nodes, a plain `Publish` stalls for over 3 s at a failover](570-plain-publish-stalls-after-a-failover.md)
+- 571: [A Ranker's original model cannot be cast by swapping its parameters](571-original-cannot-be-cast-by-swapping.md)
 - 515: [A reader that reached no relay never followed a switch](515-reader-without-relays-misses-a-switch.md)
 - 425: [A killed trainer's request landed over an import](425-killed-trainer-lands-over-an-import.md)
 - 426: [One rescue of empty terms took 3.2 GB](426-rescue-with-many-terms.md)

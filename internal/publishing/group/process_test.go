@@ -48,6 +48,8 @@ type machine struct {
 	applyTime time.Duration
 	// forgery, unless zero, is XORed into the rows that it loads.
 	forgery byte
+	// heardClock is group.Options.HeardClock, from the next start.
+	heardClock func(time.Duration, group.ClockReading)
 }
 
 // process is one run of a node, and its group.World.
@@ -99,6 +101,7 @@ func (m *machine) start() {
 		IsAfterRestart: ledger.IsAfterRestart,
 		Quarantine:     p.quarantine,
 		Wall:           m.wall,
+		HeardClock:     m.heardClock,
 	}
 	if m.bug.wrapDisk != nil {
 		options.Folder = m.bug.wrapDisk(m.folder)

@@ -334,6 +334,20 @@ def test_a_call_that_reaches_the_original_raises(reader, publish, monkeypatch, k
         ranker(X)
 
 
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="PyTorch swaps no tensor that has a weak reference")
+def test_the_original_can_be_cast_by_swapping_its_parameters(reader, publish):
+    model = nn.Sequential(publish(nn.Linear(4, 1)))
+    original = copy.deepcopy(model)
+    ranker = freshet.torch.Ranker(reader, original, {"tower": original[0]}, every=3600)
+    ranker(X)
+    torch.__future__.set_swap_module_params_on_conversion(True)
+    try:
+        original.double()
+    finally:
+        torch.__future__.set_swap_module_params_on_conversion(False)
+    assert torch.equal(ranker(X), model(X))
+
+
 def test_a_parameter_that_no_table_carries_is_refused_unless_it_is_fixed(reader, publish):
     publish(nn.Linear(4, 1))
     model = nn.Sequential(nn.Linear(4, 1), nn.PReLU())
