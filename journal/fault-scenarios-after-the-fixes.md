@@ -9,15 +9,21 @@ Up to six runs shared ten cores. The audit and other tests ran on the machine's 
 
 | scenario | flags | outcome | cores busy | expectations missed |
 |---|---|---|---|---|
+| `budget-faults` | `--size 32MB --shards 1` | passed | 69% |  |
 | `chaos` | `--size 32MB` | passed | 81% |  |
 | `clock-step` | `SMALL` | passed | 86% |  |
+| `cut8` | `--size 32MB --shards 1 --seed 401` | passed | 81% |  |
 | `disk-faults` | `--size 32MB --regions 3` | passed | 88% |  |
 | `grow` | `SMALL` | passed | 57% |  |
+| `host-restart` | `SMALL` | passed | 81% |  |
 | `long-rollback` | `SMALL` | passed | 84% |  |
+| `many-hosts` | `SMALL` | passed | 52% |  |
 | `origin-faults` | `SMALL` | passed | 78% |  |
+| `refill` | `SMALL` | passed | 81% |  |
 | `region-power-loss` | `--size 32MB` | passed | 86% |  |
 | `replace` | `SMALL` | passed | 88% |  |
 | `restart-behind-relay` | `SMALL` | **failed** | 88% | `ready_after_s` 389.7 |
+| `restart-behind-relay` | `SMALL` | **failed** | 82% | `ready_after_s` 326.8 |
 | `rollback` | `SMALL` | passed | 77% |  |
 | `shared-egress-storm` | `--size 32MB --shards 1` | **failed** | 70% | `dropouts` 2 |
 | `sick-relay` | `SMALL` | **failed** | 81% | `sick_named_share` 0.883 |
@@ -56,4 +62,4 @@ These shared seven cores with builds and tests. "Between" is `85ce79af` with the
 
 ## Not played
 
-For want of cores and time: `budget-drop`, `budget-faults`, `bulk`, `cold-region`, `cost-catch-up`, `cost-faults`, `cut8`, `dedicated-relays`, `detour`, `fleet-restart`, `host-restart`, `leader-failover`, `long-cut`, `many-hosts`, `overload`, `refill`, `relay-failover`, `retrain`, `rolling-restart`, `slow-link`, `starvation`, `storm`, `stranded`, `tombstones`.
+For want of cores and time: `budget-drop`, `bulk`, `cold-region`, `cost-catch-up`, `cost-faults`, `dedicated-relays`, `detour`, `fleet-restart`, `leader-failover`, `long-cut`, `overload`, `relay-failover`, `retrain`, `rolling-restart`, `slow-link`, `starvation`, `storm`, `stranded`, `tombstones`.
