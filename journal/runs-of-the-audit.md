@@ -3,6 +3,28 @@
 The audit records what clients send and get back while nodes fail under load, and checks the record against [the promises](../audit/promises.md).
 It is in [audit/](../audit/README.md), and was written from the documents and the `.proto` files. The newest run is first.
 
+## The whole audit at f99573ec
+
+Each of the 107 scenarios was played once on seed 171625, eight at a time on 14 cores, which were about 90% busy when sampled. The replays, and a few builds, shared those cores. That took 46 minutes.
+The upgrades began from 172943cd. **98 held.** There were 3,443 faults, 1.27 billion rows were checked, and the fullest window was 98.3%. `planted` caught all 48 false entries.
+
+| failed | how | trace |
+|---|---|---|
+| `together` | `hang`: a rollback was refused | [Bug 562](bugs/562-audit-rolls-back-into-a-rollback.md), of the audit. |
+| `reshard` | `outage` 1,314 times, `hang`, and `partial` twice. Asia refused from 86 to 301 s | Status had no answer twice before any fault, and links then ran at about half their budgets. That looks like starved nodes, and is not proved. |
+| `expiry` | `converge`: the origin did not answer for one partition at the end | A sweep of the origin took 12 s, though it pauses for only one in all. So that partition had one read after the end, with a limit of 1 s, and that failed. |
+| `both-relays`, `resets` | The same | Not traced. |
+| `islands` | The same, and `partial` 3 times | Not traced. |
+| `call-off` | `partial`, once | A host at its bound refused a lookup that took 2.2 s, and the next one. The checker dates a refusal from the sending, and so counted over 1.5 s of them. The checker is unchanged. |
+| `sublease` | `partial`, 11 times | The three that were printed are of hosts at their bound. Not traced further. |
+| `crash-loops` | `partial`, once | A host near its bound refused because a clock had "jumped 0s ahead". The checker does not know that wording. Why the host saw a jump is not traced. |
+
+Eight of the nine were among the 28 runs in which the audit got the fewest answers a second: 140 to 241, against a median of 337. `call-off` had 418.
+**Each was played once more on the same seed, and all nine held.** Those cores were not quiet either, so the untraced ones stay failures.
+`together` had the mended audit, but chose no point within a rollback. A variant of `rollbacks` that was made to choose one held.
+
+Not run: the fixes that came after f99573ec, and any second seed. [The mutants](planted-bugs.md#a-part-of-them-at-f3198efd) and [the heavy tests](bugs/302-heavy-tests-that-failed.md) ran at f3198efd, and not at this commit.
+
 ## The whole audit at 370bc3c3
 
 Each of the 106 scenarios was played once on seed 867224, five at a time on nine cores, which were about 95% busy when sampled. That took 62 minutes. The upgrades began from 09d9d624.
