@@ -160,6 +160,14 @@ def test_noise_that_stays_on_through_a_step_is_not_published(publisher, copied):
     assert "'tower' were changed for a forward pass" in train_with_noise_through_each_step(publisher, copied, NOISES)
 
 
+def test_noise_that_comes_off_before_a_clean_step_is_seen():
+    weight, edits = NOISES[1].clone(), FirstEdits()
+    for noise, is_seen in (NOISES[0], False), (-NOISES[0], True):
+        before = Sample({"tower": Watched([weight], [])})
+        weight += noise
+        assert edits.is_first_undone("tower", before, before.again()) == is_seen
+
+
 @pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="it looks like one edit that is meant to stay")
 def test_the_same_noise_through_each_step_is_not_published(publisher, copied):
     train_with_noise_through_each_step(publisher, copied, [NOISES[0]] * 3)

@@ -15,8 +15,8 @@ _MOST_LEFT = 0.75
 _LEFT_BY_CHANCE = 1 / 3
 _FEWEST_EDITED = 32
 _MOST_GROWTH = 3
-#: New noise is at least this share of the old in size. Two rescalings of a tensor that cancel out leave less.
-_LEAST_NEW = 0.5
+#: Noise makes one of two neighbouring weights grow and the other shrink half the time, and a rescaling far more seldom.
+_MOST_FLIPS_OF_A_RESCALING = 1 / 8
 #: A change of so many roundings is no edit: normalising a unit row again may flip it between neighbouring floats.
 _ROUNDINGS = 4
 
@@ -50,14 +50,14 @@ class Sample:
 
     def change_since(self, earlier: "Sample", table: str) -> torch.Tensor:
         """Of the evenly spread weights, which are the same in every sample. It is empty if the table's shape is not."""
-        now, then = (sample._spread(table) for sample in (self, earlier))
+        now, then = (sample.spread(table) for sample in (self, earlier))
         if now.shape != then.shape:
             return now[:0]
         dtype = self._weights[table].dtype
         rounding = _ROUNDINGS * torch.finfo(dtype).eps if dtype.is_floating_point else 0
         return (now - then).where((now - then).abs() > rounding * then.abs(), 0)
 
-    def _spread(self, table: str) -> torch.Tensor:
+    def spread(self, table: str) -> torch.Tensor:
         watched = self._tables[table]
         return self._weights[table][len(watched.tensors) * sum(map(len, watched.rows)) :].cpu().double()
 
@@ -77,13 +77,14 @@ class FirstEdits:
     """
 
     def __init__(self) -> None:
-        #: By table, the change that its first edit made. None once that has been compared.
+        #: By table, the change that its first edit made. None once that has been compared, or if it cannot be noise.
         self._first: dict[str, torch.Tensor | None] = {}
 
     def is_first_undone(self, table: str, earlier: Sample, later: Sample) -> bool:
         """Takes note of an edit between two samples."""
         if table not in self._first:
-            self._first[table] = later.change_since(earlier, table)
+            change = later.change_since(earlier, table)
+            self._first[table] = None if _is_rescaling(change, earlier.spread(table)) else change
             return False
         first, self._first[table] = self._first[table], None
         if first is None or first.count_nonzero() < _FEWEST_EDITED:
@@ -91,8 +92,15 @@ class FirstEdits:
         second = later.change_since(earlier, table)
         if second.shape != first.shape or second.norm() > _MOST_GROWTH * first.norm():
             return False
-        left = first + second
-        return bool(abs(left @ first) < _LEFT_BY_CHANCE * (first @ first) and left.norm() > _LEAST_NEW * first.norm())
+        return bool(abs((first + second) @ first) < _LEFT_BY_CHANCE * (first @ first))
+
+
+def _is_rescaling(change: torch.Tensor, weights: torch.Tensor) -> bool:
+    """Whether neighbouring weights grew or shrank together. Two such edits can cancel out in a sound trainer."""
+    if change.shape != weights.shape:
+        return False
+    growth = (change * weights)[change != 0].sign()
+    return bool(growth.all() and growth.diff().count_nonzero() < _MOST_FLIPS_OF_A_RESCALING * len(growth))
 
 
 def _are_equal(some: torch.Tensor, others: torch.Tensor) -> bool:
