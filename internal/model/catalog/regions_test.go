@@ -222,6 +222,21 @@ func TestARegionThatIsPutBackWaitsForNoImportAndNoLoadingRelease(t *testing.T) {
 	}
 }
 
+func TestARegionThatIsPutBackWaitsForNoImportOfTheNextRelease(t *testing.T) {
+	if knownbug.StillFails(t, "asia is to serve nothing") {
+		return
+	}
+	files := filesOfTwoRegions()
+	delete(files.Files[0].Relays, "asia")
+	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())).Amend(files), func(e Edit) error {
+		e.ChooseForAll(partition.BaseModel)
+		return errors.Join(e.Promote("v2", "europe", true, false), e.BeginLoad("patch", []string{"items"}))
+	}).Amend(filesOfTwoRegions())
+	if _, err := c.Edit(0, func(e Edit) error { return e.Promote("base", "asia", false, true) }); err == nil {
+		t.Error("asia is to serve nothing until the import has ended")
+	}
+}
+
 func TestAnImportOfAnotherTableDoesNotMakeUpForAVoidRelease(t *testing.T) {
 	if knownbug.StillFails(t, "nothing is on record") {
 		return
