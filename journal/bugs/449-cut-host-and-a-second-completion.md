@@ -8,4 +8,4 @@
 - **Test.** `TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackUntilItsBound` and `TestARestartedRelayHoldsARefilledReleaseBackForTheHostsOfItsLastRun`. The restart was not run on real processes.
 - **Cost.** After such a second completion, a host that has died delays the switch by up to the bound.
 
-What is left is a model with no bound, and relays that all lose their list of hosts or restart with their clocks ahead. No test shows these.
+What is left is a model with no bound, and relays that all lose their list of hosts or restart with their clocks ahead. `TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackWithNoBound` shows the first, and is expected to fail. No test shows the others.

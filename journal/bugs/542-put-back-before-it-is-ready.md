@@ -7,4 +7,4 @@
 - **Test.** `TestAPromotionInAllRegionsHoldsForOneThatIsPutBackAfterARestore`, which used to demand the bug.
 - **Cost.** No new reader starts there until the region is ready.
 
-**What is left.** If all the others have a further switch pending, it inherits both as before, since a region has only one pending switch. There was no time for that, and no test shows it.
+**What is left.** If all the others have a further switch pending, it inherits both as before, since a region has only one pending switch. There was no time for that. `TestARegionThatIsPutBackBesideAPendingSwitchWaitsForItsRows` shows it, and is expected to fail.

@@ -265,3 +265,19 @@ func TestALostRollbackOfAReleaseThatHasSinceBeenLeftNeedsProof(t *testing.T) {
 		t.Error("a rescue asks for no proof of the restored rows")
 	}
 }
+
+func TestARegionThatIsPutBackBesideAPendingSwitchWaitsForItsRows(t *testing.T) {
+	if knownbug.StillFails(t, "before it is ready") {
+		return
+	}
+	files := filesOfTwoRegions()
+	delete(files.Files[0].Relays, "asia")
+	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())).Amend(files)
+	c = edited(t, c, func(e Edit) error { return e.Promote("v2", "europe", true, false) })
+	c = edited(t, c, func(e Edit) error { e.ChooseForAll(partition.BaseModel); return nil })
+	c = edited(t, c, func(e Edit) error { return e.Create(partition.BaseModel, "v3", narrowItems, 0) })
+	c = edited(t, c, func(e Edit) error { return e.Promote("v3", "europe", false, true) })
+	if got := c.Amend(filesOfTwoRegions()).Switches["asia"]; got.Live == "v2" {
+		t.Errorf("asia serves v2 before it is ready: %+v", got)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/node/status/report"
+	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestARelayReportsItsWorstHostsReleasesAndMemory(t *testing.T) {
@@ -79,4 +80,15 @@ func TestARestartedRelayHoldsARefilledReleaseBackForTheHostsOfItsLastRun(t *test
 	expect(16*time.Minute, known.ReleaseNames()...)
 	r.hosts["cut off"] = &member{report: &report.Host{Releases: &report.Releases{Held: known.ReleaseNames()}}}
 	expect(0, known.ReleaseNames()...)
+}
+
+func TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBackWithNoBound(t *testing.T) {
+	if knownbug.StillFails(t, "a host may serve a part") {
+		return
+	}
+	known := &catalog.Catalog{Releases: map[string]catalog.Release{"v2": {State: catalog.Complete, Created: 1, Changed: 3, Filled: []row.Version{9}}}}
+	hosts := knownHosts{"cut off": &member{report: &report.Host{Releases: &report.Releases{Revision: 2, Held: []string{"v2"}}}}}
+	if held := hosts.sumReleases(5*time.Minute, known, &report.Releases{}).Held; len(held) > 0 {
+		t.Errorf("the relay holds %v, though a host may serve a part of it", held)
+	}
 }
