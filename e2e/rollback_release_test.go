@@ -376,3 +376,41 @@ func TestAnImportAfterAColdStartRenewsTheRowsThatItFindsRight(t *testing.T) {
 		t.Error("the row was renewed twice")
 	}
 }
+
+func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *testing.T) {
+	if knownbug.StillFails(t, `promote base\]: want a refusal`) {
+		return
+	}
+	c, export := startForRankers(t), t.TempDir()
+	c.fillRelease("v2", 2)
+	c.switchTo("v2", 2)
+	c.killImport("items", "--release", "base")
+	c.mustCommand("export", export)
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.awaitCommand("import", export, "--table", "items")
+	c.awaitCommand("release", "create", "v2", "--table", "items=fp16:8")
+	c.awaitTableKnown("items@v2", c.Origins)
+	c.mustCommand("import", export, "--table", "items@v2,tower@v2")
+	c.switchTo("v2", 2)
+	c.checkCommandRefused("may lack rows", "release", "promote", "base")
+}
+
+func TestARescueKeepsAKilledImportOnRecord(t *testing.T) {
+	if knownbug.StillFails(t, "the killed import counts as finished") {
+		return
+	}
+	c := startForRankers(t)
+	c.killImport("items")
+	backups := c.backUpOrigin()
+	_, err := c.publisher("trainer").Publish(c.ctx, client.Batch{Table: "items", IDs: hundredUsers(100_000), Weights: make([]float32, 100*4)})
+	c.must(err)
+	c.awaitRegionRows(uint64(len(c.model())))
+	c.restoreAndOverride(backups)
+	c.mustCommand("reopen")
+	completions, err := c.origin().Completions(c.ctx)
+	c.must(err)
+	if imports := completions[0].Fillings; imports[0].Ended != nil {
+		t.Errorf("the killed import counts as finished: %v", imports)
+	}
+}

@@ -5,4 +5,4 @@
 - **Cause.** The backup had the import's beginning, and regions hand back only the catalog.
 - **Fix.** `reopen` ends the record, unless the catalog says that an import of that release is unfinished.
 - **Test.** `TestARescueEndsTheImportThatTheBackupCaughtRunning`.
-- **Cost.** In a cluster with one release, it also ends that of an import which was killed.
+- **Cost.** In a cluster with one release, it also ends that of an import which was killed. `TestARescueKeepsAKilledImportOnRecord` shows that, and is expected to fail.

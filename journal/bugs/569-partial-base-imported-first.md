@@ -3,4 +3,5 @@
 **Open.** Found by a model that tested the fix of 554, with a script on the real programs.
 
 - **Cause.** With no other release, `base` counts as needing no completion.
-- **To try.** Have an export record whether each release was live. There was no time, and there is no test.
+- **To try.** Have an export record whether each release was live. There was no time.
+- **Test.** `TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist` is expected to fail.
