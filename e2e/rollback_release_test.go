@@ -276,7 +276,8 @@ func TestAKilledImportOfASalvageHoldsANewClustersReleaseBack(t *testing.T) {
 		return nil
 	})
 	c.must(importing.Process.Kill())
-	_ = importing.Wait() // it was killed
+	_ = importing.Wait()                                    // it was killed
+	c.mustCommand("import", rescued, "--table", "tower@v2") // an empty table would hold it back too
 	c.checkCommandRefused("may lack rows", "release", "complete", "v2")
 	c.mustCommand("import", rescued, "--table", "items@v2")
 	c.mustCommand("import", rescued)
