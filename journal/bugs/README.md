@@ -426,6 +426,8 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 569: [A new cluster that imports a partial `base` before it creates a release takes it for whole](569-partial-base-imported-first.md)
 - 572: [Noise through every other step is published](572-noise-through-every-other-step.md)
 - 573: [A region that is put back waits for a release whose import is running](573-put-back-beside-an-import.md)
+- 574: [A trainer that centres a layer is refused as noisy](574-centring-trainer-is-refused.md)
+- 575: [A mirror's copies exceed their room by a few hundred weights](575-copies-exceed-their-room.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
 - [An audit that kept beginning](an-audit-that-kept-beginning.md)

@@ -397,6 +397,15 @@ def test_copies_take_bounded_memory_while_nothing_is_published_and_no_row_is_los
         eventually(lambda: train(10) or np.array_equal(origin, users.weight.detach()))
 
 
+def test_deferred_rows_on_both_sides_of_the_cursor_stay_within_their_room(publisher):
+    users = nn.Embedding(1000, 8, sparse=True)
+    with freshet.torch.attach(publisher, [], {"users": users}) as mirror:
+        mirror.flush()
+        (source,) = mirror._embeddings
+        source._deferred, source._deferred_cursor = torch.ones(1000, dtype=torch.bool), 990
+        assert 0 < sum(copy.size for copy in source.copy_deferred(1500)) <= 1500
+
+
 def test_copies_of_popular_rows_merge_between_rounds(publisher, eventually, monkeypatch):
     monkeypatch.setattr("freshet.sender.CAPACITY", 100_000)
     users, batches = Model(sparse=True).users, []

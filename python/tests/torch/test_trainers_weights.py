@@ -198,6 +198,15 @@ def test_normalisations_that_cancel_out_are_no_noise(values):
         assert not edits.is_first_undone("tower", before, before.again())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two shifts that cancel out look like noise")
+def test_centrings_that_cancel_out_are_no_noise():
+    weight, edits = NOISES[0].clone(), FirstEdits()
+    for shift in 0.1, -0.1:
+        before = Sample({"tower": Watched([weight], [])})
+        weight += shift
+        assert not edits.is_first_undone("tower", before, before.again())
+
+
 LASTING_EDITS = {
     "noise": lambda weight, noise: weight + noise,
     "clamp": lambda weight, _: weight.clamp(-0.01, 0.01),

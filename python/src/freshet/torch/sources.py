@@ -184,7 +184,7 @@ class Matrix:
             self._deferred_cursor = (start + searched) % self.rows
             self._deferred_laps.advance(searched)
             unsearched -= searched
-            most -= len(ids)
+            most = max(self._rows_in(room - sum(copy.size for copy in copies)), 0)  # Each copy has its overhead.
         if not unsearched:
             self._deferred = None
         return copies
