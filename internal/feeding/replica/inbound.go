@@ -185,33 +185,12 @@ func (c *Copy) prepare(peer *Peer, context feed.Context, message *wire.Message) 
 	return in.Receiver.Prepare(context, message)
 }
 
-// handle takes a message from the session's sender, unless that has followed another log; see history.go.
+// handle takes a message from the session's sender, if the copy admits it.
 func (in *Inbound) handle(context feed.Context, incarnation uint64, message *wire.Message) {
 	c := in.copy
-	sender, sound := in.senderPosition(message)
-	if !sound {
-		c.Log.Warn("beginning a feed again, since its sender's terms were damaged: check the memory of both machines", "from", in.Peer.Remote.Name)
-		in.Unsubscribe()
-		return
-	}
 	before := c.Position()
-	in.hearAnswer(context.Now, sender, message)
-	if !sender.MayFeed(before) {
-		in.rejectDiverged(context.Now, message.Position.GetCurrent())
-		return
-	}
-	if !in.Peer.sharesCatalog() {
-		in.Unsubscribe()
-		return
-	}
-	if c.awaitsQuarantine(withDrops(sender, message), before) {
-		in.Unsubscribe()
-		c.retryAt[in.Peer] = context.Now + retryAfterQuarantine
-		return
-	}
-	unverified := in.fromUnverified(message)
-	if unverified && c.Policy.Restored() {
-		in.Unsubscribe()
+	sender, unverified, admitted := in.admit(context.Now, before, message)
+	if !admitted {
 		return
 	}
 	marked, changed, frontier := c.Partition.Timeline.Newest(), c.Partition.Changed, c.Partition.Rows.Frontier

@@ -29,7 +29,7 @@ import (
 
 const (
 	// protocol rises with every change to messages or log entries that an older node would misread or skip.
-	protocol     = "freshet-raft/6"
+	protocol     = "freshet-raft/7"
 	messagesPath = "/raft/messages"
 	snapshotPath = "/raft/snapshot"
 	// clusterIDHeader is in both the request and its answer, and each end checks the other's.

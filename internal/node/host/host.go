@@ -218,7 +218,7 @@ func (h *host) open(cluster *freshetv1.DescribeResponse) (*regional.Node, error)
 		return nil, err
 	}
 	h.node.Store(node)
-	h.lookups.Open(lookup.Source{Node: node, Partitions: partitions, Pacer: pacer})
+	h.lookups.Open(lookup.Source{Node: node, Pacer: pacer})
 	return node, nil
 }
 

@@ -31,13 +31,13 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 	if held == nil {
 		return callClock{}, s.Refuse(s.waiting())
 	}
-	freezes := held.Node.Replica.Freezes()
+	freezes := held.Freezes()
 	jump := freezes.ForCaller(port.CallerClock(ctx), arrived, freeze.Micros(callerMicros))
 	if jump.By == 0 {
 		return callClock{}, nil
 	}
-	model := held.modelOf(table)
-	fresh, doubtful := held.sortByJump(model, partitionsRead(held), jump.By, arrived)
+	model := held.ModelOf(table)
+	fresh, doubtful := held.SortByJump(arrived, model, partitionsRead(held), jump.By)
 	if len(doubtful) == 0 {
 		return callClock{jump.By}, nil
 	}
@@ -54,54 +54,34 @@ func (s *Service) clockFor(ctx context.Context, arrived time.Duration, callerMic
 	return callClock{}, nil
 }
 
-// sortByJump returns those of some partitions that are ready even if a jump is lost time, and those that are ready only if it is not.
-func (r *shardRows) sortByJump(model partition.Model, partitions []partition.ID, jump, now time.Duration) (fresh, doubtful []partition.ID) {
-	jump -= r.Node.Replica.Freezes().ForReadiness() // Ready adds that much itself
-	for _, p := range partitions {
-		c, err := r.copyOf(model, p)
-		if err != nil {
-			continue
-		}
-		if c.Ready(now+jump) == nil {
-			fresh = append(fresh, p)
-		} else if c.Ready(now) == nil {
-			doubtful = append(doubtful, p)
-		}
-	}
-	return fresh, doubtful
-}
-
 // refuseForJump names the partitions that are fresh by either clock, so that the caller asks again for those.
 func (s *Service) refuseForJump(held *shardRows, doubtful partition.CopyID, jump time.Duration) error {
 	detail := &freshetv1.NotReady{Host: s.name, Partition: uint32(doubtful.Partition)}
 	detail.Reason = fmt.Sprintf("the caller's clock or another has jumped %v ahead, so the host may have been frozen, "+
 		"and it has not heard from the origin since: check the link to the origin, and the machines' clocks", jump.Round(time.Second))
-	fresh, _ := held.sortByJump(doubtful.Model, held.holds, jump, clock.Now())
-	for _, p := range fresh {
-		detail.ReadyPartitions = append(detail.ReadyPartitions, uint32(p))
-	}
+	fresh, _ := held.SortByJump(clock.Now(), doubtful.Model, held.Partitions(), jump)
+	detail.ReadyPartitions = numbers(fresh)
 	return notReadyError(detail)
 }
-
-func (r *shardRows) allPartitions() []partition.ID { return r.holds }
 
 // partitionsOf returns those of the shard's partitions that have a request's rows.
 // An answer that has no rows, or that says that a table is unknown, speaks for the whole shard.
 func (r *shardRows) partitionsOf(request *freshetv1.LookupManyRequest) []partition.ID {
 	if len(request.Ids) == 0 {
-		return r.holds
+		return r.Partitions()
 	}
-	isRead := make([]bool, len(r.copies))
+	isRead := map[partition.ID]bool{}
 	ids := answer.Unpack(request.Ids)
 	for t, name := range request.Tables {
-		table, recorded := r.Node.Replica.Catalog().Table(name)
+		table, recorded := r.Catalog().Table(name)
 		if !recorded {
-			return r.holds
+			return r.Partitions()
 		}
 		for _, id := range ids[:request.Counts[t]] {
-			isRead[partition.Of(table.Key(id), len(r.copies))] = true
+			p, _ := r.Locate(table.Key(id))
+			isRead[p] = true
 		}
 		ids = ids[request.Counts[t]:]
 	}
-	return slices.DeleteFunc(slices.Clone(r.holds), func(p partition.ID) bool { return !isRead[p] })
+	return slices.DeleteFunc(slices.Clone(r.Partitions()), func(p partition.ID) bool { return !isRead[p] })
 }

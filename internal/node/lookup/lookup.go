@@ -78,14 +78,14 @@ func (s *Service) lookup(ctx context.Context, arrived time.Duration, sum *answer
 	if err := s.fill(b, request); err != nil {
 		return nil, err
 	}
-	response := &freshetv1.LookupManyResponse{Host: s.name, Region: held.region}
+	response := &freshetv1.LookupManyResponse{Host: s.name, Region: held.Region()}
 	err = b.read(ctx, sum, response)
 	if err != nil {
 		return nil, s.Refuse(err)
 	}
 	response.GoodFor = callClock.goodFor(b.expiry)
-	if err := held.checkStillServed(request.MeansBase || len(request.Ids) == 0, request.Tables...); err != nil {
-		return nil, err
+	if err := held.CheckStillServed(clock.Now(), request.MeansBase || len(request.Ids) == 0, request.Tables...); err != nil {
+		return nil, s.Refuse(err)
 	}
 	b.count(request.Counts, response.Found)
 	return response, nil
@@ -116,7 +116,7 @@ func (s *Service) fill(b *batch, request *freshetv1.LookupManyRequest) error {
 		if held == nil {
 			return err
 		}
-		if err := cmp.Or(b.setModel(held.modelOf(name), request.Tables[:t+1]), err); err != nil {
+		if err := cmp.Or(b.setModel(held.ModelOf(name), request.Tables[:t+1]), err); err != nil {
 			return err
 		}
 		count := int(request.Counts[t])
@@ -129,7 +129,7 @@ func (s *Service) fill(b *batch, request *freshetv1.LookupManyRequest) error {
 		for range count {
 			id := answer.Word(request.Ids, len(b.keys))
 			key := table.Key(id)
-			if p := partition.Of(key, len(held.copies)); held.copies[p] == nil {
+			if p, isHeld := held.Locate(key); !isHeld {
 				return status.Errorf(codes.FailedPrecondition, "ids: %d is in partition %d, outside shard %s of host %s: ask a host that holds it",
 					id, p, s.shard, s.name)
 			}
@@ -157,17 +157,17 @@ func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table,
 	if err := held.Node.Cluster.Trouble(); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
-	known, name := held.Node.Replica.Catalog(), catalog.Recorded(name)
+	known, name := held.Catalog(), catalog.Recorded(name)
 	if table, recorded := known.Table(name); recorded {
-		return held, table, s.checkArrived(held, known, name)
+		return held, table, s.Refuse(held.CheckArrived(known, name))
 	}
 	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
-	if err := cmp.Or(held.Node.Ready(), held.modelsReady(callClock.now(), known, name)); err != nil {
+	if err := cmp.Or(held.Node.Ready(), held.ModelsReady(callClock.now(), known, name)); err != nil {
 		return nil, 0, s.Refuse(err)
 	}
-	known = held.Node.Replica.Catalog()
+	known = held.Catalog()
 	if table, recorded := known.Table(name); recorded {
-		return held, table, s.checkArrived(held, known, name)
+		return held, table, s.Refuse(held.CheckArrived(known, name))
 	}
 	return nil, 0, status.Errorf(codes.NotFound, "table: %q is unknown: use one of %q, or add it to the configuration", name, catalog.Choices(known.Names()))
 }
@@ -177,15 +177,23 @@ func mostRows(table row.Table) int {
 	return min(freshetv1.MaxLookupRows, freshetv1.MaxLookupBytes/max(table.Width(), 1))
 }
 
-// Refuse turns a reason not to answer into the API's typed error. A gRPC error stays as it is.
+// Refuse turns a reason not to answer into the API's typed error. A gRPC error stays as it is, and so does nil.
 func (s *Service) Refuse(reason error) error {
-	if _, ok := reason.(interface{ GRPCStatus() *status.Status }); ok {
+	if _, ok := reason.(interface{ GRPCStatus() *status.Status }); ok || reason == nil {
 		return reason
+	}
+	switch reason.(type) {
+	case *serving.Retired:
+		return status.Error(codes.NotFound, reason.Error())
+	case *serving.NoReleaseNamed:
+		return status.Error(codes.FailedPrecondition, reason.Error())
 	}
 	detail := &freshetv1.NotReady{Host: s.name, Reason: reason.Error()}
 	if notReady, ok := errors.AsType[*serving.NotReady](reason); ok {
 		detail.Partition, detail.Age = uint32(notReady.Copy.Partition), durationpb.New(max(notReady.Age, 0))
-		detail.ReadyPartitions = s.readyPartitions(notReady.Copy.Model)
+		if held := s.rows.Load(); held != nil {
+			detail.ReadyPartitions = numbers(held.ReadyPartitions(clock.Now(), notReady.Copy.Model))
+		}
 	}
 	return notReadyError(detail)
 }
@@ -200,13 +208,9 @@ func notReadyError(detail *freshetv1.NotReady) error {
 	return detailed.Err()
 }
 
-func (s *Service) readyPartitions(model partition.Model) (ready []uint32) {
-	if held, now := s.rows.Load(), clock.Now(); held != nil {
-		for _, p := range held.holds {
-			if c, err := held.copyOf(model, p); err == nil && c.Ready(now) == nil {
-				ready = append(ready, uint32(p))
-			}
-		}
+func numbers(partitions []partition.ID) (listed []uint32) {
+	for _, p := range partitions {
+		listed = append(listed, uint32(p))
 	}
-	return ready
+	return listed
 }

@@ -55,7 +55,7 @@ func parseCursor(token []byte, holds []partition.ID) (cursor, error) {
 
 // Scan answers with one page of one partition.
 func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*freshetv1.ScanResponse, error) {
-	callClock, err := s.clockFor(ctx, clock.Now(), request.CallerTimeUs, request.Table, (*shardRows).allPartitions)
+	callClock, err := s.clockFor(ctx, clock.Now(), request.CallerTimeUs, request.Table, (*shardRows).Partitions)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	if err != nil {
 		return nil, err
 	}
-	at, err := parseCursor(request.PageToken, held.holds)
+	at, err := parseCursor(request.PageToken, held.Partitions())
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		return nil, status.Error(codes.InvalidArgument, "part: there is no such part: count them from 0 to parts - 1")
 	}
 	first, last := part.Keys()
-	page := &freshetv1.ScanResponse{Region: held.region}
+	page := &freshetv1.ScanResponse{Region: held.Region()}
 	var layers [][]byte
 	var sum answer.Sum
 	limit := 1 // a single layer can fill an answer
@@ -84,7 +84,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		}
 		page.Values = page.Values[:0]
 	}
-	source, err := held.copyOf(held.modelOf(request.Table), at.partition)
+	source, err := held.Copy(held.ModelOf(request.Table), at.partition)
 	if err != nil {
 		return nil, s.Refuse(err)
 	}
@@ -101,7 +101,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 		}
 	})
 	if err == nil {
-		err = held.checkStillServed(false, request.Table)
+		err = held.CheckStillServed(clock.Now(), false, request.Table)
 	}
 	if err == nil && layers != nil {
 		page.Values, err = joinLayers(ctx, layers)
@@ -110,9 +110,9 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	case err != nil:
 		return nil, s.Refuse(err)
 	case more:
-		page.NextPageToken = cursor{at.partition, next}.token(held.holds)
-	case slices.Contains(held.holds, at.partition+1):
-		page.NextPageToken = cursor{partition: at.partition + 1}.token(held.holds)
+		page.NextPageToken = cursor{at.partition, next}.token(held.Partitions())
+	case slices.Contains(held.Partitions(), at.partition+1):
+		page.NextPageToken = cursor{partition: at.partition + 1}.token(held.Partitions())
 	}
 	page.GoodFor = callClock.goodFor(expiry)
 	page.Checksum = sum.OfScan(request, page)

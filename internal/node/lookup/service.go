@@ -62,8 +62,7 @@ func (s *Service) Register(listener *port.Port, name string) {
 // Source is where a service reads.
 type Source struct {
 	// Node must hold every partition of the shard, for as long as the service runs.
-	Node       *regional.Node
-	Partitions int
+	Node *regional.Node
 	// Pacer is told of each lookup, so that the node's other work can make way.
 	Pacer *background.Pacer
 }
@@ -71,24 +70,16 @@ type Source struct {
 // shardRows is the rows that a service answers from.
 type shardRows struct {
 	Source
-	// copies has the base model's. It is indexed by partition, and nil outside the shard.
-	copies  []*serving.Copy
-	holds   []partition.ID
+	*serving.Shard
 	batches sync.Pool
-	region  string
-	// arrived has the releases of which the shard has had every row, by name, each as the *catalog.Release that it then was.
-	arrived sync.Map
 }
 
 // Open lets the service answer, whenever the copies are ready.
 func (s *Service) Open(source Source) {
-	rows := &shardRows{Source: source, copies: make([]*serving.Copy, source.Partitions), holds: s.shard.Partitions(source.Partitions)}
-	rows.region = source.Node.Replica.Options().Self.Site
+	rows := &shardRows{Source: source, Shard: source.Node.Replica.Shard(s.shard)}
 	rows.batches.New = func() any {
-		return &batch{reader: source.Node.Replica.NewReader(), counter: source.Node.Replica.Traffic().LookupCounter()}
-	}
-	for _, p := range rows.holds {
-		rows.copies[p] = source.Node.Replica.Copy(partition.BaseModel.Copy(p))
+		reader, counter := rows.NewReader()
+		return &batch{reader: reader, counter: counter}
 	}
 	s.rows.Store(rows)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
-	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 // stampFlipper damages the stamp of the next request that has rows.
@@ -103,12 +103,12 @@ func TestARescueIsChecksummedOnlyIfItsRowsAreThoseOfTheRequest(t *testing.T) {
 		salvaged := batch.Batch{Table: table, IDs: request.Ids, Values: request.Values}
 		lost := batch.Batch{Table: table, IDs: []uint64{2}, Values: append([]byte(nil), salvaged.Value(1)...)}
 		flipIn("chosen rows", lost.Values)
-		entry, err := ledger.PublishEntry(time.Now(), ledger.Stamp{}, lost, partition.Shape{Partitions: 1, Groups: 1}, 0)
+		data, err := entry.EncodePublish(time.Now(), entry.Stamp{}, lost, partition.Shape{Partitions: 1, Groups: 1}, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
-		flipIn("entry", entry)
-		if _, err := checksumRescue(entry, 9, request, salvaged, lost); (err == nil) != (place == "nowhere") {
+		flipIn("entry", data)
+		if _, err := checksumRescue(data, 9, request, salvaged, lost); (err == nil) != (place == "nowhere") {
 			t.Errorf("with a flip in %s: %v", place, err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/agreedtime"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 )
@@ -57,7 +58,7 @@ func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, 
 	if err := o.time.checkRestorePoint(request.To.AsTime()); err != nil {
 		return err
 	}
-	takeVersion, _ := ledger.OpenEntry(o.time.now(), ledger.Stamp{}) // only a stamp can be wrong
+	takeVersion, _ := entry.EncodeOpen(o.time.now(), entry.Stamp{}) // only a stamp can be wrong
 	taken, err := o.proposeAndWait(ctx, number, takeVersion)
 	if err != nil {
 		return err

@@ -148,7 +148,7 @@ func (r *relay) serve(stop context.Context, listener *port.Port, folder disk.FS,
 	var serving *status.Serving
 	if r.lookups != nil {
 		r.lookups.Register(listener, r.self.Name)
-		r.lookups.Open(lookup.Source{Node: r.node, Partitions: cluster.Partitions, Pacer: r.pacer})
+		r.lookups.Open(lookup.Source{Node: r.node, Pacer: r.pacer})
 		serving = &status.Serving{Shard: r.self.Shard, Ready: r.lookups.Ready}
 	}
 	// A misplaced relay can be fresh through its sibling. It must not pass for ready, or a rolling restart would stop that sibling next.

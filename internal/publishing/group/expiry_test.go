@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/expiry"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
@@ -128,13 +129,13 @@ func (e *expiring) train(p *process) {
 	}
 	// The hint only makes each entry unique.
 	rows := batch.Batch{Table: sessions, IDs: []uint64{id}, Values: make([]byte, 4), Importance: []float32{float32(len(e.proposed))}}
-	entry, err := ledger.PublishEntry(p.wall(), ledger.Stamp{}, rows, e.shape, e.group)
+	data, err := entry.EncodePublish(p.wall(), entry.Stamp{}, rows, e.shape, e.group)
 	if err != nil {
 		e.violate("%v", err)
 	}
-	entry = ledger.WithFlags(entry, ledger.SkipUnchanged)
-	e.proposed[string(entry)] = sessionWrite{key: sessions.Key(id), proposedAt: e.now}
-	_ = p.node.Propose(p.clock(), e.group, entry, func(uint64, error) {})
+	data = entry.WithFlags(data, entry.SkipUnchanged)
+	e.proposed[string(data)] = sessionWrite{key: sessions.Key(id), proposedAt: e.now}
+	_ = p.node.Propose(p.clock(), e.group, data, func(uint64, error) {})
 }
 
 func sessionVersions(w *watcher) map[row.Key]row.Version {

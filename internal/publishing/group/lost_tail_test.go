@@ -7,7 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
-	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -22,8 +22,8 @@ func TestAnUnacknowledgedPublishIsNotMergedAfterItsTrainerHasRestarted(t *testin
 			w.rescues, w.calm = r, true
 			open := func(epoch uint64) {
 				leader := w.leader(0).process
-				entry, _ := ledger.OpenEntry(leader.wall(), ledger.Stamp{Writer: "trainer", Epoch: epoch})
-				r.proposeAndWait(leader, entry)
+				data, _ := entry.EncodeOpen(leader.wall(), entry.Stamp{Writer: "trainer", Epoch: epoch})
+				r.proposeAndWait(leader, data)
 			}
 			rows := batch.Batch{Table: table, IDs: []uint64{1}, Values: bytes.Repeat([]byte{1, 2, 3, 4}, table.Dimension())}
 			published := func() (found bool) {
@@ -43,8 +43,8 @@ func TestAnUnacknowledgedPublishIsNotMergedAfterItsTrainerHasRestarted(t *testin
 					w.isolate(lost, time.Second)
 				}
 				acknowledged := false
-				entry, _ := ledger.PublishEntry(leader.process.wall(), ledger.Stamp{Writer: "trainer", Epoch: 1, Sequence: 1}, rows, w.shape, 0)
-				_ = leader.process.node.Propose(leader.process.clock(), 0, entry, func(_ uint64, err error) { acknowledged = err == nil })
+				data, _ := entry.EncodePublish(leader.process.wall(), entry.Stamp{Writer: "trainer", Epoch: 1, Sequence: 1}, rows, w.shape, 0)
+				_ = leader.process.node.Propose(leader.process.clock(), 0, data, func(_ uint64, err error) { acknowledged = err == nil })
 				for end := w.now + 100*time.Millisecond; !acknowledged && w.now < end; {
 					w.run(time.Millisecond)
 				}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/batch"
-	"github.com/larkfeed/freshet/internal/publishing/ledger"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
 
@@ -17,8 +17,8 @@ func TestANewLeadersTailLeavesALaterPublishToTheOperator(t *testing.T) {
 	playChecked(t, func(w *world, r *rescues) {
 		publish := func(to *machine, value byte) (acknowledged bool) {
 			rows := batch.Batch{Table: table, IDs: []uint64{1 << 20}, Values: bytes.Repeat([]byte{value}, 4*table.Dimension())}
-			entry, _ := ledger.PublishEntry(to.process.wall(), ledger.Stamp{}, rows, w.shape, 0)
-			if err := to.process.node.Propose(to.process.clock(), 0, entry, func(_ uint64, err error) { acknowledged = err == nil }); err != nil {
+			data, _ := entry.EncodePublish(to.process.wall(), entry.Stamp{}, rows, w.shape, 0)
+			if err := to.process.node.Propose(to.process.clock(), 0, data, func(_ uint64, err error) { acknowledged = err == nil }); err != nil {
 				w.violate("the story did not unfold: %v", err)
 			}
 			w.run(4 * time.Second)

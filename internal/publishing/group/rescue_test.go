@@ -23,6 +23,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 	"github.com/larkfeed/freshet/internal/publishing/wal"
@@ -89,7 +90,7 @@ func (r *rescues) send(p *process) {
 	for range table.Dimension() {
 		w.value = binary.LittleEndian.AppendUint32(w.value, r.random.Uint32()>>2)
 	}
-	w.entry, _ = ledger.PublishEntry(p.wall(), ledger.Stamp{}, batch.Batch{Table: table, IDs: []uint64{w.id}, Values: w.value}, r.shape, 0)
+	w.entry, _ = entry.EncodePublish(p.wall(), entry.Stamp{}, batch.Batch{Table: table, IDs: []uint64{w.id}, Values: w.value}, r.shape, 0)
 	r.writes = append(r.writes, w)
 	proposed := r.counts["disks changed"]
 	_ = p.node.Propose(p.clock(), 0, w.entry, func(_ uint64, err error) {
@@ -260,8 +261,8 @@ func (r *rescues) importPartition(image []byte, from ledger.Salvage, chosen []le
 	}
 	if lost.Len() > 0 {
 		r.counts["rows brought back"] += lost.Len()
-		entry, _ := ledger.PublishEntry(leader.wall(), ledger.Stamp{}, lost, r.shape, 0)
-		r.proposeAndWait(leader, ledger.AsRescue(entry, row.Version(judgedAt)))
+		data, _ := entry.EncodePublish(leader.wall(), entry.Stamp{}, lost, r.shape, 0)
+		r.proposeAndWait(leader, entry.AsRescue(data, row.Version(judgedAt)))
 	}
 	return whole
 }

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
 // request is a publish, or with sequence zero the opening of an epoch.
 type request struct {
-	ledger.Stamp
+	entry.Stamp
 	rows    batch.Batch
 	version uint64 // set by the history
 	sentAt  time.Duration
@@ -22,7 +23,7 @@ type request struct {
 // every node that claims to lead, and goes on until it is told that it is fenced.
 type trainer struct {
 	*history
-	stamp          ledger.Stamp
+	stamp          entry.Stamp
 	unacknowledged []*request
 	fenced         bool
 
@@ -31,7 +32,7 @@ type trainer struct {
 
 // hire starts a trainer in a new epoch, which replaces any of the same name.
 func (h *history) hire(name string) *trainer {
-	t := &trainer{history: h, stamp: ledger.Stamp{Writer: name, Epoch: h.serial + 1}}
+	t := &trainer{history: h, stamp: entry.Stamp{Writer: name, Epoch: h.serial + 1}}
 	t.unacknowledged = []*request{{Stamp: t.stamp}}
 	h.trainers = append(h.trainers, t)
 	h.after(0, t.work)
@@ -88,22 +89,22 @@ func (t *trainer) next() *request {
 	return r
 }
 
-func (t *trainer) arrive(p *process, r *request, stamp ledger.Stamp) {
+func (t *trainer) arrive(p *process, r *request, stamp entry.Stamp) {
 	if p == nil {
 		return
 	}
 	p.after(0, func() {
-		entry, err := ledger.OpenEntry(p.wall(), stamp)
+		data, err := entry.EncodeOpen(p.wall(), stamp)
 		if r.Sequence > 0 {
-			entry, err = ledger.PublishEntry(p.wall(), stamp, r.rows, t.shape, t.group)
+			data, err = entry.EncodePublish(p.wall(), stamp, r.rows, t.shape, t.group)
 		}
 		if err != nil {
 			t.violate("a good request was refused: %v", err)
 		}
-		if p.node.Propose(p.clock(), t.group, entry, func(version uint64, err error) {
+		if p.node.Propose(p.clock(), t.group, data, func(version uint64, err error) {
 			t.carry(func() { t.answer(r, version, err) })
 		}) == nil {
-			t.requests[string(entry)] = r
+			t.requests[string(data)] = r
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 // interrupted lets the group go on between any two writes of an image.
@@ -30,10 +31,10 @@ func TestImagesThatAreSavedAmidOverridesHideNoChange(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		steady, restarting := newFixture(t), newFixture(t)
 		var log [][]byte
-		apply := func(entry []byte, err error) {
-			log = append(log, entry)
-			steady.mustApply(entry, err)
-			restarting.mustApply(entry, err)
+		apply := func(data []byte, err error) {
+			log = append(log, data)
+			steady.mustApply(data, err)
+			restarting.mustApply(data, err)
 		}
 		apply(TermEntry(3), nil)
 		for id := range uint64(ids / 2) {
@@ -52,8 +53,8 @@ func TestImagesThatAreSavedAmidOverridesHideNoChange(t *testing.T) {
 				return
 			}
 			id := random.Uint64N(ids)
-			entry, err := changeOfRow(later, id, byte(random.IntN(3)))
-			apply(WithFlags(entry, SkipUnchanged), err)
+			data, err := changeOfRow(later, id, byte(random.IntN(3)))
+			apply(entry.WithFlags(data, entry.SkipUnchanged), err)
 			changed[id] = true
 		}
 		for round := range 6 {
@@ -62,8 +63,8 @@ func TestImagesThatAreSavedAmidOverridesHideNoChange(t *testing.T) {
 			if err := errors.Join(restarting.Freeze().Save(interrupted{&image, step}), restarting.Load(0, &image)); err != nil {
 				t.Fatal(err)
 			}
-			for _, entry := range log {
-				restarting.mustApply(entry, nil)
+			for _, data := range log {
+				restarting.mustApply(data, nil)
 			}
 			for i, held := range restarting.copies {
 				if held.Digest(row.Range{}) != steady.copies[i].Digest(row.Range{}) {

@@ -5,18 +5,16 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/placement"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
-// kindCatalog is followed by an encoded catalog, which replaces the group's if it descends from that. It takes no version.
-//
 // Group 0's log decides: of two amendments to one catalog, the first entry stands, and the second
 // is made again on top of it. Every other group logs a copy of what group 0 decided, so that whichever
 // node has a group's rows also knows their tables, with or without a member of group 0.
-const kindCatalog = 10
 
 // CatalogEntry returns the entry that adds to a group's catalog.
 func CatalogEntry(proposed *catalog.Catalog) []byte {
-	return append([]byte{kindCatalog}, proposed.Encode()...)
+	return append([]byte{entry.KindCatalog}, proposed.Encode()...)
 }
 
 // Catalog returns what the group has recorded, or nil. It may be called at any time.
@@ -41,7 +39,7 @@ func (l *Ledger) Logged() placement.Logged {
 func (l *Ledger) applyCatalog(now time.Duration, body []byte) error {
 	proposed, err := catalog.Decode(body)
 	if err != nil {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	c := l.changes
 	c.Survived = c.Survived.afterCatalog(l.completionsIn(l.Catalog()), l.completionsIn(l.Catalog().Merge(proposed)))
@@ -62,11 +60,11 @@ func (l *Ledger) record(now time.Duration, news *catalog.Catalog) {
 
 // CatalogsIn returns those that some entries of a log propose, which may never have been committed.
 func CatalogsIn(entries [][]byte) (catalogs []*catalog.Catalog) {
-	for _, entry := range entries {
-		if entry[0] != kindCatalog {
+	for _, data := range entries {
+		if data[0] != entry.KindCatalog {
 			continue
 		}
-		if proposed, err := catalog.Decode(entry[1:]); err == nil {
+		if proposed, err := catalog.Decode(data[1:]); err == nil {
 			catalogs = append(catalogs, proposed)
 		}
 	}

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/larkfeed/freshet/internal/model/row"
+import (
+	"github.com/larkfeed/freshet/internal/model/row"
+
+	"github.com/larkfeed/freshet/internal/publishing/entry"
+)
 
 // changes is what a group remembers of its past, beyond the versions in its rows. It is a value, and is saved as JSON.
 type changes struct {
@@ -71,18 +75,18 @@ func changesOf(saved *summary) changes {
 
 // afterPublish is also for an open. One with no writer only takes a version, and is no use of the group.
 func (c changes) afterPublish(version row.Version, p publish) changes {
-	hasRows := len(p.keys) > 0
-	ofLastSalvage := p.rescue && row.Version(p.After) <= c.Use.BySalvage
-	if len(p.writer) > 0 || hasRows && !ofLastSalvage {
+	hasRows := len(p.Keys) > 0
+	ofLastSalvage := p.Has(entry.Rescue) && row.Version(p.After) <= c.Use.BySalvage
+	if len(p.Writer) > 0 || hasRows && !ofLastSalvage {
 		c.Use.ByOthers = version
 	}
-	if len(p.writer) == 0 && !hasRows {
+	if len(p.Writer) == 0 && !hasRows {
 		c.Survived = c.Survived.afterTaking(version)
 	}
-	if hasRows && p.rescue {
+	if hasRows && p.Has(entry.Rescue) {
 		c.Salvages = c.Salvages.afterRescue(c.Written, version)
 	}
-	if p.Deletes > 0 && !p.rescue {
+	if p.Deletes > 0 && !p.Has(entry.Rescue) {
 		c.Salvages.DeletedByOthers = version
 	}
 	if hasRows {

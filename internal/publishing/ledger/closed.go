@@ -11,10 +11,8 @@ import (
 	"fmt"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
-
-// kindReopen is followed by 8 bytes: the version of the override that it ends. It takes no version.
-const kindReopen = 71
 
 // ErrClosed is why a closed group opens no writer.
 var ErrClosed = errors.New("an override has closed the origin for a rescue: import what can be salvaged, and then run `freshet reopen`")
@@ -28,12 +26,12 @@ func (l *Ledger) ReopenEntry() []byte {
 	if closedAt == 0 {
 		return nil
 	}
-	return binary.LittleEndian.AppendUint64([]byte{kindReopen}, uint64(closedAt))
+	return binary.LittleEndian.AppendUint64([]byte{entry.KindReopen}, uint64(closedAt))
 }
 
 func (l *Ledger) reopen(body []byte) error {
 	if len(body) != 8 {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	c := l.changes
 	if c.ClosedAt > row.Version(binary.LittleEndian.Uint64(body)) {
@@ -58,12 +56,12 @@ func (c changes) checkOpenAt(point row.Version) error {
 }
 
 // closedTo reports whether an open or a publish must wait until the group is reopened.
-func (l *Ledger) closedTo(kind byte, p publish) bool {
-	if l.changes.ClosedAt == 0 || p.rescue {
+func (l *Ledger) closedTo(p publish) bool {
+	if l.changes.ClosedAt == 0 || p.Has(entry.Rescue) {
 		return false
 	}
-	if len(p.writer) > 0 {
-		return kind == kindOpen // the override has fenced every writer, and one that publishes should hear that
+	if len(p.Writer) > 0 {
+		return p.Kind == entry.KindOpen // the override has fenced every writer, and one that publishes should hear that
 	}
-	return len(p.keys) > 0
+	return len(p.Keys) > 0
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -15,20 +16,20 @@ import (
 // members did. The entry has still been applied, so that later ones get the right versions. The trainer's retry is answered after a reload.
 var errAnswerInDoubt = group.ErrNotLeader
 
-// commit gives each copy its part of writes, under a version that has just been issued.
-func (l *Ledger) commit(now time.Duration, p publish, version row.Version) (err error) {
+// writeRows gives each copy its part of writes, under a version that has just been issued.
+func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version) (err error) {
 	picked, renewUpTo := l.pickSamples(p), l.renewUpTo(p)
 	for at, held := range l.copies {
 		l.keepingDigest(at, func() {
 			damaged := l.withCopy(at, func() {
-				if p.skipUnchanged {
+				if p.Has(entry.SkipUnchanged) {
 					l.removeUnchanged(at, version, renewUpTo)
 				}
 				l.sample(now, at, p, picked)
 				held.SetUndoLog(l.undo)
 				held.CommitLocked(now, version, l.writes[at])
 			})
-			if damaged && p.skipUnchanged {
+			if damaged && p.Has(entry.SkipUnchanged) {
 				err = errAnswerInDoubt
 			}
 		})
@@ -64,7 +65,7 @@ func (l *Ledger) holdCopies(hold bool) {
 
 // mayHoldCopies reports whether applying an entry would reach the copies only through withCopy.
 // A term's first version also gives them its history, and a ledger that is behind digests rows.
-func (l *Ledger) mayHoldCopies(entry []byte) bool {
-	isPlain := entry[0] == kindPublish || entry[0] == kindFlaggedPublish || entry[0] == kindOpen
+func (l *Ledger) mayHoldCopies(data []byte) bool {
+	isPlain := data[0] == entry.KindPublish || data[0] == entry.KindFlaggedPublish || data[0] == entry.KindOpen
 	return isPlain && l.nextTerm == 0 && !l.behind()
 }

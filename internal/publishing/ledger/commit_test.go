@@ -6,6 +6,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 // mergedRows returns an entry of so many parts, each with its own 50 rows.
@@ -17,17 +18,17 @@ func (f fixture) mergedRows(parts int, value byte) []byte {
 			b.IDs = append(b.IDs, uint64(50*i+id))
 			b.Values = append(b.Values, value, 0, 0, 0)
 		}
-		entries[i] = WithFlags(f.entryOf(Stamp{}, b), SkipUnchanged)
+		entries[i] = entry.WithFlags(f.entryOf(entry.Stamp{}, b), entry.SkipUnchanged)
 	}
-	return MergedEntry(0, entries)
+	return entry.Merge(0, entries)
 }
 
 func TestAMergedEntryMayBeginATermOrMeetADigestThatIsBehind(t *testing.T) {
 	var digests [2]uint64
 	for i, isBehind := range []bool{false, true} {
 		f := newFixture(t)
-		apply := func(entry []byte) {
-			if _, err := f.Apply(0, entry); err != nil {
+		apply := func(data []byte) {
+			if _, err := f.Apply(0, data); err != nil {
 				t.Fatal(err)
 			}
 		}

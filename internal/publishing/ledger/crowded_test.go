@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 // A group applies no publish during a step. The scramble from id to key has no secret, so keys may share their leading bits.
@@ -22,9 +23,9 @@ func TestChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
 			for i := range uint64(rowsInBatch) {
 				b.IDs = append(b.IDs, idOf(sequence*rowsInBatch+i))
 			}
-			entry, err := PublishEntry(noon, stamp(1, sequence+1), b, shape, 0)
+			data, err := entry.EncodePublish(noon, stamp(1, sequence+1), b, shape, 0)
 			if err == nil {
-				_, err = f.Apply(0, entry)
+				_, err = f.Apply(0, data)
 			}
 			if err != nil {
 				t.Fatal(err)
@@ -37,7 +38,7 @@ func TestChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
 				bytes += wide.Width()
 			}
 			longest = max(longest, bytes)
-			_, err = f.Apply(0, []byte{kindStepDigest})
+			_, err = f.Apply(0, []byte{entry.KindStepDigest})
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -72,11 +73,11 @@ func TestADigestThatIsReadInPiecesIsThatOfAnEarlierFreshet(t *testing.T) {
 			if id := anyID(table); !slices.Contains(b.IDs, id) {
 				b.Deletes = []uint64{id}
 			}
-			entry, err := PublishEntry(noon, Stamp{}, b, shape, 0)
+			data, err := entry.EncodePublish(noon, entry.Stamp{}, b, shape, 0)
 			if err != nil {
 				t.Fatal(err)
 			}
-			f.applyAll(entry)
+			f.applyAll(data)
 		}
 		f.Confirm(0)
 		for range 40 {
@@ -90,7 +91,7 @@ func TestADigestThatIsReadInPiecesIsThatOfAnEarlierFreshet(t *testing.T) {
 		for at := range f.copies {
 			for keys := (row.Range{Bits: bits}); keys.Valid(); keys.Prefix++ {
 				want.Sum += f.copies[at].Partition.Rows.Digest(keys)
-				f.applyAll([]byte{kindStepDigest})
+				f.applyAll([]byte{entry.KindStepDigest})
 				fellBehind = fellBehind || f.behind()
 				publish(wide)
 				publish(table)
@@ -125,11 +126,11 @@ func TestLayersWithChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
 	f.Confirm(0)
 	for i, size := range sizes {
 		b := batch.Batch{Table: dense, IDs: []uint64{dense.ID(row.Key(6 * i))}, Values: make([]byte, size)}
-		entry, err := PublishEntry(noon, Stamp{}, b, shape, 0)
+		data, err := entry.EncodePublish(noon, entry.Stamp{}, b, shape, 0)
 		if err != nil {
 			t.Fatal(err)
 		}
-		f.applyAll(entry)
+		f.applyAll(data)
 	}
 	f.applyAll(f.BeginDigest(7))
 	want := f.running
@@ -144,7 +145,7 @@ func TestLayersWithChosenIDsMakeNoLongStepOfADigest(t *testing.T) {
 		if layers > 1 && bytes > pieceBytes {
 			t.Errorf("one step digests %d layers of %d bytes, and should at most %d", layers, bytes, pieceBytes)
 		}
-		f.applyAll([]byte{kindStepDigest})
+		f.applyAll([]byte{entry.KindStepDigest})
 	}
 	if f.finished != want {
 		t.Errorf("the digest is %v, and should be %v", f.finished, want)

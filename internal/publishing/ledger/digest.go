@@ -9,6 +9,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -64,13 +65,13 @@ func (l *Ledger) BeginDigest(round uint64) []byte {
 		_, bytes := held.Unsaved()
 		largest = max(largest, bytes)
 	}
-	entry := binary.LittleEndian.AppendUint64([]byte{kindBeginDigest}, round)
-	return append(entry, byte(row.RangeBits(int(largest), stepBytes)), withChanges)
+	data := binary.LittleEndian.AppendUint64([]byte{entry.KindBeginDigest}, round)
+	return append(data, byte(row.RangeBits(int(largest), stepBytes)), withChanges)
 }
 
 func (l *Ledger) beginDigest(body []byte) error {
 	if len(body) != 9 && len(body) != 10 || body[8] > maxRangeBits {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	if l.dueAt == len(l.copies) {
 		l.catchUpDigest() // or a member that is slower than its leader might never finish a round
@@ -115,7 +116,7 @@ func (l *Ledger) HurryDigest() { l.hurried = true }
 
 // nextSteps returns the entries with which a leader carries a round on for one tick.
 func (l *Ledger) nextSteps() [][]byte {
-	steps := [][]byte{{kindStepDigest}}
+	steps := [][]byte{{entry.KindStepDigest}}
 	if l.hurried || l.Unverified() {
 		return slices.Repeat(steps, urgentSteps)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -11,7 +12,7 @@ import (
 func (f fixture) digest(begin []byte) group.Digest {
 	_, err := f.Apply(0, begin)
 	for err == nil && f.Poll(0).Digesting {
-		_, err = f.Apply(0, []byte{kindStepDigest})
+		_, err = f.Apply(0, []byte{entry.KindStepDigest})
 	}
 	if err != nil {
 		f.t.Fatal(err)

@@ -6,21 +6,19 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
-
-// kindDropTables is followed by 8 bytes each: the wall clock in seconds, and the tables. Older logs have a kindDrop for each table.
-const kindDropTables = 72
 
 // DropEntry returns the entry that deletes all of some tables' rows in a group. Each such
 // entry ends the sessions that feed their model, so a release's tables should go in one.
 func DropEntry(wall time.Time, tables ...row.Table) ([]byte, error) {
-	return binary.Append(binary.LittleEndian.AppendUint64([]byte{kindDropTables}, uint64(wall.Unix())), binary.LittleEndian, tables)
+	return binary.Append(binary.LittleEndian.AppendUint64([]byte{entry.KindDropTables}, uint64(wall.Unix())), binary.LittleEndian, tables)
 }
 
-func parseDrop(entry []byte) (second int64, tables []row.Table, _ error) {
-	if body := entry[1:]; entry[0] == kindDrop {
-		p, err := parsePublish(body)
+func parseDrop(data []byte) (second int64, tables []row.Table, _ error) {
+	if body := data[1:]; data[0] == entry.KindDrop {
+		p, err := entry.Parse(data)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -32,13 +30,13 @@ func parseDrop(entry []byte) (second int64, tables []row.Table, _ error) {
 		}
 	}
 	if len(tables) == 0 || slices.ContainsFunc(tables, func(table row.Table) bool { return !table.Valid() }) {
-		return 0, nil, errMalformed
+		return 0, nil, entry.ErrMalformed
 	}
 	return second, tables, nil
 }
 
-func (l *Ledger) applyDrop(now time.Duration, entry []byte) (uint64, error) {
-	second, tables, err := parseDrop(entry)
+func (l *Ledger) applyDrop(now time.Duration, data []byte) (uint64, error) {
+	second, tables, err := parseDrop(data)
 	if err != nil {
 		return 0, err
 	}

@@ -13,14 +13,8 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/expiry"
-)
-
-const (
-	// kindExpiryClock is followed by a clockChange, as JSON. It takes no version.
-	kindExpiryClock = 91
-	// kindExpire is followed by a publish of deletes. It deletes only the rows whose versions the table's clock allows.
-	kindExpire = 92
 )
 
 type clockChange struct {
@@ -70,18 +64,18 @@ func (l *Ledger) ExpiryClocks() map[row.Table]expiry.Clock { return l.clocks.sav
 
 // TickEntry returns the entry that advances a table's clock.
 func TickEntry(table row.Table, tick expiry.Tick) []byte {
-	return jsonEntry(kindExpiryClock, clockChange{Table: table, Tick: &tick})
+	return jsonEntry(entry.KindExpiryClock, clockChange{Table: table, Tick: &tick})
 }
 
 // AllowExpiryEntry returns the entry that lets a table's rows up to a version expire, as far as they are due.
 func AllowExpiryEntry(table row.Table, upTo row.Version) []byte {
-	return jsonEntry(kindExpiryClock, clockChange{Table: table, Allow: upTo})
+	return jsonEntry(entry.KindExpiryClock, clockChange{Table: table, Allow: upTo})
 }
 
 func (l *Ledger) applyClockChange(body []byte) error {
 	var change clockChange
 	if json.Unmarshal(body, &change) != nil {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	clock := l.ExpiryClock(change.Table)
 	if change.Tick != nil {
@@ -97,21 +91,16 @@ func ExpireEntry(wall time.Time, table row.Table, keys []row.Key, shape partitio
 	for i, key := range keys {
 		deletes.Deletes[i] = table.ID(key)
 	}
-	entry, err := PublishEntry(wall, Stamp{}, deletes, shape, group)
+	data, err := entry.EncodePublish(wall, entry.Stamp{}, deletes, shape, group)
 	if err != nil {
 		return nil, err
 	}
-	entry[0] = kindExpire
-	return entry, nil
+	data[0] = entry.KindExpire
+	return data, nil
 }
 
-func (l *Ledger) applyExpire(now time.Duration, body []byte) (uint64, error) {
-	p, err := parsePublish(body)
-	if err != nil || p.Writes > 0 {
-		return 0, errMalformed
-	}
-	p.expiring, p.skipUnchanged, p.bulk = true, true, true
-	version, err := l.publish(now, kindPublish, p)
+func (l *Ledger) applyExpire(now time.Duration, data []byte) (uint64, error) {
+	version, err := l.commit(now, data, byExpiry)
 	return uint64(version), err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/expiry"
 )
 
@@ -23,16 +24,16 @@ func (f fixture) allowing(table row.Table) []byte {
 }
 
 func (f fixture) expiring(table row.Table, keys ...row.Key) []byte {
-	entry, err := ExpireEntry(noon, table, keys, shape, 0)
+	data, err := ExpireEntry(noon, table, keys, shape, 0)
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return entry
+	return data
 }
 
-func (f fixture) log(entry []byte) {
+func (f fixture) log(data []byte) {
 	f.t.Helper()
-	if _, err := f.Apply(0, entry); err != nil {
+	if _, err := f.Apply(0, data); err != nil {
 		f.t.Fatal(err)
 	}
 }
@@ -48,7 +49,7 @@ func (f fixture) liveKeys(table row.Table, pageRows int) (keys []row.Key) {
 
 func TestExpirySparesRowsThatWerePublishedAfterTheyWereChosen(t *testing.T) {
 	f := newFixture(t)
-	f.log(f.writing(Stamp{}, 5, 6, 7))
+	f.log(f.writing(entry.Stamp{}, 5, 6, 7))
 	f.log(f.ticking(table, 0))
 	f.log(f.ticking(table, time.Hour))
 	expire := f.expiring(table, f.liveKeys(table, 1)...)
@@ -58,7 +59,7 @@ func TestExpirySparesRowsThatWerePublishedAfterTheyWereChosen(t *testing.T) {
 	}
 
 	f.log(f.allowing(table))
-	f.log(WithFlags(f.writing(Stamp{}, 9, 6), SkipUnchanged)) // one row changes, and one keeps its bytes
+	f.log(entry.WithFlags(f.writing(entry.Stamp{}, 9, 6), entry.SkipUnchanged)) // one row changes, and one keeps its bytes
 	f.log(expire)
 	if live := f.liveKeys(table, 1); len(live) != 2 || slices.Contains(live, table.Key(2)) {
 		t.Errorf("the keys %v are left, want all but %v", live, table.Key(2))
@@ -68,7 +69,9 @@ func TestExpirySparesRowsThatWerePublishedAfterTheyWereChosen(t *testing.T) {
 func TestAnUnchangedRowIsRenewedOnceForEachMarkerAndNotByARetry(t *testing.T) {
 	f := newFixture(t)
 	f.apply(stamp(1, 0), 0, nil)
-	write := func(sequence uint64) []byte { return WithFlags(f.writing(stamp(1, sequence), 5), SkipUnchanged) }
+	write := func(sequence uint64) []byte {
+		return entry.WithFlags(f.writing(stamp(1, sequence), 5), entry.SkipUnchanged)
+	}
 	first := f.expectUnchanged(write(1), nil)
 	f.expectUnchanged(write(2), map[uint32]uint64{0: first})
 	f.log(f.ticking(table, 0))
@@ -83,16 +86,16 @@ func TestReplayOverAnImageThatRanAheadExpiresTheSameRows(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		original, restored := newFixture(t), newFixture(t)
 		var log [][]byte
-		add := func(entry []byte) {
-			original.log(entry)
-			log = append(log, entry)
+		add := func(data []byte) {
+			original.log(data)
+			log = append(log, data)
 		}
 		step := func() {
 			chosen := original.liveKeys(table, 5)
 			add(original.ticking(table, 20*time.Minute))
 			add(original.allowing(table))
 			write := batch.Batch{Table: table, IDs: []uint64{random.Uint64N(8)}, Values: []byte{byte(random.IntN(2)), 0, 0, 0}}
-			add(WithFlags(original.entryOf(Stamp{}, write), SkipUnchanged))
+			add(entry.WithFlags(original.entryOf(entry.Stamp{}, write), entry.SkipUnchanged))
 			before := len(original.liveKeys(table, 5))
 			add(original.expiring(table, chosen...))
 			expired += before - len(original.liveKeys(table, 5))
@@ -105,8 +108,8 @@ func TestReplayOverAnImageThatRanAheadExpiresTheSameRows(t *testing.T) {
 		if err := errors.Join(image.Save(saved), restored.Load(0, saved)); err != nil {
 			t.Fatal(err)
 		}
-		for _, entry := range log[frozenAt:] {
-			restored.log(entry)
+		for _, data := range log[frozenAt:] {
+			restored.log(data)
 		}
 		for i := range original.copies {
 			if original.copies[i].Digest(row.Range{}) != restored.copies[i].Digest(row.Range{}) {
@@ -134,7 +137,7 @@ func BenchmarkExpiry(b *testing.B) {
 			for i := range load.IDs {
 				load.IDs[i] = uint64(first + i)
 			}
-			f.log(f.entryOf(Stamp{}, load))
+			f.log(f.entryOf(entry.Stamp{}, load))
 		}
 		f.log(f.ticking(items, 0))
 		f.log(f.ticking(items, time.Hour))

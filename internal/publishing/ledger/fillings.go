@@ -8,10 +8,8 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
-
-// kindImport is followed by an ImportStep, as JSON. It takes no version.
-const kindImport = 83
 
 // mostFillings are remembered. An export records by itself whether it was made during one.
 const mostFillings = 256
@@ -44,7 +42,7 @@ type ImportStep struct {
 // ImportEntry returns the entry that records a step. It belongs in group 0.
 func ImportEntry(step ImportStep) []byte {
 	text, _ := json.Marshal(step) // it has only strings and numbers
-	return append([]byte{kindImport}, text...)
+	return append([]byte{entry.KindImport}, text...)
 }
 
 // Fillings are in the order in which they began. The slice, and those in it, are only ever replaced.
@@ -56,7 +54,7 @@ func (l *Ledger) Fillings() Fillings { return l.currentChanges().Fillings }
 func (l *Ledger) applyImport(body []byte) error {
 	var step ImportStep
 	if json.Unmarshal(body, &step) != nil || len(step.Versions) != l.shape.Groups {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	c := l.changes
 	c.Fillings, _ = c.Fillings.After(step)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 // publish.proto: once OpenWriter has answered, nothing from an earlier epoch of that writer can be published.
@@ -18,8 +19,8 @@ func TestForgettingAWriterDoesNotLetItsOldEpochBeOpenedAgain(t *testing.T) {
 	f.apply(stamp(6, 0), 0, nil) // its replacement
 	newest := f.apply(stamp(6, 1), 2, nil)
 	for i := range maxPublishers {
-		f.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 7}, 0, nil)
-		other, err := PublishEntry(noon, Stamp{Writer: fmt.Sprint(i), Epoch: 7, Sequence: 1}, forgottenFenceOtherRow, shape, 0)
+		f.apply(entry.Stamp{Writer: fmt.Sprint(i), Epoch: 7}, 0, nil)
+		other, err := entry.EncodePublish(noon, entry.Stamp{Writer: fmt.Sprint(i), Epoch: 7, Sequence: 1}, forgottenFenceOtherRow, shape, 0)
 		if err == nil {
 			_, err = f.Apply(0, other)
 		}
@@ -40,7 +41,7 @@ func TestAForgottenFenceOutlivesACheckpoint(t *testing.T) {
 	f := newFixture(t)
 	f.apply(stamp(6, 0), 0, nil)
 	for i := range uint64(maxUnused) {
-		f.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 7 + i}, 0, nil)
+		f.apply(entry.Stamp{Writer: fmt.Sprint(i), Epoch: 7 + i}, 0, nil)
 	}
 	var image bytes.Buffer
 	if err := errors.Join(f.Freeze().Save(&image), f.Load(0, &image)); err != nil {

@@ -7,32 +7,21 @@ import (
 	"slices"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
-// kindRetryQuery is followed by the head and the writer of a publish, without its rows. It changes nothing.
-const kindRetryQuery = 90
-
-// RetryQueryEntry returns the entry that asks whether an entry from PublishEntry is a retry.
-// Its result is the version of the original, or zero if the group remembers none.
-func RetryQueryEntry(publish []byte) []byte {
-	writerBytes := int(publish[headBytes])
-	query := slices.Clone(publish[:1+headBytes+writerBytes])
-	query[0] = kindRetryQuery
-	return query
-}
-
-func (l *Ledger) answerRetryQuery(body []byte) (uint64, error) {
-	h, err := decodeHead(body)
+func (l *Ledger) answerRetryQuery(data []byte) (uint64, error) {
+	query, err := entry.ParseRetryQuery(data)
 	if err != nil {
 		return 0, err
 	}
-	p := publish{head: h, writer: body[headBytes:]}
-	if !l.writers.sound(p.writer) {
+	p := publish{Publish: query}
+	if !l.writers.sound(p.Writer) {
 		l.MarkDamaged()
 		return 0, group.ErrNotLeader
 	}
-	w := l.writers.byName[string(p.writer)]
+	w := l.writers.byName[string(p.Writer)]
 	if w == nil || w.Epoch < p.Epoch {
 		return 0, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/model/weight"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/guard"
 )
 
@@ -17,19 +18,19 @@ func TestARetryQueryKnowsWhatWasPublishedAndChangesNothing(t *testing.T) {
 	f.apply(stamp(5, 0), 0, nil)
 	first := f.apply(stamp(5, 1), 1, nil)
 	for name, query := range map[string]struct {
-		stamp   Stamp
+		stamp   entry.Stamp
 		value   byte
 		version uint64
 		err     error
 	}{
 		"a retry":                    {stamp(5, 1), 1, first, nil},
 		"other rows under its stamp": {stamp(5, 1), 2, 0, nil},
-		"the next publish":           {Stamp{"trainer", 5, 2, 1}, 1, 0, nil},
-		"one that overtook it":       {Stamp{"trainer", 5, 3, 2}, 1, 0, ErrEarly},
+		"the next publish":           {entry.Stamp{Writer: "trainer", Epoch: 5, Sequence: 2, After: 1}, 1, 0, nil},
+		"one that overtook it":       {entry.Stamp{Writer: "trainer", Epoch: 5, Sequence: 3, After: 2}, 1, 0, ErrEarly},
 		"a replaced trainer":         {stamp(4, 1), 1, 0, ErrFenced},
 		"an epoch that is not open":  {stamp(6, 1), 1, 0, nil},
 	} {
-		version, err := f.Apply(0, RetryQueryEntry(f.entry(query.stamp, query.value)))
+		version, err := f.Apply(0, entry.RetryQuery(f.entry(query.stamp, query.value)))
 		if version != query.version || !errors.Is(err, query.err) {
 			t.Errorf("%s: got %d and %v, want %d and %v", name, version, err, query.version, query.err)
 		}
@@ -54,7 +55,7 @@ func BenchmarkGuards(b *testing.B) {
 		for i := range request.IDs {
 			request.IDs[i] = uint64(first + i)
 		}
-		f.expectUnchanged(f.entryOf(Stamp{}, request), nil)
+		f.expectUnchanged(f.entryOf(entry.Stamp{}, request), nil)
 	}
 	var watch guard.ScaleWatch
 	for name, check := range map[string]func(){

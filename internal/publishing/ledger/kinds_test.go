@@ -11,7 +11,7 @@ import (
 func kindsIn(t *testing.T, file, function string) []string {
 	source, err := os.ReadFile(file)
 	body := regexp.MustCompile(`(?s)\) ` + function + `\(.*?\n}\n`).Find(source)
-	kinds := regexp.MustCompile(`kind[A-Z]\w+`).FindAllString(string(body), -1)
+	kinds := regexp.MustCompile(`Kind[A-Z]\w+`).FindAllString(string(body), -1)
 	if len(kinds) == 0 {
 		t.Fatalf("%s of %s names no kind of entry: %v", function, file, err)
 	}
@@ -21,9 +21,9 @@ func kindsIn(t *testing.T, file, function string) []string {
 func TestAGuessKnowsEveryKindOfEntry(t *testing.T) {
 	// A merged entry is taken apart first. The others give no row a value, and delete none.
 	harmless := []string{
-		"kindMerged", "kindRetryQuery", "kindExpiryClock", "kindGrids", "kindRollback", "kindTerm", "kindOverride", "kindWitness", "kindRegister",
-		"kindKey", "kindSalvage", "kindReopen", "kindRetiredSources", "kindRetiredForgotten", "kindNotes", "kindBeginDigest", "kindStepDigest",
-		"kindForeignSalvage", "kindImport",
+		"KindMerged", "KindRetryQuery", "KindExpiryClock", "KindGrids", "KindRollback", "KindTerm", "KindOverride", "KindWitness", "KindRegister",
+		"KindKey", "KindSalvage", "KindReopen", "KindRetiredSources", "KindRetiredForgotten", "KindNotes", "KindBeginDigest", "KindStepDigest",
+		"KindForeignSalvage", "KindImport",
 	}
 	known := slices.Concat(kindsIn(t, "orphan.go", "take"), harmless)
 	for _, kind := range kindsIn(t, "ledger.go", "Apply") {

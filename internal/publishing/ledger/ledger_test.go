@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -39,18 +40,18 @@ func newFixture(t testing.TB) fixture {
 }
 
 // entry sets row 1 to a value, or with a zero sequence opens the writer.
-func (f fixture) entry(stamp Stamp, value byte) []byte {
-	entry, err := OpenEntry(noon, stamp)
+func (f fixture) entry(stamp entry.Stamp, value byte) []byte {
+	data, err := entry.EncodeOpen(noon, stamp)
 	if stamp.Sequence > 0 {
-		entry, err = PublishEntry(noon, stamp, batch.Batch{Table: table, IDs: []uint64{1}, Values: []byte{value, 0, 0, 0}}, shape, 0)
+		data, err = entry.EncodePublish(noon, stamp, batch.Batch{Table: table, IDs: []uint64{1}, Values: []byte{value, 0, 0, 0}}, shape, 0)
 	}
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return entry
+	return data
 }
 
-func (f fixture) apply(stamp Stamp, value byte, want error) uint64 {
+func (f fixture) apply(stamp entry.Stamp, value byte, want error) uint64 {
 	f.t.Helper()
 	version, err := f.Apply(0, f.entry(stamp, value))
 	if !errors.Is(err, want) {
@@ -68,8 +69,8 @@ func (f fixture) expect(value byte, version uint64) {
 	}
 }
 
-func stamp(epoch, sequence uint64) Stamp {
-	return Stamp{Writer: "trainer", Epoch: epoch, Sequence: sequence}
+func stamp(epoch, sequence uint64) entry.Stamp {
+	return entry.Stamp{Writer: "trainer", Epoch: epoch, Sequence: sequence}
 }
 
 func TestRetriesAndReplacedTrainersNeverOverwrite(t *testing.T) {
@@ -77,7 +78,7 @@ func TestRetriesAndReplacedTrainersNeverOverwrite(t *testing.T) {
 	f.apply(stamp(5, 1), 1, ErrFenced)
 	f.apply(stamp(5, 0), 0, nil)
 	first := f.apply(stamp(5, 1), 1, nil)
-	f.apply(Stamp{Writer: "trainer", Epoch: 5, Sequence: 3, After: 2}, 3, ErrEarly)
+	f.apply(entry.Stamp{Writer: "trainer", Epoch: 5, Sequence: 3, After: 2}, 3, ErrEarly)
 	third := f.apply(stamp(5, 3), 3, nil)
 	f.apply(stamp(5, 0), 0, nil) // a late repeat of the opening forgets nothing
 	if again := f.apply(stamp(5, 1), 1, nil); again != first || third <= first {
@@ -101,8 +102,8 @@ func TestWhatIsForgottenIsRefused(t *testing.T) {
 	f.apply(stamp(1, 1), 1, ErrLate)
 	f.apply(stamp(1, 2), 1, nil)
 	for i := range maxPublishers {
-		f.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 1}, 0, nil)
-		f.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 1, Sequence: 1}, 0, nil)
+		f.apply(entry.Stamp{Writer: fmt.Sprint(i), Epoch: 1}, 0, nil)
+		f.apply(entry.Stamp{Writer: fmt.Sprint(i), Epoch: 1, Sequence: 1}, 0, nil)
 	}
 	if f.apply(stamp(1, 100), 1, ErrFenced); len(f.writers.byName) != maxPublishers {
 		t.Errorf("it remembers %d writers", len(f.writers.byName))
@@ -114,7 +115,7 @@ func TestNoNumberOfOpensPushesOutAWriterThatHasPublished(t *testing.T) {
 	original.apply(stamp(1, 0), 0, nil)
 	original.apply(stamp(1, 1), 1, nil)
 	for i := range maxUnused {
-		original.apply(Stamp{Writer: fmt.Sprint(i), Epoch: 1}, 0, nil)
+		original.apply(entry.Stamp{Writer: fmt.Sprint(i), Epoch: 1}, 0, nil)
 	}
 	var saved bytes.Buffer
 	if err := errors.Join(original.Freeze().Save(&saved), restored.Load(0, &saved)); err != nil {
@@ -122,10 +123,10 @@ func TestNoNumberOfOpensPushesOutAWriterThatHasPublished(t *testing.T) {
 	}
 	// A member that has loaded an image must forget the same writer as the others.
 	for _, f := range []fixture{original, restored} {
-		f.apply(Stamp{Writer: "one more", Epoch: 1}, 0, nil)
+		f.apply(entry.Stamp{Writer: "one more", Epoch: 1}, 0, nil)
 		f.apply(stamp(1, 2), 2, nil)
-		f.apply(Stamp{Writer: "0", Epoch: 1, Sequence: 1}, 0, ErrFenced)
-		f.apply(Stamp{Writer: "1", Epoch: 1, Sequence: 1}, 0, nil)
+		f.apply(entry.Stamp{Writer: "0", Epoch: 1, Sequence: 1}, 0, ErrFenced)
+		f.apply(entry.Stamp{Writer: "1", Epoch: 1, Sequence: 1}, 0, nil)
 	}
 }
 
@@ -154,16 +155,16 @@ func FuzzApply(f *testing.F) {
 	seeds := newFixture(f)
 	f.Add(seeds.entry(stamp(1, 1), 1))
 	f.Add(seeds.entry(stamp(1, 0), 0))
-	f.Add(WithFlags(seeds.entry(stamp(1, 1), 1), SkipUnchanged))
-	f.Add(appendNote(nil, 1, []byte("note")))
+	f.Add(entry.WithFlags(seeds.entry(stamp(1, 1), 1), entry.SkipUnchanged))
+	f.Add(entry.AppendNote(nil, 1, []byte("note")))
 	f.Add(seeds.BeginDigest(1))
-	f.Fuzz(func(t *testing.T, entry []byte) {
+	f.Fuzz(func(t *testing.T, data []byte) {
 		l := newFixture(t)
 		l.Confirm(0)
 		defer l.stepDigest()
 		l.apply(stamp(1, 0), 0, nil)
-		if before := l.version; len(entry) > 0 {
-			if _, err := l.Apply(0, entry); err != nil && l.version != before {
+		if before := l.version; len(data) > 0 {
+			if _, err := l.Apply(0, data); err != nil && l.version != before {
 				t.Error("a refused entry took a version")
 			}
 		}
@@ -198,12 +199,12 @@ func FuzzPublish(f *testing.F) {
 		for _, top := range importance {
 			b.Importance = append(b.Importance, math.Float32frombits(uint32(top)*0x01010101))
 		}
-		entry, err := PublishEntry(noon, Stamp{}, b, shape, 0)
+		data, err := entry.EncodePublish(noon, entry.Stamp{}, b, shape, 0)
 		if err != nil || !b.Table.Valid() {
 			return
 		}
 		l := newFixture(t)
-		if _, err := l.Apply(0, entry); err != nil {
+		if _, err := l.Apply(0, data); err != nil {
 			t.Fatalf("a batch that passed its checks was refused in the log: %v", err)
 		}
 		for i := range b.Len() {

@@ -18,6 +18,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 const siteBound = 15 * time.Second
@@ -72,18 +73,18 @@ func (s *leaderAndRelay) startOn(log [][]byte) {
 	s.t.Cleanup(s.origin.Close)
 	s.ledger, s.log = New(s.origin, siteShape, 0), nil
 	s.ledger.Reset(s.now)
-	for _, entry := range log {
-		s.commit(entry)
+	for _, data := range log {
+		s.commit(data)
 	}
 	s.ledger.SetLeading(true)
 }
 
-func (s *leaderAndRelay) commit(entry []byte) uint64 {
-	version, err := s.ledger.Apply(s.now, entry)
+func (s *leaderAndRelay) commit(data []byte) uint64 {
+	version, err := s.ledger.Apply(s.now, data)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	s.log = append(s.log, entry)
+	s.log = append(s.log, data)
 	return version
 }
 
@@ -92,11 +93,11 @@ func (s *leaderAndRelay) elect() {
 }
 
 func (s *leaderAndRelay) publish(id uint64, value byte) uint64 {
-	entry, err := PublishEntry(noon.Add(s.now), Stamp{}, batch.Batch{Table: table, IDs: []uint64{id}, Values: []byte{value, 0, 0, 0}}, siteShape, 0)
+	data, err := entry.EncodePublish(noon.Add(s.now), entry.Stamp{}, batch.Batch{Table: table, IDs: []uint64{id}, Values: []byte{value, 0, 0, 0}}, siteShape, 0)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	return s.commit(entry)
+	return s.commit(data)
 }
 
 func (s *leaderAndRelay) cut() {
@@ -233,9 +234,9 @@ func TestAnElectionJustAfterAFlippedVersionLeavesTheRegionFed(t *testing.T) {
 func TestAnEntryThatHasFlippedInMemoryIsNotStored(t *testing.T) {
 	f := newFixture(t)
 	f.apply(stamp(1, 0), 0, nil)
-	entry := f.entry(stamp(1, 1), 1)
-	entry[len(entry)-4] ^= 4
-	if _, err := f.Apply(0, entry); err != nil || f.Poll(0).Damaged {
+	data := f.entry(stamp(1, 1), 1)
+	data[len(data)-4] ^= 4
+	if _, err := f.Apply(0, data); err != nil || f.Poll(0).Damaged {
 		return
 	}
 	f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, r row.Row) {
@@ -255,11 +256,11 @@ func TestForgettingAWriterUndoesNoFence(t *testing.T) {
 			f.apply(stamp(2, 0), 0, nil)
 			newest := f.apply(stamp(2, 1), 2, nil)
 			for i := range uint64(others) {
-				other := Stamp{Writer: fmt.Sprint(i), Epoch: 3 + i}
+				other := entry.Stamp{Writer: fmt.Sprint(i), Epoch: 3 + i}
 				f.apply(other, 0, nil)
 				other.Sequence = 1
-				entry, err := PublishEntry(noon, other, batch.Batch{Table: table, Deletes: []uint64{2}}, shape, 0)
-				if _, applied := f.Apply(0, entry); err != nil || applied != nil {
+				data, err := entry.EncodePublish(noon, other, batch.Batch{Table: table, Deletes: []uint64{2}}, shape, 0)
+				if _, applied := f.Apply(0, data); err != nil || applied != nil {
 					t.Fatal(err, applied)
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -23,7 +24,7 @@ func (f fixture) entriesOfModel(model partition.Model) [][]byte {
 	file := &catalog.Catalog{Tables: map[string]row.Table{"items@" + model.String(): tableOf(model)}}
 	file.Models = map[partition.Model]catalog.ModelSettings{model: {Target: time.Minute, Share: 0.2}}
 	recorded := f.Catalog().Amend(catalog.Poll{Nodes: 1, Files: []*catalog.Catalog{file}})
-	publish, err := PublishEntry(noon, Stamp{}, batch.Batch{Table: tableOf(model), IDs: []uint64{1}, Values: []byte{7, 0, 0, 0}}, shape, 0)
+	publish, err := entry.EncodePublish(noon, entry.Stamp{}, batch.Batch{Table: tableOf(model), IDs: []uint64{1}, Values: []byte{7, 0, 0, 0}}, shape, 0)
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -31,8 +32,8 @@ func (f fixture) entriesOfModel(model partition.Model) [][]byte {
 }
 
 func (f fixture) addModel(model partition.Model) {
-	for _, entry := range f.entriesOfModel(model) {
-		if _, err := f.Apply(0, entry); err != nil {
+	for _, data := range f.entriesOfModel(model) {
+		if _, err := f.Apply(0, data); err != nil {
 			f.t.Fatal(err)
 		}
 	}

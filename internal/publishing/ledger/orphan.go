@@ -15,6 +15,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -38,7 +39,7 @@ type guessedPublish struct {
 
 // admits passes over a fenced publish, and a retry. But one that overtook an earlier publish took effect only when it was sent again.
 func (g guessedWriters) admits(p publish) bool {
-	epoch := guessedEpoch{string(p.writer), p.Epoch}
+	epoch := guessedEpoch{string(p.Writer), p.Epoch}
 	sent := guessedPublish{epoch, p.Sequence, p.Fingerprint}
 	if p.Epoch < g.opened[epoch.writer] || g.seen[sent] && p.Sequence <= g.last[epoch] {
 		return false
@@ -66,39 +67,35 @@ func (l *Ledger) guess(now time.Duration, orphan *group.Orphan) (Provenance, err
 	from := Provenance{Orphan: orphan.Terms}
 	writers := guessedWriters{map[string]uint64{}, map[guessedEpoch]uint64{}, map[guessedPublish]bool{}}
 	g := &guesser{l, now, orphan.Whole, writers, l.node.Catalog(), map[string]Stop{}}
-	for entry, err := range unmerged(orphan.Entries) {
+	for data, err := range entry.Unmerged(orphan.Entries) {
 		if err != nil {
 			return from, err
 		}
-		g.take(entry)
+		g.take(data)
 	}
 	return from, nil
 }
 
 // take lists every kind by which Apply changes or refuses rows. An entry that is malformed or of an unknown kind changed none,
 // since the folder's format keeps a later version's log out.
-func (g *guesser) take(entry []byte) {
-	switch kind, body := entry[0], entry[1:]; kind {
-	case kindPublish, kindOpen, kindExpire:
-		if p, err := parsePublish(body); err == nil {
-			g.takeRows(kind, p)
+func (g *guesser) take(data []byte) {
+	switch kind, body := data[0], data[1:]; kind {
+	case entry.KindPublish, entry.KindFlaggedPublish, entry.KindOpen, entry.KindExpire:
+		if p, err := parsePublish(data, byClient); err == nil {
+			g.takeRows(p)
 		}
-	case kindFlaggedPublish:
-		if p, err := parseFlaggedPublish(body); err == nil {
-			g.takeRows(kindPublish, p)
-		}
-	case kindDrop, kindDropTables:
-		g.takeDrop(entry)
-	case kindRestore:
+	case entry.KindDrop, entry.KindDropTables:
+		g.takeDrop(data)
+	case entry.KindRestore:
 		g.takeRestore(body)
-	case kindStop:
+	case entry.KindStop:
 		var stop Stop
 		if json.Unmarshal(body, &stop) == nil && stop.ID > g.stops[stop.Release].ID {
 			g.stops[stop.Release] = stop
 		}
-	case kindCatalog:
-		g.followUncommitted(g.now, entry)
-		for _, logged := range CatalogsIn([][]byte{entry}) {
+	case entry.KindCatalog:
+		g.followUncommitted(g.now, data)
+		for _, logged := range CatalogsIn([][]byte{data}) {
 			g.known = g.known.Merge(logged)
 		}
 	}
@@ -113,9 +110,8 @@ func (g *guesser) takeRestore(body []byte) {
 	}
 	g.stops[step.Release] = Stop{ID: step.ID, Steps: step.Steps + 1}
 	for _, part := range publishes {
-		if p, err := parsePublish(part[1:]); err == nil {
-			p.restoring = true
-			g.takeRows(kindPublish, p)
+		if p, err := parsePublish(part, byRollback); err == nil {
+			g.takeRows(p)
 		}
 	}
 }
@@ -123,10 +119,10 @@ func (g *guesser) takeRestore(body []byte) {
 // isStopped is checkNotStopped for a log that may have lost the Stop that let the writers go on. A later epoch shows that there was one.
 func (g *guesser) isStopped(p publish) bool {
 	for release, stop := range g.stops {
-		if p.restoring || g.known == nil || !slices.Contains(slices.Collect(maps.Values(g.known.TablesOf(release))), p.Table) {
+		if p.by == byRollback || g.known == nil || !slices.Contains(slices.Collect(maps.Values(g.known.TablesOf(release))), p.Table) {
 			continue
 		}
-		return len(p.writer) > 0 && p.Epoch <= stop.ID || !stop.Resumed && g.whole
+		return len(p.Writer) > 0 && p.Epoch <= stop.ID || !stop.Resumed && g.whole
 	}
 	return false
 }
@@ -136,8 +132,8 @@ func (g *guesser) nextVersion(second int64) row.Version {
 	return g.version.Next(time.Unix(second+1, 0))
 }
 
-func (g *guesser) takeDrop(entry []byte) {
-	second, tables, err := parseDrop(entry)
+func (g *guesser) takeDrop(data []byte) {
+	second, tables, err := parseDrop(data)
 	if err != nil {
 		return
 	}
@@ -147,17 +143,17 @@ func (g *guesser) takeDrop(entry []byte) {
 	}
 }
 
-func (g *guesser) takeRows(kind byte, p publish) {
-	version, stamped := g.nextVersion(p.Second), len(p.writer) > 0
+func (g *guesser) takeRows(p publish) {
+	version, stamped := g.nextVersion(p.Second), len(p.Writer) > 0
 	switch {
-	case kind == kindOpen:
+	case p.Kind == entry.KindOpen:
 		if g.whole {
-			g.writers.opened[string(p.writer)] = max(g.writers.opened[string(p.writer)], p.Epoch)
+			g.writers.opened[string(p.Writer)] = max(g.writers.opened[string(p.Writer)], p.Epoch)
 		}
 		return
-	case xxh3.Hash(p.rows) == p.Fingerprint && !g.isStopped(p) && (!stamped || g.writers.admits(p)) && g.sortWrites(p) == nil:
+	case xxh3.Hash(p.Rows) == p.Fingerprint && !g.isStopped(p) && (!stamped || g.writers.admits(p)) && g.sortWrites(p) == nil:
 		for i, held := range g.copies {
-			if kind == kindExpire { // a row that this log has written may have been too young by then
+			if p.Kind == entry.KindExpire { // a row that this log has written may have been too young by then
 				g.writes[i] = slices.DeleteFunc(g.writes[i], func(write exporter.Write) (written bool) {
 					held.Read(p.Table, write.Key, func(r row.Row) { written = !r.Deleted() })
 					return written

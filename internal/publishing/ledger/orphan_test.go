@@ -7,6 +7,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
@@ -25,12 +26,12 @@ func TestAGuessLeavesOutWhatItsLogShowsToHaveChangedNothing(t *testing.T) {
 		f := newFixture(t)
 		orphan := &group.Orphan{Whole: true, Terms: []byte("{}"), Entries: func(yield func([]byte, error) bool) {
 			for _, s := range c.log {
-				stamp := Stamp{Writer: "trainer", Epoch: s.epoch, Sequence: s.sequence}
-				entry, err := OpenEntry(noon, stamp)
+				stamp := entry.Stamp{Writer: "trainer", Epoch: s.epoch, Sequence: s.sequence}
+				data, err := entry.EncodeOpen(noon, stamp)
 				if s.sequence != 0 {
-					entry, err = PublishEntry(noon, stamp, batch.Batch{Table: table, IDs: []uint64{1}, Values: []byte{byte(s.sequence), 0, 0, 0}}, shape, 0)
+					data, err = entry.EncodePublish(noon, stamp, batch.Batch{Table: table, IDs: []uint64{1}, Values: []byte{byte(s.sequence), 0, 0, 0}}, shape, 0)
 				}
-				if !yield(entry, err) {
+				if !yield(data, err) {
 					return
 				}
 			}
@@ -51,13 +52,13 @@ func TestAGuessTakesThePartsOfAMergedEntryInTurn(t *testing.T) {
 	f := newFixture(t)
 	log := [][]byte{
 		f.writing(stamp(1, 1), 1, 1, 1),
-		MergedEntry(0, [][]byte{f.writing(stamp(1, 2), 2, 2), f.writing(stamp(1, 3), 3)}),
+		entry.Merge(0, [][]byte{f.writing(stamp(1, 2), 2, 2), f.writing(stamp(1, 3), 3)}),
 		// A late retry, and a publish that the open beside it has fenced.
-		MergedEntry(0, [][]byte{f.writing(stamp(1, 2), 2, 2), f.entry(stamp(2, 0), 0), f.writing(stamp(1, 4), 4, 4, 4)}),
+		entry.Merge(0, [][]byte{f.writing(stamp(1, 2), 2, 2), f.entry(stamp(2, 0), 0), f.writing(stamp(1, 4), 4, 4, 4)}),
 	}
 	orphan := &group.Orphan{Whole: true, Terms: []byte("{}"), Entries: func(yield func([]byte, error) bool) {
-		for _, entry := range log {
-			if !yield(entry, nil) {
+		for _, data := range log {
+			if !yield(data, nil) {
 				return
 			}
 		}

@@ -7,12 +7,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/model/history"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
-
-// kindOverride is followed by 8 bytes each: the wall clock in nanoseconds, a term's id, an era, and flags.
-// In older logs it has only the first, or the first three. A fifth is the id of a term that has had two futures.
-const kindOverride = 20
 
 // These are the flags of an override. Every new one has the first two, and higher bits are ignored. An older entry must be replayed as it was
 // first applied, or the publishes that followed it would have other effects this time.
@@ -33,26 +30,26 @@ const maxLostEras = 8
 // It also fences every writer, since the lost entries may have replaced any of them.
 // The id must be random. lostEra is the highest that a region is known to have reached by a lost log, or zero.
 func OverrideEntry(wall time.Time, id, lostEra uint64) []byte {
-	entry := []byte{kindOverride}
+	data := []byte{entry.KindOverride}
 	for _, word := range []uint64{uint64(wall.UnixNano()), id, lostEra, fencesWriters | rewritesRows} {
-		entry = binary.LittleEndian.AppendUint64(entry, word)
+		data = binary.LittleEndian.AppendUint64(data, word)
 	}
-	return entry
+	return data
 }
 
 // Closing has an entry from OverrideEntry close the group too. It reuses the entry's memory.
-func Closing(entry []byte) []byte {
-	entry[1+3*8] |= closesGroup
-	return entry
+func Closing(data []byte) []byte {
+	data[1+3*8] |= closesGroup
+	return data
 }
 
 // Renaming has an entry from OverrideEntry give another id to a term that has had two futures. Every copy that is
 // still in that term then counts as on a lost log, and quarantines its rows. A salvage parts from the log where the term began.
-func Renaming(entry []byte, term uint64) []byte { return binary.LittleEndian.AppendUint64(entry, term) }
+func Renaming(data []byte, term uint64) []byte { return binary.LittleEndian.AppendUint64(data, term) }
 
 func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 	if len(body) != 8 && len(body) != 24 && len(body) != 32 && len(body) != 40 {
-		return 0, errMalformed
+		return 0, entry.ErrMalformed
 	}
 	wall, era := time.Unix(0, int64(binary.LittleEndian.Uint64(body))), l.version.Era()
 	if len(body) >= 24 {

@@ -1,25 +1,24 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"slices"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/precision"
 )
 
 // GridsEntry returns the entry that replaces the records of the tables' grids. It belongs in group 0, and takes no version.
 func GridsEntry(records []precision.Record) ([]byte, error) {
 	text, err := json.Marshal(records)
-	return append([]byte{kindGrids}, text...), err
+	return append([]byte{entry.KindGrids}, text...), err
 }
 
 func (l *Ledger) applyGrids(body []byte) error {
 	var records []precision.Record
 	if json.Unmarshal(body, &records) != nil {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	l.grids.Store(&records)
 	return nil
@@ -39,12 +38,12 @@ func (l *Ledger) SetSampler(sampler *precision.Sampler) { l.sampler = sampler }
 
 // pickSamples counts a publish, and returns the writes of which the sampler wants to know more.
 func (l *Ledger) pickSamples(p publish) (picked []int) {
-	if p.bulk {
+	if p.Has(entry.Bulk) {
 		return nil
 	}
 	return l.sampler.Count(precision.Publish{
 		Group: l.group, Leading: l.leading,
-		Table: p.Table, Writes: int(p.Writes), Deletes: int(p.Deletes), Bytes: len(p.values),
+		Table: p.Table, Writes: int(p.Writes), Deletes: int(p.Deletes), Bytes: len(p.Values),
 	})
 }
 
@@ -52,9 +51,9 @@ func (l *Ledger) pickSamples(p publish) (picked []int) {
 func (l *Ledger) sample(now time.Duration, at int, p publish, picked []int) {
 	for _, n := range picked {
 		width := p.Table.Width()
-		key := row.Key(binary.LittleEndian.Uint64(p.keys[8*n:]))
+		key := p.Key(n)
 		if i, _ := l.copyOfRow(p.Table, key); i == at { // sortWrites has checked the key
-			sample := precision.Sample{Key: key, New: slices.Clone(p.values[n*width : (n+1)*width])}
+			sample := precision.Sample{Key: key, New: slices.Clone(p.Values[n*width : (n+1)*width])}
 			sample.Old, sample.Usage = l.copies[at].UsageLocked(now, p.Table, key)
 			l.sampler.Add(p.Table, sample)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/storage/checkpoint"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -23,11 +24,11 @@ func (l *Ledger) Quarantine(now time.Duration, state group.QuarantinedState, sav
 			return from, err
 		}
 	}
-	for _, entry := range state.Entries {
-		l.followUncommitted(now, entry)
+	for _, data := range state.Entries {
+		l.followUncommitted(now, data)
 		// These take no version, and others would learn of them though they may never have been committed.
-		if kind := entry[0]; kind != kindCatalog && kind != kindGrids {
-			_, _ = l.Apply(now, entry) // an entry that is refused changes no row
+		if kind := data[0]; kind != entry.KindCatalog && kind != entry.KindGrids {
+			_, _ = l.Apply(now, data) // an entry that is refused changes no row
 		}
 	}
 	if l.versionDamaged() {

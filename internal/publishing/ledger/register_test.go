@@ -11,12 +11,13 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
 func registerEntry(transitions ...lineage.Transition) []byte {
 	text, _ := json.Marshal(transitions)
-	return append([]byte{kindRegister}, text...)
+	return append([]byte{entry.KindRegister}, text...)
 }
 
 // waitAfterColdStart returns whom a group would wait for, if all these relays were listed and had answered.

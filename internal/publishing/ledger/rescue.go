@@ -23,18 +23,9 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/storage/rowset"
-)
-
-const (
-	// kindSalvage is followed by 8 bytes each: the wall clock in seconds, and Salvage.ID. After a table's last rows, it also has
-	// that table, a frontier, and the salvage's position: its highest version, and each term's id and after.
-	kindSalvage = 70
-	// kindForeignSalvage is that longer form for another cluster's salvage, whose frontier proves no release of this one whole.
-	kindForeignSalvage = 73
-	// Stored logs may have these two kinds, which held hints for merging. They changed no row and took no version.
-	kindRetiredSources, kindRetiredForgotten = 42, 43
 )
 
 // Salvage says where salvaged rows come from.
@@ -83,8 +74,8 @@ var errOvertaken = fmt.Errorf("rows were published after the salvaged ones were 
 
 // SalvageEntry returns the entry that comes before some of a salvage's rows are judged. Give its version to AsRescue.
 func SalvageEntry(wall time.Time, id uint64) []byte {
-	entry := binary.LittleEndian.AppendUint64([]byte{kindSalvage}, uint64(wall.Unix()))
-	return binary.LittleEndian.AppendUint64(entry, id)
+	data := binary.LittleEndian.AppendUint64([]byte{entry.KindSalvage}, uint64(wall.Unix()))
+	return binary.LittleEndian.AppendUint64(data, id)
 }
 
 // SalvagedEntry is SalvageEntry for a salvage all of whose rows of a table have been judged. It had every change up to frontier.
@@ -94,11 +85,11 @@ func SalvagedEntry(wall time.Time, from Salvage, table row.Table, frontier row.V
 	for _, term := range terms[max(0, len(terms)-mostSalvagedTerms):] {
 		words = append(words, term.ID, uint64(term.After))
 	}
-	entry, _ := binary.Append(SalvageEntry(wall, from.ID), binary.LittleEndian, words) // words have a fixed size
+	data, _ := binary.Append(SalvageEntry(wall, from.ID), binary.LittleEndian, words) // words have a fixed size
 	if from.OtherCluster {
-		entry[0] = kindForeignSalvage
+		data[0] = entry.KindForeignSalvage
 	}
-	return entry
+	return data
 }
 
 func (l *Ledger) applySalvage(now time.Duration, kind byte, body []byte) (uint64, error) {
@@ -106,7 +97,7 @@ func (l *Ledger) applySalvage(now time.Duration, kind byte, body []byte) (uint64
 	_, _ = binary.Decode(body, binary.LittleEndian, words) // it is long enough
 	followsTable := len(words) >= 5 && len(words)%2 == 1
 	if len(body)%8 != 0 || len(words) != 2 && !followsTable {
-		return 0, errMalformed
+		return 0, entry.ErrMalformed
 	}
 	version := l.version.Next(time.Unix(int64(words[0]), 0))
 	if !l.issue(version) {
@@ -120,7 +111,7 @@ func (l *Ledger) applySalvage(now time.Duration, kind byte, body []byte) (uint64
 		for term := range slices.Chunk(words[5:], 2) {
 			from.Position.Terms = append(from.Position.Terms, history.Term{ID: term[0], After: row.Version(term[1])})
 		}
-		if kind == kindSalvage {
+		if kind == entry.KindSalvage {
 			c.Survived = c.Survived.afterSalvage(table, history.LastShared(from.Position, l.history.At(version)), frontier)
 		}
 		c.Salvages = c.Salvages.afterImport(from, table, frontier)
@@ -130,16 +121,6 @@ func (l *Ledger) applySalvage(now time.Duration, kind byte, body []byte) (uint64
 		held.Commit(now, version, nil)
 	}
 	return uint64(version), nil
-}
-
-// afterAt is where head.After lies in an entry.
-const afterAt = 1 + 3*8
-
-// AsRescue turns an unstamped entry that PublishEntry made into one that takes effect
-// only if the group has written no row after the version judgedAt. It may reuse the entry's memory.
-func AsRescue(entry []byte, judgedAt row.Version) []byte {
-	binary.LittleEndian.PutUint64(entry[afterAt:], uint64(judgedAt))
-	return WithFlags(entry, Bulk|rescue)
 }
 
 // Judge compares salvaged rows with the group's. It reports false in the same cases as Read.

@@ -10,13 +10,14 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
-func (f fixture) mustApply(entry []byte, err error) row.Version {
+func (f fixture) mustApply(data []byte, err error) row.Version {
 	f.t.Helper()
 	var version uint64
 	if err == nil {
-		version, err = f.Apply(0, entry)
+		version, err = f.Apply(0, data)
 	}
 	if err != nil {
 		f.t.Fatal(err)
@@ -30,7 +31,7 @@ func changeOfRow(wall time.Time, id uint64, value byte) ([]byte, error) {
 	if value == 0 {
 		b = batch.Batch{Table: table, Deletes: []uint64{id}}
 	}
-	return PublishEntry(wall, Stamp{}, b, shape, 0)
+	return entry.EncodePublish(wall, entry.Stamp{}, b, shape, 0)
 }
 
 func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
@@ -55,19 +56,19 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 	rescue := func(salvageID, id uint64) func(fixture) {
 		return func(f fixture) {
 			judgedAt := f.mustApply(SalvageEntry(after, salvageID), nil)
-			entry, err := changeOfRow(after, id, 5)
-			f.mustApply(AsRescue(entry, judgedAt), err)
+			data, err := changeOfRow(after, id, 5)
+			f.mustApply(entry.AsRescue(data, judgedAt), err)
 		}
 	}
 	announce := func(salvageID uint64) func(fixture) {
 		return func(f fixture) { f.mustApply(SalvageEntry(after, salvageID), nil) }
 	}
 	writeSameBytes := func(f fixture) {
-		entry, err := changeOfRow(after, id, 1)
-		f.mustApply(WithFlags(entry, SkipUnchanged), err)
+		data, err := changeOfRow(after, id, 1)
+		f.mustApply(entry.WithFlags(data, entry.SkipUnchanged), err)
 	}
 	open := func(writer string, epoch uint64) func(fixture) {
-		return func(f fixture) { f.mustApply(OpenEntry(after, Stamp{Writer: writer, Epoch: epoch})) }
+		return func(f fixture) { f.mustApply(entry.EncodeOpen(after, entry.Stamp{Writer: writer, Epoch: epoch})) }
 	}
 	drop := func(table row.Table) func(fixture) {
 		return func(f fixture) { f.mustApply(DropEntry(after, table)) }
@@ -129,7 +130,7 @@ func TestASalvagedRowIsJudgedFromTheFork(t *testing.T) {
 				salvaged.Version = first
 			}
 			f.mustApply(TermEntry(5), nil)
-			f.mustApply(OpenEntry(noon, Stamp{}))
+			f.mustApply(entry.EncodeOpen(noon, entry.Stamp{}))
 			for _, step := range c.since {
 				step(f)
 			}
@@ -162,10 +163,10 @@ func TestAStoredLogOfAMergeGivesTheSameRows(t *testing.T) {
 	override := OverrideEntry(noon, 7, 0)
 	binary.LittleEndian.PutUint64(override[25:], fencesWriters|rewritesRows|uint64(written)<<8)
 	f.mustApply(override, nil)
-	judgedAt := f.mustApply(OpenEntry(noon, Stamp{}))
+	judgedAt := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{}))
 	f.mustApply([]byte("\x2a"+`{"JudgedAt":1,"Rows":""}`), nil)
-	entry, err := changeOfRow(noon, 1, 2)
-	f.mustApply(AsRescue(entry, judgedAt), err)
+	data, err := changeOfRow(noon, 1, 2)
+	f.mustApply(entry.AsRescue(data, judgedAt), err)
 	f.mustApply([]byte("\x2b"+`{"UpTo":1,"Settled":true}`), nil)
 	f.expect(2, uint64(judgedAt+1))
 	if f.Closed() || f.version != judgedAt+1 || f.changes.Use.ByOthers != f.version {
@@ -192,7 +193,7 @@ func TestAClosedGroupTakesOnlySalvagesUntilItIsReopened(t *testing.T) {
 	if _, err := f.Apply(0, unstamped); !errors.Is(err, ErrClosed) {
 		t.Errorf("a publish with no stamp got %v", err)
 	}
-	rescued := f.mustApply(AsRescue(unstamped, f.mustApply(SalvageEntry(noon, 1), nil)), nil)
+	rescued := f.mustApply(entry.AsRescue(unstamped, f.mustApply(SalvageEntry(noon, 1), nil)), nil)
 	f.expect(5, uint64(rescued))
 
 	f.mustApply(f.ReopenEntry(), nil)
@@ -216,10 +217,10 @@ func TestAnOverridesHigherVersionsSupersedeNoLaterWrite(t *testing.T) {
 
 func TestARescueThatATrainerOvertakesWritesNothing(t *testing.T) {
 	f := newFixture(t)
-	judgedAt := f.mustApply(OpenEntry(noon, Stamp{}))
+	judgedAt := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{}))
 	newer := f.mustApply(changeOfRow(noon, 1, 2))
-	entry, _ := changeOfRow(noon, 1, 1)
-	if _, err := f.Apply(0, AsRescue(entry, judgedAt)); !errors.Is(err, errOvertaken) {
+	data, _ := changeOfRow(noon, 1, 1)
+	if _, err := f.Apply(0, entry.AsRescue(data, judgedAt)); !errors.Is(err, errOvertaken) {
 		t.Errorf("got %v", err)
 	}
 	f.expect(2, uint64(newer))
@@ -303,8 +304,8 @@ func TestALackedRowIsUnknownOnlyAfterAnotherSalvage(t *testing.T) {
 				lost.Highest = f.version
 			}
 			f.mustApply(TermEntry(5), nil)
-			entry, err := changeOfRow(noon, 1, 1)
-			f.mustApply(AsRescue(entry, f.version), err)
+			data, err := changeOfRow(noon, 1, 1)
+			f.mustApply(entry.AsRescue(data, f.version), err)
 			for _, id := range c.since {
 				f.mustApply(SalvageEntry(noon, id), nil)
 			}

@@ -17,12 +17,10 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 )
-
-// kindRestore is followed by a merged entry. Its first part is a restoreStep, and the others are publishes with no writer.
-const kindRestore = 82
 
 // RowOverhead is what a row counts for beside its value, in a limit of bytes.
 const RowOverhead = 8
@@ -90,9 +88,9 @@ func (v View) RestoreEntry(wall time.Time, stop Stop, source undo.Source, maxByt
 			step.Counts.WaitingBytes += uint64(len(record.Value) + RowOverhead)
 		}
 	}
-	parts := [][]byte{jsonEntry(kindRestore, step)}
+	parts := [][]byte{jsonEntry(entry.KindRestore, step)}
 	for _, b := range batchesOf(taken) {
-		part, err := PublishEntry(wall, Stamp{}, *b, v.ledger.shape, v.ledger.group)
+		part, err := entry.EncodePublish(wall, entry.Stamp{}, *b, v.ledger.shape, v.ledger.group)
 		if err != nil {
 			return nil, Counts{}, err
 		}
@@ -102,9 +100,9 @@ func (v View) RestoreEntry(wall time.Time, stop Stop, source undo.Source, maxByt
 	if err := undo.Decode(page.Runs, func(undo.Record) {}); err != nil {
 		return nil, Counts{}, err
 	}
-	entry := MergedEntry(1, parts)
-	entry[0] = kindRestore
-	return entry, step.Counts, nil
+	data := entry.Merge(1, parts)
+	data[0] = entry.KindRestore
+	return data, step.Counts, nil
 }
 
 // candidate is a record, with how its row stands now.
@@ -197,10 +195,10 @@ func batchesOf(records []undo.Record) (batches []*batch.Batch) {
 func parseRestore(body []byte) (step restoreStep, publishes [][]byte, _ error) {
 	var parts [][]byte
 	if len(body) > 0 {
-		parts = Parts(body)
+		parts = entry.Parts(body)
 	}
 	if len(parts) == 0 || json.Unmarshal(parts[0][1:], &step) != nil {
-		return step, nil, errMalformed
+		return step, nil, entry.ErrMalformed
 	}
 	return step, parts[1:], nil
 }
@@ -216,13 +214,7 @@ func (l *Ledger) applyRestore(now time.Duration, body []byte) error {
 		return ErrSuperseded
 	}
 	for _, part := range publishes {
-		p, err := parsePublish(part[1:])
-		if err == nil {
-			p.restoring = true
-			p.bulk = true
-			_, err = l.publish(now, kindPublish, p)
-		}
-		if err != nil {
+		if _, err := l.commit(now, part, byRollback); err != nil {
 			return err
 		}
 	}

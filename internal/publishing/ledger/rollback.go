@@ -20,13 +20,8 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
-)
-
-const (
-	// kindRollback is followed by a rollbackChange, and kindStop by a Stop, as JSON. Neither takes a version.
-	kindRollback = 80
-	kindStop     = 81
 )
 
 var (
@@ -147,13 +142,13 @@ func (l *Ledger) Rollbacks() map[string]Rollback { return l.currentRollbacks().D
 
 // RollbackEntry returns the entry that replaces a release's record in group 0, unless that is no longer from.
 func RollbackEntry(from, to Rollback) []byte {
-	return jsonEntry(kindRollback, rollbackChange{from, to})
+	return jsonEntry(entry.KindRollback, rollbackChange{from, to})
 }
 
 func (l *Ledger) applyRollback(body []byte) error {
 	var change rollbackChange
 	if json.Unmarshal(body, &change) != nil {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	next := l.currentRollbacks()
 	if next.Decided[change.To.Release] != change.From {
@@ -178,13 +173,13 @@ func (l *Ledger) LastRestored() map[string]Stop {
 
 // StopEntry returns the entry that stops a release's writers in a group, or that lets new ones go on. It is safe to repeat.
 func StopEntry(release string, id uint64, to time.Time, resumed bool) []byte {
-	return jsonEntry(kindStop, Stop{Release: release, ID: id, To: to.Unix(), Resumed: resumed})
+	return jsonEntry(entry.KindStop, Stop{Release: release, ID: id, To: to.Unix(), Resumed: resumed})
 }
 
 func (l *Ledger) applyStop(body []byte) error {
 	var stop Stop
 	if json.Unmarshal(body, &stop) != nil {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	next := l.currentRollbacks()
 	switch present := next.Stops[stop.Release].ID; {
@@ -236,12 +231,12 @@ func (l *Ledger) WritersStopped(table row.Table) bool {
 func (l *Ledger) checkNotStopped(p publish) error {
 	stop, found := l.stopOf(p.Table)
 	switch {
-	case !found || p.restoring:
+	case !found || p.by == byRollback:
 		return nil
 	case !stop.Resumed:
 		return fmt.Errorf("%w: release %s takes no rows until an operator runs `freshet rollback --resume-writers`: "+
 			"after that, start the trainer from a checkpoint from before %s", ErrStopped, stop.Release, formatSecond(stop.To))
-	case len(p.writer) > 0 && p.Epoch <= stop.ID:
+	case len(p.Writer) > 0 && p.Epoch <= stop.ID:
 		return fmt.Errorf("%w: it was opened before the writers of release %s were let go on: "+
 			"start the trainer again, from a checkpoint from before %s", ErrStopped, stop.Release, formatSecond(stop.To))
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -38,14 +39,14 @@ func beginUndoFixture(t *testing.T) undoFixture {
 	f := newUndoFixture(t, disk.NewMemory())
 	f.Reset(0)
 	f.take(CatalogEntry(&catalog.Catalog{Tables: map[string]row.Table{"items": table, "items@v2": retrainedTable}}), nil)
-	f.take(OpenEntry(noon.Add(-time.Hour), Stamp{}))
+	f.take(entry.EncodeOpen(noon.Add(-time.Hour), entry.Stamp{}))
 	return f
 }
 
-func (f undoFixture) take(entry []byte, err error) {
+func (f undoFixture) take(data []byte, err error) {
 	f.t.Helper()
 	if err == nil {
-		_, err = f.Apply(0, entry)
+		_, err = f.Apply(0, data)
 	}
 	if err != nil {
 		f.t.Fatal(err)
@@ -53,22 +54,22 @@ func (f undoFixture) take(entry []byte, err error) {
 }
 
 // writeEntry sets a row to a value, or with zero deletes it.
-func writeEntry(at time.Duration, stamp Stamp, to row.Table, id uint64, value byte) ([]byte, error) {
+func writeEntry(at time.Duration, stamp entry.Stamp, to row.Table, id uint64, value byte) ([]byte, error) {
 	b := batch.Batch{Table: to, IDs: []uint64{id}, Values: []byte{value, 0, 0, 0}}
 	if value == 0 {
 		b = batch.Batch{Table: to, Deletes: []uint64{id}}
 	}
-	return PublishEntry(noon.Add(at), stamp, b, shape, 0)
+	return entry.EncodePublish(noon.Add(at), stamp, b, shape, 0)
 }
 
 func (f undoFixture) write(at time.Duration, id uint64, value byte) {
 	f.t.Helper()
-	f.take(writeEntry(at, Stamp{}, table, id, value))
+	f.take(writeEntry(at, entry.Stamp{}, table, id, value))
 }
 
 func (f undoFixture) nextRestore(maxBytes int) ([]byte, error) {
-	entry, _, err := f.View().RestoreEntry(f.version.Time(), f.Stop("base"), f.log.Read, maxBytes)
-	return entry, err
+	data, _, err := f.View().RestoreEntry(f.version.Time(), f.Stop("base"), f.log.Read, maxBytes)
+	return data, err
 }
 
 func (f undoFixture) rollBack(to time.Duration, maxBytes int) {
@@ -115,7 +116,7 @@ func TestARollbackUndoesWritesDeletesAndNewRowsOfOneRelease(t *testing.T) {
 		f.write(0, 2, 0)
 		f.write(0, 3, 0)
 		f.write(time.Second, 5, 11)
-		f.take(writeEntry(time.Second, Stamp{}, retrainedTable, 1, 77))
+		f.take(writeEntry(time.Second, entry.Stamp{}, retrainedTable, 1, 77))
 		f.dropTombstones()
 		f.write(time.Minute, 1, 12)
 		f.write(time.Minute, 3, 12) // which now looks like a row that never existed
@@ -140,8 +141,8 @@ func TestARestoringEntryAppliesOnlyToTheStopThatItWasMadeFrom(t *testing.T) {
 	}
 	f.take(StopEntry("base", 2, noon, true), nil)
 	f.write(time.Second, 1, 12)
-	for _, entry := range [][]byte{late, StopEntry("base", 1, noon, false)} {
-		if _, err := f.Apply(0, entry); !errors.Is(err, ErrSuperseded) {
+	for _, data := range [][]byte{late, StopEntry("base", 1, noon, false)} {
+		if _, err := f.Apply(0, data); !errors.Is(err, ErrSuperseded) {
 			t.Errorf("an entry from before the writers went on: %v", err)
 		}
 	}
@@ -158,9 +159,9 @@ func TestAStopOutlastsAnImageAndRefusesEveryEarlierWriter(t *testing.T) {
 	}
 	try := func(epoch uint64, to row.Table, want error) {
 		t.Helper()
-		f.take(OpenEntry(noon, stamp(epoch, 0)))
-		entry, _ := writeEntry(0, stamp(epoch, 1), to, 1, 1)
-		if _, err := f.Apply(0, entry); !errors.Is(err, want) {
+		f.take(entry.EncodeOpen(noon, stamp(epoch, 0)))
+		data, _ := writeEntry(0, stamp(epoch, 1), to, 1, 1)
+		if _, err := f.Apply(0, data); !errors.Is(err, want) {
 			t.Errorf("a publish in epoch %d: got %v, want %v", epoch, err, want)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/knownbug"
 )
@@ -42,7 +43,7 @@ func newRolledBack(t *testing.T, clocks rolledBackClocks) *leaderAndRelay {
 		s.seal = func(_ int, relay replica.Identity, heard time.Duration) history.Seal {
 			return s.ledger.Refusals().SealFor(relay, heard)
 		}
-		s.startOn([][]byte{append([]byte{kindKey}, make([]byte, len(lineage.Key{}))...)})
+		s.startOn([][]byte{append([]byte{entry.KindKey}, make([]byte, len(lineage.Key{}))...)})
 	}
 	return s
 }
@@ -79,12 +80,12 @@ func TestMembersOfOneFutureTakeEachOthersSeals(t *testing.T) {
 	upgraded.refusals.Load(upgraded.history.At(upgraded.version), saved)
 	members := []fixture{first, loaded, upgraded}
 	for i := range 8 {
-		entry := SalvageEntry(noon.Add(time.Duration(i/3)*time.Hour), 1)
+		data := SalvageEntry(noon.Add(time.Duration(i/3)*time.Hour), 1)
 		if i == 4 {
-			entry = TermEntry(3)
+			data = TermEntry(3)
 		}
 		for _, f := range members {
-			f.applyAll(entry)
+			f.applyAll(data)
 		}
 		_, want := first.refusals.Newest()
 		for _, f := range members {
@@ -112,11 +113,11 @@ func rollBackWhileTheRegionIsAway(t *testing.T, clocks rolledBackClocks) *leader
 	if clocks == clocksAreSetRight {
 		wall = noon.Add(s.now)
 	}
-	entry, err := PublishEntry(wall, Stamp{}, batch.Batch{Table: table, IDs: []uint64{2}, Values: []byte{3, 0, 0, 0}}, siteShape, 0)
+	data, err := entry.EncodePublish(wall, entry.Stamp{}, batch.Batch{Table: table, IDs: []uint64{2}, Values: []byte{3, 0, 0, 0}}, siteShape, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.commit(entry)
+	s.commit(data)
 	s.connect()
 	s.run(4 * siteBound)
 	if got, answered := s.lookUp(1); answered && got.Version == lost {

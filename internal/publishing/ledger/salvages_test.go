@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/knownbug"
 )
 
@@ -42,8 +43,8 @@ func (f forked) salvageUpTo(minute int) Salvage {
 }
 
 func (f forked) rescue(from Salvage, id uint64, value byte) {
-	entry, err := changeOfRow(afterTheLoss, id, value)
-	f.mustApply(AsRescue(entry, f.mustApply(SalvageEntry(afterTheLoss, from.ID), nil)), err)
+	data, err := changeOfRow(afterTheLoss, id, value)
+	f.mustApply(entry.AsRescue(data, f.mustApply(SalvageEntry(afterTheLoss, from.ID), nil)), err)
 }
 
 func (f forked) reload() {
@@ -140,9 +141,9 @@ func TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother(t *testing.T
 
 func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {
 	f := newForked(t)
-	backedUp := f.mustApply(OpenEntry(noon, Stamp{}))
+	backedUp := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{}))
 	f.mustApply(TermEntry(TermID(8, true)), nil)
-	resumed := f.mustApply(OpenEntry(afterTheLoss, Stamp{}))
+	resumed := f.mustApply(entry.EncodeOpen(afterTheLoss, entry.Stamp{}))
 	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
 	f.reload()
 	for version, want := range map[row.Version]Survival{backedUp: Whole, f.lostAt(1): Unsalvaged, resumed: Whole} {
@@ -247,7 +248,7 @@ func TestAGroupKeepsItsTombstonesUntilItIsReopened(t *testing.T) {
 func TestOnlyARowsFirstWriteAfterARestartTakesAVersionForItsOwnBytes(t *testing.T) {
 	f := newFixture(t)
 	writeSameBytes := func(sequence uint64) uint64 {
-		return uint64(f.mustApply(WithFlags(f.entry(stamp(1, sequence), 1), SkipUnchanged), nil))
+		return uint64(f.mustApply(entry.WithFlags(f.entry(stamp(1, sequence), 1), entry.SkipUnchanged), nil))
 	}
 	f.apply(stamp(1, 0), 0, nil)
 	first := writeSameBytes(1)
@@ -269,8 +270,8 @@ func TestAMergeSparesARowThatATrainerGaveItsOwnBytesOnABackup(t *testing.T) {
 	f := newForked(t)
 	f.mustApply(RegisteringTermEntry(TermID(8, true)), nil)
 	f.reload()
-	entry, err := changeOfRow(afterTheLoss, 1, 1)
-	f.mustApply(WithFlags(entry, SkipUnchanged), err)
+	data, err := changeOfRow(afterTheLoss, 1, 1)
+	f.mustApply(entry.WithFlags(data, entry.SkipUnchanged), err)
 	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
 	f.expectJudged(f.writtenAt(1, 1), f.salvageUpTo(1), Conflicting, true)
 }
@@ -285,13 +286,13 @@ func TestALogProvesNoLostVersionThoughItsClockWasBehind(t *testing.T) {
 		})
 		f.mustApply(CatalogEntry(next), err)
 	}
-	own, lost := f.mustApply(OpenEntry(noon, Stamp{})), f.lostAt(1)
+	own, lost := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{})), f.lostAt(1)
 	logCompletion("own", own)
 	f.mustApply(TermEntry(TermID(8, true)), nil)
 	f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
 	f.mustApply(changeOfRow(afterTheLoss, 1, 3))
 	for range mostTaken {
-		f.mustApply(OpenEntry(afterTheLoss, Stamp{}))
+		f.mustApply(entry.EncodeOpen(afterTheLoss, entry.Stamp{}))
 	}
 	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
 	check := func(when string) {

@@ -9,12 +9,13 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
 func TestOnlyTheLogOrASalvageProvesACompletion(t *testing.T) {
 	f := newFixture(t)
-	logged := f.mustApply(OpenEntry(noon, Stamp{}))
+	logged := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{}))
 	f.mustApply(changeOfRow(noon, 1, 1))
 	lost, later := logged.Next(noon.Add(time.Minute)), noon.Add(time.Hour)
 	expect := func(version row.Version, want Survival) {
@@ -39,8 +40,8 @@ func TestOnlyTheLogOrASalvageProvesACompletion(t *testing.T) {
 func guessFrom(t *testing.T, log ...[]byte) (undoFixture, error) {
 	f := undoFixture{fixture: newFixture(t)}
 	orphan := &group.Orphan{Whole: true, Terms: []byte("{}"), Entries: func(yield func([]byte, error) bool) {
-		for _, entry := range log {
-			if !yield(entry, nil) {
+		for _, data := range log {
+			if !yield(data, nil) {
 				return
 			}
 		}
@@ -52,22 +53,22 @@ func guessFrom(t *testing.T, log ...[]byte) (undoFixture, error) {
 func TestAGuessFollowsARollback(t *testing.T) {
 	f := beginUndoFixture(t)
 	log := [][]byte{CatalogEntry(f.Catalog())}
-	apply := func(entry []byte, err error) {
+	apply := func(data []byte, err error) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		log = append(log, entry)
-		_, _ = f.Apply(0, entry) // one is refused
+		log = append(log, data)
+		_, _ = f.Apply(0, data) // one is refused
 	}
-	apply(writeEntry(-time.Second, Stamp{}, table, 1, 10))
-	apply(writeEntry(time.Second, Stamp{}, table, 1, 66))
+	apply(writeEntry(-time.Second, entry.Stamp{}, table, 1, 10))
+	apply(writeEntry(time.Second, entry.Stamp{}, table, 1, 66))
 	apply(StopEntry("base", 1, noon, false), nil)
 	for !f.Stop("base").Finished() {
 		apply(f.nextRestore(1 << 20))
 	}
-	apply(writeEntry(time.Minute, Stamp{}, table, 2, 66))
+	apply(writeEntry(time.Minute, entry.Stamp{}, table, 2, 66))
 	apply(StopEntry("base", 2, noon, true), nil)
-	apply(writeEntry(time.Minute, Stamp{}, table, 3, 12))
+	apply(writeEntry(time.Minute, entry.Stamp{}, table, 3, 12))
 	f.expectRows(table, 10, 0, 12)
 
 	guessed, err := guessFrom(t, log...)

@@ -5,14 +5,11 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
-// kindTerm is followed by 8 bytes: the id. It takes no version, so a member that runs older software can skip it.
-// Once upgraded, such a member knows only the later terms, which makes it lenient and never wrong.
-const kindTerm = 15
-
 // TermEntry returns the entry with which a leader names its term. The id must be random.
-func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{kindTerm}, id) }
+func TermEntry(id uint64) []byte { return binary.LittleEndian.AppendUint64([]byte{entry.KindTerm}, id) }
 
 // These are the flags of a term. Every new one has both. An older entry must be replayed as it was first applied.
 const (
@@ -40,13 +37,13 @@ func TermID(random uint64, afterRestart bool) uint64 {
 func followsRestart(term history.Term) bool { return term.ID&1 == 0 }
 
 // IsAfterRestart is group.Options.IsAfterRestart.
-func IsAfterRestart(entry []byte) bool {
-	return entry[0] == kindOverride || entry[0] == kindTerm && len(entry) > 1 && entry[1]&1 == 0
+func IsAfterRestart(data []byte) bool {
+	return data[0] == entry.KindOverride || data[0] == entry.KindTerm && len(data) > 1 && data[1]&1 == 0
 }
 
 func (l *Ledger) nameTerm(body []byte) error {
 	if len(body) != 8 && len(body) != 9 {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	term := history.Term{ID: binary.LittleEndian.Uint64(body)}
 	var flags byte

@@ -18,37 +18,6 @@ import (
 // The other is a row's first after an override, or after a restart, which may have been on a backup. The rows that the group went on without
 // may yet come back, and only its version can show them that the row has been published since.
 
-// Flags are what an entry says about a publish, beside its stamp and rows.
-type Flags uint8
-
-const (
-	// SkipUnchanged leaves alone the rows that already have the bytes written.
-	SkipUnchanged Flags = 1 << iota
-	// Bulk marks an import or a first load.
-	Bulk
-	// rescue has the publish fail if a row was written after the version in its head's After; see rescue.go.
-	rescue
-	// ExactAfter has Stamp.After need that very sequence. In older logs any as high would do.
-	ExactAfter
-)
-
-// WithFlags adds flags to an entry that PublishEntry made, and may reuse its memory.
-func WithFlags(entry []byte, flags Flags) []byte {
-	entry[0] = kindFlaggedPublish
-	return append(entry, byte(flags))
-}
-
-func parseFlaggedPublish(body []byte) (publish, error) {
-	if len(body) == 0 {
-		return publish{}, errMalformed
-	}
-	p, err := parsePublish(body[:len(body)-1])
-	flags := Flags(body[len(body)-1])
-	p.skipUnchanged, p.bulk, p.rescue = flags&SkipUnchanged != 0, flags&Bulk != 0, flags&rescue != 0
-	p.exactAfter = flags&ExactAfter != 0
-	return p, err
-}
-
 // Unchanged lists the writes of a publish that left their rows as they were.
 type Unchanged struct {
 	// Positions are among the publish's writes, in no particular order.

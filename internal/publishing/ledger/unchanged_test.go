@@ -9,11 +9,12 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 )
 
 // writing returns an entry that sets rows 0, 1 and so on to the given values.
-func (f fixture) writing(stamp Stamp, values ...byte) []byte {
+func (f fixture) writing(stamp entry.Stamp, values ...byte) []byte {
 	b := batch.Batch{Table: table}
 	for id, value := range values {
 		b.IDs, b.Values = append(b.IDs, uint64(id)), append(b.Values, value, 0, 0, 0)
@@ -21,18 +22,18 @@ func (f fixture) writing(stamp Stamp, values ...byte) []byte {
 	return f.entryOf(stamp, b)
 }
 
-func (f fixture) entryOf(stamp Stamp, b batch.Batch) []byte {
-	entry, err := PublishEntry(noon, stamp, b, shape, 0)
+func (f fixture) entryOf(stamp entry.Stamp, b batch.Batch) []byte {
+	data, err := entry.EncodePublish(noon, stamp, b, shape, 0)
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return entry
+	return data
 }
 
 // expectUnchanged applies an entry, checks the versions of the rows that it leaves alone, and returns its own.
-func (f fixture) expectUnchanged(entry []byte, want map[uint32]uint64) uint64 {
+func (f fixture) expectUnchanged(data []byte, want map[uint32]uint64) uint64 {
 	f.t.Helper()
-	version, err := f.Apply(0, entry)
+	version, err := f.Apply(0, data)
 	got := map[uint32]uint64{}
 	for i, position := range f.Unchanged().Positions {
 		got[position] = f.Unchanged().Versions[i]
@@ -46,8 +47,8 @@ func (f fixture) expectUnchanged(entry []byte, want map[uint32]uint64) uint64 {
 func TestAnUnchangedRowKeepsItsVersionAlsoForARetry(t *testing.T) {
 	f := newFixture(t)
 	f.apply(stamp(1, 0), 0, nil)
-	first := f.expectUnchanged(WithFlags(f.writing(stamp(1, 1), 5, 6, 7), SkipUnchanged), nil)
-	repeat := WithFlags(f.writing(stamp(1, 2), 9, 6, 7, 0), SkipUnchanged|Bulk)
+	first := f.expectUnchanged(entry.WithFlags(f.writing(stamp(1, 1), 5, 6, 7), entry.SkipUnchanged), nil)
+	repeat := entry.WithFlags(f.writing(stamp(1, 2), 9, 6, 7, 0), entry.SkipUnchanged|entry.Bulk)
 	second := f.expectUnchanged(repeat, map[uint32]uint64{1: first, 2: first})
 	f.expect(6, first)
 
@@ -64,9 +65,9 @@ func TestAnUnchangedRowKeepsItsVersionAlsoForARetry(t *testing.T) {
 
 func TestAWriteAfterADeleteIsAChange(t *testing.T) {
 	f := newFixture(t)
-	write := WithFlags(f.writing(Stamp{}, 5, 6), SkipUnchanged)
+	write := entry.WithFlags(f.writing(entry.Stamp{}, 5, 6), entry.SkipUnchanged)
 	first := f.expectUnchanged(write, nil)
-	remove := WithFlags(f.entryOf(Stamp{}, batch.Batch{Table: table, Deletes: []uint64{1}}), SkipUnchanged)
+	remove := entry.WithFlags(f.entryOf(entry.Stamp{}, batch.Batch{Table: table, Deletes: []uint64{1}}), entry.SkipUnchanged)
 	f.expectUnchanged(remove, nil)
 	f.expectUnchanged(remove, nil)
 	f.expect(6, f.expectUnchanged(write, map[uint32]uint64{0: first}))
@@ -98,11 +99,11 @@ func TestReplayOverAnImageThatRanAheadLeavesTheSameRowsUnchanged(t *testing.T) {
 					b.IDs, b.Values = append(b.IDs, uint64(id)), append(b.Values, byte(random.IntN(2)), 0, 0, 0)
 				}
 			}
-			entry := WithFlags(original.entryOf(Stamp{}, b), SkipUnchanged)
-			if _, err := original.Apply(0, entry); err != nil {
+			data := entry.WithFlags(original.entryOf(entry.Stamp{}, b), entry.SkipUnchanged)
+			if _, err := original.Apply(0, data); err != nil {
 				t.Fatal(err)
 			}
-			log = append(log, entry)
+			log = append(log, data)
 		}
 		for range 20 {
 			publish()
@@ -112,8 +113,8 @@ func TestReplayOverAnImageThatRanAheadLeavesTheSameRowsUnchanged(t *testing.T) {
 		if err := errors.Join(image.Save(saved), restored.Load(0, saved)); err != nil {
 			t.Fatal(err)
 		}
-		for _, entry := range log[frozenAt:] {
-			if _, err := restored.Apply(0, entry); err != nil {
+		for _, data := range log[frozenAt:] {
+			if _, err := restored.Apply(0, data); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -127,7 +128,7 @@ func TestReplayOverAnImageThatRanAheadLeavesTheSameRowsUnchanged(t *testing.T) {
 
 func TestAMemberWithADamagedRowDoesNotSayWhichRowsAreUnchanged(t *testing.T) {
 	f := newFixture(t)
-	write := WithFlags(f.writing(Stamp{}, 5, 6), SkipUnchanged)
+	write := entry.WithFlags(f.writing(entry.Stamp{}, 5, 6), entry.SkipUnchanged)
 	f.expectUnchanged(write, nil)
 	f.View().Read(table, []row.Key{table.Key(1)}, func(_ int, r row.Row) { r.Value[0] ^= 1 })
 	if version, err := f.Apply(0, write); !errors.Is(err, group.ErrNotLeader) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -44,8 +45,8 @@ func BenchmarkHistory(b *testing.B) {
 		ids[i] = uint64(i)
 	}
 	entryAt := func(first int) []byte {
-		entry, _ := PublishEntry(now, Stamp{}, batch.Batch{Table: wide, IDs: ids[first:][:batchRows], Values: make([]byte, batchRows*wide.Width())}, shape, 0)
-		return entry
+		data, _ := entry.EncodePublish(now, entry.Stamp{}, batch.Batch{Table: wide, IDs: ids[first:][:batchRows], Values: make([]byte, batchRows*wide.Width())}, shape, 0)
+		return data
 	}
 	for first := 0; first < rows; first += batchRows {
 		without.take(entryAt(first), nil)
@@ -63,8 +64,8 @@ func BenchmarkHistory(b *testing.B) {
 		}
 		for member, f := range []undoFixture{without, with} {
 			before := processCPU(b)
-			for i, entry := range entries {
-				f.take(entry, nil)
+			for i, data := range entries {
+				f.take(data, nil)
 				if f.undo != nil && i%8 == 0 {
 					store.Maintain(now.Add(31*time.Minute), 0) // so that files are deleted too
 				}

@@ -14,6 +14,7 @@ import (
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
 
@@ -40,7 +41,7 @@ func newSealedRegion(t *testing.T, bytesPerSecond float64) *sealedRegion {
 		s.relays = append(s.relays, relay)
 	}
 	s.join(s.relays[0].Node.Node, s.relays[1].Node.Node)
-	s.lead([][]byte{append([]byte{kindKey}, make([]byte, len(lineage.Key{}))...)}, true)
+	s.lead([][]byte{append([]byte{entry.KindKey}, make([]byte, len(lineage.Key{}))...)}, true)
 	s.publishAndFeed(1)
 	return s
 }
@@ -71,8 +72,8 @@ func (s *sealedRegion) lead(log [][]byte, seals bool) {
 	s.t.Cleanup(s.origin.Close)
 	s.ledger, s.log = New(s.origin, siteShape, 0), nil
 	s.ledger.Reset(s.now)
-	for _, entry := range log {
-		s.commit(entry)
+	for _, data := range log {
+		s.commit(data)
 	}
 	s.ledger.SetLeading(true)
 	s.elect()

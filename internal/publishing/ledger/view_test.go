@@ -8,24 +8,25 @@ import (
 
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 // publishNumbered publishes rows that each have a value of their own, and returns their keys and the entry too.
-func (f fixture) publishNumbered(count uint64) (rows batch.Batch, keys []row.Key, entry []byte) {
+func (f fixture) publishNumbered(count uint64) (rows batch.Batch, keys []row.Key, data []byte) {
 	rows.Table = table
 	for id := range count {
 		rows.IDs = append(rows.IDs, id)
 		rows.Values = append(rows.Values, byte(id), 0, byte(id>>8), 0)
 		keys = append(keys, table.Key(id))
 	}
-	entry, err := PublishEntry(noon, Stamp{}, rows, shape, 0)
+	data, err := entry.EncodePublish(noon, entry.Stamp{}, rows, shape, 0)
 	if err == nil {
-		_, err = f.Apply(0, entry)
+		_, err = f.Apply(0, data)
 	}
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return rows, keys, entry
+	return rows, keys, data
 }
 
 func TestALargeReadFindsEachRowOnceUnderItsOwnNumber(t *testing.T) {
@@ -53,12 +54,12 @@ func TestALargeReadFindsEachRowOnceUnderItsOwnNumber(t *testing.T) {
 // BenchmarkReadBesidePublishes reads as an import does, while its other chunks are applied.
 func BenchmarkReadBesidePublishes(b *testing.B) {
 	f := newFixture(b)
-	_, keys, entry := f.publishNumbered(2000)
+	_, keys, data := f.publishNumbered(2000)
 	var done atomic.Bool
 	var applying sync.WaitGroup
 	applying.Go(func() {
 		for !done.Load() {
-			if _, err := f.Apply(0, entry); err != nil {
+			if _, err := f.Apply(0, data); err != nil {
 				b.Error(err)
 				return
 			}

@@ -5,18 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/group"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 )
-
-// kindWitness is followed by a lineage.Witness, as JSON. It takes no version, so a member that runs older software can skip it.
-const kindWitness = 16
-
-// kindKey is followed by a lineage.Key. It takes no version either.
-const kindKey = 41
-
-// kindRegister is followed by a list of lineage.Transition, as JSON. It takes a version if it recalls a relay.
-const kindRegister = 60
 
 // Held returns why the group must acknowledge nothing and feed nobody, or nil. It may be called at any time.
 // Marks travel only in feeds, so a group that is held vouches for no copy either.
@@ -27,7 +19,7 @@ func (l *Ledger) OfferKey(key lineage.Key) { l.offeredKey = &key }
 
 func (l *Ledger) applyKey(body []byte) error {
 	if len(body) != len(lineage.Key{}) {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	l.refusals.AddKey(lineage.Key(body))
 	return nil
@@ -36,13 +28,13 @@ func (l *Ledger) applyKey(body []byte) error {
 func (l *Ledger) applyRegister(now time.Duration, body []byte) error {
 	var transitions []lineage.Transition
 	if json.Unmarshal(body, &transitions) != nil {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	if lineage.TakesVersion(transitions) {
 		if !l.issue(l.version + 1) {
 			return group.ErrNotLeader
 		}
-		_ = l.commit(now, publish{bulk: true}, l.version) // it compares no rows, and so cannot fail
+		_ = l.writeRows(now, publish{Publish: entry.Publish{Flags: entry.Bulk}}, l.version) // it compares no rows, and so cannot fail
 	}
 	l.refusals.Register(transitions)
 	// A relay may have connected while its suspension was on its way. It must have no later version from here.
@@ -62,7 +54,7 @@ const recordWitnessesEvery = 500 * time.Millisecond
 func (l *Ledger) applyWitness(now time.Duration, body []byte) error {
 	var witness lineage.Witness
 	if json.Unmarshal(body, &witness) != nil {
-		return errMalformed
+		return entry.ErrMalformed
 	}
 	l.refusals.Record(witness)
 	l.reviewClaims(now)
@@ -97,15 +89,15 @@ func (l *Ledger) takeWitnesses(now time.Duration) (entries [][]byte) {
 		return nil
 	}
 	if l.offeredKey != nil && l.refusals.WantsKey() {
-		entries, l.witnessesAt = append(entries, append([]byte{kindKey}, l.offeredKey[:]...)), now+recordWitnessesEvery
+		entries, l.witnessesAt = append(entries, append([]byte{entry.KindKey}, l.offeredKey[:]...)), now+recordWitnessesEvery
 	}
 	for _, witness := range l.refusals.Unrecorded() {
 		text, _ := json.Marshal(witness) // it has only strings and numbers
-		entries, l.witnessesAt = append(entries, append([]byte{kindWitness}, text...)), now+recordWitnessesEvery
+		entries, l.witnessesAt = append(entries, append([]byte{entry.KindWitness}, text...)), now+recordWitnessesEvery
 	}
 	if transitions, due := l.refusals.DueTransitions(); due && l.Held() == nil {
 		text, _ := json.Marshal(transitions) // it has only strings and numbers
-		entries, l.witnessesAt = append(entries, append([]byte{kindRegister}, text...)), now+recordWitnessesEvery
+		entries, l.witnessesAt = append(entries, append([]byte{entry.KindRegister}, text...)), now+recordWitnessesEvery
 	}
 	return entries
 }

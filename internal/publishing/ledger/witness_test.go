@@ -12,6 +12,7 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
 	"github.com/larkfeed/freshet/knownbug"
 )
@@ -27,13 +28,13 @@ func newLeader(t testing.TB) (fixture, uint64) {
 	f.Reset(0)
 	f.SetLeading(true)
 	f.applyAll(TermEntry(1))
-	return f, f.apply(Stamp{}, 0, nil)
+	return f, f.apply(entry.Stamp{}, 0, nil)
 }
 
 func (f fixture) applyAll(entries ...[]byte) {
 	f.t.Helper()
-	for _, entry := range entries {
-		if _, err := f.Apply(0, entry); err != nil {
+	for _, data := range entries {
+		if _, err := f.Apply(0, data); err != nil {
 			f.t.Fatal(err)
 		}
 	}
@@ -100,7 +101,7 @@ func newSealingLeader(t *testing.T) fixture {
 	f, _ := newLeader(t)
 	f.OfferKey(lineage.Key{1})
 	f.Confirm(1)
-	f.apply(Stamp{}, 0, nil)
+	f.apply(entry.Stamp{}, 0, nil)
 	f.applyAll(f.Poll(1).Notes...)
 	return f
 }
@@ -139,7 +140,7 @@ func (f fixture) backUp() []byte {
 func TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay(t *testing.T) {
 	lost := newSealingLeader(t)
 	backup := lost.backUp()
-	lost.apply(Stamp{}, 0, nil)
+	lost.apply(entry.Stamp{}, 0, nil)
 	good, forged := lost.seal(wire.Claim_KIND_PASSED_ON), lost.seal(wire.Claim_KIND_PASSED_ON)
 	forged.Version++
 
@@ -156,7 +157,7 @@ func TestOneGoodSealHaltsAGroupAndNoAmountOfHearsay(t *testing.T) {
 
 func TestNoNumberOfRelaysHaltsAGroupInServiceWithoutASeal(t *testing.T) {
 	f := newSealingLeader(t)
-	f.apply(Stamp{}, 0, nil)
+	f.apply(entry.Stamp{}, 0, nil)
 	forged := f.seal(wire.Claim_KIND_SEALED)
 	forged.Version++
 	for _, relay := range []string{"first", "second", "third"} {

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
 )
 
 // A group's memory of writers is bounded. One that is forgotten is refused until it is opened in an epoch
@@ -146,7 +147,7 @@ func (ws *writers) forget(w *writer) {
 }
 
 func (ws *writers) open(p publish, version row.Version) error {
-	w := ws.byName[string(p.writer)]
+	w := ws.byName[string(p.Writer)]
 	if w != nil && w.fences(p) {
 		return w.fenced(p)
 	}
@@ -154,16 +155,16 @@ func (ws *writers) open(p publish, version row.Version) error {
 		return fmt.Errorf("stamp.epoch: %w, or may have been: the group has forgotten writers of epochs up to %d: call OpenWriter for a new one", ErrFenced, ws.forgottenEpoch)
 	}
 	if w == nil || w.Epoch < p.Epoch {
-		ws.remember(&writer{Name: slices.Clone(p.writer), Epoch: p.Epoch, Active: version})
+		ws.remember(&writer{Name: slices.Clone(p.Writer), Epoch: p.Epoch, Active: version})
 	}
 	return nil
 }
 
 // admit records p under the given version, unless p is a retry: then it returns the original's.
 func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
-	w := ws.byName[string(p.writer)]
+	w := ws.byName[string(p.Writer)]
 	if w == nil || w.Epoch < p.Epoch {
-		return 0, fmt.Errorf("stamp: %w, or was never opened: %q has no epoch %d: call OpenWriter", ErrFenced, p.writer, p.Epoch)
+		return 0, fmt.Errorf("stamp: %w, or was never opened: %q has no epoch %d: call OpenWriter", ErrFenced, p.Writer, p.Epoch)
 	}
 	if w.fences(p) {
 		return 0, w.fenced(p)
@@ -182,7 +183,7 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 		return 0, fmt.Errorf("stamp.sequence: %w: %d is below %d: publish the rows' current values under a higher one", ErrLate, p.Sequence, last)
 	case p.After > last:
 		return 0, fmt.Errorf("after: %w: send sequence %d again, and then this one", ErrEarly, p.After)
-	case p.exactAfter && w.hasSkipped(p.After):
+	case p.Has(entry.ExactAfter) && w.hasSkipped(p.After):
 		return 0, fmt.Errorf("after: %w: sequence %d was not published, and a later one was: send this one without `after`", ErrEarly, p.After)
 	}
 	recent := append(w.Recent[max(0, len(w.Recent)+1-remembered):], receipt{p.Sequence, p.Fingerprint, version})

@@ -1,0 +1,56 @@
+package entry
+
+import (
+	"encoding/binary"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+)
+
+// Publish is a parsed entry. Its slices alias the entry.
+type Publish struct {
+	// Kind is KindPublish for a flagged publish too.
+	Kind byte
+	Head
+	Flags                            Flags
+	Writer, Keys, Importance, Values []byte
+	// Rows is Keys, Importance and Values together, which is what the fingerprint covers.
+	Rows []byte
+}
+
+// Has reports whether the publish has a flag.
+func (p Publish) Has(flag Flags) bool { return p.Flags&flag != 0 }
+
+// Len is the number of its writes and deletes.
+func (p Publish) Len() int { return len(p.Keys) / 8 }
+
+// Key returns the key of a write, or of a delete from position Writes on.
+func (p Publish) Key(position int) row.Key {
+	return row.Key(binary.LittleEndian.Uint64(p.Keys[8*position:]))
+}
+
+// Parse reads an entry of any kind that has a Head and rows, which may be none.
+func Parse(entry []byte) (p Publish, err error) {
+	p.Kind = entry[0]
+	body := entry[1:]
+	if p.Kind == KindFlaggedPublish && len(body) > 0 {
+		p.Kind, p.Flags, body = KindPublish, Flags(body[len(body)-1]), body[:len(body)-1]
+	}
+	p.Head, err = decodeHead(body)
+	if err != nil {
+		return p, err
+	}
+	body = body[HeadBytes:]
+	keyBytes, importanceBytes := 8*(int(p.Writes)+int(p.Deletes)), 4*int(p.Importances)
+	if int(p.WriterBytes)+keyBytes+importanceBytes > len(body) || p.Importances != 0 && p.Importances != p.Writes {
+		return p, ErrMalformed
+	}
+	p.Writer, body = body[:p.WriterBytes], body[p.WriterBytes:]
+	p.Rows = body
+	p.Keys, p.Importance, p.Values = body[:keyBytes], body[keyBytes:][:importanceBytes], body[keyBytes+importanceBytes:]
+	isLayer := p.Table.Dense() && p.Writes == 1 && len(p.Values) > 0 && len(p.Values) <= row.MaxDenseBytes
+	areRows := (!p.Table.Dense() || p.Writes == 0) && len(p.Values) == int(p.Writes)*p.Table.Width()
+	if keyBytes > 0 && !p.Table.Valid() || !isLayer && !areRows {
+		return p, ErrMalformed
+	}
+	return p, nil
+}

@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/priority"
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+// author says on whose behalf rows are written.
+type author int
+
+const (
+	byClient author = iota
+	byRollback
+	byExpiry
+)
+
+// publish is a parsed entry, and its author.
+type publish struct {
+	entry.Publish
+	by author
+}
+
+// parsePublish adds the flags that an entry's author implies.
+func parsePublish(data []byte, by author) (publish, error) {
+	p, err := entry.Parse(data)
+	switch by {
+	case byRollback:
+		p.Flags |= entry.Bulk
+	case byExpiry:
+		p.Flags |= entry.Bulk | entry.SkipUnchanged
+		if p.Writes > 0 {
+			err = entry.ErrMalformed
+		}
+	}
+	return publish{p, by}, err
+}
+
+// commit applies a publish or an opening. It is the one way by which clients, rollbacks and expiry write rows.
+// It may be called with all the copies held, and so must reach them through withCopy; see commit.go.
+func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.Version, err error) {
+	p, err := parsePublish(data, by)
+	if err != nil {
+		return 0, err
+	}
+	defer l.clearWrites()
+	l.unchanged = Unchanged{}
+	if err := l.sortWrites(p); err != nil {
+		return 0, err
+	}
+	// Not before: the rows' own checksums take over from this one.
+	if p.Kind != entry.KindOpen && xxh3.Hash(p.Rows) != p.Fingerprint {
+		return 0, batch.ErrDamaged
+	}
+	if len(p.Writer) > 0 && !l.writers.sound(p.Writer) {
+		l.MarkDamaged()
+		return 0, group.ErrNotLeader // the entry will be applied after the reload
+	}
+	if l.closedTo(p) {
+		return 0, ErrClosed
+	}
+	if err := l.checkNotStopped(p); err != nil {
+		return 0, err
+	}
+	if p.Has(entry.Rescue) && l.changes.Written > row.Version(p.After) {
+		return 0, errOvertaken
+	}
+	next := l.version.Next(time.Unix(p.Second, 0))
+	switch version = next; {
+	case len(p.Writer) == 0:
+	case p.Kind == entry.KindOpen:
+		err = l.writers.open(p, next)
+	default:
+		version, err = l.writers.admit(p, next)
+	}
+	if len(p.Writer) > 0 && !l.writers.sound(p.Writer) { // a bit may have flipped meanwhile, or in a writer that was pushed out
+		l.MarkDamaged()
+		return 0, group.ErrNotLeader
+	}
+	if err != nil {
+		return 0, err
+	}
+	if isRetry := version != next; isRetry {
+		return version, l.answerRetry(version)
+	}
+	if p.by == byExpiry {
+		l.removeUnexpired(p.Table)
+	}
+	if !l.issue(next) {
+		return 0, group.ErrNotLeader
+	}
+	l.setChanges(l.changes.afterPublish(next, p))
+	l.noteDate(next, p.Second)
+	return next, l.writeRows(now, p, next)
+}
+
+// sortWrites fills writes with the rows of p.
+func (l *Ledger) sortWrites(p publish) error {
+	width := len(p.Values) / max(int(p.Writes), 1)
+	first := l.firstCopyOf(p.Table)
+	for n := range p.Len() {
+		write := exporter.Write{Table: p.Table, Key: p.Key(n), Position: uint32(n)}
+		if n < int(p.Writes) {
+			write.Value = p.Values[n*width : (n+1)*width]
+		}
+		if n < int(p.Importances) {
+			write.Importance = math.Float32frombits(binary.LittleEndian.Uint32(p.Importance[4*n:]))
+		}
+		if p.by == byRollback {
+			write.Importance = priority.Undoing
+		}
+		write.Sum = row.SumOf(write.Table, write.Key, xxh3.Hash(write.Value))
+		i, ok := l.copyFrom(first, partition.Of(write.Key, l.shape.Partitions))
+		if !ok {
+			return entry.ErrMalformed
+		}
+		l.writes[i] = append(l.writes[i], write)
+	}
+	return nil
+}
+
+// clearWrites lets go of the entry, which may be a dense layer.
+func (l *Ledger) clearWrites() {
+	for i := range l.writes {
+		clear(l.writes[i])
+		l.writes[i] = l.writes[i][:0]
+	}
+}
