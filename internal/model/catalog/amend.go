@@ -64,7 +64,7 @@ func (c *Catalog) Amend(poll Poll) *Catalog {
 	if len(parents) == 1 { // otherwise the poll's evidence is about other lists
 		amended.Relays, amended.Changes = c.amendRelays(poll, next)
 		amended.amendSwitches(c, poll)
-		if c.stamped() && maps.Equal(amended.Tables, c.Tables) && amended.Settings.equal(c.Settings) && maps.Equal(amended.Switches, c.Switches) {
+		if c.stamped() && maps.Equal(amended.Tables, c.Tables) && amended.Settings.equal(c.Settings) && maps.EqualFunc(amended.Switches, c.Switches, Switch.equal) {
 			return c
 		}
 	}

@@ -170,9 +170,6 @@ func (r Release) loadingAgain() Release {
 func (e Edit) update(name string, release Release) {
 	if !reflect.DeepEqual(release, e.draft.Releases[name]) {
 		release.Changed = e.revision
-		if !slices.Equal(release.Latest, e.draft.Releases[name].Latest) {
-			release.Refilled = e.revision
-		}
 		e.draft.Releases[name] = release
 	}
 }
@@ -180,7 +177,8 @@ func (e Edit) update(name string, release Release) {
 func (e Edit) callOffSwitchesTo(name string) {
 	for key, present := range e.draft.Switches {
 		if present.Next == name {
-			e.draft.Switches[key] = Switch{Live: present.Live, Was: present.Was, Revision: present.Revision, NextRevision: e.revision}
+			present.Next, present.NextRevision = "", e.revision
+			e.draft.Switches[key] = present
 		}
 	}
 }
@@ -198,10 +196,10 @@ func (e Edit) Promote(name, region string, ready, orLater bool) error {
 	switch {
 	case !isRegion || strings.Contains(region, releaseSeparator):
 		return fmt.Errorf("there is no region %q: use one of %s", region, strings.Join(e.draft.Regions(), ", "))
-	case present.Live == name, ready && release.State == Complete && !e.draft.LoadsHoldBack(name, region):
-		wanted.Live, wanted.Next = name, ""
-	case orLater && present.Live == "" && present.Next != "" && e.draft.IsLive(present.Next) && release.State == Loading:
-		return fmt.Errorf("%s has no live release until it is ready for %s: wait for that, or choose other regions with --region", region, present.Next)
+	case present.Live == name:
+		wanted.Next = ""
+	case ready && e.draft.maySwitchTo(name, region):
+		wanted.Live, wanted.Versions, wanted.Next = name, release.Later(), ""
 	case orLater:
 		wanted.Next = name
 	case len(release.Loads) > 0:

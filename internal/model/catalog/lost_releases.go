@@ -93,7 +93,7 @@ func (c *Catalog) mergeSwitches(ours, theirs Switch) Switch {
 	ended := func(name string) bool { return c.Releases[name].State.Ended() }
 	merged := ours
 	if ours.Live == "" || ended(ours.Live) || theirs.Revision > ours.Revision && !ended(theirs.Live) {
-		merged.Live, merged.Revision = theirs.Live, theirs.Revision
+		merged.Live, merged.Versions, merged.Revision = theirs.Live, theirs.Versions, theirs.Revision
 	}
 	if theirs.Revision > ours.Revision {
 		merged.Was = theirs.Was

@@ -69,8 +69,9 @@ func (c *Catalog) amendSwitches(before *Catalog, poll Poll) {
 		for _, region := range unchosen {
 			own := inherited
 			// A new region serves nothing until it has every row. One that has run before may be ready without this release's.
-			if before.Relays[region] != nil && own.Next == "" {
-				own.Live, own.Next = "", own.Live
+			// It takes the others' live release first even if it inherits their pending one; see Catalog.Awaited.
+			if before.Relays[region] != nil {
+				own.Live, own.Versions, own.Next = "", nil, cmp.Or(own.Next, own.Live)
 			}
 			c.Switches[switchKey(model, region)] = own
 		}
@@ -94,9 +95,6 @@ func (c *Catalog) putBack(s Switch) Switch {
 	s.Was = ""
 	return s
 }
-
-// IsPending reports whether the region is to switch as soon as it is ready. That of a removed region rests until it is put back.
-func (s Switch) IsPending() bool { return s.Next != "" && s.Was == "" }
 
 // agreed returns the releases that all of some switches name, or none if they differ.
 func agreed(switches []Switch) Switch {

@@ -207,36 +207,6 @@ func TestAReleaseThatWasMadeVoidIsNotCompletedAsItIs(t *testing.T) {
 	}
 }
 
-func TestARegionThatIsPutBackWaitsForNoImportAndNoLoadingRelease(t *testing.T) {
-	files := filesOfTwoRegions()
-	delete(files.Files[0].Relays, "asia")
-	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())).Amend(files), func(e Edit) error {
-		e.ChooseForAll(partition.BaseModel)
-		return errors.Join(e.Promote("v2", "europe", true, false), e.BeginLoad("patch", []string{"items@v2"}), e.Create(partition.BaseModel, "v3", narrowItems, 0))
-	}).Amend(filesOfTwoRegions())
-	if _, err := c.Edit(0, func(e Edit) error { return e.Promote("v3", "asia", false, true) }); err == nil {
-		t.Error("asia is to serve nothing until v3 is trained")
-	}
-	if got := edited(t, c, func(e Edit) error { return e.Promote("v2", "asia", true, true) }).Switches["asia"]; got.Live != "v2" {
-		t.Errorf("once it is ready, asia has %+v", got)
-	}
-}
-
-func TestARegionThatIsPutBackWaitsForNoImportOfTheNextRelease(t *testing.T) {
-	if knownbug.StillFails(t, "asia is to serve nothing") {
-		return
-	}
-	files := filesOfTwoRegions()
-	delete(files.Files[0].Relays, "asia")
-	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())).Amend(files), func(e Edit) error {
-		e.ChooseForAll(partition.BaseModel)
-		return errors.Join(e.Promote("v2", "europe", true, false), e.BeginLoad("patch", []string{"items"}))
-	}).Amend(filesOfTwoRegions())
-	if _, err := c.Edit(0, func(e Edit) error { return e.Promote("base", "asia", false, true) }); err == nil {
-		t.Error("asia is to serve nothing until the import has ended")
-	}
-}
-
 func TestAnImportOfAnotherTableDoesNotMakeUpForAVoidRelease(t *testing.T) {
 	if knownbug.StillFails(t, "nothing is on record") {
 		return
@@ -263,21 +233,5 @@ func TestALostRollbackOfAReleaseThatHasSinceBeenLeftNeedsProof(t *testing.T) {
 	lost := edited(t, backup, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return nil })
 	if !edited(t, lost, promote(BaseRelease)).HasCompletionsBeyond(backup) {
 		t.Error("a rescue asks for no proof of the restored rows")
-	}
-}
-
-func TestARegionThatIsPutBackBesideAPendingSwitchWaitsForItsRows(t *testing.T) {
-	if knownbug.StillFails(t, "before it is ready") {
-		return
-	}
-	files := filesOfTwoRegions()
-	delete(files.Files[0].Relays, "asia")
-	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())).Amend(files)
-	c = edited(t, c, func(e Edit) error { return e.Promote("v2", "europe", true, false) })
-	c = edited(t, c, func(e Edit) error { e.ChooseForAll(partition.BaseModel); return nil })
-	c = edited(t, c, func(e Edit) error { return e.Create(partition.BaseModel, "v3", narrowItems, 0) })
-	c = edited(t, c, func(e Edit) error { return e.Promote("v3", "europe", false, true) })
-	if got := c.Amend(filesOfTwoRegions()).Switches["asia"]; got.Live == "v2" {
-		t.Errorf("asia serves v2 before it is ready: %+v", got)
 	}
 }

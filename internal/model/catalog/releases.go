@@ -65,8 +65,6 @@ type Release struct {
 	Loads map[string][]string `json:",omitempty"`
 	// Changed is the revision that last changed Versions, Latest, Written or Loads. What a node said of the release before it knew that one is void.
 	Changed uint64 `json:",omitzero"`
-	// Refilled is the revision that last changed Latest. Older catalogs lack it.
-	Refilled uint64 `json:",omitzero"`
 }
 
 // HeldAt reports whether a copy of some group's rows has all of the release, going by its frontier.
@@ -84,23 +82,20 @@ func (r Release) LastRefilled() row.Version {
 	return slices.Concat(r.Latest, r.Filled, []row.Version{0})[0]
 }
 
+// Later returns each group's version when the release last got rows that a switch waits for.
+// It is nil if the release has got none since it became complete.
+func (r Release) Later() []row.Version {
+	later := highest(r.Versions, highest(r.Latest, r.Written))
+	if slices.Equal(later, r.Versions) {
+		return nil
+	}
+	return later
+}
+
 // ReadyAt is HeldAt for a switch, which also waits for the rows that later completions cover.
 func (r Release) ReadyAt(group int, frontier row.Version) bool {
 	hasReached := func(versions []row.Version) bool { return group >= len(versions) || frontier >= versions[group] }
 	return r.HeldAt(group, frontier) && hasReached(r.Latest) && hasReached(r.Written)
-}
-
-// Switch says which release a region serves.
-type Switch struct {
-	// Live is empty in a region that was removed, or for which none has been chosen yet. See regions.go.
-	Live string
-	// Was has the release that a removed region served. It serves that again, and goes on to Next, if it is put back before the next promotion in all regions.
-	Was string `json:",omitzero"`
-	// Next, if set, is to become live once the region has all of it.
-	Next string `json:",omitzero"`
-	// Revision is the one that last changed Live, and NextRevision the one that last changed only Next.
-	Revision     uint64 `json:",omitzero"`
-	NextRevision uint64 `json:",omitzero"`
 }
 
 // SplitName takes a table's full name apart.
@@ -175,16 +170,6 @@ func (c *Catalog) Regions() []string { return slices.Sorted(maps.Keys(c.Relays))
 
 // switchKey is where Switches has a model's switch in a region: "europe" for the base model, or "europe@ads".
 func switchKey(model partition.Model, region string) string { return NameIn(model.String(), region) }
-
-// AllSwitches yields the recorded switches of every model, each with its region.
-func (c *Catalog) AllSwitches(yield func(string, Switch) bool) {
-	for key, recorded := range c.Switches {
-		region, _ := SplitName(key)
-		if !yield(region, recorded) {
-			return
-		}
-	}
-}
 
 // switchesOf returns a model's recorded switches, in the order of their regions.
 func (c *Catalog) switchesOf(model partition.Model) (switches []Switch) {

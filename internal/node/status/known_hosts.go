@@ -9,7 +9,6 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/link"
 	"github.com/larkfeed/freshet/internal/node/status/report"
@@ -75,11 +74,8 @@ func (r knownHosts) hear(at time.Duration, name, address string, said *report.Ho
 }
 
 // forgetLost forgets the hosts that have long been gone, and those that have been silent longest if there are too many.
-func (r knownHosts) forgetLost(now time.Duration, known *catalog.Catalog) {
-	maps.DeleteFunc(r, func(_ string, m *member) bool {
-		holdsBack := func(release string) bool { return m.mayServePartOf(now, known, release) }
-		return now-m.heard > rememberLost && !slices.ContainsFunc(known.ReleaseNames(), holdsBack)
-	})
+func (r knownHosts) forgetLost(now time.Duration) {
+	maps.DeleteFunc(r, func(_ string, m *member) bool { return now-m.heard > rememberLost })
 	if len(r) <= maxKnownHosts {
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/machine/clock"
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/node/status/report"
 )
@@ -29,8 +28,6 @@ type Relay struct {
 	// recalled is the roster of the relay's last run.
 	recalled   roster
 	recalledAt time.Duration
-	// known is the catalog of the last report, or nil.
-	known *catalog.Catalog
 }
 
 // Serving is what a relay that answers lookups has in common with a host.
@@ -82,7 +79,7 @@ func (r *Relay) observe(now time.Duration, state replica.Status) *report.Relay {
 	if r.serving != nil {
 		r.hosts.hear(now, r.node.Self.Name, r.node.Self.Address, r.asHost(audits, state.Copies))
 	}
-	r.hosts.forgetLost(now, r.known)
+	r.hosts.forgetLost(now)
 
 	said := &report.Relay{Audits: audits, Hosts: r.hosts.count(now, r.node.Self.Name), Keeping: r.hosts.keeping()}
 	said.Eras = r.hosts.lowerEras(now, erasOf(state.Copies), groupsOf(state.Copies))

@@ -45,14 +45,12 @@ func (n Node) observeReleases(now time.Duration, copies []replica.CopyStatus) *r
 }
 
 // sumReleases returns what a relay reports of itself and its hosts. It lists only names that its own catalog has.
+// It passes over the hosts that are lost or unready, since they refuse by themselves; see catalog/switches.go.
 func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *report.Releases) *report.Releases {
 	sum := &report.Releases{RoomMib: own.RoomMib, Revision: own.Revision}
 	var reporting []*report.Host
-	var lost []*member
 	for _, m := range r {
-		if m.lost(now) {
-			lost = append(lost, m)
-		} else {
+		if !m.lost(now) {
 			reporting = append(reporting, m.report)
 		}
 	}
@@ -72,8 +70,7 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 		lacks := func(h *report.Host) bool {
 			return serves(h, known.ModelOfRelease(name)) && !slices.Contains(h.Releases.GetHeld(), name)
 		}
-		mayServePart := func(m *member) bool { return m.mayServePartOf(now, known, name) }
-		if !slices.ContainsFunc(reporting, lacks) && !slices.ContainsFunc(lost, mayServePart) {
+		if !slices.ContainsFunc(reporting, lacks) {
 			sum.Held = append(sum.Held, name)
 		}
 		if slices.ContainsFunc(reporting, func(h *report.Host) bool { return slices.Contains(h.Releases.GetRead(), name) }) {
@@ -81,38 +78,6 @@ func (r knownHosts) sumReleases(now time.Duration, known *catalog.Catalog, own *
 		}
 	}
 	return sum
-}
-
-// mayServePartOf reports whether a host that is cut off may go by an early completion of a release that has been filled since.
-func (m *member) mayServePartOf(now time.Duration, known *catalog.Catalog, name string) bool {
-	release, said := known.Releases[name], m.report.Releases
-	mayAnswer := m.lost(now) && now-m.heard < boundOf(known, release) && serves(m.report, release.Model) && said.GetRevision() >= release.Created
-	hadAll := said.GetRevision() >= cmp.Or(release.Refilled, release.Changed) && slices.Contains(said.GetHeld(), name)
-	return release.LastRefilled() != 0 && mayAnswer && !hadAll
-}
-
-// boundOf is zero for a model with none. No wait would make a host of that refuse.
-func boundOf(known *catalog.Catalog, release catalog.Release) time.Duration {
-	if release.Model != partition.BaseModel {
-		return known.Models[release.Model].Bound
-	}
-	return known.Bound
-}
-
-// recalledMayServePartOf is mayServePartOf for the hosts of the relay's last run, of which it knows only the names.
-// One that missed the filling was cut off before that, and refuses a bound later. The caller holds r.mu.
-func (r *Relay) recalledMayServePartOf(now time.Duration, name string) bool {
-	release := r.known.Releases[name]
-	bound := boundOf(r.known, release)
-	if release.LastRefilled() == 0 || now-r.recalledAt >= bound || time.Since(release.LastRefilled().Time()) >= bound {
-		return false
-	}
-	for host := range r.recalled {
-		if r.hosts[host] == nil {
-			return true
-		}
-	}
-	return false
 }
 
 // observeReleases must follow observe, which has listed the relay among its hosts if it serves.
@@ -123,15 +88,7 @@ func (r *Relay) observeReleases(now time.Duration, state replica.Status) *report
 	if self := r.hosts[r.node.Self.Name]; self != nil {
 		self.report.Releases = own
 	}
-	r.known = r.node.Replica.Catalog()
-	return r.sumReleases(now, own)
-}
-
-// sumReleases also allows for the hosts that have not called since the relay's start. The caller holds r.mu.
-func (r *Relay) sumReleases(now time.Duration, own *report.Releases) *report.Releases {
-	sum := r.hosts.sumReleases(now, r.known, own)
-	sum.Held = slices.DeleteFunc(sum.Held, func(name string) bool { return r.recalledMayServePartOf(now, name) })
-	return sum
+	return r.hosts.sumReleases(now, r.node.Replica.Catalog(), own)
 }
 
 // hasLessRoom takes a node that cannot tell to have no limit. Only the first report may be nil.

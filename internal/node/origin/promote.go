@@ -1,0 +1,167 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+)
+
+// promoteEvery is how often the leader of group 0 looks whether a region is ready for its next release.
+const promoteEvery = 500 * time.Millisecond
+
+// PromoteRelease is part of the ReleaseService.
+func (s *releaseService) PromoteRelease(ctx context.Context, request *freshetv1.PromoteReleaseRequest) (*freshetv1.PromoteReleaseResponse, error) {
+	state, err := s.settledStatus(ctx, request.Name)
+	if err != nil {
+		return nil, asStatus(err)
+	}
+	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
+		regions := request.Regions
+		if len(regions) == 0 {
+			regions = s.regions(known, request.Name)
+			edit.ChooseForAll(known.ModelOfRelease(request.Name))
+		}
+		for _, region := range regions {
+			refused := edit.Promote(request.Name, region, s.isReady(state, known, request.Name, region), request.WhenReady)
+			live := known.SwitchOf(known.ModelOfRelease(request.Name), region).Live
+			if live == request.Name && refused == nil {
+				continue
+			}
+			if err := cmp.Or(s.checkNotRolledBackInPart(request.Name), refused); err != nil {
+				return err
+			}
+			if regionOf(state, live, region).GetReadUnnamed() && !request.Force {
+				return fmt.Errorf("rankers in %s have made lookups that name no release in the last ten seconds, and cannot follow a switch: "+
+					"upgrade their library, or have them ask for TABLE@RELEASE, or add --force to fail their lookups", region)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &freshetv1.PromoteReleaseResponse{}
+	for _, region := range s.regions(recorded, request.Name) {
+		present := recorded.SwitchOf(recorded.ModelOfRelease(request.Name), region)
+		if present.Live == request.Name {
+			response.LiveIn = append(response.LiveIn, region)
+		} else if present.Next == request.Name {
+			response.Waiting = append(response.Waiting, region)
+		}
+	}
+	return response, nil
+}
+
+// regions lists those of this node's file, and any other that serves a release's model: the file may be stale.
+func (s *releaseService) regions(known *catalog.Catalog, release string) []string {
+	regions := s.origin.watcher.Current().RegionNames()
+	for _, region := range known.Regions() {
+		if !slices.Contains(regions, region) && known.CheckChosen(region, known.ModelOfRelease(release)) == nil {
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}
+
+// promoteWhenReady makes the switches that were recorded for later, until ctx ends.
+func (s *releaseService) promoteWhenReady(ctx context.Context) {
+	for range clock.Ticks(ctx, promoteEvery) {
+		if !s.origin.leads(0) {
+			continue
+		}
+		s.observeSettling(ctx, s.origin.replica.Catalog())
+		if !s.origin.replica.Catalog().AwaitsRegion() {
+			continue
+		}
+		state, err := s.monitor.Status(ctx, nil)
+		if err != nil {
+			continue
+		}
+		attempt, cancel := context.WithTimeout(ctx, recordTimeout)
+		_, _ = s.record(attempt, func(known *catalog.Catalog, edit catalog.Edit) error { // the next tick tries again
+			edit.SwitchWhereReady(func(release, region string) bool {
+				return s.isReady(state, known, release, region) && s.checkNotRolledBackInPart(release) == nil
+			})
+			return nil
+		})
+		cancel()
+	}
+}
+
+func regionsOf(state *freshetv1.StatusResponse, release string) []*freshetv1.RegionRelease {
+	for _, listed := range state.Releases {
+		if listed.Name == release {
+			return listed.Regions
+		}
+	}
+	return nil
+}
+
+// regionOf returns nil if the status lacks the release or the region.
+func regionOf(state *freshetv1.StatusResponse, release, region string) *freshetv1.RegionRelease {
+	for _, there := range regionsOf(state, release) {
+		if there.Region == region {
+			return there
+		}
+	}
+	return nil
+}
+
+// isReady goes by the given catalog, which may be newer than that of the status.
+func (s *releaseService) isReady(state *freshetv1.StatusResponse, known *catalog.Catalog, release, region string) bool {
+	there := regionOf(state, release, region)
+	return there.GetReady() && there.Revision >= known.Releases[release].Changed && s.hasSettled(known, release)
+}
+
+// settling is a catalog.Settling that goroutines can share.
+type settling struct {
+	sync.Mutex
+	catalog.Settling
+}
+
+// observeSettling starts the wait of each release whose latest record every group has logged.
+// Only from then on does every mark bring that record to the hosts.
+func (s *releaseService) observeSettling(ctx context.Context, known *catalog.Catalog) {
+	s.settling.Lock()
+	unobserved := s.settling.Unobserved(known)
+	s.settling.Unlock()
+	if len(unobserved) == 0 {
+		return
+	}
+	poll, _ := s.origin.poll(ctx, s.others, false)
+	s.settling.Lock()
+	defer s.settling.Unlock()
+	for _, name := range unobserved {
+		if poll.Evidence.AllLogged(known.Releases[name].Changed) {
+			s.settling.Observe(clock.Now(), known, name)
+		}
+	}
+}
+
+func (s *releaseService) hasSettled(known *catalog.Catalog, release string) bool {
+	s.settling.Lock()
+	defer s.settling.Unlock()
+	return s.settling.HasSettled(clock.Now(), known, release)
+}
+
+// settledStatus returns the cluster's status. It first waits while nothing but time keeps some region from switching to a release.
+func (s *releaseService) settledStatus(ctx context.Context, release string) (*freshetv1.StatusResponse, error) {
+	isOnlyWaiting := func(there *freshetv1.RegionRelease) bool { return there.Ready && !there.Live }
+	for {
+		hasSettled := s.hasSettled(s.origin.replica.Catalog(), release)
+		state, err := s.monitor.Status(ctx, nil)
+		if err != nil || hasSettled || !s.origin.leads(0) || !slices.ContainsFunc(regionsOf(state, release), isOnlyWaiting) {
+			return state, err
+		}
+		if !clock.Sleep(ctx, promoteEvery) {
+			return nil, ctx.Err()
+		}
+	}
+}
