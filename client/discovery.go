@@ -237,6 +237,7 @@ func someOf[T any](all []T, most int) []T {
 }
 
 func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
+	asked := time.Now()
 	answers, err := d.ask(ctx)
 	if len(answers) == 0 {
 		return nil, fmt.Errorf("no relay answered: %w", err)
@@ -267,7 +268,7 @@ func (d *discovery) refreshFromRelays(ctx context.Context) (*routes, error) {
 		if len(description.Tables) > len(view.tables) { // a new table may not have reached every relay
 			view.tables = tablesOf(description)
 		}
-		d.releases = d.releases.updated(description)
+		d.releases = d.releases.updated(description, asked, now)
 		if err := d.learn(now, description, ready); err != nil {
 			return nil, err
 		}

@@ -331,6 +331,7 @@ func (l *lookup) call(ctx context.Context, r *request, turns *semaphore.Weighted
 	r.wasSilent = r.host().isSilent()
 	l.waiting = append(l.waiting, r)
 	host, q := r.host(), l.rows.question(r.positions)
+	q.ReleasesRevision = l.routes.releases.revision
 	if askedBefore := slices.Index(r.asked, host) < len(r.asked)-1; askedBefore || turns != nil {
 		l.inBackground(ctx, r, func(ctx context.Context) (hostAnswer, error) {
 			if turns != nil {

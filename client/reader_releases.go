@@ -71,8 +71,8 @@ type releases struct {
 	all      []*freshetv1.Release
 	// tables has those of all the releases, of which a relay on an old disk lacks some.
 	tables []Table
-	// fromHost says that the above is only a host's word.
-	fromHost bool
+	// fromHostAt is when a host said the above, if it is only a host's word. Otherwise it is zero.
+	fromHostAt time.Time
 	// confirmed says that some node has answered that had caught up with the origin since it started.
 	confirmed bool
 	// firstLive is the release that was live by the first such answer, or "" until then.
@@ -80,14 +80,20 @@ type releases struct {
 }
 
 // updated goes by the revision, so that a relay which is behind, or on an old disk, takes no reader back.
-// But any host can make up a revision, so a host's word stands only until a relay knows.
-func (r releases) updated(description *freshetv1.DescribeResponse) releases {
+//
+// But any host can make up a revision, so a host's word stands only until a relay must know better. One that was cut off
+// just before a switch still vouches for a while. So it overrules the host only if it was asked after that while had passed.
+func (r releases) updated(description *freshetv1.DescribeResponse, asked, answered time.Time) releases {
 	confirmed := !description.ReleasesUnconfirmed
 	fromHost := description.Role == freshetv1.Role_ROLE_HOST
-	overrulesHost := r.fromHost && confirmed && !fromHost
+	mustKnow := description.ReleasesRevision == r.revision || asked.Sub(r.fromHostAt) >= catalog.SettlingTime
+	overrulesHost := !r.fromHostAt.IsZero() && confirmed && !fromHost && mustKnow
 	if description.ReleasesRevision > r.revision || overrulesHost {
 		r.revision, r.region, r.all = description.ReleasesRevision, description.Site, r.withLastChoices(description)
-		r.tables, r.fromHost = tablesOf(description), fromHost
+		r.tables, r.fromHostAt = tablesOf(description), time.Time{}
+		if fromHost {
+			r.fromHostAt = answered
+		}
 	}
 	r.confirmed = r.confirmed || confirmed
 	if confirmed && r.firstLive == "" {
@@ -131,6 +137,7 @@ func (d *discovery) askHostsForReleases(ctx context.Context, timeout time.Durati
 	hosts := someOf(likely, hostsAskedForReleases/2)
 	hosts = slices.Concat(hosts, someOf(append(others, likely[len(hosts):]...), hostsAskedForReleases-len(hosts)))
 	descriptions := make([]*freshetv1.DescribeResponse, len(hosts))
+	asked := time.Now()
 	var asking sync.WaitGroup
 	for i, host := range hosts {
 		asking.Go(func() { descriptions[i], _ = describe(ctx, host.connection) }) // the next refresh asks again
@@ -138,7 +145,7 @@ func (d *discovery) askHostsForReleases(ctx context.Context, timeout time.Durati
 	asking.Wait()
 	for _, description := range descriptions {
 		if description != nil && description.Site == d.region && hasReadyHost(description) {
-			d.releases = d.releases.updated(description)
+			d.releases = d.releases.updated(description, asked, time.Now())
 		}
 	}
 }

@@ -29,9 +29,12 @@ type LookupRequest struct {
 	Ids []uint64 `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// The caller's wall clock, in microseconds since 1970, or 0 for none. It shows a host that its machine has been
 	// frozen. It need not be right: if it jumps ahead, the host proves its freshness again before it answers.
-	CallerTimeUs  int64 `protobuf:"fixed64,3,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallerTimeUs int64 `protobuf:"fixed64,3,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
+	// The DescribeResponse.releases_revision by which the caller chose the table's release, or 0 for none. Without it, or if it is newer than
+	// the host's, the host may have missed a switch. It then answers from a release that it does not know as live only while it is in touch with the origin.
+	ReleasesRevision uint64 `protobuf:"varint,4,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -81,6 +84,13 @@ func (x *LookupRequest) GetIds() []uint64 {
 func (x *LookupRequest) GetCallerTimeUs() int64 {
 	if x != nil {
 		return x.CallerTimeUs
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetReleasesRevision() uint64 {
+	if x != nil {
+		return x.ReleasesRevision
 	}
 	return 0
 }
@@ -214,9 +224,11 @@ type LookupManyRequest struct {
 	// As in LookupRequest.
 	CallerTimeUs int64 `protobuf:"fixed64,4,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
 	// Has "items" stand for "items@base". Without it, a name that has no release fails with FAILED_PRECONDITION where base is not live.
-	MeansBase     bool `protobuf:"varint,5,opt,name=means_base,json=meansBase,proto3" json:"means_base,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MeansBase bool `protobuf:"varint,5,opt,name=means_base,json=meansBase,proto3" json:"means_base,omitempty"`
+	// As in LookupRequest.
+	ReleasesRevision uint64 `protobuf:"varint,6,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupManyRequest) Reset() {
@@ -282,6 +294,13 @@ func (x *LookupManyRequest) GetMeansBase() bool {
 		return x.MeansBase
 	}
 	return false
+}
+
+func (x *LookupManyRequest) GetReleasesRevision() uint64 {
+	if x != nil {
+		return x.ReleasesRevision
+	}
+	return 0
 }
 
 // LookupManyResponse has an entry for each id, in the order asked. Its fields mean what LookupResponse's do.
@@ -403,9 +422,11 @@ type ScanRequest struct {
 	Part  uint32 `protobuf:"varint,4,opt,name=part,proto3" json:"part,omitempty"`
 	Parts uint32 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
 	// As in LookupRequest. Read the clock again for each page.
-	CallerTimeUs  int64 `protobuf:"fixed64,6,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallerTimeUs int64 `protobuf:"fixed64,6,opt,name=caller_time_us,json=callerTimeUs,proto3" json:"caller_time_us,omitempty"`
+	// As in LookupRequest.
+	ReleasesRevision uint64 `protobuf:"varint,7,opt,name=releases_revision,json=releasesRevision,proto3" json:"releases_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -476,6 +497,13 @@ func (x *ScanRequest) GetParts() uint32 {
 func (x *ScanRequest) GetCallerTimeUs() int64 {
 	if x != nil {
 		return x.CallerTimeUs
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetReleasesRevision() uint64 {
+	if x != nil {
+		return x.ReleasesRevision
 	}
 	return 0
 }
@@ -683,11 +711,12 @@ var File_freshet_v1_lookup_proto protoreflect.FileDescriptor
 const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\n" +
 	"\x17freshet/v1/lookup.proto\x12\n" +
-	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"]\n" +
+	"freshet.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8a\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x06R\x03ids\x12$\n" +
-	"\x0ecaller_time_us\x18\x03 \x01(\x10R\fcallerTimeUs\"\xf2\x01\n" +
+	"\x0ecaller_time_us\x18\x03 \x01(\x10R\fcallerTimeUs\x12+\n" +
+	"\x11releases_revision\x18\x04 \x01(\x04R\x10releasesRevision\"\xf2\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x14\n" +
@@ -696,14 +725,15 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\x9a\x01\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xc7\x01\n" +
 	"\x11LookupManyRequest\x12\x16\n" +
 	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\rR\x06counts\x12\x10\n" +
 	"\x03ids\x18\x03 \x01(\fR\x03ids\x12$\n" +
 	"\x0ecaller_time_us\x18\x04 \x01(\x10R\fcallerTimeUs\x12\x1d\n" +
 	"\n" +
-	"means_base\x18\x05 \x01(\bR\tmeansBase\"\xf6\x01\n" +
+	"means_base\x18\x05 \x01(\bR\tmeansBase\x12+\n" +
+	"\x11releases_revision\x18\x06 \x01(\x04R\x10releasesRevision\"\xf6\x01\n" +
 	"\x12LookupManyResponse\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\fR\x06values\x12\x1a\n" +
 	"\bversions\x18\x02 \x01(\fR\bversions\x12\x14\n" +
@@ -712,7 +742,7 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\x04host\x18\x05 \x01(\tR\x04host\x124\n" +
 	"\bgood_for\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\agoodFor\x12\x16\n" +
 	"\x06region\x18\a \x01(\tR\x06region\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xaf\x01\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xdc\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1d\n" +
 	"\n" +
@@ -720,7 +750,8 @@ const file_freshet_v1_lookup_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x12\n" +
 	"\x04part\x18\x04 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12$\n" +
-	"\x0ecaller_time_us\x18\x06 \x01(\x10R\fcallerTimeUs\"\x80\x02\n" +
+	"\x0ecaller_time_us\x18\x06 \x01(\x10R\fcallerTimeUs\x12+\n" +
+	"\x11releases_revision\x18\a \x01(\x04R\x10releasesRevision\"\x80\x02\n" +
 	"\fScanResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\fR\x06values\x12\x1a\n" +

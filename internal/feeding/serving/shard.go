@@ -20,7 +20,7 @@ type Shard struct {
 	holds  []partition.ID
 	// isHeld is indexed by partition.
 	isHeld []bool
-	// arrived has the releases of which the shard has had every row, by name, each as the *catalog.Release that it then was.
+	// arrived has an *arrival for each release of which the shard has had every row, by name.
 	arrived sync.Map
 }
 

@@ -2,48 +2,125 @@ package serving
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // A host answers from a release only while it has all of it. Otherwise it would say "not found"
 // of rows that are on their way, or that were dropped, and a ranker would take them for zeros.
 
+// arrival is what a shard has had of a release. A copy that loses rows refuses until it
+// has caught up, so what has arrived once need not be looked for again.
+type arrival struct {
+	release catalog.Release
+	// reached has, for each group, a version that all the shard's frontiers have passed.
+	reached []row.Version
+	// liveBy, if set, is a catalog in which the release is live here. While the node has that one, no call needs a further check.
+	liveBy *catalog.Catalog
+}
+
+// covers reports whether the shard has had a release's completion, and all rows up to some versions.
+func (a *arrival) covers(release catalog.Release, versions []row.Version) bool {
+	if a == nil || !a.release.SameCompletion(release) {
+		return false
+	}
+	for group, version := range versions {
+		if group < len(a.reached) && a.reached[group] < version {
+			return false
+		}
+	}
+	return true
+}
+
 // CheckArrived returns an error unless the shard has had all of a table's release. Call it before reading rows.
-func (s *Shard) CheckArrived(known *catalog.Catalog, table string) error {
+// What "all" means depends on whether the node may have missed a switch; see catalog.Catalog.DemandOn.
+func (s *Shard) CheckArrived(now func() time.Duration, known *catalog.Catalog, table string, callersRevision uint64) error {
 	if !known.HasReleases() {
 		return nil
 	}
 	name := catalog.ReleaseOf(table)
+	stored, _ := s.arrived.Load(name)
+	last, _ := stored.(*arrival)
+	if last != nil && last.liveBy == known {
+		return nil
+	}
 	release, _ := known.Release(name)
 	if release.State.Ended() {
 		return errRetired(name)
 	}
-	// A copy that loses rows refuses until it has caught up, so what has arrived once need not be looked for again.
-	if arrived, found := s.arrived.Load(name); found && arrived.(*catalog.Release).SameCompletion(release) {
-		return nil
+	demand := known.DemandOn(s.region, name, callersRevision)
+	if demand.RecentWord {
+		if !s.node.HasRecentWord(now()) {
+			return fmt.Errorf("it has not heard from the origin for %v, so it cannot tell whether it has all of release %s, which is not live as far as it knows: "+
+				"ask another host, or use a Reader, which sends its releases_revision", catalog.RecentWord, name)
+		}
+		if newer := s.Catalog(); newer != known { // the word may have come with it
+			return s.CheckArrived(now, newer, table, callersRevision)
+		}
 	}
+	if !last.covers(release, demand.Versions) {
+		found, err := s.observeArrival(known, name)
+		if err != nil {
+			return err
+		}
+		if !found.covers(release, demand.Versions) {
+			return errNotArrived(name)
+		}
+		last = found
+		s.arrived.Store(name, last)
+	}
+	if known.SwitchOf(release.Model, s.region).Live == name {
+		s.arrived.Store(name, &arrival{release: release, reached: last.reached, liveBy: known})
+	}
+	return nil
+}
+
+// observeArrival reads the shard's frontiers. It fails unless they have passed the release's completion.
+func (s *Shard) observeArrival(known *catalog.Catalog, name string) (*arrival, error) {
+	release, _ := known.Release(name)
 	if err := known.CheckChosen(s.region, release.Model); err != nil {
-		return err
+		return nil, err
 	}
 	groups := s.node.Options().Shape().Groups
+	found := &arrival{release: release, reached: slices.Repeat([]row.Version{math.MaxUint64}, groups)}
 	for _, p := range s.holds {
 		c, err := s.Copy(release.Model, p)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		c.RLock()
 		frontier := c.Partition.Rows.Frontier
 		c.RUnlock()
 		if !release.HeldAt(p.Group(groups), frontier) {
-			return fmt.Errorf("it does not have all of release %s yet: see `freshet release list`", name)
+			return nil, errNotArrived(name)
+		}
+		found.reached[p.Group(groups)] = min(found.reached[p.Group(groups)], frontier)
+	}
+	return found, nil
+}
+
+func errNotArrived(release string) error {
+	return fmt.Errorf("it does not have all of release %s yet: see `freshet release list`", release)
+}
+
+// HasRecentWord reports whether the node has a mark that the origin made within catalog.RecentWord.
+// The catalog travels ahead of the marks, so one that is read afterwards is as recent.
+func (n *Node) HasRecentWord(now time.Duration) bool {
+	for c := range n.Node.Copies {
+		c.RLock()
+		heard := !c.Closed() && len(c.Partition.Timeline.After(now-catalog.RecentWord)) > 0
+		c.RUnlock()
+		if heard {
+			return true
 		}
 	}
-	s.arrived.Store(name, new(release))
-	return nil
+	return false
 }
 
 // CheckStillServed returns an error if a table may have been dropped with its release. Call it after

@@ -120,7 +120,7 @@ type Demand struct {
 func (c *Catalog) DemandOn(region, name string, callersRevision uint64) Demand {
 	release := c.Releases[name]
 	switch own := c.SwitchOf(release.Model, region); {
-	case own.Live == name:
+	case own.Live == name, own.Was == name:
 		return Demand{Versions: own.Versions}
 	case callersRevision != 0 && callersRevision <= c.Revision:
 		return Demand{} // the caller knows of no switch that the host has missed

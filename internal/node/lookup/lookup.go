@@ -24,7 +24,7 @@ func (s *Service) Lookup(ctx context.Context, request *freshetv1.LookupRequest) 
 	var sum answer.Sum
 	packed, err := s.serve(ctx, &sum, &freshetv1.LookupManyRequest{
 		Tables: []string{request.Table}, Counts: []uint32{uint32(len(request.Ids))},
-		Ids: answer.Pack(request.Ids), CallerTimeUs: request.CallerTimeUs,
+		Ids: answer.Pack(request.Ids), CallerTimeUs: request.CallerTimeUs, ReleasesRevision: request.ReleasesRevision,
 	})
 	if err != nil {
 		return nil, err
@@ -111,8 +111,12 @@ func checkColumns(request *freshetv1.LookupManyRequest) error {
 
 // fill gives a batch the keys of a request, or returns a gRPC error.
 func (s *Service) fill(b *batch, request *freshetv1.LookupManyRequest) error {
+	revision := request.ReleasesRevision
+	if len(request.Ids) == 0 {
+		revision = 1 // clients open a connection with such a call, and no missed switch can make its answer wrong
+	}
 	for t, name := range request.Tables {
-		held, table, err := s.find(b.clock, name)
+		held, table, err := s.find(b.clock, name, revision)
 		if held == nil {
 			return err
 		}
@@ -149,7 +153,7 @@ func (c callClock) goodFor(expiry time.Duration) *durationpb.Duration {
 }
 
 // find returns the shard and the named table, or a gRPC error.
-func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table, error) {
+func (s *Service) find(callClock callClock, name string, callersRevision uint64) (*shardRows, row.Table, error) {
 	held := s.rows.Load()
 	if held == nil {
 		return nil, 0, s.Refuse(s.waiting())
@@ -159,7 +163,7 @@ func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table,
 	}
 	known, name := held.Catalog(), catalog.Recorded(name)
 	if table, recorded := known.Table(name); recorded {
-		return held, table, s.Refuse(held.CheckArrived(known, name))
+		return held, table, s.Refuse(held.CheckArrived(callClock.now, known, name, callersRevision))
 	}
 	// A catalog is only as fresh as the rows that it came with, so it is read again after the proof.
 	if err := cmp.Or(held.Node.Ready(), held.ModelsReady(callClock.now(), known, name)); err != nil {
@@ -167,7 +171,7 @@ func (s *Service) find(callClock callClock, name string) (*shardRows, row.Table,
 	}
 	known = held.Catalog()
 	if table, recorded := known.Table(name); recorded {
-		return held, table, s.Refuse(held.CheckArrived(known, name))
+		return held, table, s.Refuse(held.CheckArrived(callClock.now, known, name, callersRevision))
 	}
 	return nil, 0, status.Errorf(codes.NotFound, "table: %q is unknown: use one of %q, or add it to the configuration", name, catalog.Choices(known.Names()))
 }

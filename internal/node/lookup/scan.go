@@ -59,7 +59,7 @@ func (s *Service) Scan(ctx context.Context, request *freshetv1.ScanRequest) (*fr
 	if err != nil {
 		return nil, err
 	}
-	held, table, err := s.find(callClock, request.Table)
+	held, table, err := s.find(callClock, request.Table, request.ReleasesRevision)
 	if err != nil {
 		return nil, err
 	}

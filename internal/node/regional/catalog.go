@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// recentMark is the age beyond which a relay no longer vouches for the live release. Readers then ask the hosts too.
-	recentMark = 5 * time.Second
 	// saveCatalogEvery is how often a node looks for a change to save.
 	saveCatalogEvery = 250 * time.Millisecond
 	// checkSignatureEvery is how often it looks whether the authority behind the catalog's signature has been retired.
@@ -52,19 +50,7 @@ func (n *Node) CatalogConfirmed() bool {
 
 // CatalogIsRecent reports whether the node has had word of the origin lately, and so would know of a switch. Call it before reading the catalog.
 func (n *Node) CatalogIsRecent() bool {
-	if !n.CatalogConfirmed() {
-		return false
-	}
-	since := clock.Now() - recentMark
-	for c := range n.Replica.Node.Copies {
-		c.RLock()
-		heard := !c.Closed() && len(c.Partition.Timeline.After(since)) > 0
-		c.RUnlock()
-		if heard {
-			return true
-		}
-	}
-	return false
+	return n.CatalogConfirmed() && n.Replica.HasRecentWord(clock.Now())
 }
 
 // catalogCache keeps the signed catalog on disk. A relay that restarts while it is cut off from the origin can then

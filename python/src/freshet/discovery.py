@@ -192,7 +192,7 @@ class Discovery:
 
     def _refresh_from_relays(self, timeout: float) -> Routes:
         self._renew()
-        known = len(self._relays)
+        known, asked = len(self._relays), time.monotonic()
         descriptions = self._ask(timeout)
         if self._hints:  # Only a relay that is no hint may differ.
             descriptions = list(filter(self._is_like_the_last, descriptions)) or self._ask(timeout, but=self._hints)
@@ -219,7 +219,7 @@ class Discovery:
         self._refreshed = now
         for description in descriptions:
             tables |= tables_of(description)  # a new table may not have reached every relay
-            self._releases = self._releases.updated(description)
+            self._releases = self._releases.updated(description, asked, now)
             self._learn(description, now)
         if len(self._relays) > known:
             return self._refresh_from_relays(timeout)
@@ -268,10 +268,11 @@ class Discovery:
         asked += _some_of([host for host in hosts if host not in asked], _HOSTS_ASKED_FOR_RELEASES - len(asked))
         if not asked:
             return
+        began = time.monotonic()
         with contextlib.suppress(FreshetError):  # The next refresh asks again.
             for description in describe([host.node for host in asked], timeout, linger=timeout):
                 if description.site == self._pin.region and any(host.ready for host in description.hosts):
-                    self._releases = self._releases.updated(description)
+                    self._releases = self._releases.updated(description, began, time.monotonic())
 
     def _is_like_the_last(self, relay: DescribeResponse) -> bool:
         """Keeps a hint from choosing the reader's cluster, or from failing each refresh with a relay that disagrees."""

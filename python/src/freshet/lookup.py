@@ -291,6 +291,7 @@ class Lookup:
             self._redialled.append(node)
         request.question = self._rows.question(request.positions)
         request.question.caller_time_us = time.time_ns() // 1000
+        request.question.releases_revision = self._routes.releases.revision
         pool = host.direct if not by_grpc and host not in before else None
         direct = pool.start(request.question) if pool else None
         try:

@@ -8,6 +8,8 @@ from freshet.v1.directory_pb2 import RELEASE_STATE_COMPLETE, RELEASE_STATE_LOADI
 
 #: The model of the tables at the top of the configuration. A model's first release has that model's name.
 BASE = "base"
+#: Seconds after a switch by which a relay that has missed it no longer vouches for its releases.
+SETTLING_TIME = 10.0
 
 
 def release_of(name: str) -> str:
@@ -39,15 +41,20 @@ class Releases:
     confirmed: bool = False
     #: The release that was live by the first such answer.
     first_live: str | None = None
+    #: When the source had answered, by time.monotonic.
+    heard: float = 0.0
 
-    def updated(self, description: DescribeResponse) -> "Releases":
+    def updated(self, description: DescribeResponse, asked: float, answered: float) -> "Releases":
         """Goes by the revision, so that a relay which is behind, or on an old disk, takes no reader back.
 
-        But any host can make up a revision, so a host's word stands only until a relay knows.
+        But any host can make up a revision, so a host's word stands only until a relay must know better.
+        One that was cut off just before a switch still vouches for a while. So it overrules the host only if it was
+        asked after that while had passed.
         """
         knows = not description.releases_unconfirmed
         confirmed = self.confirmed or knows
-        overrules_host = knows and self.source.role == ROLE_HOST and description.role != ROLE_HOST
+        must_know = description.releases_revision == self.revision or asked - self.heard >= SETTLING_TIME
+        overrules_host = knows and must_know and self.source.role == ROLE_HOST and description.role != ROLE_HOST
         if description.releases_revision <= self.revision and not overrules_host:
             return replace(self, confirmed=confirmed, first_live=self.first_live or (self.live if knows else None))
         description = self._with_last_choices(description)
@@ -55,7 +62,7 @@ class Releases:
         states: dict[str, int] = {each.name: each.state for each in description.releases}
         first_live = self.first_live or (live if knows else None)
         revision = description.releases_revision
-        return Releases(revision, live, states or Releases().states, description, confirmed, first_live)
+        return Releases(revision, live, states or Releases().states, description, confirmed, first_live, answered)
 
     def _with_last_choices(self, description: DescribeResponse) -> DescribeResponse:
         """A model for which the region has no release chosen keeps the one that was last live."""

@@ -93,6 +93,7 @@ class SmallLookup:
                 ids=struct.pack(f"<{len(share.ids)}Q", *share.ids),
                 caller_time_us=time.time_ns() // 1000,
                 means_base=means_base,
+                releases_revision=self._routes.releases.revision,
             )
             call = share.host.direct.start(share.question) if share.host.direct else None
             if call is None:

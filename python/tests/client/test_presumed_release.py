@@ -10,20 +10,20 @@ from freshet import FreshetError, Reader
 from freshet.discovery import Discovery
 from freshet.node import describe
 from freshet.releases import BASE, Releases
-from freshet.v1.directory_pb2 import ROLE_HOST, DescribeResponse, Release
+from freshet.v1.directory_pb2 import ROLE_HOST, ROLE_RELAY, DescribeResponse, Release
 
-PRESUMED = Releases().updated(DescribeResponse(releases_unconfirmed=True))
+PRESUMED = Releases().updated(DescribeResponse(releases_unconfirmed=True), 0, 0)
 SWITCHED = DescribeResponse(site="europe", releases_revision=2, releases=[Release(name="v2", live_in=["europe"])])
 
 
 def test_a_presumption_that_proves_wrong_is_refused():
     PRESUMED.check_presumed(BASE)
     with pytest.raises(FreshetError, match="could not tell that v2 is live"):
-        PRESUMED.updated(SWITCHED).check_presumed(BASE)
+        PRESUMED.updated(SWITCHED, 0, 0).check_presumed(BASE)
 
 
 def test_a_switch_after_the_confirmation_leaves_the_reader_its_release():
-    heard = PRESUMED.updated(DescribeResponse()).updated(SWITCHED)
+    heard = PRESUMED.updated(DescribeResponse(), 0, 0).updated(SWITCHED, 0, 0)
     heard.check_presumed(BASE)
     assert heard.live == "v2"
 
@@ -34,7 +34,7 @@ def test_what_live_has_presumed_is_refused_too(cluster, eventually, monkeypatch)
     with Reader(cluster.relay_addresses) as reader:
         kept, by_model = reader.live(), reader.in_model(BASE)
         kept.table("users")
-        heard.append(PRESUMED.updated(SWITCHED))
+        heard.append(PRESUMED.updated(SWITCHED, 0, 0))
         eventually(lambda: reader.live().release == "v2")
         for presuming in (reader, kept, by_model):
             with pytest.raises(FreshetError, match="could not tell that v2 is live"):
@@ -76,5 +76,16 @@ def test_a_model_with_no_chosen_release_keeps_its_last_and_holds_no_other_back()
         description = DescribeResponse(site="asia", releases_revision=revision, releases_unconfirmed=len(live) < 2)
         for name, model in {"base": "", "v2": "", "ads": "ads", "ads-v2": "ads"}.items():
             description.releases.add(name=name, model=model, live_in=["asia"] * (name in live))
-        heard = heard.updated(description)
+        heard = heard.updated(description, 0, 0)
     assert (heard.live, heard.live_in_place_of("ads")) == ("v2", "ads-v2")
+
+
+@pytest.mark.parametrize(("asked", "answered", "live"), [(1, 1, "v2"), (6, 6, "v2"), (2, 60, "v2"), (11, 11, "base")])
+def test_a_relay_overrules_a_host_only_once_it_cannot_have_missed_the_switch(asked, answered, live):
+    def live_at(role, revision, name):
+        releases = [Release(name=name, live_in=["asia"])]
+        return DescribeResponse(role=role, site="asia", releases_revision=revision, releases=releases)
+
+    relay = live_at(ROLE_RELAY, 7, "base")
+    heard = Releases().updated(relay, 0, 0).updated(live_at(ROLE_HOST, 8, "v2"), 1, 1)
+    assert heard.updated(relay, asked, answered).live == live

@@ -10,14 +10,16 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class LookupRequest(_message.Message):
-    __slots__ = ("table", "ids", "caller_time_us")
+    __slots__ = ("table", "ids", "caller_time_us", "releases_revision")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     CALLER_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
     table: str
     ids: _containers.RepeatedScalarFieldContainer[int]
     caller_time_us: int
-    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., caller_time_us: _Optional[int] = ...) -> None: ...
+    releases_revision: int
+    def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., caller_time_us: _Optional[int] = ..., releases_revision: _Optional[int] = ...) -> None: ...
 
 class LookupResponse(_message.Message):
     __slots__ = ("values", "versions", "found", "lengths", "host", "good_for", "region", "checksum")
@@ -40,18 +42,20 @@ class LookupResponse(_message.Message):
     def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[_Iterable[int]] = ..., found: _Optional[_Iterable[bool]] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class LookupManyRequest(_message.Message):
-    __slots__ = ("tables", "counts", "ids", "caller_time_us", "means_base")
+    __slots__ = ("tables", "counts", "ids", "caller_time_us", "means_base", "releases_revision")
     TABLES_FIELD_NUMBER: _ClassVar[int]
     COUNTS_FIELD_NUMBER: _ClassVar[int]
     IDS_FIELD_NUMBER: _ClassVar[int]
     CALLER_TIME_US_FIELD_NUMBER: _ClassVar[int]
     MEANS_BASE_FIELD_NUMBER: _ClassVar[int]
+    RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedScalarFieldContainer[str]
     counts: _containers.RepeatedScalarFieldContainer[int]
     ids: bytes
     caller_time_us: int
     means_base: bool
-    def __init__(self, tables: _Optional[_Iterable[str]] = ..., counts: _Optional[_Iterable[int]] = ..., ids: _Optional[bytes] = ..., caller_time_us: _Optional[int] = ..., means_base: bool = ...) -> None: ...
+    releases_revision: int
+    def __init__(self, tables: _Optional[_Iterable[str]] = ..., counts: _Optional[_Iterable[int]] = ..., ids: _Optional[bytes] = ..., caller_time_us: _Optional[int] = ..., means_base: bool = ..., releases_revision: _Optional[int] = ...) -> None: ...
 
 class LookupManyResponse(_message.Message):
     __slots__ = ("values", "versions", "found", "lengths", "host", "good_for", "region", "checksum")
@@ -74,20 +78,22 @@ class LookupManyResponse(_message.Message):
     def __init__(self, values: _Optional[bytes] = ..., versions: _Optional[bytes] = ..., found: _Optional[bytes] = ..., lengths: _Optional[_Iterable[int]] = ..., host: _Optional[str] = ..., good_for: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., region: _Optional[str] = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("table", "page_token", "page_size", "part", "parts", "caller_time_us")
+    __slots__ = ("table", "page_token", "page_size", "part", "parts", "caller_time_us", "releases_revision")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
     CALLER_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    RELEASES_REVISION_FIELD_NUMBER: _ClassVar[int]
     table: str
     page_token: bytes
     page_size: int
     part: int
     parts: int
     caller_time_us: int
-    def __init__(self, table: _Optional[str] = ..., page_token: _Optional[bytes] = ..., page_size: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., caller_time_us: _Optional[int] = ...) -> None: ...
+    releases_revision: int
+    def __init__(self, table: _Optional[str] = ..., page_token: _Optional[bytes] = ..., page_size: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., caller_time_us: _Optional[int] = ..., releases_revision: _Optional[int] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("ids", "values", "versions", "lengths", "next_page_token", "good_for", "region", "checksum")
