@@ -17,7 +17,7 @@ type tlsFlags struct {
 	// TLS gains mutual authentication, roles and encryption. It costs about a fifth of a small lookup's CPU, and 0.13% of a fast link's
 	// bytes. It is off by default only because it needs certificates. Give it to every node that listens beyond loopback, and to its
 	// callers. See journal/tls-within-the-budget.md.
-	TLS string `name:"tls" env:"FRESHET_TLS" placeholder:"FOLDER" help:"The credentials to use, from 'freshet certs'."`
+	TLS string `name:"tls" env:"FRESHET_TLS" placeholder:"FOLDER" help:"The credentials to use, from 'freshet certs', or off."`
 
 	credentials *trust.Credentials
 	dialOption  grpc.DialOption

@@ -69,7 +69,12 @@ func main() {
 		os.Args = append(os.Args, "--help")
 	}
 	os.Args = withUnsignedIDs(os.Args)
-	command := kong.Parse(&commandLine{},
+	command := kong.Parse(&commandLine{}, parserOptions(ctx)...)
+	command.FatalIfErrorf(plain(command.Run()))
+}
+
+func parserOptions(ctx context.Context) []kong.Option {
+	return []kong.Option{
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), mapper(config.ParseDuration)),
 		kong.TypeMapper(reflect.TypeFor[uint64](), mapper(parseID)),
 		kong.Name("freshet"),
@@ -77,8 +82,7 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": softwareVersion()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
-	)
-	command.FatalIfErrorf(plain(command.Run()))
+	}
 }
 
 // version is set by the linker, to what tools/version prints.

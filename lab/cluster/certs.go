@@ -32,7 +32,7 @@ func (c Certs) Make(ctx context.Context, program, config string) error {
 
 func (c Certs) folder(names ...string) string {
 	if c == "" {
-		return ""
+		return "off"
 	}
 	return filepath.Join(string(c), filepath.Join(names...))
 }
@@ -41,7 +41,7 @@ func (c Certs) folder(names ...string) string {
 func (c Certs) environment(node scenario.Node) []string {
 	switch {
 	case c == "":
-		return []string{"FRESHET_TLS=", "FRESHET_INSECURE=1"}
+		return []string{"FRESHET_TLS=off", "FRESHET_INSECURE=1"}
 	case node.Role == scenario.Host:
 		return []string{"FRESHET_TLS=" + c.folder(string(node.Role), node.Site)}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	monitoring "github.com/prometheus-operator/prometheus-operator/pkg/apis/monitoring/v1"
+	"go.yaml.in/yaml/v3"
 	apps "k8s.io/api/apps/v1"
 	core "k8s.io/api/core/v1"
 	policy "k8s.io/api/policy/v1"
@@ -121,6 +122,8 @@ func TestMistakesAreRefusedWithTheirRemedy(t *testing.T) {
 	for _, test := range []struct{ old, new, flag, want string }{
 		{flag: "site=mars", want: "one of asia, europe, training"},
 		{flag: "image=", want: "--set image="},
+		{flag: "failureDomain=", want: "failureDomain"},
+		{flag: "hosts.storage=", want: "storage"},
 		{flag: "hosts.replicas=3", want: "replicas"},
 		{old: "name: europe-relay-1,", new: "name: other-relay-1,", want: "must be called europe-relay-1"},
 		{old: "europe-relay.freshet.svc", new: "europe-relay.ranking.svc", want: "install with -n ranking"},
@@ -130,6 +133,29 @@ func TestMistakesAreRefusedWithTheirRemedy(t *testing.T) {
 		arguments := slices.Concat([]string{"template", chart}, settings(editedExample(t, test.old, test.new), "europe"), []string{"--set", test.flag})
 		if printed, err := tool("helm", arguments...).CombinedOutput(); err == nil || !strings.Contains(string(printed), test.want) {
 			t.Errorf("%+v: %v: %.500s", test, err, printed)
+		}
+	}
+}
+
+// Helm takes a key with no value for a wish to drop the default. So `copies:` would stop every host, and `enabled:` every alert.
+func TestNoValueOfTheChartMayBeLeftEmpty(t *testing.T) {
+	text, err := os.ReadFile(filepath.Join(checkout, chart, "values.yaml"))
+	must(t, err)
+	var defaults map[string]any
+	must(t, yaml.Unmarshal(text, &defaults))
+	for key, value := range defaults {
+		paths := []string{key}
+		section, _ := value.(map[string]any)
+		for inner := range section {
+			paths = append(paths, key+"."+inner)
+		}
+		for _, path := range paths {
+			arguments := slices.Concat([]string{"template", chart}, settings(example, "europe"), []string{"--set", path + "=null"})
+			printed, err := tool("helm", arguments...).CombinedOutput()
+			// Helm applies --set-file last, so the configuration is still there.
+			if name := strings.TrimPrefix(path, key+"."); path != "config" && (err == nil || !strings.Contains(string(printed), name)) {
+				t.Errorf("%s with no value: %v: %.200s", path, err, printed)
+			}
 		}
 	}
 }

@@ -50,9 +50,12 @@ type reading struct {
 	authorityEnd time.Time
 }
 
-// Load reads a folder made by `freshet certs`. The folder "" gives nil.
+// Off stands in a folder's place to say that there is no TLS. A command line needs such a word, since it refuses empty values.
+const Off = "off"
+
+// Load reads a folder made by `freshet certs`. The folders "" and Off give nil.
 func Load(folder string) (*Credentials, error) {
-	if folder == "" {
+	if folder == "" || folder == Off {
 		return nil, nil
 	}
 	first, err := read(folder)

@@ -31,6 +31,8 @@ func (f field) fail(format string, arguments ...any) {
 
 func (f field) present() bool { return f.node != nil }
 
+// child is the only way to a value of the file, so its rule holds for every setting: what is written has a value.
+// A template's unset variable leaves a key with none. If that passed for a key that was left out, it would remove a budget or a guard.
 func (f field) child(path string, node *yaml.Node) field {
 	child := field{path: strings.TrimPrefix(f.path+path, "."), line: f.line, mistake: f.mistake}
 	if node == nil {
@@ -40,7 +42,12 @@ func (f field) child(path string, node *yaml.Node) field {
 	if node.Kind == yaml.AliasNode {
 		node = node.Alias
 	}
-	if node.Tag != "!!null" {
+	switch {
+	case node.Tag == "!!null" || node.Kind == yaml.ScalarNode && strings.TrimSpace(node.Value) == "":
+		child.fail("has no value: give it one, or remove it")
+	case !strings.HasPrefix(node.ShortTag(), "!!"):
+		child.fail("has the tag %s, which nothing has expanded: put the value in its place", node.Tag)
+	default:
 		child.node = node
 	}
 	return child

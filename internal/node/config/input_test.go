@@ -45,6 +45,8 @@ func TestWhatCouldMeanTwoThingsIsRefusedWithItsCause(t *testing.T) {
 		{"bound: 15m", "bound: 15M", "not a duration"},
 		{"bound: 15m", "bound: 1 30m", "not a duration"},
 		{"bound: 15m", "bound: 900", "not a duration"},
+		{"tables:", "feeds: {memory: 8192}\ntables:", "has no unit"},
+		{"[10.1.0.0/16]", "[]", "regions[0].networks: 0 listed"},
 		{"fp16", "float64", "unknown format"},
 		{"fp16", "fp16, <<: {colour: red}", "colour: unknown field"},
 	} {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/feed"
@@ -123,6 +124,9 @@ func parseFeedMemory(text string) (int64, error) {
 	if text == "proportional" {
 		return feed.Proportional, nil
 	}
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		return 0, fmt.Errorf("%q has no unit: write it like 512MiB or 16GB", text)
+	}
 	return ParseSize(text)
 }
 
@@ -160,7 +164,7 @@ func (p parser) origin(f field) Origin {
 	fields := f.section("site", "egress", "nodes", "networks", "history")
 	return Origin{
 		Site:   p.sites.add(fields["site"], optional(fields["site"], "origin", parseName)),
-		Egress: optional(fields["egress"], 0, parseBudget),
+		Egress: optional(fields["egress"], 0, parseEgress),
 		Nodes:  p.nodeList(fields["nodes"].list(3, "so that two can hold each publish while one is down")),
 
 		History:  optional(fields["history"], defaultHistory, parseBound),
@@ -172,7 +176,10 @@ func (p parser) origin(f field) Origin {
 func networkList(f field) []netip.Prefix {
 	var networks []netip.Prefix
 	listed := firstUses{}
-	for _, item := range f.list(0, "") {
+	if !f.present() {
+		return nil
+	}
+	for _, item := range f.list(1, "or remove the setting, so that the site has the subnets of its nodes") {
 		network := required(item, "10.1.0.0/16", parseNetwork)
 		listed.add(item, network.String())
 		networks = append(networks, network)

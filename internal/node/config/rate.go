@@ -55,3 +55,10 @@ func parseBudget(text string) (Rate, error) {
 	}
 	return budget, err
 }
+
+func parseEgress(text string) (Rate, error) {
+	if strings.EqualFold(text, "off") {
+		return 0, nil
+	}
+	return parseBudget(text)
+}

@@ -14,7 +14,7 @@ import (
 // TLS. The name is that of an origin node or a relay, or a host's region.
 func (c *Cluster) Credentials(role trust.Role, name ...string) string {
 	if !c.plan.TLS {
-		return ""
+		return trust.Off
 	}
 	return filepath.Join(c.plan.Folder, "certs", string(role), filepath.Join(name...))
 }

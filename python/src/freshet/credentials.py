@@ -15,7 +15,7 @@ class Credentials:
     """As in the freshet command, the folder defaults to $FRESHET_TLS, and without one there is no TLS."""
 
     def __init__(self, folder: Folder | None) -> None:
-        self._folder = folder or os.environ.get("FRESHET_TLS")
+        self._folder = _choose(folder)
         #: The same files as current has, for connections that are not gRPC's. None without TLS.
         self.context: ssl.SSLContext | None = None
         self._files: list[bytes] = []
@@ -38,6 +38,15 @@ class Credentials:
             if files != self._files:
                 self.context = _check(paths, files)
                 self._current, self._files = grpc.ssl_channel_credentials(*files), files
+
+
+def _choose(given: Folder | None) -> Folder | None:
+    """Refuses an empty name, which an unset variable leaves behind. It must not pass for a wish to do without TLS."""
+    folder = os.environ.get("FRESHET_TLS") if given is None else given
+    if isinstance(folder, str) and not folder.strip():
+        source = "FRESHET_TLS" if given is None else "tls"
+        raise ValueError(f'{source} is empty: give a folder that `freshet certs` made, or "off" for no TLS')
+    return None if folder == "off" else folder
 
 
 def _check(paths: list[Path], files: list[bytes]) -> ssl.SSLContext:

@@ -107,7 +107,9 @@ class Cluster:
 
     def init(self) -> None:
         """Runs `freshet init`, which a cluster on empty folders waits for."""
-        command = [_command(), "init", "--config", str(self.config), "--tls", str(self.credentials("operator") or "")]
+        command = [_command(), "init", "--config", str(self.config)]
+        if self._tls:
+            command += ["--tls", str(self.credentials("operator"))]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if done.returncode:
             raise FreshetError(f"{done.stderr}{self.origins[0].name} says: {self.origins[0].log.read_text()[-2000:]}")

@@ -66,3 +66,11 @@ def test_running_clients_take_up_renewed_files(cluster, publisher, reader, event
         process.start()
     publisher.publish("users", IDS, np.ones((100, 8)))
     eventually(lambda: (reader.lookup("users", IDS).weights() == 1).all())
+
+
+def test_an_empty_folder_does_not_switch_tls_off(cluster, monkeypatch):
+    monkeypatch.setenv("FRESHET_TLS", "")
+    with pytest.raises(ValueError, match="FRESHET_TLS is empty"):
+        Reader(cluster.relay_addresses)
+    with pytest.raises(ValueError, match="tls is empty"):
+        Publisher(cluster.origin_addresses, "trainer", tls="")
