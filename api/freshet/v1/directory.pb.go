@@ -741,7 +741,11 @@ type Table struct {
 	Precision Precision `protobuf:"varint,5,opt,name=precision,proto3,enum=freshet.v1.Precision" json:"precision,omitempty"`
 	// The grid as the origin node that answered knows it; absent on other nodes.
 	// It changes, so publishers follow WatchLeaders, and use this only for a table not yet listed there.
-	Grid          *Grid `protobuf:"bytes,6,opt,name=grid,proto3" json:"grid,omitempty"`
+	Grid *Grid `protobuf:"bytes,6,opt,name=grid,proto3" json:"grid,omitempty"`
+	// The table's first load has not finished, so hosts refuse its lookups.
+	Loading bool `protobuf:"varint,100,opt,name=loading,proto3" json:"loading,omitempty"`
+	// What the table's receipt carries for its readers, if anything. A PyTorch mirror puts its embedding's options here.
+	Options       []byte `protobuf:"bytes,101,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +818,20 @@ func (x *Table) GetPrecision() Precision {
 func (x *Table) GetGrid() *Grid {
 	if x != nil {
 		return x.Grid
+	}
+	return nil
+}
+
+func (x *Table) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
+}
+
+func (x *Table) GetOptions() []byte {
+	if x != nil {
+		return x.Options
 	}
 	return nil
 }
@@ -1115,14 +1133,16 @@ const file_freshet_v1_directory_proto_rawDesc = "" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bnetworks\x18\x02 \x03(\tR\bnetworks\x12\x18\n" +
-	"\asubnets\x18\x03 \x03(\tR\asubnets\"\xda\x01\n" +
+	"\asubnets\x18\x03 \x03(\tR\asubnets\"\x8e\x02\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06format\x18\x02 \x01(\x0e2\x12.freshet.v1.FormatR\x06format\x12\x1c\n" +
 	"\tdimension\x18\x03 \x01(\rR\tdimension\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x123\n" +
 	"\tprecision\x18\x05 \x01(\x0e2\x15.freshet.v1.PrecisionR\tprecision\x12$\n" +
-	"\x04grid\x18\x06 \x01(\v2\x10.freshet.v1.GridR\x04grid\"T\n" +
+	"\x04grid\x18\x06 \x01(\v2\x10.freshet.v1.GridR\x04grid\x12\x18\n" +
+	"\aloading\x18d \x01(\bR\aloading\x12\x18\n" +
+	"\aoptions\x18e \x01(\fR\aoptions\"T\n" +
 	"\x04Grid\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x01R\x04step\x12\x1f\n" +
 	"\vfiner_share\x18\x02 \x01(\x01R\n" +

@@ -9,6 +9,7 @@ package freshetv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -20,6 +21,121 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+type LoadedTable_Outcome int32
+
+const (
+	// The table has the import's rows, and others.
+	LoadedTable_OUTCOME_UNSPECIFIED LoadedTable_Outcome = 0
+	// It has the import's rows, and happens to have no other.
+	LoadedTable_OUTCOME_ONLY_THESE LoadedTable_Outcome = 1
+	// The import is all of the table, and has deleted any other rows. That ends the loads that were interrupted before.
+	LoadedTable_OUTCOME_REPLACED LoadedTable_Outcome = 2
+	// Its rows were exported while the table was open, though it had been whole before. The table is served, and stays open.
+	LoadedTable_OUTCOME_MIXED LoadedTable_Outcome = 3
+	// They were exported before the table was ever whole. It stays open.
+	LoadedTable_OUTCOME_PARTIAL LoadedTable_Outcome = 4
+)
+
+// Enum value maps for LoadedTable_Outcome.
+var (
+	LoadedTable_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "OUTCOME_ONLY_THESE",
+		2: "OUTCOME_REPLACED",
+		3: "OUTCOME_MIXED",
+		4: "OUTCOME_PARTIAL",
+	}
+	LoadedTable_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"OUTCOME_ONLY_THESE":  1,
+		"OUTCOME_REPLACED":    2,
+		"OUTCOME_MIXED":       3,
+		"OUTCOME_PARTIAL":     4,
+	}
+)
+
+func (x LoadedTable_Outcome) Enum() *LoadedTable_Outcome {
+	p := new(LoadedTable_Outcome)
+	*p = x
+	return p
+}
+
+func (x LoadedTable_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LoadedTable_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_freshet_v1_release_proto_enumTypes[0].Descriptor()
+}
+
+func (LoadedTable_Outcome) Type() protoreflect.EnumType {
+	return &file_freshet_v1_release_proto_enumTypes[0]
+}
+
+func (x LoadedTable_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LoadedTable_Outcome.Descriptor instead.
+func (LoadedTable_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{3, 0}
+}
+
+type Receipt_State int32
+
+const (
+	// No load has said that the table is whole, as when plain publishes have filled it.
+	Receipt_STATE_UNSPECIFIED Receipt_State = 0
+	// It is open, and has never been whole.
+	Receipt_STATE_FIRST_LOAD Receipt_State = 1
+	// It has been whole or served, and is open again.
+	Receipt_STATE_OPEN  Receipt_State = 2
+	Receipt_STATE_WHOLE Receipt_State = 3
+)
+
+// Enum value maps for Receipt_State.
+var (
+	Receipt_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_FIRST_LOAD",
+		2: "STATE_OPEN",
+		3: "STATE_WHOLE",
+	}
+	Receipt_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_FIRST_LOAD":  1,
+		"STATE_OPEN":        2,
+		"STATE_WHOLE":       3,
+	}
+)
+
+func (x Receipt_State) Enum() *Receipt_State {
+	p := new(Receipt_State)
+	*p = x
+	return p
+}
+
+func (x Receipt_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Receipt_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_freshet_v1_release_proto_enumTypes[1].Descriptor()
+}
+
+func (Receipt_State) Type() protoreflect.EnumType {
+	return &file_freshet_v1_release_proto_enumTypes[1]
+}
+
+func (x Receipt_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Receipt_State.Descriptor instead.
+func (Receipt_State) EnumDescriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{7, 0}
+}
 
 type CreateReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,14 +300,25 @@ func (x *CreateReleaseResponse) GetTightestSite() string {
 
 type RecordLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same in every run of one import, such as the path of its files.
+	// What messages call the load, such as the path of its files. At most 1,024 bytes.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The full names of the tables that it writes.
 	Tables []string `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
-	// All its rows have been acknowledged.
+	// All its rows have been acknowledged. Send the same request as at its beginning, with this and `began` added.
 	Finished bool `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"`
-	// Those of the tables for which it has no rows.
-	WithoutRows   []string `protobuf:"bytes,4,rep,name=without_rows,json=withoutRows,proto3" json:"without_rows,omitempty"`
+	// Those of the tables for which it has no rows. Hosts go on answering from them.
+	WithoutRows []string `protobuf:"bytes,4,rep,name=without_rows,json=withoutRows,proto3" json:"without_rows,omitempty"`
+	// It is a trainer's first publish of its model, and not an import.
+	Trainer bool `protobuf:"varint,5,opt,name=trainer,proto3" json:"trainer,omitempty"`
+	// The writer that publishes its rows. A load that was interrupted is ended by the next with the same writer and ids.
+	// If this is empty, the name stands for it.
+	Writer string `protobuf:"bytes,6,opt,name=writer,proto3" json:"writer,omitempty"`
+	// For an import: a hash of all its tables' ids, or zero.
+	Ids uint64 `protobuf:"fixed64,7,opt,name=ids,proto3" json:"ids,omitempty"`
+	// By full name, for any of the tables.
+	Details map[string]*LoadedTable `protobuf:"bytes,8,rep,name=details,proto3" json:"details,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// With finished: the revision in the answer to the load's beginning.
+	Began         uint64 `protobuf:"varint,9,opt,name=began,proto3" json:"began,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,15 +381,126 @@ func (x *RecordLoadRequest) GetWithoutRows() []string {
 	return nil
 }
 
+func (x *RecordLoadRequest) GetTrainer() bool {
+	if x != nil {
+		return x.Trainer
+	}
+	return false
+}
+
+func (x *RecordLoadRequest) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *RecordLoadRequest) GetIds() uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return 0
+}
+
+func (x *RecordLoadRequest) GetDetails() map[string]*LoadedTable {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+func (x *RecordLoadRequest) GetBegan() uint64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+// LoadedTable says how much of a table a load has.
+type LoadedTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a trainer: `parts` loads together have all of the table, and this is number `part` of them, from 0. The table
+	// gets its receipt once each has finished, whatever their writers. That also ends the loads that were interrupted before.
+	// Zero parts: the load has some rows, and does not know who has the others. At most 65,536.
+	Part  uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Parts uint32 `protobuf:"varint,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	// With finished: at most 256 bytes for the receipt to carry. Readers find them in Table.options.
+	Options []byte `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	// For an import that has finished.
+	Outcome       LoadedTable_Outcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=freshet.v1.LoadedTable_Outcome" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadedTable) Reset() {
+	*x = LoadedTable{}
+	mi := &file_freshet_v1_release_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadedTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadedTable) ProtoMessage() {}
+
+func (x *LoadedTable) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadedTable.ProtoReflect.Descriptor instead.
+func (*LoadedTable) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LoadedTable) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *LoadedTable) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *LoadedTable) GetOptions() []byte {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *LoadedTable) GetOutcome() LoadedTable_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return LoadedTable_OUTCOME_UNSPECIFIED
+}
+
 type RecordLoadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Compare it with Receipt.imported.
+	Revision      uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordLoadResponse) Reset() {
 	*x = RecordLoadResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[3]
+	mi := &file_freshet_v1_release_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +512,7 @@ func (x *RecordLoadResponse) String() string {
 func (*RecordLoadResponse) ProtoMessage() {}
 
 func (x *RecordLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[3]
+	mi := &file_freshet_v1_release_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +525,214 @@ func (x *RecordLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordLoadResponse.ProtoReflect.Descriptor instead.
 func (*RecordLoadResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{3}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RecordLoadResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type ListReceiptsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Full names, or none for all tables.
+	Tables []string `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	// Each group knows when, by its own versions, the tables were open. For the present, ask group 0.
+	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Absent for the present.
+	At            *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReceiptsRequest) Reset() {
+	*x = ListReceiptsRequest{}
+	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReceiptsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReceiptsRequest) ProtoMessage() {}
+
+func (x *ListReceiptsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReceiptsRequest.ProtoReflect.Descriptor instead.
+func (*ListReceiptsRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListReceiptsRequest) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *ListReceiptsRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ListReceiptsRequest) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+type ListReceiptsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By full name.
+	Receipts      map[string]*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReceiptsResponse) Reset() {
+	*x = ListReceiptsResponse{}
+	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReceiptsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReceiptsResponse) ProtoMessage() {}
+
+func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
+func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListReceiptsResponse) GetReceipts() map[string]*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// Receipt is what the origin has recorded of a table. Only its state depends on the time that was asked for.
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State Receipt_State          `protobuf:"varint,1,opt,name=state,proto3,enum=freshet.v1.Receipt_State" json:"state,omitempty"`
+	// It changes whenever the table is opened or gets a receipt.
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The revision at which an import into the table last began or ended. If it is above the one that a trainer was
+	// given at its beginning, the origin may have other rows than that trainer has published.
+	Imported uint64 `protobuf:"varint,3,opt,name=imported,proto3" json:"imported,omitempty"`
+	// As in Table.
+	Options []byte `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// Each group's version when the table first became whole, or was last completed, or filled while it awaited a switch.
+	// Before then it may have lacked rows, whatever receipt it had.
+	WholeSince []uint64 `protobuf:"fixed64,5,rep,packed,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
+	// Unless the table is whole or has no record: why it is open now, in words.
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_freshet_v1_release_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Receipt) GetState() Receipt_State {
+	if x != nil {
+		return x.State
+	}
+	return Receipt_STATE_UNSPECIFIED
+}
+
+func (x *Receipt) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Receipt) GetImported() uint64 {
+	if x != nil {
+		return x.Imported
+	}
+	return 0
+}
+
+func (x *Receipt) GetOptions() []byte {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *Receipt) GetWholeSince() []uint64 {
+	if x != nil {
+		return x.WholeSince
+	}
+	return nil
+}
+
+func (x *Receipt) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type CompleteReleaseRequest struct {
@@ -301,7 +746,7 @@ type CompleteReleaseRequest struct {
 
 func (x *CompleteReleaseRequest) Reset() {
 	*x = CompleteReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[4]
+	mi := &file_freshet_v1_release_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +758,7 @@ func (x *CompleteReleaseRequest) String() string {
 func (*CompleteReleaseRequest) ProtoMessage() {}
 
 func (x *CompleteReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[4]
+	mi := &file_freshet_v1_release_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +771,7 @@ func (x *CompleteReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReleaseRequest.ProtoReflect.Descriptor instead.
 func (*CompleteReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{4}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompleteReleaseRequest) GetName() string {
@@ -351,7 +796,7 @@ type CompleteReleaseResponse struct {
 
 func (x *CompleteReleaseResponse) Reset() {
 	*x = CompleteReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	mi := &file_freshet_v1_release_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +808,7 @@ func (x *CompleteReleaseResponse) String() string {
 func (*CompleteReleaseResponse) ProtoMessage() {}
 
 func (x *CompleteReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[5]
+	mi := &file_freshet_v1_release_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +821,7 @@ func (x *CompleteReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReleaseResponse.ProtoReflect.Descriptor instead.
 func (*CompleteReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{9}
 }
 
 type PromoteReleaseRequest struct {
@@ -394,7 +839,7 @@ type PromoteReleaseRequest struct {
 
 func (x *PromoteReleaseRequest) Reset() {
 	*x = PromoteReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	mi := &file_freshet_v1_release_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +851,7 @@ func (x *PromoteReleaseRequest) String() string {
 func (*PromoteReleaseRequest) ProtoMessage() {}
 
 func (x *PromoteReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[6]
+	mi := &file_freshet_v1_release_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +864,7 @@ func (x *PromoteReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteReleaseRequest.ProtoReflect.Descriptor instead.
 func (*PromoteReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PromoteReleaseRequest) GetName() string {
@@ -461,7 +906,7 @@ type PromoteReleaseResponse struct {
 
 func (x *PromoteReleaseResponse) Reset() {
 	*x = PromoteReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[7]
+	mi := &file_freshet_v1_release_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +918,7 @@ func (x *PromoteReleaseResponse) String() string {
 func (*PromoteReleaseResponse) ProtoMessage() {}
 
 func (x *PromoteReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[7]
+	mi := &file_freshet_v1_release_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +931,7 @@ func (x *PromoteReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteReleaseResponse.ProtoReflect.Descriptor instead.
 func (*PromoteReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PromoteReleaseResponse) GetLiveIn() []string {
@@ -518,7 +963,7 @@ type RetireReleaseRequest struct {
 
 func (x *RetireReleaseRequest) Reset() {
 	*x = RetireReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	mi := &file_freshet_v1_release_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +975,7 @@ func (x *RetireReleaseRequest) String() string {
 func (*RetireReleaseRequest) ProtoMessage() {}
 
 func (x *RetireReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	mi := &file_freshet_v1_release_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +988,7 @@ func (x *RetireReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReleaseRequest.ProtoReflect.Descriptor instead.
 func (*RetireReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetireReleaseRequest) GetName() string {
@@ -584,7 +1029,7 @@ type RetireReleaseResponse struct {
 
 func (x *RetireReleaseResponse) Reset() {
 	*x = RetireReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	mi := &file_freshet_v1_release_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +1041,7 @@ func (x *RetireReleaseResponse) String() string {
 func (*RetireReleaseResponse) ProtoMessage() {}
 
 func (x *RetireReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	mi := &file_freshet_v1_release_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +1054,7 @@ func (x *RetireReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReleaseResponse.ProtoReflect.Descriptor instead.
 func (*RetireReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetireReleaseResponse) GetTables() []string {
@@ -632,7 +1077,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_freshet_v1_release_proto_msgTypes[10]
+	mi := &file_freshet_v1_release_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +1089,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[10]
+	mi := &file_freshet_v1_release_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +1102,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseStatus) GetName() string {
@@ -711,7 +1156,7 @@ type RegionRelease struct {
 
 func (x *RegionRelease) Reset() {
 	*x = RegionRelease{}
-	mi := &file_freshet_v1_release_proto_msgTypes[11]
+	mi := &file_freshet_v1_release_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +1168,7 @@ func (x *RegionRelease) String() string {
 func (*RegionRelease) ProtoMessage() {}
 
 func (x *RegionRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[11]
+	mi := &file_freshet_v1_release_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +1181,7 @@ func (x *RegionRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRelease.ProtoReflect.Descriptor instead.
 func (*RegionRelease) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RegionRelease) GetRegion() string {
@@ -800,7 +1245,7 @@ var File_freshet_v1_release_proto protoreflect.FileDescriptor
 const file_freshet_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"\x18freshet/v1/release.proto\x12\n" +
-	"freshet.v1\x1a\x1afreshet/v1/directory.proto\"\xb1\x01\n" +
+	"freshet.v1\x1a\x1afreshet/v1/directory.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb1\x01\n" +
 	"\x14CreateReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x06tables\x18\x02 \x03(\v2\x11.freshet.v1.TableR\x06tables\x12\x18\n" +
@@ -814,13 +1259,56 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\x03 \x01(\x04H\x00R\troomBytes\x88\x01\x01\x12#\n" +
 	"\rtightest_site\x18\x04 \x01(\tR\ftightestSiteB\r\n" +
-	"\v_room_bytes\"~\n" +
+	"\v_room_bytes\"\xf3\x02\n" +
 	"\x11RecordLoadRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\tR\x06tables\x12\x1a\n" +
 	"\bfinished\x18\x03 \x01(\bR\bfinished\x12!\n" +
-	"\fwithout_rows\x18\x04 \x03(\tR\vwithoutRows\"\x14\n" +
-	"\x12RecordLoadResponse\"B\n" +
+	"\fwithout_rows\x18\x04 \x03(\tR\vwithoutRows\x12\x18\n" +
+	"\atrainer\x18\x05 \x01(\bR\atrainer\x12\x16\n" +
+	"\x06writer\x18\x06 \x01(\tR\x06writer\x12\x10\n" +
+	"\x03ids\x18\a \x01(\x06R\x03ids\x12D\n" +
+	"\adetails\x18\b \x03(\v2*.freshet.v1.RecordLoadRequest.DetailsEntryR\adetails\x12\x14\n" +
+	"\x05began\x18\t \x01(\x04R\x05began\x1aS\n" +
+	"\fDetailsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\x86\x02\n" +
+	"\vLoadedTable\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x18\n" +
+	"\aoptions\x18\x03 \x01(\fR\aoptions\x129\n" +
+	"\aoutcome\x18\x04 \x01(\x0e2\x1f.freshet.v1.LoadedTable.OutcomeR\aoutcome\"x\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12OUTCOME_ONLY_THESE\x10\x01\x12\x14\n" +
+	"\x10OUTCOME_REPLACED\x10\x02\x12\x11\n" +
+	"\rOUTCOME_MIXED\x10\x03\x12\x13\n" +
+	"\x0fOUTCOME_PARTIAL\x10\x04\"0\n" +
+	"\x12RecordLoadResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"o\n" +
+	"\x13ListReceiptsRequest\x12\x16\n" +
+	"\x06tables\x18\x01 \x03(\tR\x06tables\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12*\n" +
+	"\x02at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"\xb4\x01\n" +
+	"\x14ListReceiptsResponse\x12J\n" +
+	"\breceipts\x18\x01 \x03(\v2..freshet.v1.ListReceiptsResponse.ReceiptsEntryR\breceipts\x1aP\n" +
+	"\rReceiptsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.freshet.v1.ReceiptR\x05value:\x028\x01\"\x9c\x02\n" +
+	"\aReceipt\x12/\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x19.freshet.v1.Receipt.StateR\x05state\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
+	"\bimported\x18\x03 \x01(\x04R\bimported\x12\x18\n" +
+	"\aoptions\x18\x04 \x01(\fR\aoptions\x12\x1f\n" +
+	"\vwhole_since\x18\x05 \x03(\x06R\n" +
+	"wholeSince\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"U\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10STATE_FIRST_LOAD\x10\x01\x12\x0e\n" +
+	"\n" +
+	"STATE_OPEN\x10\x02\x12\x0f\n" +
+	"\vSTATE_WHOLE\x10\x03\"B\n" +
 	"\x16CompleteReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x19\n" +
@@ -854,11 +1342,12 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x04read\x18\x05 \x01(\bR\x04read\x12\x16\n" +
 	"\x06silent\x18\x06 \x01(\bR\x06silent\x12!\n" +
 	"\fread_unnamed\x18\a \x01(\bR\vreadUnnamed\x12\x1a\n" +
-	"\brevision\x18\b \x01(\x04R\brevision2\xbe\x03\n" +
+	"\brevision\x18\b \x01(\x04R\brevision2\x91\x04\n" +
 	"\x0eReleaseService\x12T\n" +
 	"\rCreateRelease\x12 .freshet.v1.CreateReleaseRequest\x1a!.freshet.v1.CreateReleaseResponse\x12K\n" +
 	"\n" +
-	"RecordLoad\x12\x1d.freshet.v1.RecordLoadRequest\x1a\x1e.freshet.v1.RecordLoadResponse\x12Z\n" +
+	"RecordLoad\x12\x1d.freshet.v1.RecordLoadRequest\x1a\x1e.freshet.v1.RecordLoadResponse\x12Q\n" +
+	"\fListReceipts\x12\x1f.freshet.v1.ListReceiptsRequest\x1a .freshet.v1.ListReceiptsResponse\x12Z\n" +
 	"\x0fCompleteRelease\x12\".freshet.v1.CompleteReleaseRequest\x1a#.freshet.v1.CompleteReleaseResponse\x12W\n" +
 	"\x0ePromoteRelease\x12!.freshet.v1.PromoteReleaseRequest\x1a\".freshet.v1.PromoteReleaseResponse\x12T\n" +
 	"\rRetireRelease\x12 .freshet.v1.RetireReleaseRequest\x1a!.freshet.v1.RetireReleaseResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
@@ -875,42 +1364,61 @@ func file_freshet_v1_release_proto_rawDescGZIP() []byte {
 	return file_freshet_v1_release_proto_rawDescData
 }
 
-var file_freshet_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_freshet_v1_release_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_freshet_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_freshet_v1_release_proto_goTypes = []any{
-	(*CreateReleaseRequest)(nil),    // 0: freshet.v1.CreateReleaseRequest
-	(*CreateReleaseResponse)(nil),   // 1: freshet.v1.CreateReleaseResponse
-	(*RecordLoadRequest)(nil),       // 2: freshet.v1.RecordLoadRequest
-	(*RecordLoadResponse)(nil),      // 3: freshet.v1.RecordLoadResponse
-	(*CompleteReleaseRequest)(nil),  // 4: freshet.v1.CompleteReleaseRequest
-	(*CompleteReleaseResponse)(nil), // 5: freshet.v1.CompleteReleaseResponse
-	(*PromoteReleaseRequest)(nil),   // 6: freshet.v1.PromoteReleaseRequest
-	(*PromoteReleaseResponse)(nil),  // 7: freshet.v1.PromoteReleaseResponse
-	(*RetireReleaseRequest)(nil),    // 8: freshet.v1.RetireReleaseRequest
-	(*RetireReleaseResponse)(nil),   // 9: freshet.v1.RetireReleaseResponse
-	(*ReleaseStatus)(nil),           // 10: freshet.v1.ReleaseStatus
-	(*RegionRelease)(nil),           // 11: freshet.v1.RegionRelease
-	(*Table)(nil),                   // 12: freshet.v1.Table
-	(ReleaseState)(0),               // 13: freshet.v1.ReleaseState
+	(LoadedTable_Outcome)(0),        // 0: freshet.v1.LoadedTable.Outcome
+	(Receipt_State)(0),              // 1: freshet.v1.Receipt.State
+	(*CreateReleaseRequest)(nil),    // 2: freshet.v1.CreateReleaseRequest
+	(*CreateReleaseResponse)(nil),   // 3: freshet.v1.CreateReleaseResponse
+	(*RecordLoadRequest)(nil),       // 4: freshet.v1.RecordLoadRequest
+	(*LoadedTable)(nil),             // 5: freshet.v1.LoadedTable
+	(*RecordLoadResponse)(nil),      // 6: freshet.v1.RecordLoadResponse
+	(*ListReceiptsRequest)(nil),     // 7: freshet.v1.ListReceiptsRequest
+	(*ListReceiptsResponse)(nil),    // 8: freshet.v1.ListReceiptsResponse
+	(*Receipt)(nil),                 // 9: freshet.v1.Receipt
+	(*CompleteReleaseRequest)(nil),  // 10: freshet.v1.CompleteReleaseRequest
+	(*CompleteReleaseResponse)(nil), // 11: freshet.v1.CompleteReleaseResponse
+	(*PromoteReleaseRequest)(nil),   // 12: freshet.v1.PromoteReleaseRequest
+	(*PromoteReleaseResponse)(nil),  // 13: freshet.v1.PromoteReleaseResponse
+	(*RetireReleaseRequest)(nil),    // 14: freshet.v1.RetireReleaseRequest
+	(*RetireReleaseResponse)(nil),   // 15: freshet.v1.RetireReleaseResponse
+	(*ReleaseStatus)(nil),           // 16: freshet.v1.ReleaseStatus
+	(*RegionRelease)(nil),           // 17: freshet.v1.RegionRelease
+	nil,                             // 18: freshet.v1.RecordLoadRequest.DetailsEntry
+	nil,                             // 19: freshet.v1.ListReceiptsResponse.ReceiptsEntry
+	(*Table)(nil),                   // 20: freshet.v1.Table
+	(*timestamppb.Timestamp)(nil),   // 21: google.protobuf.Timestamp
+	(ReleaseState)(0),               // 22: freshet.v1.ReleaseState
 }
 var file_freshet_v1_release_proto_depIdxs = []int32{
-	12, // 0: freshet.v1.CreateReleaseRequest.tables:type_name -> freshet.v1.Table
-	13, // 1: freshet.v1.ReleaseStatus.state:type_name -> freshet.v1.ReleaseState
-	11, // 2: freshet.v1.ReleaseStatus.regions:type_name -> freshet.v1.RegionRelease
-	0,  // 3: freshet.v1.ReleaseService.CreateRelease:input_type -> freshet.v1.CreateReleaseRequest
-	2,  // 4: freshet.v1.ReleaseService.RecordLoad:input_type -> freshet.v1.RecordLoadRequest
-	4,  // 5: freshet.v1.ReleaseService.CompleteRelease:input_type -> freshet.v1.CompleteReleaseRequest
-	6,  // 6: freshet.v1.ReleaseService.PromoteRelease:input_type -> freshet.v1.PromoteReleaseRequest
-	8,  // 7: freshet.v1.ReleaseService.RetireRelease:input_type -> freshet.v1.RetireReleaseRequest
-	1,  // 8: freshet.v1.ReleaseService.CreateRelease:output_type -> freshet.v1.CreateReleaseResponse
-	3,  // 9: freshet.v1.ReleaseService.RecordLoad:output_type -> freshet.v1.RecordLoadResponse
-	5,  // 10: freshet.v1.ReleaseService.CompleteRelease:output_type -> freshet.v1.CompleteReleaseResponse
-	7,  // 11: freshet.v1.ReleaseService.PromoteRelease:output_type -> freshet.v1.PromoteReleaseResponse
-	9,  // 12: freshet.v1.ReleaseService.RetireRelease:output_type -> freshet.v1.RetireReleaseResponse
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	20, // 0: freshet.v1.CreateReleaseRequest.tables:type_name -> freshet.v1.Table
+	18, // 1: freshet.v1.RecordLoadRequest.details:type_name -> freshet.v1.RecordLoadRequest.DetailsEntry
+	0,  // 2: freshet.v1.LoadedTable.outcome:type_name -> freshet.v1.LoadedTable.Outcome
+	21, // 3: freshet.v1.ListReceiptsRequest.at:type_name -> google.protobuf.Timestamp
+	19, // 4: freshet.v1.ListReceiptsResponse.receipts:type_name -> freshet.v1.ListReceiptsResponse.ReceiptsEntry
+	1,  // 5: freshet.v1.Receipt.state:type_name -> freshet.v1.Receipt.State
+	22, // 6: freshet.v1.ReleaseStatus.state:type_name -> freshet.v1.ReleaseState
+	17, // 7: freshet.v1.ReleaseStatus.regions:type_name -> freshet.v1.RegionRelease
+	5,  // 8: freshet.v1.RecordLoadRequest.DetailsEntry.value:type_name -> freshet.v1.LoadedTable
+	9,  // 9: freshet.v1.ListReceiptsResponse.ReceiptsEntry.value:type_name -> freshet.v1.Receipt
+	2,  // 10: freshet.v1.ReleaseService.CreateRelease:input_type -> freshet.v1.CreateReleaseRequest
+	4,  // 11: freshet.v1.ReleaseService.RecordLoad:input_type -> freshet.v1.RecordLoadRequest
+	7,  // 12: freshet.v1.ReleaseService.ListReceipts:input_type -> freshet.v1.ListReceiptsRequest
+	10, // 13: freshet.v1.ReleaseService.CompleteRelease:input_type -> freshet.v1.CompleteReleaseRequest
+	12, // 14: freshet.v1.ReleaseService.PromoteRelease:input_type -> freshet.v1.PromoteReleaseRequest
+	14, // 15: freshet.v1.ReleaseService.RetireRelease:input_type -> freshet.v1.RetireReleaseRequest
+	3,  // 16: freshet.v1.ReleaseService.CreateRelease:output_type -> freshet.v1.CreateReleaseResponse
+	6,  // 17: freshet.v1.ReleaseService.RecordLoad:output_type -> freshet.v1.RecordLoadResponse
+	8,  // 18: freshet.v1.ReleaseService.ListReceipts:output_type -> freshet.v1.ListReceiptsResponse
+	11, // 19: freshet.v1.ReleaseService.CompleteRelease:output_type -> freshet.v1.CompleteReleaseResponse
+	13, // 20: freshet.v1.ReleaseService.PromoteRelease:output_type -> freshet.v1.PromoteReleaseResponse
+	15, // 21: freshet.v1.ReleaseService.RetireRelease:output_type -> freshet.v1.RetireReleaseResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_release_proto_init() }
@@ -925,13 +1433,14 @@ func file_freshet_v1_release_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_release_proto_rawDesc), len(file_freshet_v1_release_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_freshet_v1_release_proto_goTypes,
 		DependencyIndexes: file_freshet_v1_release_proto_depIdxs,
+		EnumInfos:         file_freshet_v1_release_proto_enumTypes,
 		MessageInfos:      file_freshet_v1_release_proto_msgTypes,
 	}.Build()
 	File_freshet_v1_release_proto = out.File

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	ReleaseService_CreateRelease_FullMethodName   = "/freshet.v1.ReleaseService/CreateRelease"
 	ReleaseService_RecordLoad_FullMethodName      = "/freshet.v1.ReleaseService/RecordLoad"
+	ReleaseService_ListReceipts_FullMethodName    = "/freshet.v1.ReleaseService/ListReceipts"
 	ReleaseService_CompleteRelease_FullMethodName = "/freshet.v1.ReleaseService/CompleteRelease"
 	ReleaseService_PromoteRelease_FullMethodName  = "/freshet.v1.ReleaseService/PromoteRelease"
 	ReleaseService_RetireRelease_FullMethodName   = "/freshet.v1.ReleaseService/RetireRelease"
@@ -36,8 +37,11 @@ const (
 type ReleaseServiceClient interface {
 	// CreateRelease adds a release with empty tables, named like "items@v2".
 	CreateRelease(ctx context.Context, in *CreateReleaseRequest, opts ...grpc.CallOption) (*CreateReleaseResponse, error)
-	// RecordLoad says that an import begins, or has finished. In between, its releases are neither completed nor promoted.
+	// RecordLoad opens tables before a load's first row, and gives them a receipt after its last. While a table is open its
+	// release is neither completed nor promoted. If it was empty and had no receipt, hosts refuse its lookups too.
 	RecordLoad(ctx context.Context, in *RecordLoadRequest, opts ...grpc.CallOption) (*RecordLoadResponse, error)
+	// ListReceipts says of tables whether they are whole. It goes to the leader of the group that it names.
+	ListReceipts(ctx context.Context, in *ListReceiptsRequest, opts ...grpc.CallOption) (*ListReceiptsResponse, error)
 	// CompleteRelease says that all of a release's rows have been published. Training may go on.
 	CompleteRelease(ctx context.Context, in *CompleteReleaseRequest, opts ...grpc.CallOption) (*CompleteReleaseResponse, error)
 	// PromoteRelease makes a release live.
@@ -68,6 +72,16 @@ func (c *releaseServiceClient) RecordLoad(ctx context.Context, in *RecordLoadReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecordLoadResponse)
 	err := c.cc.Invoke(ctx, ReleaseService_RecordLoad_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *releaseServiceClient) ListReceipts(ctx context.Context, in *ListReceiptsRequest, opts ...grpc.CallOption) (*ListReceiptsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReceiptsResponse)
+	err := c.cc.Invoke(ctx, ReleaseService_ListReceipts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -114,8 +128,11 @@ func (c *releaseServiceClient) RetireRelease(ctx context.Context, in *RetireRele
 type ReleaseServiceServer interface {
 	// CreateRelease adds a release with empty tables, named like "items@v2".
 	CreateRelease(context.Context, *CreateReleaseRequest) (*CreateReleaseResponse, error)
-	// RecordLoad says that an import begins, or has finished. In between, its releases are neither completed nor promoted.
+	// RecordLoad opens tables before a load's first row, and gives them a receipt after its last. While a table is open its
+	// release is neither completed nor promoted. If it was empty and had no receipt, hosts refuse its lookups too.
 	RecordLoad(context.Context, *RecordLoadRequest) (*RecordLoadResponse, error)
+	// ListReceipts says of tables whether they are whole. It goes to the leader of the group that it names.
+	ListReceipts(context.Context, *ListReceiptsRequest) (*ListReceiptsResponse, error)
 	// CompleteRelease says that all of a release's rows have been published. Training may go on.
 	CompleteRelease(context.Context, *CompleteReleaseRequest) (*CompleteReleaseResponse, error)
 	// PromoteRelease makes a release live.
@@ -137,6 +154,9 @@ func (UnimplementedReleaseServiceServer) CreateRelease(context.Context, *CreateR
 }
 func (UnimplementedReleaseServiceServer) RecordLoad(context.Context, *RecordLoadRequest) (*RecordLoadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecordLoad not implemented")
+}
+func (UnimplementedReleaseServiceServer) ListReceipts(context.Context, *ListReceiptsRequest) (*ListReceiptsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListReceipts not implemented")
 }
 func (UnimplementedReleaseServiceServer) CompleteRelease(context.Context, *CompleteReleaseRequest) (*CompleteReleaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompleteRelease not implemented")
@@ -200,6 +220,24 @@ func _ReleaseService_RecordLoad_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReleaseServiceServer).RecordLoad(ctx, req.(*RecordLoadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ReleaseService_ListReceipts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListReceiptsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReleaseServiceServer).ListReceipts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReleaseService_ListReceipts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReleaseServiceServer).ListReceipts(ctx, req.(*ListReceiptsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -272,6 +310,10 @@ var ReleaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecordLoad",
 			Handler:    _ReleaseService_RecordLoad_Handler,
+		},
+		{
+			MethodName: "ListReceipts",
+			Handler:    _ReleaseService_ListReceipts_Handler,
 		},
 		{
 			MethodName: "CompleteRelease",

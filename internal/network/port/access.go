@@ -45,8 +45,9 @@ var access = map[string]roles{
 	"/freshet.v1.PublishService/PublishToNode":  forwarders,
 	"/freshet.v1.PublishService/WatchLeaders":   slices.Concat(forwarders, roles{trust.Monitor}),
 
-	"/freshet.v1.BulkService/Reserve":       forwarders,
-	"/freshet.v1.ReleaseService/RecordLoad": forwarders,
+	"/freshet.v1.BulkService/Reserve":         forwarders,
+	"/freshet.v1.ReleaseService/RecordLoad":   forwarders,
+	"/freshet.v1.ReleaseService/ListReceipts": forwarders,
 
 	"/freshet.v1.WriterService/ReportMirror": publishers,
 

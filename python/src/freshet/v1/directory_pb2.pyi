@@ -148,20 +148,24 @@ class Site(_message.Message):
     def __init__(self, name: _Optional[str] = ..., networks: _Optional[_Iterable[str]] = ..., subnets: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Table(_message.Message):
-    __slots__ = ("name", "format", "dimension", "retired", "precision", "grid")
+    __slots__ = ("name", "format", "dimension", "retired", "precision", "grid", "loading", "options")
     NAME_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     RETIRED_FIELD_NUMBER: _ClassVar[int]
     PRECISION_FIELD_NUMBER: _ClassVar[int]
     GRID_FIELD_NUMBER: _ClassVar[int]
+    LOADING_FIELD_NUMBER: _ClassVar[int]
+    OPTIONS_FIELD_NUMBER: _ClassVar[int]
     name: str
     format: Format
     dimension: int
     retired: bool
     precision: Precision
     grid: Grid
-    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ..., retired: bool = ..., precision: _Optional[_Union[Precision, str]] = ..., grid: _Optional[_Union[Grid, _Mapping]] = ...) -> None: ...
+    loading: bool
+    options: bytes
+    def __init__(self, name: _Optional[str] = ..., format: _Optional[_Union[Format, str]] = ..., dimension: _Optional[int] = ..., retired: bool = ..., precision: _Optional[_Union[Precision, str]] = ..., grid: _Optional[_Union[Grid, _Mapping]] = ..., loading: bool = ..., options: _Optional[bytes] = ...) -> None: ...
 
 class Grid(_message.Message):
     __slots__ = ("step", "finer_share", "has_ttl")
