@@ -52,4 +52,4 @@ Counting to the relay's answer would have let a slow answer through. The price i
 |---|---|
 | Five tests in `status` of hosts that hold a switch back (`TestAHostThatIsCutOffBetweenTwoCompletionsHoldsASwitchBack...`, `TestAHostThatHasMissedARollback...`, `TestADeadHostThatHadTheLastFilling...`, `TestARestartedRelayHoldsARefilledRelease...`), and their three mutants | They tested the deleted mechanism. `TestAHostThatIsCutOffBetweenTwoCompletionsServesNoPartAfterTheSwitch` checks the promise on real processes, with no bound and with restarted relays. At `cce6a6c3` the host answered "found [true false]". |
 | `TestARegionThatIsPutBackWaitsForNoImportAndNoLoadingRelease`, `TestARegionThatIsPutBackWaitsForNoImportOfTheNextRelease` | They demanded a refusal. They now demand that the region gets the live release and keeps the pending one. |
-| `TestAHostsWordOnReleasesStandsOnlyUntilARelayKnows` | The relay is asked 10 s later. Asked at once, it was the case of bug 559. |
+| `TestAHostsWordOnReleasesStandsOnlyUntilARelayKnows`, `test_a_new_reader_believes_a_ready_host_until_a_relay_knows_the_live_release` | The relay is asked once the 10 s have passed. Asked at once, it was the case of bug 559. |

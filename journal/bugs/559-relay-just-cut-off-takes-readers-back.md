@@ -1,7 +1,7 @@
 # A relay that has just been cut off takes readers back to the old release
 
-**Open.** Found by a model that checked a record of clients' requests. It lasted about 2 s.
+**Fixed.** Found by a model that checked a record of clients' requests. It lasted about 2 s.
 
 - **Cause.** A relay's word overrules a host's, and a relay vouches for 5 s after it is cut off.
-- **To try.** Let a lower revision overrule a host's only once that is over 5 s old. There was no time.
-- **Test.** `TestARelayThatHasJustBeenCutOffTakesNoReaderBack` is expected to fail.
+- **Fix.** A lower revision overrules a host's only if the relay was asked 10 s after the host answered: see [switches](../switches.md).
+- **Test.** `TestARelayThatHasJustBeenCutOffTakesNoReaderBack`, and in Python `test_a_relay_overrules_a_host_only_once_it_cannot_have_missed_the_switch`.

@@ -56,7 +56,9 @@ func TestARegionThatIsPutBackBesideAPendingSwitchWaitsForItsRows(t *testing.T) {
 		return errors.Join(e.Create(partition.BaseModel, "v3", narrowItems, 0), e.Promote("v3", "europe", false, true))
 	})
 	checkAsia(t, c, "", "v3")
-	checkAsia(t, edited(t, c, func(e Edit) error { e.SwitchWhereReady(func(string, string) bool { return false }); return nil }), "", "v3")
+	if unready, _ := c.Edit(0, func(e Edit) error { e.SwitchWhereReady(func(string, string) bool { return false }); return nil }); unready != c {
+		t.Errorf("asia has switched before it is ready: %+v", unready.Switches)
+	}
 	c = onceAllHaveArrived(t, c)
 	checkAsia(t, c, "v2", "v3")
 	c = edited(t, c, func(e Edit) error { return e.Complete("v3", []row.Version{1 << 50}) })

@@ -141,7 +141,7 @@ def live_at(revision, name):
 
 
 @pytest.mark.parametrize("on_disk", [{}, live_at(8, "base")], ids=["before the release", "before the switch"])
-def test_a_new_reader_believes_a_ready_host_until_a_relay_knows_the_live_release(answers, on_disk):
+def test_a_new_reader_believes_a_ready_host_until_a_relay_knows_the_live_release(answers, on_disk, monkeypatch):
     tables = [{"name": "items@v2", "format": "FORMAT_FP32", "dimension": 4}]
     answers[OLD] = listing(HOST, ready=True, releases_unconfirmed=True, **on_disk)
     answers[HOST] = listing(HOST, ready=True, role="ROLE_HOST", tables=tables, **live_at(99, "v2"))
@@ -150,6 +150,8 @@ def test_a_new_reader_believes_a_ready_host_until_a_relay_knows_the_live_release
             assert routes.releases.live == "v2"
             assert "items@v2" in routes.tables
         answers[OLD] = listing(HOST, ready=True, **live_at(10, "v3"))
+        assert discovery.refresh(1).releases.live == "v2"  # The relay may have been cut off just before a switch.
+        monkeypatch.setattr("freshet.releases.SETTLING_TIME", 0)
         assert discovery.refresh(1).releases.live == "v3"
 
 
