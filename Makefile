@@ -6,7 +6,7 @@ GENERATED = $(shell find . -name '*.pb.go' | sort)
 PLATFORMS = linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 VERSION = $(shell tools/version)
 PIN = ../.venv/bin/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate --custom-compile-command 'make pin'
-PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup bulk publish table writers)
+PROTOC = .venv/bin/python -m grpc_tools.protoc -I api $(patsubst %,freshet/v1/%.proto,directory lookup bulk publish release table writers)
 MYPY = .venv/bin/mypy --config-file python/pyproject.toml
 INSTALL = .venv/bin/uv pip install --quiet --python .venv --no-deps
 

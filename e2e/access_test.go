@@ -105,6 +105,8 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 			{origin, "v1.BulkService/Reserve", "trainer operator origin"},
 			{origin, "v1.ReleaseService/RecordLoad", "trainer operator origin"},
 			{origin, "v1.ReleaseService/ListReceipts", "trainer operator origin"},
+			{origin, "v1.ReleaseService/FindTerm", "origin"},
+			{origin, "v1.ReleaseService/RecordRescue", "origin"},
 			{origin, "v1.TableService/ListTables", "trainer operator"},
 			{origin, "v1.TableService/Drop", "operator"},
 			{origin, "v1.TableService/Expire", "operator"},

@@ -427,7 +427,9 @@ type LoadedTable struct {
 	// With finished: at most 256 bytes for the receipt to carry. Readers find them in Table.options.
 	Options []byte `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	// For an import that has finished.
-	Outcome       LoadedTable_Outcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=freshet.v1.LoadedTable_Outcome" json:"outcome,omitempty"`
+	Outcome LoadedTable_Outcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=freshet.v1.LoadedTable_Outcome" json:"outcome,omitempty"`
+	// For a trainer: a hash of the weights that this part had before any training. Zero leaves the recorded one as it is.
+	FirstWeights  uint32 `protobuf:"fixed32,5,opt,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *LoadedTable) GetOutcome() LoadedTable_Outcome {
 		return x.Outcome
 	}
 	return LoadedTable_OUTCOME_UNSPECIFIED
+}
+
+func (x *LoadedTable) GetFirstWeights() uint32 {
+	if x != nil {
+		return x.FirstWeights
+	}
+	return 0
 }
 
 type RecordLoadResponse struct {
@@ -658,7 +667,9 @@ type Receipt struct {
 	// Before then it may have lacked rows, whatever receipt it had.
 	WholeSince []uint64 `protobuf:"fixed64,5,rep,packed,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
 	// Unless the table is whole or has no record: why it is open now, in words.
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The last LoadedTable.first_weights of each part that has given any. Only group 0 has them.
+	FirstWeights  []uint32 `protobuf:"fixed32,7,rep,packed,name=first_weights,json=firstWeights,proto3" json:"first_weights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +746,231 @@ func (x *Receipt) GetReason() string {
 	return ""
 }
 
+func (x *Receipt) GetFirstWeights() []uint32 {
+	if x != nil {
+		return x.FirstWeights
+	}
+	return nil
+}
+
+type FindTermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Version       uint64                 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindTermRequest) Reset() {
+	*x = FindTermRequest{}
+	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindTermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindTermRequest) ProtoMessage() {}
+
+func (x *FindTermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindTermRequest.ProtoReflect.Descriptor instead.
+func (*FindTermRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindTermRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *FindTermRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type FindTermResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindTermResponse) Reset() {
+	*x = FindTermResponse{}
+	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindTermResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindTermResponse) ProtoMessage() {}
+
+func (x *FindTermResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindTermResponse.ProtoReflect.Descriptor instead.
+func (*FindTermResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindTermResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type RecordRescueRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The tables of which the group may lack the last load's rows, and those of which it may lack rows that hosts must have.
+	Broken     []string `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`
+	Unservable []string `protobuf:"bytes,3,rep,name=unservable,proto3" json:"unservable,omitempty"`
+	// The receipts' points that only a salvage proves. From now on this version of the group, under this term, proves them too.
+	Salvaged      []uint64 `protobuf:"fixed64,4,rep,packed,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Version       uint64   `protobuf:"fixed64,5,opt,name=version,proto3" json:"version,omitempty"`
+	Term          uint64   `protobuf:"fixed64,6,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRescueRequest) Reset() {
+	*x = RecordRescueRequest{}
+	mi := &file_freshet_v1_release_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRescueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRescueRequest) ProtoMessage() {}
+
+func (x *RecordRescueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRescueRequest.ProtoReflect.Descriptor instead.
+func (*RecordRescueRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecordRescueRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RecordRescueRequest) GetBroken() []string {
+	if x != nil {
+		return x.Broken
+	}
+	return nil
+}
+
+func (x *RecordRescueRequest) GetUnservable() []string {
+	if x != nil {
+		return x.Unservable
+	}
+	return nil
+}
+
+func (x *RecordRescueRequest) GetSalvaged() []uint64 {
+	if x != nil {
+		return x.Salvaged
+	}
+	return nil
+}
+
+func (x *RecordRescueRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecordRescueRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type RecordRescueResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRescueResponse) Reset() {
+	*x = RecordRescueResponse{}
+	mi := &file_freshet_v1_release_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRescueResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRescueResponse) ProtoMessage() {}
+
+func (x *RecordRescueResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_release_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRescueResponse.ProtoReflect.Descriptor instead.
+func (*RecordRescueResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{11}
+}
+
 type CompleteReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -746,7 +982,7 @@ type CompleteReleaseRequest struct {
 
 func (x *CompleteReleaseRequest) Reset() {
 	*x = CompleteReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	mi := &file_freshet_v1_release_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +994,7 @@ func (x *CompleteReleaseRequest) String() string {
 func (*CompleteReleaseRequest) ProtoMessage() {}
 
 func (x *CompleteReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[8]
+	mi := &file_freshet_v1_release_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +1007,7 @@ func (x *CompleteReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReleaseRequest.ProtoReflect.Descriptor instead.
 func (*CompleteReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompleteReleaseRequest) GetName() string {
@@ -796,7 +1032,7 @@ type CompleteReleaseResponse struct {
 
 func (x *CompleteReleaseResponse) Reset() {
 	*x = CompleteReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	mi := &file_freshet_v1_release_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1044,7 @@ func (x *CompleteReleaseResponse) String() string {
 func (*CompleteReleaseResponse) ProtoMessage() {}
 
 func (x *CompleteReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[9]
+	mi := &file_freshet_v1_release_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1057,7 @@ func (x *CompleteReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReleaseResponse.ProtoReflect.Descriptor instead.
 func (*CompleteReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{13}
 }
 
 type PromoteReleaseRequest struct {
@@ -839,7 +1075,7 @@ type PromoteReleaseRequest struct {
 
 func (x *PromoteReleaseRequest) Reset() {
 	*x = PromoteReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[10]
+	mi := &file_freshet_v1_release_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1087,7 @@ func (x *PromoteReleaseRequest) String() string {
 func (*PromoteReleaseRequest) ProtoMessage() {}
 
 func (x *PromoteReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[10]
+	mi := &file_freshet_v1_release_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1100,7 @@ func (x *PromoteReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteReleaseRequest.ProtoReflect.Descriptor instead.
 func (*PromoteReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PromoteReleaseRequest) GetName() string {
@@ -906,7 +1142,7 @@ type PromoteReleaseResponse struct {
 
 func (x *PromoteReleaseResponse) Reset() {
 	*x = PromoteReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[11]
+	mi := &file_freshet_v1_release_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1154,7 @@ func (x *PromoteReleaseResponse) String() string {
 func (*PromoteReleaseResponse) ProtoMessage() {}
 
 func (x *PromoteReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[11]
+	mi := &file_freshet_v1_release_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1167,7 @@ func (x *PromoteReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteReleaseResponse.ProtoReflect.Descriptor instead.
 func (*PromoteReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PromoteReleaseResponse) GetLiveIn() []string {
@@ -963,7 +1199,7 @@ type RetireReleaseRequest struct {
 
 func (x *RetireReleaseRequest) Reset() {
 	*x = RetireReleaseRequest{}
-	mi := &file_freshet_v1_release_proto_msgTypes[12]
+	mi := &file_freshet_v1_release_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1211,7 @@ func (x *RetireReleaseRequest) String() string {
 func (*RetireReleaseRequest) ProtoMessage() {}
 
 func (x *RetireReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[12]
+	mi := &file_freshet_v1_release_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1224,7 @@ func (x *RetireReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReleaseRequest.ProtoReflect.Descriptor instead.
 func (*RetireReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetireReleaseRequest) GetName() string {
@@ -1029,7 +1265,7 @@ type RetireReleaseResponse struct {
 
 func (x *RetireReleaseResponse) Reset() {
 	*x = RetireReleaseResponse{}
-	mi := &file_freshet_v1_release_proto_msgTypes[13]
+	mi := &file_freshet_v1_release_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1277,7 @@ func (x *RetireReleaseResponse) String() string {
 func (*RetireReleaseResponse) ProtoMessage() {}
 
 func (x *RetireReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[13]
+	mi := &file_freshet_v1_release_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1290,7 @@ func (x *RetireReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireReleaseResponse.ProtoReflect.Descriptor instead.
 func (*RetireReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireReleaseResponse) GetTables() []string {
@@ -1077,7 +1313,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_freshet_v1_release_proto_msgTypes[14]
+	mi := &file_freshet_v1_release_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1325,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[14]
+	mi := &file_freshet_v1_release_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1338,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseStatus) GetName() string {
@@ -1156,7 +1392,7 @@ type RegionRelease struct {
 
 func (x *RegionRelease) Reset() {
 	*x = RegionRelease{}
-	mi := &file_freshet_v1_release_proto_msgTypes[15]
+	mi := &file_freshet_v1_release_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1404,7 @@ func (x *RegionRelease) String() string {
 func (*RegionRelease) ProtoMessage() {}
 
 func (x *RegionRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_release_proto_msgTypes[15]
+	mi := &file_freshet_v1_release_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1417,7 @@ func (x *RegionRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRelease.ProtoReflect.Descriptor instead.
 func (*RegionRelease) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_release_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_release_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegionRelease) GetRegion() string {
@@ -1272,12 +1508,13 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x05began\x18\t \x01(\x04R\x05began\x1aS\n" +
 	"\fDetailsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\x86\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.freshet.v1.LoadedTableR\x05value:\x028\x01\"\xab\x02\n" +
 	"\vLoadedTable\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x18\n" +
 	"\aoptions\x18\x03 \x01(\fR\aoptions\x129\n" +
-	"\aoutcome\x18\x04 \x01(\x0e2\x1f.freshet.v1.LoadedTable.OutcomeR\aoutcome\"x\n" +
+	"\aoutcome\x18\x04 \x01(\x0e2\x1f.freshet.v1.LoadedTable.OutcomeR\aoutcome\x12#\n" +
+	"\rfirst_weights\x18\x05 \x01(\aR\ffirstWeights\"x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OUTCOME_ONLY_THESE\x10\x01\x12\x14\n" +
@@ -1294,7 +1531,7 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\breceipts\x18\x01 \x03(\v2..freshet.v1.ListReceiptsResponse.ReceiptsEntryR\breceipts\x1aP\n" +
 	"\rReceiptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.freshet.v1.ReceiptR\x05value:\x028\x01\"\x9c\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.freshet.v1.ReceiptR\x05value:\x028\x01\"\xc1\x02\n" +
 	"\aReceipt\x12/\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x19.freshet.v1.Receipt.StateR\x05state\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
@@ -1302,13 +1539,29 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\aoptions\x18\x04 \x01(\fR\aoptions\x12\x1f\n" +
 	"\vwhole_since\x18\x05 \x03(\x06R\n" +
 	"wholeSince\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"U\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12#\n" +
+	"\rfirst_weights\x18\a \x03(\aR\ffirstWeights\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATE_FIRST_LOAD\x10\x01\x12\x0e\n" +
 	"\n" +
 	"STATE_OPEN\x10\x02\x12\x0f\n" +
-	"\vSTATE_WHOLE\x10\x03\"B\n" +
+	"\vSTATE_WHOLE\x10\x03\"A\n" +
+	"\x0fFindTermRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"&\n" +
+	"\x10FindTermResponse\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x06R\x04term\"\xad\x01\n" +
+	"\x13RecordRescueRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06broken\x18\x02 \x03(\tR\x06broken\x12\x1e\n" +
+	"\n" +
+	"unservable\x18\x03 \x03(\tR\n" +
+	"unservable\x12\x1a\n" +
+	"\bsalvaged\x18\x04 \x03(\x06R\bsalvaged\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x06R\aversion\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x06R\x04term\"\x16\n" +
+	"\x14RecordRescueResponse\"B\n" +
 	"\x16CompleteReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x19\n" +
@@ -1342,12 +1595,14 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\x04read\x18\x05 \x01(\bR\x04read\x12\x16\n" +
 	"\x06silent\x18\x06 \x01(\bR\x06silent\x12!\n" +
 	"\fread_unnamed\x18\a \x01(\bR\vreadUnnamed\x12\x1a\n" +
-	"\brevision\x18\b \x01(\x04R\brevision2\x91\x04\n" +
+	"\brevision\x18\b \x01(\x04R\brevision2\xab\x05\n" +
 	"\x0eReleaseService\x12T\n" +
 	"\rCreateRelease\x12 .freshet.v1.CreateReleaseRequest\x1a!.freshet.v1.CreateReleaseResponse\x12K\n" +
 	"\n" +
 	"RecordLoad\x12\x1d.freshet.v1.RecordLoadRequest\x1a\x1e.freshet.v1.RecordLoadResponse\x12Q\n" +
-	"\fListReceipts\x12\x1f.freshet.v1.ListReceiptsRequest\x1a .freshet.v1.ListReceiptsResponse\x12Z\n" +
+	"\fListReceipts\x12\x1f.freshet.v1.ListReceiptsRequest\x1a .freshet.v1.ListReceiptsResponse\x12E\n" +
+	"\bFindTerm\x12\x1b.freshet.v1.FindTermRequest\x1a\x1c.freshet.v1.FindTermResponse\x12Q\n" +
+	"\fRecordRescue\x12\x1f.freshet.v1.RecordRescueRequest\x1a .freshet.v1.RecordRescueResponse\x12Z\n" +
 	"\x0fCompleteRelease\x12\".freshet.v1.CompleteReleaseRequest\x1a#.freshet.v1.CompleteReleaseResponse\x12W\n" +
 	"\x0ePromoteRelease\x12!.freshet.v1.PromoteReleaseRequest\x1a\".freshet.v1.PromoteReleaseResponse\x12T\n" +
 	"\rRetireRelease\x12 .freshet.v1.RetireReleaseRequest\x1a!.freshet.v1.RetireReleaseResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
@@ -1365,7 +1620,7 @@ func file_freshet_v1_release_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_release_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_freshet_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_freshet_v1_release_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_freshet_v1_release_proto_goTypes = []any{
 	(LoadedTable_Outcome)(0),        // 0: freshet.v1.LoadedTable.Outcome
 	(Receipt_State)(0),              // 1: freshet.v1.Receipt.State
@@ -1377,45 +1632,53 @@ var file_freshet_v1_release_proto_goTypes = []any{
 	(*ListReceiptsRequest)(nil),     // 7: freshet.v1.ListReceiptsRequest
 	(*ListReceiptsResponse)(nil),    // 8: freshet.v1.ListReceiptsResponse
 	(*Receipt)(nil),                 // 9: freshet.v1.Receipt
-	(*CompleteReleaseRequest)(nil),  // 10: freshet.v1.CompleteReleaseRequest
-	(*CompleteReleaseResponse)(nil), // 11: freshet.v1.CompleteReleaseResponse
-	(*PromoteReleaseRequest)(nil),   // 12: freshet.v1.PromoteReleaseRequest
-	(*PromoteReleaseResponse)(nil),  // 13: freshet.v1.PromoteReleaseResponse
-	(*RetireReleaseRequest)(nil),    // 14: freshet.v1.RetireReleaseRequest
-	(*RetireReleaseResponse)(nil),   // 15: freshet.v1.RetireReleaseResponse
-	(*ReleaseStatus)(nil),           // 16: freshet.v1.ReleaseStatus
-	(*RegionRelease)(nil),           // 17: freshet.v1.RegionRelease
-	nil,                             // 18: freshet.v1.RecordLoadRequest.DetailsEntry
-	nil,                             // 19: freshet.v1.ListReceiptsResponse.ReceiptsEntry
-	(*Table)(nil),                   // 20: freshet.v1.Table
-	(*timestamppb.Timestamp)(nil),   // 21: google.protobuf.Timestamp
-	(ReleaseState)(0),               // 22: freshet.v1.ReleaseState
+	(*FindTermRequest)(nil),         // 10: freshet.v1.FindTermRequest
+	(*FindTermResponse)(nil),        // 11: freshet.v1.FindTermResponse
+	(*RecordRescueRequest)(nil),     // 12: freshet.v1.RecordRescueRequest
+	(*RecordRescueResponse)(nil),    // 13: freshet.v1.RecordRescueResponse
+	(*CompleteReleaseRequest)(nil),  // 14: freshet.v1.CompleteReleaseRequest
+	(*CompleteReleaseResponse)(nil), // 15: freshet.v1.CompleteReleaseResponse
+	(*PromoteReleaseRequest)(nil),   // 16: freshet.v1.PromoteReleaseRequest
+	(*PromoteReleaseResponse)(nil),  // 17: freshet.v1.PromoteReleaseResponse
+	(*RetireReleaseRequest)(nil),    // 18: freshet.v1.RetireReleaseRequest
+	(*RetireReleaseResponse)(nil),   // 19: freshet.v1.RetireReleaseResponse
+	(*ReleaseStatus)(nil),           // 20: freshet.v1.ReleaseStatus
+	(*RegionRelease)(nil),           // 21: freshet.v1.RegionRelease
+	nil,                             // 22: freshet.v1.RecordLoadRequest.DetailsEntry
+	nil,                             // 23: freshet.v1.ListReceiptsResponse.ReceiptsEntry
+	(*Table)(nil),                   // 24: freshet.v1.Table
+	(*timestamppb.Timestamp)(nil),   // 25: google.protobuf.Timestamp
+	(ReleaseState)(0),               // 26: freshet.v1.ReleaseState
 }
 var file_freshet_v1_release_proto_depIdxs = []int32{
-	20, // 0: freshet.v1.CreateReleaseRequest.tables:type_name -> freshet.v1.Table
-	18, // 1: freshet.v1.RecordLoadRequest.details:type_name -> freshet.v1.RecordLoadRequest.DetailsEntry
+	24, // 0: freshet.v1.CreateReleaseRequest.tables:type_name -> freshet.v1.Table
+	22, // 1: freshet.v1.RecordLoadRequest.details:type_name -> freshet.v1.RecordLoadRequest.DetailsEntry
 	0,  // 2: freshet.v1.LoadedTable.outcome:type_name -> freshet.v1.LoadedTable.Outcome
-	21, // 3: freshet.v1.ListReceiptsRequest.at:type_name -> google.protobuf.Timestamp
-	19, // 4: freshet.v1.ListReceiptsResponse.receipts:type_name -> freshet.v1.ListReceiptsResponse.ReceiptsEntry
+	25, // 3: freshet.v1.ListReceiptsRequest.at:type_name -> google.protobuf.Timestamp
+	23, // 4: freshet.v1.ListReceiptsResponse.receipts:type_name -> freshet.v1.ListReceiptsResponse.ReceiptsEntry
 	1,  // 5: freshet.v1.Receipt.state:type_name -> freshet.v1.Receipt.State
-	22, // 6: freshet.v1.ReleaseStatus.state:type_name -> freshet.v1.ReleaseState
-	17, // 7: freshet.v1.ReleaseStatus.regions:type_name -> freshet.v1.RegionRelease
+	26, // 6: freshet.v1.ReleaseStatus.state:type_name -> freshet.v1.ReleaseState
+	21, // 7: freshet.v1.ReleaseStatus.regions:type_name -> freshet.v1.RegionRelease
 	5,  // 8: freshet.v1.RecordLoadRequest.DetailsEntry.value:type_name -> freshet.v1.LoadedTable
 	9,  // 9: freshet.v1.ListReceiptsResponse.ReceiptsEntry.value:type_name -> freshet.v1.Receipt
 	2,  // 10: freshet.v1.ReleaseService.CreateRelease:input_type -> freshet.v1.CreateReleaseRequest
 	4,  // 11: freshet.v1.ReleaseService.RecordLoad:input_type -> freshet.v1.RecordLoadRequest
 	7,  // 12: freshet.v1.ReleaseService.ListReceipts:input_type -> freshet.v1.ListReceiptsRequest
-	10, // 13: freshet.v1.ReleaseService.CompleteRelease:input_type -> freshet.v1.CompleteReleaseRequest
-	12, // 14: freshet.v1.ReleaseService.PromoteRelease:input_type -> freshet.v1.PromoteReleaseRequest
-	14, // 15: freshet.v1.ReleaseService.RetireRelease:input_type -> freshet.v1.RetireReleaseRequest
-	3,  // 16: freshet.v1.ReleaseService.CreateRelease:output_type -> freshet.v1.CreateReleaseResponse
-	6,  // 17: freshet.v1.ReleaseService.RecordLoad:output_type -> freshet.v1.RecordLoadResponse
-	8,  // 18: freshet.v1.ReleaseService.ListReceipts:output_type -> freshet.v1.ListReceiptsResponse
-	11, // 19: freshet.v1.ReleaseService.CompleteRelease:output_type -> freshet.v1.CompleteReleaseResponse
-	13, // 20: freshet.v1.ReleaseService.PromoteRelease:output_type -> freshet.v1.PromoteReleaseResponse
-	15, // 21: freshet.v1.ReleaseService.RetireRelease:output_type -> freshet.v1.RetireReleaseResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
+	10, // 13: freshet.v1.ReleaseService.FindTerm:input_type -> freshet.v1.FindTermRequest
+	12, // 14: freshet.v1.ReleaseService.RecordRescue:input_type -> freshet.v1.RecordRescueRequest
+	14, // 15: freshet.v1.ReleaseService.CompleteRelease:input_type -> freshet.v1.CompleteReleaseRequest
+	16, // 16: freshet.v1.ReleaseService.PromoteRelease:input_type -> freshet.v1.PromoteReleaseRequest
+	18, // 17: freshet.v1.ReleaseService.RetireRelease:input_type -> freshet.v1.RetireReleaseRequest
+	3,  // 18: freshet.v1.ReleaseService.CreateRelease:output_type -> freshet.v1.CreateReleaseResponse
+	6,  // 19: freshet.v1.ReleaseService.RecordLoad:output_type -> freshet.v1.RecordLoadResponse
+	8,  // 20: freshet.v1.ReleaseService.ListReceipts:output_type -> freshet.v1.ListReceiptsResponse
+	11, // 21: freshet.v1.ReleaseService.FindTerm:output_type -> freshet.v1.FindTermResponse
+	13, // 22: freshet.v1.ReleaseService.RecordRescue:output_type -> freshet.v1.RecordRescueResponse
+	15, // 23: freshet.v1.ReleaseService.CompleteRelease:output_type -> freshet.v1.CompleteReleaseResponse
+	17, // 24: freshet.v1.ReleaseService.PromoteRelease:output_type -> freshet.v1.PromoteReleaseResponse
+	19, // 25: freshet.v1.ReleaseService.RetireRelease:output_type -> freshet.v1.RetireReleaseResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1434,7 +1697,7 @@ func file_freshet_v1_release_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_release_proto_rawDesc), len(file_freshet_v1_release_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,8 @@ const (
 	ReleaseService_CreateRelease_FullMethodName   = "/freshet.v1.ReleaseService/CreateRelease"
 	ReleaseService_RecordLoad_FullMethodName      = "/freshet.v1.ReleaseService/RecordLoad"
 	ReleaseService_ListReceipts_FullMethodName    = "/freshet.v1.ReleaseService/ListReceipts"
+	ReleaseService_FindTerm_FullMethodName        = "/freshet.v1.ReleaseService/FindTerm"
+	ReleaseService_RecordRescue_FullMethodName    = "/freshet.v1.ReleaseService/RecordRescue"
 	ReleaseService_CompleteRelease_FullMethodName = "/freshet.v1.ReleaseService/CompleteRelease"
 	ReleaseService_PromoteRelease_FullMethodName  = "/freshet.v1.ReleaseService/PromoteRelease"
 	ReleaseService_RetireRelease_FullMethodName   = "/freshet.v1.ReleaseService/RetireRelease"
@@ -42,6 +44,10 @@ type ReleaseServiceClient interface {
 	RecordLoad(ctx context.Context, in *RecordLoadRequest, opts ...grpc.CallOption) (*RecordLoadResponse, error)
 	// ListReceipts says of tables whether they are whole. It goes to the leader of the group that it names.
 	ListReceipts(ctx context.Context, in *ListReceiptsRequest, opts ...grpc.CallOption) (*ListReceiptsResponse, error)
+	// FindTerm is for origin nodes. It asks a group's leader which term issued a version.
+	FindTerm(ctx context.Context, in *FindTermRequest, opts ...grpc.CallOption) (*FindTermResponse, error)
+	// RecordRescue is for origin nodes. Before a group reopens, its leader says which receipts it could prove.
+	RecordRescue(ctx context.Context, in *RecordRescueRequest, opts ...grpc.CallOption) (*RecordRescueResponse, error)
 	// CompleteRelease says that all of a release's rows have been published. Training may go on.
 	CompleteRelease(ctx context.Context, in *CompleteReleaseRequest, opts ...grpc.CallOption) (*CompleteReleaseResponse, error)
 	// PromoteRelease makes a release live.
@@ -82,6 +88,26 @@ func (c *releaseServiceClient) ListReceipts(ctx context.Context, in *ListReceipt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListReceiptsResponse)
 	err := c.cc.Invoke(ctx, ReleaseService_ListReceipts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *releaseServiceClient) FindTerm(ctx context.Context, in *FindTermRequest, opts ...grpc.CallOption) (*FindTermResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindTermResponse)
+	err := c.cc.Invoke(ctx, ReleaseService_FindTerm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *releaseServiceClient) RecordRescue(ctx context.Context, in *RecordRescueRequest, opts ...grpc.CallOption) (*RecordRescueResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordRescueResponse)
+	err := c.cc.Invoke(ctx, ReleaseService_RecordRescue_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +159,10 @@ type ReleaseServiceServer interface {
 	RecordLoad(context.Context, *RecordLoadRequest) (*RecordLoadResponse, error)
 	// ListReceipts says of tables whether they are whole. It goes to the leader of the group that it names.
 	ListReceipts(context.Context, *ListReceiptsRequest) (*ListReceiptsResponse, error)
+	// FindTerm is for origin nodes. It asks a group's leader which term issued a version.
+	FindTerm(context.Context, *FindTermRequest) (*FindTermResponse, error)
+	// RecordRescue is for origin nodes. Before a group reopens, its leader says which receipts it could prove.
+	RecordRescue(context.Context, *RecordRescueRequest) (*RecordRescueResponse, error)
 	// CompleteRelease says that all of a release's rows have been published. Training may go on.
 	CompleteRelease(context.Context, *CompleteReleaseRequest) (*CompleteReleaseResponse, error)
 	// PromoteRelease makes a release live.
@@ -157,6 +187,12 @@ func (UnimplementedReleaseServiceServer) RecordLoad(context.Context, *RecordLoad
 }
 func (UnimplementedReleaseServiceServer) ListReceipts(context.Context, *ListReceiptsRequest) (*ListReceiptsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReceipts not implemented")
+}
+func (UnimplementedReleaseServiceServer) FindTerm(context.Context, *FindTermRequest) (*FindTermResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindTerm not implemented")
+}
+func (UnimplementedReleaseServiceServer) RecordRescue(context.Context, *RecordRescueRequest) (*RecordRescueResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordRescue not implemented")
 }
 func (UnimplementedReleaseServiceServer) CompleteRelease(context.Context, *CompleteReleaseRequest) (*CompleteReleaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompleteRelease not implemented")
@@ -242,6 +278,42 @@ func _ReleaseService_ListReceipts_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ReleaseService_FindTerm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindTermRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReleaseServiceServer).FindTerm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReleaseService_FindTerm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReleaseServiceServer).FindTerm(ctx, req.(*FindTermRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ReleaseService_RecordRescue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordRescueRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReleaseServiceServer).RecordRescue(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ReleaseService_RecordRescue_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReleaseServiceServer).RecordRescue(ctx, req.(*RecordRescueRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ReleaseService_CompleteRelease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CompleteReleaseRequest)
 	if err := dec(in); err != nil {
@@ -314,6 +386,14 @@ var ReleaseService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListReceipts",
 			Handler:    _ReleaseService_ListReceipts_Handler,
+		},
+		{
+			MethodName: "FindTerm",
+			Handler:    _ReleaseService_FindTerm_Handler,
+		},
+		{
+			MethodName: "RecordRescue",
+			Handler:    _ReleaseService_RecordRescue_Handler,
 		},
 		{
 			MethodName: "CompleteRelease",

@@ -48,6 +48,8 @@ var access = map[string]roles{
 	"/freshet.v1.BulkService/Reserve":         forwarders,
 	"/freshet.v1.ReleaseService/RecordLoad":   forwarders,
 	"/freshet.v1.ReleaseService/ListReceipts": forwarders,
+	"/freshet.v1.ReleaseService/FindTerm":     origins,
+	"/freshet.v1.ReleaseService/RecordRescue": origins,
 
 	"/freshet.v1.WriterService/ReportMirror": publishers,
 
