@@ -18,6 +18,10 @@ type Poll struct {
 	Files []*Catalog
 	// Held lists the tables of which some node holds rows.
 	Held []row.Table
+	// AllAnswered says that the nodes which answered have every partition between them.
+	AllAnswered bool
+	// OlderUnfinished lists the tables whose import group 0 had on record as unfinished before there were receipts.
+	OlderUnfinished []row.Table
 	// Evidence is for changes of relays. Its BoundPassed is not used.
 	Evidence placement.Evidence
 	// StageLasted has, by region, a time for which its change has been at the present stage.
@@ -61,14 +65,19 @@ func (c *Catalog) Amend(poll Poll) *Catalog {
 			parents = append(parents, lost)
 		}
 	}
+	isNew := c == nil && len(poll.Held) == 0
+	if !amended.Receipts.Upgraded && (isNew || poll.AllAnswered && poll.RescueOver) {
+		amended.upgradeReceipts(poll)
+	}
 	if len(parents) == 1 { // otherwise the poll's evidence is about other lists
 		amended.Relays, amended.Changes = c.amendRelays(poll, next)
 		amended.amendSwitches(c, poll)
-		if c.stamped() && maps.Equal(amended.Tables, c.Tables) && amended.Settings.equal(c.Settings) && maps.EqualFunc(amended.Switches, c.Switches, Switch.equal) {
+		if c.stamped() && amended.Receipts.Upgraded == c.Receipts.Upgraded && maps.Equal(amended.Tables, c.Tables) && amended.Settings.equal(c.Settings) && maps.EqualFunc(amended.Switches, c.Switches, Switch.equal) {
 			return c
 		}
 	}
 	amended.noteRemoved(parents)
+	amended.tidyReceipts()
 	amended.stamp(next, parents)
 	return amended
 }
@@ -82,6 +91,7 @@ func (c *Catalog) draft() *Catalog {
 	draft.Tables, draft.Relays, draft.Changes = copyOf(draft.Tables), copyOf(draft.Relays), copyOf(draft.Changes)
 	draft.Releases, draft.Switches = maps.Clone(draft.Releases), maps.Clone(draft.Switches)
 	draft.Models = maps.Clone(draft.Models)
+	draft.Receipts, draft.converted = draft.Receipts.draft(), false
 	return draft
 }
 

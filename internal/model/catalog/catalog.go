@@ -11,6 +11,7 @@ package catalog
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -43,6 +44,11 @@ type Catalog struct {
 	// Releases has each release by name, and Switches the live ones; see switchKey. Both are empty until a release or a model is added; see releases.go.
 	Releases map[string]Release `json:",omitempty"`
 	Switches map[string]Switch  `json:",omitempty"`
+	// Receipts says which tables are whole; see receipts.go.
+	Receipts Receipts
+
+	// converted is for WasConverted.
+	converted bool
 }
 
 // Settings are the parts of a catalog that can be changed.
@@ -177,6 +183,9 @@ func Decode(encoded []byte) (*Catalog, error) {
 		if !table.Valid() || !table.Named(name) {
 			return nil, fmt.Errorf("malformed catalog: %v cannot be table %q", table, name)
 		}
+	}
+	if slices.ContainsFunc(c.Receipts.Points, func(point Point) bool { return len(point.Versions) == 0 }) {
+		return nil, errors.New("malformed catalog: a receipt has no versions")
 	}
 	if err := c.checkModels(); err != nil {
 		return nil, fmt.Errorf("malformed catalog: %w", err)

@@ -21,6 +21,8 @@ const (
 	MaxReleaseName = 32
 	// MaxTableName is the length of the longest full name.
 	MaxTableName = 128
+	// maxEncodedBytes is the size beyond which no load begins. It leaves room in a frame for the receipts of those that are running.
+	maxEncodedBytes = 1800 << 10
 )
 
 var (
@@ -33,6 +35,8 @@ var (
 type Edit struct {
 	draft    *Catalog
 	revision uint64
+	// hadReleases is HasReleases of the catalog that is edited.
+	hadReleases bool
 }
 
 // Edit returns the catalog after a change, or c itself if that changes nothing. leastRevision is as in a Poll.
@@ -46,14 +50,22 @@ func (c *Catalog) Edit(leastRevision uint64, change func(Edit) error) (*Catalog,
 			before.Switches[switchKey(model, region)] = c.SwitchOf(model, region)
 		}
 	}
-	e := Edit{draft: before.draft(), revision: max(c.Revision+1, leastRevision)}
+	e := Edit{draft: before.draft(), revision: max(c.Revision+1, leastRevision), hadReleases: c.HasReleases()}
 	if err := change(e); err != nil {
 		return nil, err
 	}
 	if reflect.DeepEqual(e.draft, before) {
 		return c, nil
 	}
+	if len(e.draft.Releases) == 1 && !e.hadReleases {
+		e.draft.Releases, e.draft.Switches = nil, nil
+	}
+	e.draft.tidyReceipts()
+	e.draft.Receipts.mergePoints()
 	e.draft.stamp(e.revision, []*Catalog{c})
+	if size := len(e.draft.Encode()); size > maxEncodedBytes && len(e.draft.Receipts.Loads) > len(c.Receipts.Loads) {
+		return nil, fmt.Errorf("the record of tables and loads would take %d bytes, and may take %d: finish some loads, or load more tables in one", size, maxEncodedBytes)
+	}
 	return e.draft, nil
 }
 
@@ -126,43 +138,23 @@ func tablesIn(release string, shapes map[string]Shape) (map[string]row.Table, er
 	return tables, nil
 }
 
-// Complete records that the origin has all of a release. Each group's version must have been taken since.
+// Complete records that the origin has all of a release, and gives its tables a receipt. The point must have been taken since.
 // Hosts go on answering from a release that was complete already.
-func (e Edit) Complete(name string, versions []row.Version) error {
+func (e Edit) Complete(name string, point Point) error {
 	release, err := e.inUse(name)
-	if err = cmp.Or(err, release.checkLoaded(name)); err != nil {
+	if err = cmp.Or(err, e.draft.checkLoaded(name)); err != nil || slices.Equal(point.Versions, release.Versions) {
 		return err
 	}
-	switch {
-	case release.State == Loading:
-		release.State, release.Versions = Complete, versions
-	case !slices.Equal(versions, release.Versions):
-		release.Latest, release.Filled = versions, versions
+	if release.State == Loading {
+		release.State, release.Versions = Complete, point.Versions
+		e.update(name, release)
 	}
-	e.update(name, release)
-	return nil
-}
-
-// Void takes back that a release is complete, or that its import has finished, once an override may have lost some of its rows.
-// No host answers from it, and no region switches to it, until it is completed and promoted again.
-func (e Edit) Void(name string) error {
-	release, err := e.inUse(name)
-	if err != nil {
-		return err
-	}
-	if release.State == Loading && len(release.Written) > 0 {
-		release = release.withLoad(lostLoad)
-	}
-	e.update(name, release.loadingAgain())
-	e.callOffSwitchesTo(name)
+	e.vouchFor(name, point)
 	return nil
 }
 
 func (r Release) loadingAgain() Release {
-	if r.State == Complete {
-		r = r.withLoad(voidLoad)
-	}
-	r.State, r.Versions, r.Latest, r.Filled, r.Written = Loading, nil, nil, nil, nil
+	r.State, r.Versions, r.Written = Loading, nil, nil
 	return r
 }
 
@@ -202,8 +194,8 @@ func (e Edit) Promote(name, region string, ready, orLater bool) error {
 		wanted.Live, wanted.Versions, wanted.Next = name, release.Later(), ""
 	case orLater:
 		wanted.Next = name
-	case len(release.Loads) > 0:
-		return release.checkLoaded(name)
+	case e.draft.checkLoaded(name) != nil:
+		return e.draft.checkLoaded(name)
 	case release.State == Loading:
 		return fmt.Errorf("release %s is still loading: once all its rows are published, run `freshet release complete %[1]s`", name)
 	default:

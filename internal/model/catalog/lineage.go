@@ -70,7 +70,7 @@ func (c *Catalog) Forks(other *Catalog) bool {
 // lastShared returns the revision of the newest catalog that c and one of some others both descend from, or zero.
 func (c *Catalog) lastShared(others []*Catalog) uint64 {
 	for _, stamp := range slices.Backward(c.Lineage) {
-		if slices.ContainsFunc(others, func(other *Catalog) bool { return slices.Contains(other.Lineage, stamp) }) {
+		if slices.ContainsFunc(others, func(other *Catalog) bool { return other != nil && slices.Contains(other.Lineage, stamp) }) {
 			return stamp.Revision
 		}
 	}
@@ -102,7 +102,8 @@ func (c *Catalog) absorb(lost *Catalog, shared, revision uint64, poll Poll) {
 		}
 	}
 	c.absorbModels(lost)
-	c.absorbReleases(lost, shared, poll)
+	c.absorbReceipts(lost, shared, revision, poll)
+	c.absorbReleases(lost, poll)
 	if lost.AnyBound() > c.AnyBound() {
 		c.LongestBound = lost.AnyBound()
 	}

@@ -1,172 +1,337 @@
 package catalog
 
 import (
+	"encoding/base64"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// Rows cannot show that an import has ended, so each is recorded before its first row and struck out after its last.
-// A release with one on record is neither completed nor promoted.
+// A load is on record from before its first row until after its last. One that is interrupted stays on record until it is
+// run again, or a later load replaces the whole table, or the operator completes the release by force.
 
-// maxLoadBytes bounds the names in all records of unfinished imports, since a catalog must fit in a frame.
-const maxLoadBytes = 256 << 10
+// LoadKind says what has opened some tables. It is stored.
+type LoadKind uint8
 
-// These loads are no imports. No later one ends them, since it may be of other rows.
 const (
-	// lostLoad stands for finished imports of which an override may have lost rows.
-	lostLoad = "lost in a restore"
-	// rollbackLoad begins the name of a rollback that has not ended. Group 0 knows that too, but regions hand back only the catalog.
-	rollbackLoad = "rollback in era "
+	// Import is an import of files.
+	Import LoadKind = iota
+	// Trainer is the first publish of any number of trainers. Group 0 knows which of them have finished.
+	Trainer
+	// Rollback is a rollback's restoring of rows.
+	Rollback
+	// HalfLoaded stands for the load that was unfinished at the moment to which an import or a rollback has gone back.
+	HalfLoaded
+	// Lost stands for a load of which a restored origin may lack rows.
+	Lost
 )
 
-// voidLoad marks a release whose completion was taken back. Whoever imports into it again knows that, so any import ends it.
-const voidLoad = "taken back in a restore"
-
-// rollbackLoadAt takes a version of group 0. No rollback reaches back past an override, so none makes up for one of an earlier era.
-func rollbackLoadAt(version row.Version) string { return fmt.Sprint(rollbackLoad, version.Era()) }
-
-func (r Release) withLoad(load string) Release {
-	r.Loads = copyOf(r.Loads)
-	r.Loads[load] = []string{}
-	return r
+// Load is something that fills tables.
+type Load struct {
+	Kind LoadKind `json:",omitzero"`
+	// Name is for messages.
+	Name string `json:",omitzero"`
+	// Writer and IDs tell one import from another. A run with the same two has fenced the earlier one, and writes the same rows.
+	// IDs is a hash. An import with no Writer is from before there were receipts, and any import or rollback ends it.
+	Writer string `json:",omitzero"`
+	IDs    uint64 `json:",omitzero"`
+	// Began is the revision at which it last opened a table.
+	Began uint64 `json:",omitzero"`
+	// Tables is in order.
+	Tables []row.Table
 }
 
-// BeginRollback keeps a release from being completed or promoted until FinishRollback.
-func (e Edit) BeginRollback(name string, version row.Version) {
-	if release, err := e.inUse(name); err == nil {
-		e.update(name, release.withLoad(rollbackLoadAt(version)))
+func (l Load) has(table row.Table) bool {
+	_, found := slices.BinarySearch(l.Tables, table)
+	return found
+}
+
+func (l Load) without(isLeftOut func(row.Table) bool) Load {
+	l.Tables = slices.DeleteFunc(slices.Clone(l.Tables), isLeftOut)
+	return l
+}
+
+func (l Load) isRunOf(other Load) bool {
+	return l.Kind == other.Kind && l.Writer == other.Writer && l.IDs == other.IDs
+}
+
+// ends reports whether finishing l makes up for an earlier load, even if l is not all of the table.
+func (l Load) ends(earlier Load) bool {
+	switch {
+	case earlier.Kind == Lost:
+		return l.Kind == Import && l.IDs == earlier.IDs && l.IDs != 0
+	case earlier.Kind == Import && earlier.Writer == "":
+		return l.Kind != Trainer
 	}
+	return l.isRunOf(earlier)
 }
 
-// HasLoadsBeside passes over the record of a running rollback, given its version of group 0, or zero if there is none.
-func (r Release) HasLoadsBeside(rollback row.Version) bool {
-	return slices.ContainsFunc(r.UnfinishedLoads(), func(load string) bool { return rollback == 0 || load != rollbackLoadAt(rollback) })
+// Reason says why a load keeps a table of some release open, and what to do about it.
+func (l Load) Reason(release string) string {
+	force := fmt.Sprintf("`freshet release complete %s --force`", release)
+	switch l.Kind {
+	case Trainer:
+		return "a trainer has not finished its first publish: wait for it or start it again, or run " + force + " if its rows are not needed"
+	case Rollback:
+		return "a rollback has not finished: wait for it, or run it again"
+	case HalfLoaded:
+		return fmt.Sprintf("it has the rows of a moment in an unfinished load, from %q: import an export that is whole, or run %s if it has all the rows", l.Name, force)
+	case Lost:
+		return "the origin was restored after it was filled: import all of it again or start its trainer, or run " + force + " if it has all the rows by now"
+	}
+	return fmt.Sprintf("the import of %q has not finished: wait for it or run it again, or run %s if its rows are not needed", l.Name, force)
 }
 
-// UnfinishedLoads names the imports that are running or were interrupted, in order.
-func (r Release) UnfinishedLoads() []string { return slices.Sorted(maps.Keys(r.Loads)) }
+// LoadsOf lists the unfinished loads of a table, oldest first.
+func (c *Catalog) LoadsOf(table row.Table) []Load {
+	return slices.DeleteFunc(slices.Clone(c.Receipts.Loads), func(load Load) bool { return !load.has(table) })
+}
 
-func (r Release) checkLoaded(name string) error {
-	if len(r.Loads) == 0 {
+// UnfinishedLoads lists those of any of a release's tables, oldest first.
+func (c *Catalog) UnfinishedLoads(release string) []Load {
+	if c == nil || len(c.Receipts.Loads) == 0 {
 		return nil
 	}
-	const remedy = ": import all of it again, and then run `freshet release complete %[1]s --force`"
-	if slices.ContainsFunc(r.UnfinishedLoads(), func(load string) bool { return strings.HasPrefix(load, rollbackLoad) }) {
-		return fmt.Errorf("release %s was being rolled back when the origin was lost"+remedy, name)
-	}
-	if _, found := r.Loads[lostLoad]; found {
-		return fmt.Errorf("release %s may lack rows, since the origin was restored after its import"+remedy, name)
-	}
-	if _, found := r.Loads[voidLoad]; found && len(r.Loads) == 1 {
-		return fmt.Errorf("release %s may lack rows, since the origin was restored after it was filled: import it again, "+
-			"or run `freshet release complete %[1]s --force` if it has all of them by now", name)
-	}
-	return fmt.Errorf("release %s may lack rows, since the import of %q has not finished: wait for it or run it again, "+
-		"or run `freshet release complete %[1]s --force` if its rows are not needed", name, r.UnfinishedLoads()[0])
+	tables := c.idsOf(release)
+	return slices.DeleteFunc(slices.Clone(c.Receipts.Loads), func(load Load) bool { return !slices.ContainsFunc(tables, load.has) })
 }
 
-// BeginLoad records that an import is about to write some tables, given by their full names.
-func (e Edit) BeginLoad(load string, tables []string) error {
-	for name, shortNames := range byRelease(tables) {
-		release, err := e.inUse(name)
-		if err != nil {
-			return err
+// idsOf returns a release's tables, in order.
+func (c *Catalog) idsOf(release string) (tables []row.Table) {
+	for name, table := range c.Tables {
+		if ReleaseOf(name) == release {
+			tables = append(tables, table)
 		}
-		unfinished := slices.Concat(release.Loads[load], shortNames)
-		slices.Sort(unfinished)
-		release.Loads = copyOf(release.Loads)
-		release.Loads[load] = slices.Compact(unfinished)
-		e.update(name, release)
 	}
-	if e.draft.loadBytes() > maxLoadBytes {
-		return fmt.Errorf("the unfinished imports and their tables have over %d bytes of names: finish some, or import fewer tables at a time", maxLoadBytes)
+	slices.Sort(tables)
+	return tables
+}
+
+func (c *Catalog) checkLoaded(release string) error {
+	if loads := c.UnfinishedLoads(release); len(loads) > 0 {
+		return fmt.Errorf("release %s may lack rows, since %s", release, loads[0].Reason(release))
 	}
 	return nil
-}
-
-// FinishLoad records that an import has published all its rows of some tables. Each group's version must have been
-// taken since: a release that was complete before is ready for a switch only with these rows too.
-func (e Edit) FinishLoad(load string, tables []string, versions []row.Version) {
-	for name, shortNames := range byRelease(tables) {
-		release := e.draft.Releases[name]
-		if release.Loads[load] == nil {
-			continue
-		}
-		release.Loads = copyOf(release.Loads)
-		release.Loads[load] = slices.DeleteFunc(slices.Clone(release.Loads[load]), func(table string) bool { return slices.Contains(shortNames, table) })
-		if len(release.Loads[load]) == 0 {
-			delete(release.Loads, load)
-		}
-		delete(release.Loads, voidLoad)
-		release.Written = versions
-		if e.draft.AwaitsSwitch(name) {
-			release.Latest = versions
-		}
-		if release.State == Complete && !e.draft.IsLive(name) {
-			release.Filled = versions
-		}
-		e.update(name, release)
-	}
 }
 
 // LoadsHoldBack reports whether unfinished loads keep a region from switching to a release.
 // A region that has none to serve meanwhile may take one that others are serving.
 func (c *Catalog) LoadsHoldBack(name, region string) bool {
-	release := c.Releases[name]
-	return len(release.Loads) > 0 && (c.SwitchOf(release.Model, region).Live != "" || !c.IsLive(name))
+	return c.checkLoaded(name) != nil && (c.SwitchOf(c.Releases[name].Model, region).Live != "" || !c.IsLive(name))
 }
 
-// AwaitsSwitch reports whether a release is complete, and some region could still switch to it.
-func (c *Catalog) AwaitsSwitch(name string) bool {
-	return c.HasReleases() && c.Releases[name].State == Complete && len(c.LiveIn(name)) < len(c.Regions())
+// isLiveEverywhere reports whether a release is complete, and no region is left that could switch to it.
+func (c *Catalog) isLiveEverywhere(name string) bool {
+	return c.Releases[name].State == Complete && len(c.LiveIn(name)) == len(c.Regions())
 }
 
-// FinishRollback is FinishLoad for the rows that a rollback has restored.
-func (e Edit) FinishRollback(name string, versions []row.Version) {
-	release, err := e.inUse(name)
-	if err != nil {
-		return // it has been retired meanwhile
+// open puts a load on record, beside any tables that an earlier run of it has left open.
+func (r *Receipts) open(load Load) {
+	if i := slices.IndexFunc(r.Loads, load.isRunOf); i >= 0 {
+		load.Tables = slices.Concat(load.Tables, r.Loads[i].Tables)
+		r.Loads = slices.Delete(r.Loads, i, i+1)
 	}
-	release.Loads = maps.Clone(release.Loads)
-	delete(release.Loads, rollbackLoadAt(versions[0]))
-	release.Written = versions
-	if e.draft.AwaitsSwitch(name) {
-		release.Latest = versions
-	}
-	e.update(name, release)
+	load.Tables = slices.Compact(slices.Sorted(slices.Values(load.Tables)))
+	r.Loads = append(r.Loads, load)
 }
 
-// ForgetLoads takes an operator's word that a release needs no more rows of its unfinished imports.
-func (e Edit) ForgetLoads(name string) {
-	if release := e.draft.Releases[name]; len(release.Loads) > 0 {
-		release.Loads = nil
-		e.update(name, release)
+// strike takes tables out of the loads on record.
+func (r *Receipts) strike(isOver func(Load, row.Table) bool) {
+	for i, load := range r.Loads {
+		r.Loads[i] = load.without(func(table row.Table) bool { return isOver(load, table) })
 	}
+	r.Loads = slices.DeleteFunc(r.Loads, func(load Load) bool { return len(load.Tables) == 0 })
 }
 
-// byRelease returns the short names of some tables.
-func byRelease(tables []string) map[string][]string {
-	shortNames := map[string][]string{}
+// BeginLoad opens some tables, given by their full names, and returns an error if one cannot be filled.
+// startsEmpty says whether the load is about to give a table its first rows. Hosts then refuse that table until it has a receipt.
+func (e Edit) BeginLoad(load Load, tables []string, startsEmpty func(name string) bool) error {
+	c := e.draft
+	if err := c.CheckFillable(tables); err != nil {
+		return err
+	}
+	load.Began, load.Tables = e.revision, nil
+	opened := map[string]bool{}
 	for _, name := range tables {
-		short, release := SplitName(name)
-		shortNames[release] = append(shortNames[release], short)
+		table := c.Tables[name]
+		if load.Kind == Trainer && c.HasLoad(Trainer, table) {
+			continue // so that a thousand ranks make one catalog
+		}
+		receipt := c.ReceiptOf(table)
+		if c.TableState(table) == Plain {
+			receipt.Served = !startsEmpty(name)
+		}
+		receipt.Revision = e.revision
+		if load.Kind == Import {
+			receipt.Imported = e.revision
+		}
+		c.Receipts.put(table, receipt)
+		load.Tables, opened[ReleaseOf(name)] = append(load.Tables, table), true
 	}
-	return shortNames
+	if len(load.Tables) > 0 {
+		c.Receipts.open(load)
+	}
+	for name := range opened {
+		e.noteLoad(name, nil)
+	}
+	return nil
 }
 
-func (c *Catalog) loadBytes() (bytes int) {
-	const punctuation = len(`"":[],`)
-	for _, release := range c.Releases {
-		for load, tables := range release.Loads {
-			bytes += len(load) + punctuation
-			for _, table := range tables {
-				bytes += len(table) + punctuation
-			}
+// CheckFillable returns an error unless all of some tables exist, in releases that have not ended.
+func (c *Catalog) CheckFillable(tables []string) error {
+	for _, name := range tables {
+		if _, recorded := c.Table(name); !recorded {
+			return fmt.Errorf("the cluster has no table %q", name)
+		}
+		if c.StateOfTable(name).Ended() {
+			return fmt.Errorf("release %s was retired, and its rows are gone", ReleaseOf(name))
 		}
 	}
-	return bytes
+	return nil
+}
+
+// HasLoad reports whether a load of some kind keeps a table open.
+func (c *Catalog) HasLoad(kind LoadKind, table row.Table) bool {
+	return slices.ContainsFunc(c.Receipts.Loads, func(load Load) bool { return load.Kind == kind && load.has(table) })
+}
+
+// Outcome says what a finished load has made of a table. Those that imports report equal the API's enum.
+type Outcome uint8
+
+const (
+	// Added: the table has the load's rows, and maybe others.
+	Added Outcome = iota
+	// OnlyThese: it has the load's rows, and happens to have no other.
+	OnlyThese
+	// Replaced: the load is all of the table, so no load that began before it matters any more.
+	Replaced
+	// Mixed: its rows are of a moment at which the table was Open, so it stays open.
+	Mixed
+	// Partial: its rows are of a moment in the table's FirstLoad, so it stays open, and is no reason to serve it.
+	Partial
+	// Unvouched: the load says nothing of whether the table is whole.
+	Unvouched
+)
+
+// Ending is the end of a load for one table.
+type Ending struct {
+	Outcome Outcome
+	Options []byte
+}
+
+// FinishLoad records that a load has published all its rows of some tables, given by their full names.
+// load.Began must be a revision from when it began, and the point must have been taken after its last row.
+func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
+	c := e.draft
+	outcomes, isLive := map[row.Table]Outcome{}, map[string]bool{}
+	partial := Load{Kind: HalfLoaded, Name: load.Name, Began: e.revision}
+	for name, ending := range endings {
+		if c.CheckFillable([]string{name}) != nil {
+			continue // it has been retired meanwhile
+		}
+		outcomes[c.Tables[name]] = ending.Outcome
+		if ending.Outcome == Mixed || ending.Outcome == Partial {
+			partial.Tables = append(partial.Tables, c.Tables[name])
+		}
+		if _, known := isLive[ReleaseOf(name)]; !known {
+			isLive[ReleaseOf(name)] = c.isLiveEverywhere(ReleaseOf(name))
+		}
+	}
+	c.Receipts.strike(func(earlier Load, table row.Table) bool {
+		outcome, isOwn := outcomes[table]
+		return isOwn && (load.ends(earlier) || outcome == Replaced && earlier.Began <= load.Began)
+	})
+	if len(partial.Tables) > 0 {
+		c.Receipts.open(partial)
+	}
+	c.addPoint(point, e.revision)
+	for name, ending := range endings {
+		table := c.Tables[name]
+		if _, isOwn := outcomes[table]; !isOwn {
+			continue
+		}
+		receipt, recorded := c.Receipts.Tables[table]
+		receipt.Served = receipt.Served || !recorded
+		receipt = receipt.after(load, ending)
+		receipt.Revision, receipt.Last = e.revision, point.ID
+		if load.Kind == Import {
+			receipt.Imported = e.revision
+		}
+		// No row of an interrupted first load is left beside these, or there is no such load.
+		hasNoOtherPart := ending.Outcome == OnlyThese || ending.Outcome == Mixed || len(c.LoadsOf(table)) == 0
+		if !receipt.Served && hasNoOtherPart {
+			receipt.Served, receipt.First, receipt.Needed = true, point.ID, point.ID
+		}
+		if !isLive[ReleaseOf(name)] {
+			receipt.Needed = point.ID
+		}
+		c.Receipts.put(table, receipt)
+	}
+	for name := range isLive {
+		e.noteLoad(name, point.Versions)
+	}
+}
+
+// after returns a receipt with what a load says of the table's contents.
+func (r Receipt) after(load Load, ending Ending) Receipt {
+	r.Issued = r.Issued || ending.Outcome <= Replaced
+	if load.Kind == Rollback {
+		return r
+	}
+	isAll := ending.Outcome == OnlyThese || ending.Outcome == Replaced
+	r.IDs = 0
+	if isAll {
+		r.IDs = load.IDs
+	}
+	// Another checkpoint may have been trained with other options. A trainer's ranks need not all give them.
+	if len(ending.Options) > 0 || isAll && load.Kind == Import {
+		r.Options = base64.StdEncoding.EncodeToString(ending.Options)
+	}
+	return r
+}
+
+// DecodedOptions returns the bytes that a load gave.
+func (r Receipt) DecodedOptions() []byte {
+	options, _ := base64.StdEncoding.DecodeString(r.Options) // only after writes it
+	return options
+}
+
+// noteLoad tells a release that one of its loads has begun, or has ended at some versions.
+// A cluster that has only base records no release, since it can have no switch.
+func (e Edit) noteLoad(name string, ended []row.Version) {
+	if e.hadReleases {
+		release := e.draft.Releases[name]
+		release.Changed, release.Written = e.revision, highest(release.Written, ended)
+		e.draft.Releases[name] = release
+	}
+}
+
+// vouchFor gives all of a release's tables a receipt on the operator's word.
+func (e Edit) vouchFor(release string, point Point) {
+	c := e.draft
+	c.addPoint(point, e.revision)
+	for _, table := range c.idsOf(release) {
+		receipt, recorded := c.Receipts.Tables[table]
+		if recorded && !receipt.Served {
+			receipt.First = point.ID
+		}
+		receipt.Served, receipt.Issued, receipt.Needed, receipt.Last = true, true, point.ID, point.ID
+		receipt.Revision = e.revision
+		c.Receipts.put(table, receipt)
+	}
+	e.noteLoad(release, point.Versions)
+}
+
+// ForgetLoads takes an operator's word that a release needs no more rows of its unfinished loads. Complete must follow.
+func (e Edit) ForgetLoads(release string) {
+	own := Load{Tables: e.draft.idsOf(release)}
+	e.draft.Receipts.strike(func(_ Load, table row.Table) bool { return own.has(table) })
+}
+
+// ForgetTable follows the drop of a table, which is then like a new one.
+func (e Edit) ForgetTable(name string) {
+	dropped := e.draft.Tables[name]
+	e.draft.Receipts.strike(func(_ Load, table row.Table) bool { return table == dropped })
+	delete(e.draft.Receipts.Tables, dropped)
 }

@@ -1,49 +1,13 @@
 package catalog
 
-import (
-	"slices"
-
-	"github.com/larkfeed/freshet/internal/model/row"
-)
-
-// HasCompletionsBeyond reports whether some release was completed, or filled further, after an earlier catalog.
-func (c *Catalog) HasCompletionsBeyond(earlier *Catalog) bool {
-	return c.LastCompletionBeyond(earlier) != 0
-}
-
-// LastCompletionBeyond returns the version that group 0 had at the last of those, or zero.
-func (c *Catalog) LastCompletionBeyond(earlier *Catalog) (last row.Version) {
-	for _, name := range c.ReleaseNames() {
-		release := c.Releases[name]
-		if before, _ := earlier.Release(name); release.completedSince(before) || release.filledSince(before) {
-			last = max(last, release.lastFilled())
-		}
-	}
-	return last
-}
-
-// lastFilled returns a version of group 0, or zero.
-func (r Release) lastFilled() row.Version {
-	return slices.Concat(r.Latest, r.Filled, r.Versions, []row.Version{0})[0]
-}
-
-// filledSince reports whether r is the same completion as before, with later rows.
-func (r Release) filledSince(before Release) bool {
-	return r.SameCompletion(before) && r.lastFilled() > before.lastFilled()
-}
-
-// filledApartFrom is filledSince for a record that may have had other rows itself since the two parted, at the revision shared.
-func (r Release) filledApartFrom(other Release, shared uint64) bool {
-	changedSince := r.Changed > shared && r.LastRefilled() != 0 && r.lastFilled() != other.lastFilled()
-	return r.filledSince(other) || changedSince && r.SameCompletion(other)
-}
+import "slices"
 
 func (r Release) completedSince(before Release) bool {
 	return r.State == Complete && len(r.Versions) > 0 && !slices.Equal(r.Versions, before.Versions)
 }
 
 // absorbReleases is the part of absorb that keeps a restored origin from undoing a switch or a retirement.
-func (c *Catalog) absorbReleases(lost *Catalog, shared uint64, poll Poll) {
+func (c *Catalog) absorbReleases(lost *Catalog, poll Poll) {
 	if !lost.HasReleases() {
 		return
 	}
@@ -54,11 +18,6 @@ func (c *Catalog) absorbReleases(lost *Catalog, shared uint64, poll Poll) {
 		case c.hasNamesakeOf(lost, name):
 			continue
 		case !poll.RescueOver: // `freshet reopen` will hold the record against the rows
-		case theirs.filledApartFrom(ours, shared) && !c.IsLive(name):
-			// The origin has only the rows of an earlier completion, and nobody has chosen to serve those.
-			ours.Changed = max(ours.Changed, theirs.Changed)
-			c.Releases[name] = ours.loadingAgain()
-			continue
 		case theirs.completedSince(ours) && ours.State == Complete:
 			continue
 		case theirs.completedSince(ours), theirs.State == Complete && ours.State == Loading:

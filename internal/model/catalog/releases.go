@@ -52,18 +52,9 @@ type Release struct {
 	Share float64 `json:",omitzero"`
 	// Versions has, while it is Complete, each group's version at the time when it became so.
 	Versions []row.Version `json:",omitempty"`
-	// Latest has the same for the last time that it was completed again, or that an import or a rollback ended.
-	// A region is ready for a switch only with those rows too.
-	Latest []row.Version `json:",omitempty"`
-	// Filled has the same for the last time that it was completed again, or that an import ended while it was live nowhere.
-	// Before then it may have lacked rows, so going back further deletes none unasked.
-	Filled []row.Version `json:",omitempty"`
-	// Written has the same for the last time that any import or rollback ended. A switch waits for those rows too, since a release
-	// that was live everywhere may be left and promoted again. But a complete release is whole without them.
+	// Written has the same for the last time that it was completed, or that a load of it ended. A switch waits for those rows too.
 	Written []row.Version `json:",omitempty"`
-	// Loads has the imports that have begun and not finished, by name, each with the short names of its tables. See loads.go.
-	Loads map[string][]string `json:",omitempty"`
-	// Changed is the revision that last changed Versions, Latest, Written or Loads. What a node said of the release before it knew that one is void.
+	// Changed is the revision at which it was last completed, or a load of it began or ended. What a node said of the release before it knew that one is void.
 	Changed uint64 `json:",omitzero"`
 }
 
@@ -77,15 +68,10 @@ func (r Release) SameCompletion(other Release) bool {
 	return r.State == other.State && r.Created == other.Created && slices.Equal(r.Versions, other.Versions)
 }
 
-// LastRefilled returns group 0's version when the release last got rows that a switch waits for, after its first completion. It is zero if it has got none.
-func (r Release) LastRefilled() row.Version {
-	return slices.Concat(r.Latest, r.Filled, []row.Version{0})[0]
-}
-
 // Later returns each group's version when the release last got rows that a switch waits for.
 // It is nil if the release has got none since it became complete.
 func (r Release) Later() []row.Version {
-	later := highest(r.Versions, highest(r.Latest, r.Written))
+	later := highest(r.Versions, r.Written)
 	if slices.Equal(later, r.Versions) {
 		return nil
 	}
@@ -94,8 +80,7 @@ func (r Release) Later() []row.Version {
 
 // ReadyAt is HeldAt for a switch, which also waits for the rows that later completions cover.
 func (r Release) ReadyAt(group int, frontier row.Version) bool {
-	hasReached := func(versions []row.Version) bool { return group >= len(versions) || frontier >= versions[group] }
-	return r.HeldAt(group, frontier) && hasReached(r.Latest) && hasReached(r.Written)
+	return r.HeldAt(group, frontier) && (group >= len(r.Written) || frontier >= r.Written[group])
 }
 
 // SplitName takes a table's full name apart.
