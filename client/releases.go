@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
 // These calls are for operators; see docs/releases.md. Each may be made again after any failure. [Status] lists the releases.
@@ -14,12 +15,6 @@ import (
 // CreateRelease adds a release with empty tables.
 func (o *Origin) CreateRelease(ctx context.Context, request *freshetv1.CreateReleaseRequest) (*freshetv1.CreateReleaseResponse, error) {
 	return callReleases(ctx, o, freshetv1.ReleaseServiceClient.CreateRelease, request)
-}
-
-// RecordLoad says that an import begins, or has finished. In between, its releases are neither completed nor promoted.
-func (o *Origin) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) error {
-	_, err := callReleases(ctx, o, freshetv1.ReleaseServiceClient.RecordLoad, request)
-	return err
 }
 
 // CompleteRelease says that all of a release's rows have been published.
@@ -52,10 +47,6 @@ func (o *Origin) Releases() []*freshetv1.Release { return o.description.Load().R
 func callReleases[Request, Response any](
 	ctx context.Context, o *Origin,
 	call func(freshetv1.ReleaseServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
-) (response *Response, err error) {
-	err = o.leaders.Do(ctx, 0, func(ctx context.Context, leader *grpc.ClientConn) (err error) {
-		response, err = call(freshetv1.NewReleaseServiceClient(leader), ctx, request)
-		return err
-	})
-	return response, err
+) (*Response, error) {
+	return leader.AskReleases(ctx, o.leaders, 0, call, request)
 }

@@ -77,14 +77,14 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 
 // Reopen ends a rescue: the groups that an override has closed open writers and feed the regions again.
 // It returns those groups, even with an error. Each group needs a leader and a second member. It is safe to repeat.
-// A complete release of which the origin may lack rows goes back to loading. Unless forced, Reopen refuses instead
-// if that release is live, or if no salvage of it has been imported.
+// A table of which the origin may lack rows loses its receipt. If hosts must then refuse it, Reopen fails unless it is forced,
+// or the table's release is live nowhere and a salvage of it has been imported.
 func (o *Origin) Reopen(ctx context.Context, force bool) (reopened []int, _ error) {
 	answers := make([]*freshetv1.ReopenResponse, o.shape.Groups)
 	var calls errgroup.Group
 	for group := range answers {
 		calls.Go(func() (err error) {
-			answers[group], err = o.reopenGroup(ctx, group, force)
+			answers[group], err = leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group), Force: force})
 			if status.Code(err) == codes.FailedPrecondition {
 				return fmt.Errorf("group %d is still closed: %w", group, err)
 			}
@@ -101,16 +101,4 @@ func (o *Origin) Reopen(ctx context.Context, force bool) (reopened []int, _ erro
 		}
 	}
 	return reopened, err
-}
-
-func (o *Origin) reopenGroup(ctx context.Context, group int, force bool) (*freshetv1.ReopenResponse, error) {
-	for {
-		answer, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group), Force: force})
-		if len(answer.GetUnproved()) == 0 {
-			return answer, err
-		}
-		if _, err := leader.Ask(ctx, o.leaders, 0, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{VoidReleases: answer.Unproved}); err != nil {
-			return nil, err
-		}
-	}
 }

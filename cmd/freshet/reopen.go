@@ -3,13 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 )
 
 type reopenCommand struct {
 	originFlags
 	Timeout time.Duration `default:"30s" help:"How long to wait for each group to have a leader and a second member."`
-	Force   bool          `help:"Take any release of which the origin may lack rows back to loading, even a live one."`
+	Force   bool          `help:"Go on even if the origin may lack rows that a live table needs. Its lookups then fail until it is filled again."`
 }
 
 func (*reopenCommand) Help() string {
@@ -36,8 +38,12 @@ func (c *reopenCommand) Run(ctx context.Context) error {
 	for _, release := range completions {
 		if !release.Complete {
 			fmt.Printf("Release %s is loading, and the origin may have lost some of its rows: import it again, and then complete and promote it.\n", release.Release)
-		} else if release.Importing {
-			fmt.Printf("Release %s has an unfinished import or rollback: import all of it again, and then run `freshet release complete %[1]s --force`.\n", release.Release)
+		}
+	}
+	receipts, _ := origin.Receipts(ctx, time.Time{})
+	for _, table := range slices.Sorted(maps.Keys(receipts)) {
+		if reason := receipts[table].Reason; reason != "" {
+			fmt.Printf("Table %s may lack rows, since %s.\n", table, reason)
 		}
 	}
 	fmt.Println("No group is closed. Restart any trainer that ran before the override.")

@@ -585,7 +585,7 @@ type Release struct {
 	LiveIn []string `protobuf:"bytes,3,rep,name=live_in,json=liveIn,proto3" json:"live_in,omitempty"`
 	// Each group's version when it became complete. Empty unless it is, and for a model's first release, which is so from the start.
 	Versions []uint64 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	// The imports into it that are running or were interrupted.
+	// What keeps any of its tables open, in words, such as an import that is running or was interrupted.
 	UnfinishedLoads []string `protobuf:"bytes,5,rep,name=unfinished_loads,json=unfinishedLoads,proto3" json:"unfinished_loads,omitempty"`
 	// Empty for the base model. Any other model's first release has that model's name.
 	Model         string `protobuf:"bytes,120,opt,name=model,proto3" json:"model,omitempty"`

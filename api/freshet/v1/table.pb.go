@@ -76,7 +76,7 @@ func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
 func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type ListTablesRequest struct {
@@ -230,7 +230,7 @@ func (x *Guards) GetMaxMove() float64 {
 	return 0
 }
 
-// Completion says whether the origin has all of a release's rows, and since when.
+// Completion says whether a release has been completed, and when. ReleaseService.ListReceipts says whether its tables are whole.
 type Completion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Release  string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
@@ -238,14 +238,8 @@ type Completion struct {
 	Complete bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Each group's version when the release was completed. A model's first release has none.
 	Versions []uint64 `protobuf:"fixed64,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	// A rescue or an import is unfinished, so the origin may lack rows even if the release is complete.
-	Unproved bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
-	// Like versions, for the last time that it was completed again, or imported into while it was live nowhere.
-	Filled []uint64 `protobuf:"fixed64,6,rep,packed,name=filled,proto3" json:"filled,omitempty"`
-	// An import into it is unfinished, or the cluster's first load is running.
-	Importing bool `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`
-	// The newest imports into tables that were empty, or live nowhere, and the newest first publishes and rollbacks.
-	Fillings      []*Filling `protobuf:"bytes,8,rep,name=fillings,proto3" json:"fillings,omitempty"`
+	// A rescue is unfinished, so the origin may lack rows even if the release is complete.
+	Unproved      bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,82 +309,6 @@ func (x *Completion) GetUnproved() bool {
 	return false
 }
 
-func (x *Completion) GetFilled() []uint64 {
-	if x != nil {
-		return x.Filled
-	}
-	return nil
-}
-
-func (x *Completion) GetImporting() bool {
-	if x != nil {
-		return x.Importing
-	}
-	return false
-}
-
-func (x *Completion) GetFillings() []*Filling {
-	if x != nil {
-		return x.Fillings
-	}
-	return nil
-}
-
-// Filling says between which versions a release had only a part of an import.
-type Filling struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each group's version before the first row.
-	Began []uint64 `protobuf:"fixed64,1,rep,packed,name=began,proto3" json:"began,omitempty"`
-	// Each group's version after the last row. There are none until the import has finished.
-	Ended         []uint64 `protobuf:"fixed64,2,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Filling) Reset() {
-	*x = Filling{}
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Filling) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Filling) ProtoMessage() {}
-
-func (x *Filling) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Filling.ProtoReflect.Descriptor instead.
-func (*Filling) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Filling) GetBegan() []uint64 {
-	if x != nil {
-		return x.Began
-	}
-	return nil
-}
-
-func (x *Filling) GetEnded() []uint64 {
-	if x != nil {
-		return x.Ended
-	}
-	return nil
-}
-
 type ListRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -407,7 +325,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +337,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +350,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListRequest) GetTable() string {
@@ -495,7 +413,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +425,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +438,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListResponse) GetIds() []uint64 {
@@ -598,7 +516,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +528,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +541,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -656,7 +574,7 @@ type DropResponse struct {
 
 func (x *DropResponse) Reset() {
 	*x = DropResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +586,7 @@ func (x *DropResponse) String() string {
 func (*DropResponse) ProtoMessage() {}
 
 func (x *DropResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +599,7 @@ func (x *DropResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropResponse.ProtoReflect.Descriptor instead.
 func (*DropResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DropResponse) GetVersion() uint64 {
@@ -703,7 +621,7 @@ type ExpireRequest struct {
 
 func (x *ExpireRequest) Reset() {
 	*x = ExpireRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +633,7 @@ func (x *ExpireRequest) String() string {
 func (*ExpireRequest) ProtoMessage() {}
 
 func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +646,7 @@ func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpireRequest) GetTable() string {
@@ -762,7 +680,7 @@ type ExpireResponse struct {
 
 func (x *ExpireResponse) Reset() {
 	*x = ExpireResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +692,7 @@ func (x *ExpireResponse) String() string {
 func (*ExpireResponse) ProtoMessage() {}
 
 func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +705,7 @@ func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireResponse.ProtoReflect.Descriptor instead.
 func (*ExpireResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpireResponse) GetRows() uint64 {
@@ -837,7 +755,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +767,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +780,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -1010,7 +928,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +940,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +953,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -1104,17 +1022,15 @@ func (x *RescueResponse) GetWithholdsRows() bool {
 type ReopenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// List a release in ReopenResponse.unproved even if it is live, or if no salvage of it has been imported.
-	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
-	// Only for group 0: take these releases back to loading, and reopen nothing.
-	VoidReleases  []string `protobuf:"bytes,3,rep,name=void_releases,json=voidReleases,proto3" json:"void_releases,omitempty"`
+	// Go on even if hosts must then refuse a table that is live, or of which no salvage has been imported.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1042,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1055,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReopenRequest) GetGroup() uint32 {
@@ -1156,25 +1072,16 @@ func (x *ReopenRequest) GetForce() bool {
 	return false
 }
 
-func (x *ReopenRequest) GetVoidReleases() []string {
-	if x != nil {
-		return x.VoidReleases
-	}
-	return nil
-}
-
 type ReopenResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	WasClosed bool                   `protobuf:"varint,1,opt,name=was_closed,json=wasClosed,proto3" json:"was_closed,omitempty"`
-	// The complete releases of which the group may lack rows. It stays closed until they have been made void.
-	Unproved      []string `protobuf:"bytes,2,rep,name=unproved,proto3" json:"unproved,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WasClosed     bool                   `protobuf:"varint,1,opt,name=was_closed,json=wasClosed,proto3" json:"was_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1093,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1106,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReopenResponse) GetWasClosed() bool {
@@ -1207,13 +1114,6 @@ func (x *ReopenResponse) GetWasClosed() bool {
 		return x.WasClosed
 	}
 	return false
-}
-
-func (x *ReopenResponse) GetUnproved() []string {
-	if x != nil {
-		return x.Unproved
-	}
-	return nil
 }
 
 type ExplainRequest struct {
@@ -1226,7 +1126,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1138,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1151,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -1280,7 +1180,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1192,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1205,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -1342,7 +1242,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1254,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1267,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Holding) GetNode() string {
@@ -1411,7 +1311,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[18]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1323,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[18]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1336,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{18}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -1493,7 +1393,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[20]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1405,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[20]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1418,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -1551,20 +1451,14 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
 	"\x06Guards\x12\x19\n" +
 	"\bmax_norm\x18\x01 \x01(\x01R\amaxNorm\x12\x19\n" +
-	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xf7\x01\n" +
+	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xa2\x01\n" +
 	"\n" +
 	"Completion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x1a\n" +
-	"\bunproved\x18\x05 \x01(\bR\bunproved\x12\x16\n" +
-	"\x06filled\x18\x06 \x03(\x06R\x06filled\x12\x1c\n" +
-	"\timporting\x18\a \x01(\bR\timporting\x12/\n" +
-	"\bfillings\x18\b \x03(\v2\x13.freshet.v1.FillingR\bfillings\"5\n" +
-	"\aFilling\x12\x14\n" +
-	"\x05began\x18\x01 \x03(\x06R\x05began\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x06R\x05ended\"\x9b\x01\n" +
+	"\bunproved\x18\x05 \x01(\bR\bunprovedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -1636,15 +1530,13 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x18\n" +
 	"\aunknown\x18\t \x01(\x04R\aunknown\x12%\n" +
 	"\x0ewithholds_rows\x18\n" +
-	" \x01(\bR\rwithholdsRowsJ\x04\b\a\x10\b\"`\n" +
+	" \x01(\bR\rwithholdsRowsJ\x04\b\a\x10\b\"A\n" +
 	"\rReopenRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\x12#\n" +
-	"\rvoid_releases\x18\x03 \x03(\tR\fvoidReleases\"K\n" +
+	"\x05force\x18\x02 \x01(\bR\x05forceJ\x04\b\x03\x10\x04\"5\n" +
 	"\x0eReopenResponse\x12\x1d\n" +
 	"\n" +
-	"was_closed\x18\x01 \x01(\bR\twasClosed\x12\x1a\n" +
-	"\bunproved\x18\x02 \x03(\tR\bunproved\"6\n" +
+	"was_closed\x18\x01 \x01(\bR\twasClosedJ\x04\b\x02\x10\x03\"6\n" +
 	"\x0eExplainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\x91\x01\n" +
@@ -1686,65 +1578,63 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_freshet_v1_table_proto_goTypes = []any{
 	(RescueRequest_Doubtful)(0), // 0: freshet.v1.RescueRequest.Doubtful
 	(*ListTablesRequest)(nil),   // 1: freshet.v1.ListTablesRequest
 	(*ListTablesResponse)(nil),  // 2: freshet.v1.ListTablesResponse
 	(*Guards)(nil),              // 3: freshet.v1.Guards
 	(*Completion)(nil),          // 4: freshet.v1.Completion
-	(*Filling)(nil),             // 5: freshet.v1.Filling
-	(*ListRequest)(nil),         // 6: freshet.v1.ListRequest
-	(*ListResponse)(nil),        // 7: freshet.v1.ListResponse
-	(*DropRequest)(nil),         // 8: freshet.v1.DropRequest
-	(*DropResponse)(nil),        // 9: freshet.v1.DropResponse
-	(*ExpireRequest)(nil),       // 10: freshet.v1.ExpireRequest
-	(*ExpireResponse)(nil),      // 11: freshet.v1.ExpireResponse
-	(*RescueRequest)(nil),       // 12: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),      // 13: freshet.v1.RescueResponse
-	(*ReopenRequest)(nil),       // 14: freshet.v1.ReopenRequest
-	(*ReopenResponse)(nil),      // 15: freshet.v1.ReopenResponse
-	(*ExplainRequest)(nil),      // 16: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 17: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 18: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 19: freshet.v1.RegionHolding
-	nil,                         // 20: freshet.v1.ListTablesResponse.GuardsEntry
-	(*RescueRequest_Term)(nil),  // 21: freshet.v1.RescueRequest.Term
-	(*Table)(nil),               // 22: freshet.v1.Table
-	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
+	(*ListRequest)(nil),         // 5: freshet.v1.ListRequest
+	(*ListResponse)(nil),        // 6: freshet.v1.ListResponse
+	(*DropRequest)(nil),         // 7: freshet.v1.DropRequest
+	(*DropResponse)(nil),        // 8: freshet.v1.DropResponse
+	(*ExpireRequest)(nil),       // 9: freshet.v1.ExpireRequest
+	(*ExpireResponse)(nil),      // 10: freshet.v1.ExpireResponse
+	(*RescueRequest)(nil),       // 11: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),      // 12: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),       // 13: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),      // 14: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),      // 15: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),     // 16: freshet.v1.ExplainResponse
+	(*Holding)(nil),             // 17: freshet.v1.Holding
+	(*RegionHolding)(nil),       // 18: freshet.v1.RegionHolding
+	nil,                         // 19: freshet.v1.ListTablesResponse.GuardsEntry
+	(*RescueRequest_Term)(nil),  // 20: freshet.v1.RescueRequest.Term
+	(*Table)(nil),               // 21: freshet.v1.Table
+	(*durationpb.Duration)(nil), // 22: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	22, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	21, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
 	4,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
-	20, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
-	5,  // 3: freshet.v1.Completion.fillings:type_name -> freshet.v1.Filling
-	21, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	21, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	0,  // 6: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	18, // 7: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	19, // 8: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	18, // 9: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	23, // 10: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	3,  // 11: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
-	1,  // 12: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	6,  // 13: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	8,  // 14: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	10, // 15: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
-	12, // 16: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	14, // 17: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	16, // 18: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 19: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	7,  // 20: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	9,  // 21: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	11, // 22: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
-	13, // 23: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	15, // 24: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	17, // 25: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	19, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
+	20, // 3: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	20, // 4: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	0,  // 5: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
+	17, // 6: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	18, // 7: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	17, // 8: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	22, // 9: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	3,  // 10: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
+	1,  // 11: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	5,  // 12: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	7,  // 13: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	9,  // 14: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	11, // 15: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	13, // 16: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	15, // 17: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 18: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	6,  // 19: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	8,  // 20: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	10, // 21: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	12, // 22: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	14, // 23: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	16, // 24: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }
@@ -1753,14 +1643,14 @@ func file_freshet_v1_table_proto_init() {
 		return
 	}
 	file_freshet_v1_directory_proto_init()
-	file_freshet_v1_table_proto_msgTypes[11].OneofWrappers = []any{}
+	file_freshet_v1_table_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

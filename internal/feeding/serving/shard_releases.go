@@ -38,9 +38,16 @@ func (a *arrival) covers(release catalog.Release, versions []row.Version) bool {
 	return true
 }
 
-// CheckArrived returns an error unless the shard has had all of a table's release. Call it before reading rows.
+// CheckArrived returns an error unless the shard has had all of a table's release, and of its first load. Call it before reading rows.
 // What "all" means depends on whether the node may have missed a switch; see catalog.Catalog.DemandOn.
 func (s *Shard) CheckArrived(now func() time.Duration, known *catalog.Catalog, table string, callersRevision uint64) error {
+	if err := s.checkRelease(now, known, table, callersRevision); err != nil {
+		return err
+	}
+	return s.checkFirstLoad(known, table)
+}
+
+func (s *Shard) checkRelease(now func() time.Duration, known *catalog.Catalog, table string, callersRevision uint64) error {
 	if !known.HasReleases() {
 		return nil
 	}

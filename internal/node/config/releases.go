@@ -92,7 +92,10 @@ func overlayReleases(description *freshetv1.DescribeResponse, recorded *catalog.
 		release := recorded.Releases[name]
 		described := &freshetv1.Release{
 			Name: name, Model: string(release.Model), State: freshetv1.ReleaseState(release.State),
-			LiveIn: recorded.LiveIn(name), UnfinishedLoads: release.UnfinishedLoads(),
+			LiveIn: recorded.LiveIn(name),
+		}
+		for _, load := range recorded.UnfinishedLoads(name) {
+			described.UnfinishedLoads = append(described.UnfinishedLoads, load.Reason(name))
 		}
 		for _, version := range release.Versions {
 			described.Versions = append(described.Versions, uint64(version))

@@ -69,10 +69,7 @@ func (b *bulkService) Reserve(ctx context.Context, request *freshetv1.ReserveReq
 	}
 	if request.Finished {
 		b.finish(request.Load)
-		if request.FilledIn != nil {
-			err = b.origin.recordPastFilling(ctx, request.Load, request.Table, request.FilledIn.AsDuration())
-		}
-		return &freshetv1.ReserveResponse{}, asStatus(err)
+		return &freshetv1.ReserveResponse{}, nil
 	}
 	return b.grant(ctx, known.ModelOfTable(request.Table), wanted)
 }

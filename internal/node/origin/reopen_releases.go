@@ -1,17 +1,19 @@
 package origin
 
-// The regions hand a restored origin the record that a release is complete, or retired, but not the rows or the deletes behind it.
-// So before a group reopens, it proves each completion again or has it made void, and repeats each retirement.
+// The regions hand a restored origin its receipts and retirements back, but not the rows or the deletes behind them.
+// So before a group reopens, it proves each receipt again or has it taken back, and repeats each retirement.
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/leader"
 	"github.com/larkfeed/freshet/internal/publishing/ledger"
 )
 
@@ -19,52 +21,88 @@ import (
 func (o *origin) checkCatalogWhole(ctx context.Context, others *siblings) error {
 	poll, _ := o.poll(ctx, others, false)
 	known := o.replica.Catalog()
-	if slices.ContainsFunc(poll.Lost, func(lost *catalog.Catalog) bool { return lost.HasReleases() && !known.Includes(lost) }) {
-		return grpcstatus.Error(codes.Unavailable, "the origin has yet to record the releases that the regions know of")
+	if slices.ContainsFunc(poll.Lost, func(lost *catalog.Catalog) bool {
+		return (lost.HasReleases() || len(lost.Receipts.Tables) > 0) && !known.Includes(lost)
+	}) {
+		return grpcstatus.Error(codes.Unavailable, "the origin has yet to record the releases and loads that the regions know of")
 	}
 	return nil
 }
 
-// releasesToVoid lists the complete or imported releases of which a closed group may lack rows. Unless forced, it fails
-// for one that rankers read, and for one whose rows nobody has tried to salvage.
-func (o *origin) releasesToVoid(number int, force bool) (void []string, _ error) {
+// lacksReceipts reports whether a group's log may lack rows that some table's receipt stands for.
+func (o *origin) lacksReceipts(number int) bool {
 	known := o.replica.Catalog()
-	for _, name := range known.ReleaseNames() {
-		release, isLive := known.Releases[name], len(known.LiveIn(name)) > 0
-		versions := release.Versions
-		if len(release.Latest) > 0 {
-			versions = release.Latest
-		}
-		if release.State == catalog.Loading {
-			versions = release.Written
-		}
-		if number >= len(versions) {
-			continue
-		}
-		for _, table := range fullNames(known, name) {
-			settings, _ := o.watcher.Current().RecordedTable(known, table) // one that is unknown is not retired
-			switch survival := o.ledgers[number].SurvivalOf(known.Tables[table], versions[number]); {
-			case survival == ledger.Whole, settings.Retired: // a retired table takes no salvage
-			case force, release.State == catalog.Loading, survival == ledger.PartlySalvaged && !isLive:
-				void = append(void, name)
-			default:
-				return nil, grpcstatus.Errorf(codes.FailedPrecondition, "release %s is complete, but the origin has no rows of table %s, or not all: import a salvage that has them, "+
-					"or add --force to take the release back to loading, so that its lookups fail until you complete it again", name, table)
-			}
-		}
-	}
-	return slices.Compact(void), nil
+	return slices.ContainsFunc(known.Names(), func(name string) bool {
+		table := known.Tables[name]
+		return o.ledgers[number].Prove(table, known.Point(known.ReceiptOf(table).Last)) != ledger.ByLog
+	})
 }
 
-// voidReleases is for the leader of group 0.
-func (o *origin) voidReleases(ctx context.Context, others *siblings, names []string) error {
-	_, err := (&releaseService{origin: o, others: others}).record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) (err error) {
-		for _, name := range names {
-			err = errors.Join(err, edit.Void(name))
+// judgeReceipts holds every table's receipt against a closed group's log and salvages. Unless forced, it fails rather
+// than have hosts refuse a table that rankers read, or one whose rows nobody has tried to salvage.
+func (o *origin) judgeReceipts(number int, force bool) (*freshetv1.RecordRescueRequest, error) {
+	known, file := o.replica.Catalog(), o.watcher.Current()
+	rescue := &freshetv1.RecordRescueRequest{Group: uint32(number)}
+	for _, name := range known.Names() {
+		table, release := known.Tables[name], catalog.ReleaseOf(name)
+		prove := func(id catalog.PointID) ledger.Proof {
+			proof := o.ledgers[number].Prove(table, known.Point(id))
+			if proof == ledger.BySalvage && !slices.Contains(rescue.Salvaged, uint64(id)) {
+				rescue.Salvaged = append(rescue.Salvaged, uint64(id))
+			}
+			return proof
 		}
+		needed, last := prove(known.ReceiptOf(table).Needed), prove(known.ReceiptOf(table).Last)
+		if needed >= ledger.BySalvage && last >= ledger.BySalvage {
+			continue
+		}
+		settings, _ := file.RecordedTable(known, name) // one that is unknown is not retired
+		switch {
+		case settings.Retired: // it takes no salvage
+		case needed >= ledger.BySalvage:
+			rescue.Broken = append(rescue.Broken, name)
+		case force, known.StateOfTable(name) == catalog.Loading, needed == ledger.PartlySalvaged && len(known.LiveIn(release)) == 0:
+			rescue.Unservable = append(rescue.Unservable, name)
+		default:
+			return nil, refusal("release %s is complete, but the origin has no rows of table %s, or not all: import a salvage that has them, "+
+				"or add --force, so that its lookups fail until you have filled it again", release, name)
+		}
+	}
+	return rescue, nil
+}
+
+// settleReceipts has group 0 record what judgeReceipts has found.
+func (o *origin) settleReceipts(ctx context.Context, number int, force bool) error {
+	rescue, err := o.judgeReceipts(number, force)
+	if err != nil {
 		return err
+	}
+	known := o.replica.Catalog()
+	if len(rescue.Broken)+len(rescue.Unservable)+len(rescue.Salvaged) == 0 && (known == nil || len(known.Receipts.Loads) == 0) {
+		return nil
+	}
+	now, err := o.takeMoment(ctx, number)
+	if err == nil {
+		rescue.Version, rescue.Term = uint64(now.Version), now.Term
+		_, err = leader.AskReleases(ctx, o.leaders, 0, freshetv1.ReleaseServiceClient.RecordRescue, rescue)
+	}
+	return asStatus(err)
+}
+
+// RecordRescue is part of the ReleaseService.
+func (s *releaseService) RecordRescue(ctx context.Context, request *freshetv1.RecordRescueRequest) (*freshetv1.RecordRescueResponse, error) {
+	rescue := catalog.Rescue{
+		Group: int(request.Group), Broken: request.Broken, Unservable: request.Unservable,
+		Now: catalog.Moment{Version: row.Version(request.Version), Term: request.Term},
+	}
+	for _, id := range request.Salvaged {
+		rescue.Salvaged = append(rescue.Salvaged, catalog.PointID(id))
+	}
+	_, err := s.record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
+		edit.RecordRescue(rescue)
+		return nil
 	})
-	return err
+	return &freshetv1.RecordRescueResponse{}, err
 }
 
 // dropEndedReleases keeps the rows that a backup has of them from crossing the links.

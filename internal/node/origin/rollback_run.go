@@ -109,7 +109,7 @@ func (r *rollbackRun) finishPhase(ctx context.Context) (next ledger.Rollback, er
 		next.Phase = ledger.Restoring
 		next.Total, err = r.stopAndCount(ctx)
 		if err == nil && next.Total.Restored+next.Total.Deleted > 0 {
-			err = r.service.announceRestoring(ctx, r.record)
+			err = r.service.openForRestoring(ctx, r.record)
 		}
 	case ledger.Restoring:
 		next.Phase = ledger.Done
@@ -124,12 +124,8 @@ func (r *rollbackRun) finishPhase(ctx context.Context) (next ledger.Rollback, er
 		next.Phase = ledger.Resumed
 		_, err = r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_RESUME, r.record)
 	}
-	if isOver := next.Phase == ledger.Resumed || r.record.Phase == ledger.Restoring; isOver && err == nil {
-		o := r.service.origin
-		err = o.endFillings(ctx, fullNames(o.ledgers[0].Catalog(), r.record.Release)...)
-	}
 	if hasRestoredLastRow := next.Phase == ledger.Done || r.record.GivenUp; hasRestoredLastRow && err == nil {
-		err = r.service.holdSwitchesBack(ctx, r.record.Release)
+		err = r.service.closeAfterRestoring(ctx, r.record)
 	}
 	return next, err
 }

@@ -4,6 +4,7 @@ package origin
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,19 +32,62 @@ func (s *rollbackService) checkNotCutBack(ctx context.Context, r ledger.Rollback
 	if hadRows := slices.ContainsFunc(checked, (*freshetv1.RollBackGroupResponse).GetHadRows); !hadRows && known.IsLive(r.Release) {
 		return refusal("release %s is live, and had no rows at %s: choose a later time, or add --force to delete all of its rows", r.Release, formatTime(to))
 	}
-	if err := s.origin.checkNoFillingAt(r.Release, to); err != nil {
+	receipts, err := s.receiptsAt(ctx, r)
+	if err != nil {
 		return err
 	}
-	recorded, _ := known.Release(r.Release)
-	isLater := func(filled row.Version) bool { return !to.After(filled.Time()) }
-	if recorded.State != catalog.Loading && !slices.ContainsFunc(recorded.Filled, isLater) {
+	var unproved []string
+	isLater := func(since uint64) bool { return !to.After(row.Version(since).Time()) }
+	for _, name := range slices.Sorted(maps.Keys(receipts)) {
+		switch receipt := receipts[name]; {
+		case receipt.State == freshetv1.Receipt_STATE_FIRST_LOAD, receipt.State == freshetv1.Receipt_STATE_OPEN:
+			now := ""
+			if receipt.Reason != "" {
+				now = ". It is open now too, since " + receipt.Reason
+			}
+			return refusal("table %s was still being filled at %s, and had only a part of that import, first publish or rollback: "+
+				"choose another time, or add --force%s", name, formatTime(to), now)
+		case receipt.State != freshetv1.Receipt_STATE_WHOLE, known.StateOfTable(name) == catalog.Loading, slices.ContainsFunc(receipt.WholeSince, isLater):
+			unproved = append(unproved, name)
+		}
+	}
+	return s.checkNoDeletes(ctx, r, unproved)
+}
+
+// checkNoDeletes refuses a rollback that would delete rows of tables which nothing shows to have been whole at its restore point.
+func (s *rollbackService) checkNoDeletes(ctx context.Context, r ledger.Rollback, tables []string) error {
+	if len(tables) == 0 {
 		return nil
 	}
-	total, err := s.count(ctx, r)
-	if err != nil || total.Deleted == 0 {
+	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, r)
+	if err != nil {
 		return err
 	}
-	return refusal("release %s was still being filled at %s, and lacked %d rows: choose a later time, or add --force to delete them", r.Release, formatTime(to), total.Deleted)
+	known, to := s.origin.replica.Catalog(), formatTime(time.Unix(r.To, 0))
+	for _, name := range tables {
+		var deleted uint64
+		for _, answer := range answers {
+			deleted += answer.Tables[uint64(known.Tables[name])].GetDeleted()
+		}
+		switch {
+		case deleted == 0:
+		case known.ReceiptOf(known.Tables[name]).Issued:
+			return refusal("table %s was still being filled at %s, and lacked %d rows: choose a later time, or add --force to delete them", name, to, deleted)
+		default:
+			return refusal("table %s lacked %d rows at %s, and nothing shows that it had all of its model then: choose a later time, or add --force to delete them. "+
+				"Once plain publishes have filled a table, `freshet release complete %s` says so for the times to come", name, deleted, to, r.Release)
+		}
+	}
+	return nil
+}
+
+// receiptsAt returns those of a rollback's tables, with their states at its restore point.
+func (s *rollbackService) receiptsAt(ctx context.Context, r ledger.Rollback) (map[string]*freshetv1.Receipt, error) {
+	tables := fullNames(s.origin.ledgers[0].Catalog(), r.Release)
+	if len(tables) == 0 {
+		return nil, nil
+	}
+	return s.origin.leaders.ListReceipts(ctx, s.origin.shape.Groups, tables, time.Unix(r.To, 0))
 }
 
 // count has every group read a rollback's history through.
@@ -57,30 +101,54 @@ func (s *rollbackService) count(ctx context.Context, r ledger.Rollback) (total l
 	return total, err
 }
 
-// announceRestoring precedes a rollback's first row.
-func (s *rollbackService) announceRestoring(ctx context.Context, r ledger.Rollback) error {
-	if err := s.origin.beginRestoring(ctx, r); err != nil || !s.origin.ledgers[0].Catalog().HasReleases() {
+// openForRestoring precedes a rollback's first row.
+func (s *rollbackService) openForRestoring(ctx context.Context, r ledger.Rollback) error {
+	known := s.origin.ledgers[0].Catalog()
+	tables := fullNames(known, r.Release)
+	if known.CheckFillable(tables) != nil {
+		return nil // it has been retired meanwhile
+	}
+	if _, err := s.origin.releases.takePoint(ctx); err != nil { // its versions date the opening in each group's log
 		return err
 	}
-	_, err := (&releaseService{origin: s.origin, others: s.others}).record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
-		edit.BeginRollback(r.Release, row.Version(r.ID))
-		return nil
+	_, err := s.origin.releases.record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
+		return edit.BeginLoad(catalog.Load{Kind: catalog.Rollback}, tables, func(string) bool { return false })
 	})
 	return err
 }
 
-// holdSwitchesBack follows a rollback's last row.
-func (s *rollbackService) holdSwitchesBack(ctx context.Context, release string) error {
-	if !s.origin.ledgers[0].Catalog().HasReleases() {
-		return nil
-	}
-	releases := &releaseService{origin: s.origin, others: s.others}
-	versions, err := releases.takeVersions(ctx)
+// rollbackOutcomes goes by a table's state at the restore point. A rollback leaves it as whole as it was then, and no more.
+var rollbackOutcomes = map[freshetv1.Receipt_State]catalog.Outcome{
+	freshetv1.Receipt_STATE_UNSPECIFIED: catalog.Unvouched,
+	freshetv1.Receipt_STATE_FIRST_LOAD:  catalog.Partial,
+	freshetv1.Receipt_STATE_OPEN:        catalog.Mixed,
+	freshetv1.Receipt_STATE_WHOLE:       catalog.Replaced,
+}
+
+// closeAfterRestoring follows a rollback's last row, or the operator's word that its rows may stay as they are.
+func (s *rollbackService) closeAfterRestoring(ctx context.Context, r ledger.Rollback) error {
+	receipts, err := s.receiptsAt(ctx, r)
 	if err != nil {
 		return err
 	}
-	_, err = releases.record(ctx, func(_ *catalog.Catalog, edit catalog.Edit) error {
-		edit.FinishRollback(release, versions)
+	point, err := s.origin.releases.takePoint(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = s.origin.releases.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
+		endings := map[string]catalog.Ending{}
+		for name, receipt := range receipts {
+			switch table := known.Tables[name]; {
+			case r.GivenUp && known.HasLoad(catalog.Rollback, table):
+				endings[name] = catalog.Ending{Outcome: catalog.Unvouched}
+			case !r.GivenUp && len(known.LoadsOf(table)) > 0:
+				endings[name] = catalog.Ending{Outcome: rollbackOutcomes[receipt.State]}
+			}
+		}
+		if len(endings) > 0 {
+			name := "the rollback to " + formatTime(time.Unix(r.To, 0))
+			edit.FinishLoad(catalog.Load{Kind: catalog.Rollback, Name: name, Began: known.Revision}, endings, point)
+		}
 		return nil
 	})
 	return err

@@ -88,6 +88,8 @@ const (
 	KindStop = 81
 	// KindRestore is followed by a merged entry. Its first part says how a Stop advances, and the others are publishes with no writer.
 	KindRestore = 82
-	// KindImport is followed by a ledger.ImportStep, as JSON. It takes no version.
+	// KindImport is followed by the beginning or the end of an import, as JSON. It takes no version. Only older logs have it.
 	KindImport = 83
+	// KindTrainers is followed by a list of ledger.TrainerStep, as JSON. It takes no version.
+	KindTrainers = 100
 )

@@ -41,9 +41,7 @@ func (l *Ledger) applyCatalog(now time.Duration, body []byte) error {
 	if err != nil {
 		return entry.ErrMalformed
 	}
-	c := l.changes
-	c.Survived = c.Survived.afterCatalog(l.completionsIn(l.Catalog()), l.completionsIn(l.Catalog().Merge(proposed)))
-	l.setChanges(c)
+	l.followReceipts(proposed)
 	l.record(now, proposed)
 	return nil
 }

@@ -21,10 +21,13 @@ type changes struct {
 	// ReopenedAt is the last version that the group issued while it was closed.
 	ReopenedAt row.Version `json:",omitempty"`
 	Use        use         `json:",omitzero"`
-	Survived   survived    `json:",omitzero"`
 	Salvages   salvages    `json:",omitzero"`
-	// Fillings is used in group 0 only.
-	Fillings Fillings `json:",omitempty"`
+	// TableStates says when each table was whole; see receipts.go. Trainers is used in group 0 only; see trainers.go.
+	TableStates tableStates            `json:",omitempty"`
+	Trainers    map[row.Table]trainers `json:",omitempty"`
+	// These two are from before there were receipts; see older_imports.go.
+	Fillings         []olderFilling `json:",omitempty"`
+	OlderCompletions row.Version    `json:",omitempty"`
 	// ComparedFrom is above every version that a member may have guessed; see changes_digest.go. It is zero until the first round.
 	ComparedFrom row.Version `json:",omitempty"`
 }
@@ -80,9 +83,6 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 	if len(p.Writer) > 0 || hasRows && !ofLastSalvage {
 		c.Use.ByOthers = version
 	}
-	if len(p.Writer) == 0 && !hasRows {
-		c.Survived = c.Survived.afterTaking(version)
-	}
 	if hasRows && p.Has(entry.Rescue) {
 		c.Salvages = c.Salvages.afterRescue(c.Written, version)
 	}
@@ -111,8 +111,7 @@ func (c changes) afterSalvage(version row.Version, id uint64) changes {
 	return c
 }
 
-func (c changes) afterOverride(last, version row.Version, flags uint64) changes {
-	c.Survived.Logged = c.loggedUpTo(last)
+func (c changes) afterOverride(version row.Version, flags uint64) changes {
 	if flags&rewritesRows != 0 {
 		c.Rewritten = version
 	}

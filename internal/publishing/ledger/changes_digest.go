@@ -23,7 +23,7 @@ func (c changes) afterRoundBegins(last row.Version) changes {
 
 // digest covers what clocksDigest leaves out.
 func (c changes) digest() uint64 {
-	neverGuessed, _ := json.Marshal([]any{c.Survived.Salvaged, c.Salvages.Imported, c.Fillings}) // they have only strings and numbers
+	neverGuessed, _ := json.Marshal([]any{c.Salvages.Imported, c.Trainers}) // they have only strings and numbers
 	sum := history.Sum(xxh3.Hash(neverGuessed)).With(uint64(c.ComparedFrom), 0)
 	add := func(version row.Version, beside uint64) {
 		if version >= c.ComparedFrom {
@@ -32,7 +32,7 @@ func (c changes) digest() uint64 {
 	}
 	for place, version := range []row.Version{
 		c.Written, c.Deleted, c.WrittenBeforeOverride, c.DeletedBeforeOverride, c.ReopenedAt,
-		c.Use.ByOthers, c.Use.ByOtherSalvages, c.Survived.Logged, c.Salvages.DeletedByOthers,
+		c.Use.ByOthers, c.Use.ByOtherSalvages, c.Salvages.DeletedByOthers,
 	} {
 		add(version, uint64(place))
 	}

@@ -138,7 +138,7 @@ func (l *Ledger) Load(now time.Duration, r io.Reader) error {
 		return fmt.Errorf("the writers of group %d: %w", l.group, err)
 	}
 	l.setVersion(saved.Version)
-	l.setChanges(changesOf(&saved))
+	l.setChanges(changesOf(&saved).afterOlderCatalog(saved.Catalog, saved.Version))
 	l.grids.Store(&saved.Grids)
 	l.rollbacks.Store(saved.Rollbacks)
 	l.dating.Store(saved.Dating)

@@ -68,7 +68,7 @@ func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 			l.MarkDamaged()
 		}
 	}
-	last, version := l.version, l.version.NextEra(wall)
+	version := l.version.NextEra(wall)
 	for version.Era() <= era {
 		version = version.NextEra(wall)
 	}
@@ -76,7 +76,7 @@ func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 	if !l.issue(version) {
 		return 0, group.ErrNotLeader
 	}
-	l.setChanges(l.changes.afterOverride(last, version, flags))
+	l.setChanges(l.changes.afterOverride(version, flags))
 	l.reviewClaims(now) // a group that closes must stop its feeds before any row has its new version
 	l.catchUpDigest()
 	for _, held := range l.copies {

@@ -92,7 +92,7 @@ func SalvagedEntry(wall time.Time, from Salvage, table row.Table, frontier row.V
 	return data
 }
 
-func (l *Ledger) applySalvage(now time.Duration, kind byte, body []byte) (uint64, error) {
+func (l *Ledger) applySalvage(now time.Duration, body []byte) (uint64, error) {
 	words := make([]uint64, len(body)/8)
 	_, _ = binary.Decode(body, binary.LittleEndian, words) // it is long enough
 	followsTable := len(words) >= 5 && len(words)%2 == 1
@@ -110,9 +110,6 @@ func (l *Ledger) applySalvage(now time.Duration, kind byte, body []byte) (uint64
 		from.Position.Highest = row.Version(words[4])
 		for term := range slices.Chunk(words[5:], 2) {
 			from.Position.Terms = append(from.Position.Terms, history.Term{ID: term[0], After: row.Version(term[1])})
-		}
-		if kind == entry.KindSalvage {
-			c.Survived = c.Survived.afterSalvage(table, history.LastShared(from.Position, l.history.At(version)), frontier)
 		}
 		c.Salvages = c.Salvages.afterImport(from, table, frontier)
 	}

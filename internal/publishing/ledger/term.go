@@ -68,10 +68,6 @@ func (l *Ledger) nameTerm(body []byte) error {
 func (l *Ledger) issue(version row.Version) bool {
 	if l.nextTerm != 0 {
 		term := history.Term{ID: l.nextTerm, After: l.version}
-		if c := l.changes; followsRestart(term) && version.Era() == l.version.Era() {
-			c.Survived = c.Survived.afterRestart(l.version, version)
-			l.setChanges(c)
-		}
 		l.setHistory(l.history.Begin(term), 0)
 	}
 	l.beginRecording(version)

@@ -48,6 +48,7 @@ type Export struct {
 	At time.Time
 
 	completions []*freshetv1.Completion
+	receipts    map[string]*freshetv1.Receipt
 }
 
 // Run writes the files that the folder lacks, and then the manifest.
@@ -56,7 +57,7 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := e.readCompletions(ctx); err != nil {
+	if err := e.readReceipts(ctx); err != nil {
 		return nil, err
 	}
 	lock, err := e.Folder.Lock()
@@ -77,16 +78,8 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 		}
 	}
 	pieces, partitions := map[slice][]Piece{}, e.Origin.Partitions()
-	if err := e.exportTables(ctx, tables, pieces); err != nil {
+	if err := e.exportUnderOneReceipt(ctx, tables, pieces); err != nil {
 		return nil, err
-	}
-	if err := e.readCompletions(ctx); err != nil {
-		return nil, err
-	}
-	if refilled := e.refilledTables(pieces); len(refilled) > 0 {
-		if err := e.exportTables(ctx, refilled, pieces); err != nil {
-			return nil, err
-		}
 	}
 	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, Salvage: e.Salvage}
 	if e.Salvage != nil {
@@ -150,7 +143,7 @@ func (e Export) exportSlice(ctx context.Context, s slice, earlier []string, shar
 		var err error
 		if inheriting {
 			piece, inheriting, err = e.inherit(name, from)
-			inheriting = inheriting && !e.wasRefilledSince(s, piece)
+			inheriting = inheriting && !e.isOfAnotherReceipt(piece)
 			if err == nil && !inheriting {
 				err = e.removePieces(s, len(pieces), earlier)
 			}
@@ -253,7 +246,7 @@ func (e Export) exportPiece(ctx context.Context, s slice, name string, from uint
 		piece.Rows, piece.Bytes = piece.Rows+len(page.Ids), piece.Bytes+int64(bytes)
 	}
 	piece.First, piece.Terms = pages[0].AsOf, formatTerms(termsOf(pages))
-	piece.Model, piece.Release = e.releaseOf(s, piece.First)
+	e.describeWholeness(&piece, s)
 	var err error
 	if piece.taggedLayout, piece.inEval, err = e.taggedLayout(ctx, s.table, pages); err != nil {
 		return piece, err

@@ -177,7 +177,8 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 			return nil, fmt.Errorf("nothing was published: %w", err)
 		}
 	}
-	if err := run.recordLoad(ctx, files, false); err != nil {
+	record, err := run.openTables(ctx, files)
+	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
 	if files.salvage == nil {
@@ -188,7 +189,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err := run.load(ctx, files); err != nil {
 		return nil, fmt.Errorf("%w; some rows may have been published: run the command again to finish it", err)
 	}
-	if err := run.recordLoad(ctx, files, true); err != nil {
+	if err := run.giveReceipts(ctx, files, record); err != nil {
 		return nil, fmt.Errorf("%w; all rows were published: run the command again to record that", err)
 	}
 	return run.outcomes, nil
@@ -229,7 +230,7 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		return err
 	}
 	m.Progress.begin(sweeping)
-	deleting := m.Others == Delete || m.Others == Auto && files.whole
+	deleting := m.deletesOthers(files)
 	hasSlots := files.tablesOfSlots()
 	if err := eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
 		stays := func(id uint64) bool { return !deleting && (!hasSlots[s.table] || !isSharedRow(id)) }

@@ -57,6 +57,9 @@ type Piece struct {
 	// Model is the table's, and Release the state of the table's release when the rows were read. Salvages, and earlier versions of Freshet, record neither.
 	Model   string       `json:"model,omitempty"`
 	Release releaseState `json:"release,omitempty"`
+	// Receipt is the revision of the table's receipt when the rows were read, and Options what that carried, in base64.
+	Receipt uint64 `json:"receipt,omitzero"`
+	Options string `json:"options,omitempty"`
 	// Each row is in the state that it had at some version from First to Last.
 	First uint64 `json:"first_version,string"`
 	Last  uint64 `json:"last_version,string"`

@@ -99,7 +99,7 @@ func NewPast(ctx context.Context, origin *client.Origin, at time.Time, names []s
 // withoutRetiredReleases is needed for a model's first release, whose tables stay in the configuration. No history reaches past their drop.
 func withoutRetiredReleases(ctx context.Context, origin *client.Origin, tables []client.Table) ([]client.Table, error) {
 	present := Export{Origin: origin}
-	err := present.readCompletions(ctx)
+	err := present.readReceipts(ctx)
 	return slices.DeleteFunc(tables, func(table client.Table) bool {
 		return !slices.ContainsFunc(present.completions, func(c *freshetv1.Completion) bool { return c.Release == table.Release() })
 	}), err

@@ -2,77 +2,113 @@ package snapshot
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/tool/paths"
 )
 
-// recordLoad tells the origin that the import begins, or has finished, so that no release goes live with a part of its rows.
-func (m *importer) recordLoad(ctx context.Context, files *contents, finished bool) (err error) {
+// openTables tells the origin that the import begins, so that nothing takes a part of its rows for the whole.
+// It returns the record for giveReceipts, or nil if the import needs none.
+func (m *importer) openTables(ctx context.Context, files *contents) (_ *freshetv1.RecordLoadRequest, err error) {
 	// The salvage of a cluster's own rows is proved by `freshet reopen`, and may come while the origin can record nothing.
 	loadsNewCluster := files.salvage != nil && m.isForeign(files.salvage) && !m.DryRun && !m.Redelete
 	if m.publisher == nil && !loadsNewCluster {
-		return nil
+		return nil, nil
 	}
-	request := &freshetv1.RecordLoadRequest{Name: strings.TrimRight(slices.Min(m.Paths), "/"), Finished: finished}
-	if !paths.InBucket(request.Name) {
-		if request.Name, err = filepath.Abs(request.Name); err != nil {
-			return err
+	record := &freshetv1.RecordLoadRequest{Name: strings.TrimRight(slices.Min(m.Paths), "/"), Writer: m.Name}
+	if !paths.InBucket(record.Name) {
+		if record.Name, err = filepath.Abs(record.Name); err != nil {
+			return nil, err
 		}
 	}
 	if others := len(m.Paths) - 1; others > 0 {
-		request.Name += fmt.Sprintf(" and %d more", others)
+		record.Name += fmt.Sprintf(" and %d more", others)
 	}
-	// Other rows may come from the same path, as on another machine. Their end must not strike this import out.
-	// Nor must that of another writer, which has not fenced this one.
 	var keys uint64
+	rows, exported := files.rowsByTable(), files.exportedDetails()
 	for _, table := range files.tables {
 		for p := range m.ids.partitions {
 			keys += m.ids.total(slice{table, p})
 		}
+		if rows[table] == 0 && exported[table].GetOutcome() != freshetv1.LoadedTable_OUTCOME_PARTIAL {
+			record.WithoutRows = append(record.WithoutRows, table.Name)
+		}
+		if !table.Retired {
+			record.Tables = append(record.Tables, table.Name)
+		}
 	}
-	request.Name += fmt.Sprintf(" (ids %08x, writer %s)", keys>>32, m.Name)
-	var partial []string
-	if finished {
-		var served []string
-		for _, table := range files.partialTables() {
-			if m.needsNoCompletion(files, catalog.ReleaseOf(table)) {
-				served = append(served, table)
-			} else {
-				partial = append(partial, table)
-			}
-		}
-		m.note("these tables were exported during an import, so run that import again if you want the rest of it", served)
-		m.note("these tables were exported while their release was loading, so import the rest of it before you complete it", partial)
+	record.Ids = keys >> 32 // as in the records of earlier versions
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return record, m.Origin.RecordLoad(ctx, record)
+}
+
+// giveReceipts follows the import's last row. It tells the operator of any table that is still open.
+func (m *importer) giveReceipts(ctx context.Context, files *contents, record *freshetv1.RecordLoadRequest) error {
+	if len(record.GetTables()) == 0 {
+		return nil
 	}
-	rows := files.rowsByTable()
-	for _, table := range files.tables {
-		if rows[table] == 0 {
-			request.WithoutRows = append(request.WithoutRows, table.Name)
+	record.Finished, record.Details = true, map[string]*freshetv1.LoadedTable{}
+	exported := files.exportedDetails()
+	for i, table := range files.tables {
+		details := &freshetv1.LoadedTable{Outcome: exported[table].GetOutcome(), Options: exported[table].GetOptions()}
+		switch {
+		case details.Outcome != freshetv1.LoadedTable_OUTCOME_UNSPECIFIED, files.salvage != nil:
+		case m.deletesOthers(files):
+			details.Outcome = freshetv1.LoadedTable_OUTCOME_REPLACED
+		case m.outcomes[i].Kept == 0:
+			details.Outcome = freshetv1.LoadedTable_OUTCOME_ONLY_THESE
 		}
-		if !table.Retired && !slices.Contains(partial, table.Name) {
-			request.Tables = append(request.Tables, table.Name)
-		}
+		record.Details[table.Name] = details
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return m.Origin.RecordLoad(ctx, request)
+	if err := m.Origin.RecordLoad(ctx, record); err != nil {
+		return err
+	}
+	receipts, _ := m.Origin.Receipts(ctx, time.Time{}, record.Tables...) // only for a note
+	var notes []string
+	tablesOf := map[string][]string{}
+	for _, table := range record.Tables {
+		note := "these tables may lack rows, since "
+		if receipts[table].GetState() == freshetv1.Receipt_STATE_FIRST_LOAD {
+			note = "hosts refuse these tables, since "
+		}
+		if reason := receipts[table].GetReason(); reason != "" {
+			notes, tablesOf[note+reason] = append(notes, note+reason), append(tablesOf[note+reason], table)
+		}
+	}
+	for _, note := range slices.Compact(slices.Sorted(slices.Values(notes))) {
+		m.note(note, tablesOf[note])
+	}
+	return nil
 }
 
-// needsNoCompletion reports whether a release is the only live one of its model. It is
-// served as it is, and no later step would end the record of its import.
-// But a new cluster has its first release live by default, though that may have been waiting beside the others in the old one.
-func (m *importer) needsNoCompletion(files *contents, name string) bool {
-	return !slices.ContainsFunc(m.Origin.Releases(), func(other *freshetv1.Release) bool {
-		if other.Name == name {
-			return len(other.LiveIn) == 0 || catalog.ReleaseState(other.State) != catalog.Complete
+func (m Import) deletesOthers(files *contents) bool {
+	return m.Others == Delete || m.Others == Auto && files.whole
+}
+
+// exportedDetails returns what an export says of the tables that it fills: their options, and an outcome if they were open.
+func (c *contents) exportedDetails() map[client.Table]*freshetv1.LoadedTable {
+	outcomes := map[releaseState]freshetv1.LoadedTable_Outcome{
+		wasImporting: freshetv1.LoadedTable_OUTCOME_MIXED, wasUnfinished: freshetv1.LoadedTable_OUTCOME_PARTIAL,
+	}
+	all := map[client.Table]*freshetv1.LoadedTable{}
+	for _, s := range c.sources {
+		if s.listed == nil {
+			continue
 		}
-		mayBeLive := len(other.LiveIn) > 0 || files.ofAnotherCluster && !catalog.ReleaseState(other.State).Ended()
-		return mayBeLive && m.Origin.ModelOf(other.Name) == m.Origin.ModelOf(name)
-	})
+		options, _ := base64.StdEncoding.DecodeString(s.listed.Options) // the header's checksum covers it
+		for _, table := range c.tablesFilledBy(s) {
+			all[table] = &freshetv1.LoadedTable{Outcome: max(all[table].GetOutcome(), outcomes[s.listed.Release]), Options: options}
+		}
+	}
+	return all
 }

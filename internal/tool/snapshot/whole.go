@@ -1,99 +1,117 @@
 package snapshot
 
-// An export that ran while a release was loading has only a part of it. Going back to that export would delete the rest, though
-// the release may be live by then. So each file records the state of its release, and an import holds it against the present one.
+// An export of a table that was not whole has only a part of it, or parts of two models. Going back to that export would delete the rest.
+// So each file records whether its table had a receipt, and which.
 //
-// Invariant: unless the operator says so, an import deletes from a created release only by files that have all of it.
+// Invariant: unless the operator says so, an import deletes rows only by files that were all read under one receipt.
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 	"strings"
+	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// releaseState is empty if it is not known.
+// releaseState is empty in a salvage, and in an export of 172943cd or before.
 type releaseState string
 
 const (
-	// wasUnfinished is wasLoading, while an import or a rescue may have been under way.
+	// wasUnfinished: the table had never been whole, and a load or a rescue may have been under way.
 	wasUnfinished releaseState = "unfinished"
-	wasLoading    releaseState = "loading"
-	wasComplete   releaseState = "complete"
-	// wasImporting is wasComplete, with an import under way. A model's first release is complete before it has any row.
+	// wasLoading: no load was under way, but the release had not been completed.
+	wasLoading releaseState = "loading"
+	// wasImporting: the table was being served, and was open.
 	wasImporting releaseState = "importing"
+	// wasUnproved: it was being served, and had no receipt.
+	wasUnproved releaseState = "unproved"
+	wasComplete releaseState = "complete"
 )
+
+// mostReadings is how often an export reads a table before it gives up on finding it unchanged by any load.
+const mostReadings = 3
 
 // liveSource is a Source that has a running origin behind it.
 type liveSource interface {
 	Completions(context.Context) ([]*freshetv1.Completion, error)
+	Receipts(context.Context, time.Time, ...string) (map[string]*freshetv1.Receipt, error)
 }
 
-// readCompletions comes before any row is read, so a release that is completed meanwhile counts as loading.
-func (e *Export) readCompletions(ctx context.Context) (err error) {
-	if origin, isLive := e.Origin.(liveSource); isLive {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		e.completions, err = origin.Completions(ctx)
+// readReceipts comes before any row is read, so a release that is completed meanwhile counts as loading.
+func (e *Export) readReceipts(ctx context.Context) (err error) {
+	origin, isLive := e.Origin.(liveSource)
+	if !isLive {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if e.completions, err = origin.Completions(ctx); err == nil {
+		e.receipts, err = origin.Receipts(ctx, e.At)
 	}
 	return err
 }
 
-// releaseOf returns what a piece records, if its rows are as of some version or later.
-func (e Export) releaseOf(s slice, asOf uint64) (model string, _ releaseState) {
-	at := slices.IndexFunc(e.completions, func(c *freshetv1.Completion) bool { return c.Release == s.table.Release() })
-	if at < 0 {
-		return "", ""
-	}
-	switch c := e.completions[at]; {
-	case !c.Complete && (c.Unproved || !e.At.IsZero()), isBefore(c.Versions, s.partition, asOf):
-		return c.Model, wasUnfinished
-	case !c.Complete:
-		return c.Model, wasLoading
-	case c.Importing, isBefore(c.Filled, s.partition, asOf), meetsFilling(c, s.partition, asOf, asOf):
-		return c.Model, wasImporting
-	case c.Unproved:
-		return c.Model, ""
-	default:
-		return c.Model, wasComplete
-	}
-}
-
-// wasRefilledSince reports whether a piece passes for part of one model, though its release has been filled
-// anew since its first row was read. Together with later pieces it would be a mix of two.
-func (e Export) wasRefilledSince(s slice, piece Piece) bool {
-	isRefilled := func(c *freshetv1.Completion) bool {
-		return c.Release == s.table.Release() && meetsFilling(c, s.partition, piece.First, math.MaxUint64)
-	}
-	return e.At.IsZero() && (piece.Release == wasComplete || piece.Release == wasLoading) && slices.ContainsFunc(e.completions, isRefilled)
-}
-
-func (e Export) refilledTables(pieces map[slice][]Piece) []client.Table {
-	refilled := map[client.Table]bool{}
-	for s, made := range pieces {
-		if slices.ContainsFunc(made, func(piece Piece) bool { return e.wasRefilledSince(s, piece) }) {
-			refilled[s.table] = true
+// exportUnderOneReceipt reads again each table that a load has opened meanwhile.
+func (e Export) exportUnderOneReceipt(ctx context.Context, tables []client.Table, pieces map[slice][]Piece) error {
+	for range mostReadings {
+		if err := e.exportTables(ctx, tables, pieces); err != nil {
+			return err
+		}
+		if err := e.readReceipts(ctx); err != nil {
+			return err
+		}
+		tables = slices.DeleteFunc(slices.Clone(tables), func(table client.Table) bool {
+			piece := pieces[slice{table, 0}][0]
+			return piece.Release == wasUnfinished || piece.Release == wasImporting || !e.isOfAnotherReceipt(piece)
+		})
+		if len(tables) == 0 {
+			return nil
 		}
 	}
-	return slices.Collect(maps.Keys(refilled))
+	return fmt.Errorf("table %s was loaded anew each of the %d times that it was read: run the command again, or export one moment with --at", tables[0].Name, mostReadings)
+}
+
+// isOfAnotherReceipt reports whether a load has begun or ended since a piece was read. Together with later pieces it may be a mix of two models.
+func (e Export) isOfAnotherReceipt(piece Piece) bool {
+	return e.At.IsZero() && piece.Receipt != e.receipts[piece.Table].GetRevision()
+}
+
+// describeWholeness completes a piece whose rows have been read.
+func (e Export) describeWholeness(piece *Piece, s slice) {
+	receipt := e.receipts[s.table.Name]
+	if e.At.IsZero() {
+		piece.Receipt, piece.Options = receipt.GetRevision(), base64.StdEncoding.EncodeToString(receipt.GetOptions())
+	}
+	at := slices.IndexFunc(e.completions, func(c *freshetv1.Completion) bool { return c.Release == s.table.Release() })
+	if at < 0 {
+		return
+	}
+	release, isOpen := e.completions[at], receipt.GetState() == freshetv1.Receipt_STATE_OPEN
+	piece.Model = release.Model
+	switch {
+	case receipt.GetState() == freshetv1.Receipt_STATE_FIRST_LOAD, isBefore(release.Versions, s.partition, piece.First):
+		piece.Release = wasUnfinished
+	case !release.Complete && (isOpen || release.Unproved || !e.At.IsZero()):
+		piece.Release = wasUnfinished
+	case !release.Complete:
+		piece.Release = wasLoading
+	case isOpen, release.Release != release.Model && isBefore(receipt.GetWholeSince(), s.partition, piece.First):
+		piece.Release = wasImporting
+	case receipt.GetState() != freshetv1.Receipt_STATE_WHOLE, release.Unproved:
+		piece.Release = wasUnproved
+	default:
+		piece.Release = wasComplete
+	}
 }
 
 // isBefore compares a partition's version with that of its group, if there are any.
 func isBefore(byGroup []uint64, p int, version uint64) bool {
 	return len(byGroup) > 0 && version < byGroup[partition.ID(p).Group(len(byGroup))]
-}
-
-// meetsFilling reports whether a filling was under way at any of a partition's versions from first to last.
-func meetsFilling(release *freshetv1.Completion, p int, first, last uint64) bool {
-	return slices.ContainsFunc(release.Fillings, func(filling *freshetv1.Filling) bool {
-		return !isBefore(filling.Began, p, last) && (len(filling.Ended) == 0 || isBefore(filling.Ended, p, first))
-	})
 }
 
 // checkReleasesStayWhole keeps the invariant.
@@ -102,11 +120,11 @@ func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids
 		return nil
 	}
 	present := Export{Origin: m.Origin}
-	if err := present.readCompletions(ctx); err != nil {
+	if err := present.readReceipts(ctx); err != nil {
 		return err
 	}
 	for _, c := range present.completions {
-		loading, unproved := files.partsOf(c)
+		loading, unproved := files.partsOf(c, present.receipts)
 		switch {
 		case m.Others == Keep:
 		case loading && c.Complete && c.Release != c.Model:
@@ -122,7 +140,7 @@ func (m Import) checkReleasesStayWhole(ctx context.Context, files *contents, ids
 }
 
 // partsOf reports whether any file for a release was read during a load, and lists the tables whose files do not show that they have all of it.
-func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unproved []client.Table) {
+func (c *contents) partsOf(release *freshetv1.Completion, receipts map[string]*freshetv1.Receipt) (loading bool, unproved []client.Table) {
 	for _, s := range c.sources {
 		for _, table := range c.tablesFilledBy(s) {
 			if table.Release() != release.Release {
@@ -130,31 +148,17 @@ func (c *contents) partsOf(release *freshetv1.Completion) (loading bool, unprove
 			}
 			isOwn := s.listed.Table == table.Name
 			loading = loading || s.listed.Release == wasLoading || s.listed.Release == wasUnfinished
-			isEarly := isBefore(release.Filled, s.listed.partition, s.listed.First)
+			isEarly := !c.ofAnotherCluster && isBefore(receipts[table.Name].GetWholeSince(), s.listed.partition, s.listed.First)
 			isWhole := isOwn && !isEarly && s.listed.Release == wasComplete
-			if release.Release == release.Model { // a first release is never loading, so even an older export has all of it
-				isWhole = s.listed.Release != wasImporting
+			if release.Release == release.Model { // a first release is never loading, so the oldest exports are taken to have all of it
+				isWhole = s.listed.Release == wasComplete || s.listed.Release == ""
 			}
-			isWhole = isWhole && !meetsFilling(release, s.listed.partition, s.listed.First, s.listed.Last)
 			if !isWhole && !slices.Contains(unproved, table) {
 				unproved = append(unproved, table)
 			}
 		}
 	}
 	return loading, unproved
-}
-
-// partialTables names those that an export fills with only a part of a release.
-func (c *contents) partialTables() (names []string) {
-	for _, s := range c.sources {
-		if s.listed == nil || s.listed.Release != wasUnfinished && s.listed.Release != wasImporting {
-			continue
-		}
-		for _, table := range c.tablesFilledBy(s) {
-			names = append(names, table.Name)
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // tablesFilledBy returns those that an exported file goes to. One with no layers has no block, and empties its own table.

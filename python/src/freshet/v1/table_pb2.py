@@ -26,7 +26,7 @@ from freshet.v1 import directory_pb2 as freshet_dot_v1_dot_directory__pb2
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16\x66reshet/v1/table.proto\x12\nfreshet.v1\x1a\x1a\x66reshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n\x11ListTablesRequest\"\xe3\x01\n\x12ListTablesResponse\x12!\n\x06tables\x18\x01 \x03(\x0b\x32\x11.freshet.v1.Table\x12+\n\x0b\x63ompletions\x18\x02 \x03(\x0b\x32\x16.freshet.v1.Completion\x12:\n\x06guards\x18\x03 \x03(\x0b\x32*.freshet.v1.ListTablesResponse.GuardsEntry\x1a\x41\n\x0bGuardsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12!\n\x05value\x18\x02 \x01(\x0b\x32\x12.freshet.v1.Guards:\x02\x38\x01\",\n\x06Guards\x12\x10\n\x08max_norm\x18\x01 \x01(\x01\x12\x10\n\x08max_move\x18\x02 \x01(\x01\"\xac\x01\n\nCompletion\x12\x0f\n\x07release\x18\x01 \x01(\t\x12\r\n\x05model\x18\x02 \x01(\t\x12\x10\n\x08\x63omplete\x18\x03 \x01(\x08\x12\x10\n\x08versions\x18\x04 \x03(\x06\x12\x10\n\x08unproved\x18\x05 \x01(\x08\x12\x0e\n\x06\x66illed\x18\x06 \x03(\x06\x12\x11\n\timporting\x18\x07 \x01(\x08\x12%\n\x08\x66illings\x18\x08 \x03(\x0b\x32\x13.freshet.v1.Filling\"\'\n\x07\x46illing\x12\r\n\x05\x62\x65gan\x18\x01 \x03(\x06\x12\r\n\x05\x65nded\x18\x02 \x03(\x06\"i\n\x0bListRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x0c\n\x04\x66rom\x18\x03 \x01(\x06\x12\x16\n\x0ewithout_values\x18\x04 \x01(\x08\x12\x12\n\nfor_rescue\x18\x05 \x01(\x08\"\xc5\x01\n\x0cListResponse\x12\x0b\n\x03ids\x18\x01 \x03(\x06\x12\x10\n\x08versions\x18\x02 \x03(\x06\x12\x0e\n\x06values\x18\x03 \x01(\x0c\x12\x0c\n\x04next\x18\x04 \x01(\x06\x12\r\n\x05\x61s_of\x18\x05 \x01(\x06\x12\x10\n\x08\x63hecksum\x18\x06 \x01(\x06\x12-\n\x05terms\x18\x07 \x03(\x0b\x32\x1e.freshet.v1.RescueRequest.Term\x12\x14\n\x0crestarted_at\x18\x08 \x01(\x06\x12\x12\n\ndoubted_at\x18\t \x01(\x06\"<\n\x0b\x44ropRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0f\n\x07release\x18\x03 \x01(\t\"\x1f\n\x0c\x44ropResponse\x12\x0f\n\x07version\x18\x01 \x01(\x06\">\n\rExpireRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0f\n\x07\x64ry_run\x18\x03 \x01(\x08\"\x1e\n\x0e\x45xpireResponse\x12\x0c\n\x04rows\x18\x01 \x01(\x04\"\xba\x04\n\rRescueRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0b\n\x03ids\x18\x03 \x03(\x06\x12\x10\n\x08versions\x18\x04 \x03(\x06\x12\x0e\n\x06values\x18\x05 \x01(\x0c\x12\x0f\n\x07\x64\x65letes\x18\n \x03(\x06\x12\x12\n\nsalvage_id\x18\x13 \x01(\x06\x12\x0f\n\x07guessed\x18\r \x01(\x08\x12-\n\x05terms\x18\x06 \x03(\x0b\x32\x1e.freshet.v1.RescueRequest.Term\x12\x0f\n\x07highest\x18\x07 \x01(\x06\x12\x11\n\trestamped\x18\x11 \x01(\x06\x12\x34\n\x08\x64oubtful\x18\x14 \x01(\x0e\x32\".freshet.v1.RescueRequest.Doubtful\x12\x16\n\x0e\x64\x65lete_unknown\x18\x15 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\t \x01(\x08\x12\x15\n\x08\x66rontier\x18\x16 \x01(\x06H\x00\x88\x01\x01\x12\x15\n\rother_cluster\x18\x17 \x01(\x08\x12\x10\n\x08\x63hecksum\x18\x0f \x01(\x06\x1a!\n\x04Term\x12\n\n\x02id\x18\x01 \x01(\x06\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x06\"`\n\x08\x44oubtful\x12\x18\n\x14\x44OUBTFUL_UNSPECIFIED\x10\x00\x12\x12\n\x0e\x44OUBTFUL_MERGE\x10\x01\x12\x11\n\rDOUBTFUL_TAKE\x10\x02\x12\x13\n\x0f\x44OUBTFUL_REBASE\x10\x03\x42\x0b\n\t_frontierJ\x04\x08\x08\x10\tJ\x04\x08\x0b\x10\x0cJ\x04\x08\x0c\x10\rJ\x04\x08\x0e\x10\x0fJ\x04\x08\x10\x10\x11J\x04\x08\x12\x10\x13\"\xbe\x01\n\x0eRescueResponse\x12\x11\n\tunchanged\x18\x01 \x01(\x04\x12\x0f\n\x07\x63hanged\x18\x02 \x01(\x04\x12\r\n\x05\x61\x64\x64\x65\x64\x18\x03 \x01(\x04\x12\x0f\n\x07\x64\x65leted\x18\x06 \x01(\x04\x12\x12\n\nsuperseded\x18\x04 \x01(\x04\x12\x10\n\x08\x64oubtful\x18\x05 \x01(\x04\x12\x13\n\x0b\x63onflicting\x18\x08 \x01(\x04\x12\x0f\n\x07unknown\x18\t \x01(\x04\x12\x16\n\x0ewithholds_rows\x18\n \x01(\x08J\x04\x08\x07\x10\x08\"D\n\rReopenRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\r\n\x05\x66orce\x18\x02 \x01(\x08\x12\x15\n\rvoid_releases\x18\x03 \x03(\t\"6\n\x0eReopenResponse\x12\x12\n\nwas_closed\x18\x01 \x01(\x08\x12\x10\n\x08unproved\x18\x02 \x03(\t\"+\n\x0e\x45xplainRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\x06\"u\n\x0f\x45xplainResponse\x12\x11\n\tpartition\x18\x01 \x01(\r\x12#\n\x06origin\x18\x02 \x01(\x0b\x32\x13.freshet.v1.Holding\x12*\n\x07regions\x18\x03 \x03(\x0b\x32\x19.freshet.v1.RegionHolding\"7\n\x07Holding\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x06\x12\r\n\x05\x66ound\x18\x03 \x01(\x08\"\xa3\x01\n\rRegionHolding\x12\x0e\n\x06region\x18\x01 \x01(\t\x12#\n\x06relays\x18\x02 \x03(\x0b\x32\x13.freshet.v1.Holding\x12\x0e\n\x06silent\x18\x03 \x03(\t\x12\x0f\n\x07\x63urrent\x18\x04 \x01(\x08\x12\x11\n\tqueued_at\x18\x05 \x01(\t\x12)\n\x06\x64ue_in\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration2\xd8\x03\n\x0cTableService\x12K\n\nListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x12\x39\n\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x12\x39\n\x04\x44rop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n\x06\x45xpire\x12\x19.freshet.v1.ExpireRequest\x1a\x1a.freshet.v1.ExpireResponse\x12?\n\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12?\n\x06Reopen\x12\x19.freshet.v1.ReopenRequest\x1a\x1a.freshet.v1.ReopenResponse\x12\x42\n\x07\x45xplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16\x66reshet/v1/table.proto\x12\nfreshet.v1\x1a\x1a\x66reshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n\x11ListTablesRequest\"\xe3\x01\n\x12ListTablesResponse\x12!\n\x06tables\x18\x01 \x03(\x0b\x32\x11.freshet.v1.Table\x12+\n\x0b\x63ompletions\x18\x02 \x03(\x0b\x32\x16.freshet.v1.Completion\x12:\n\x06guards\x18\x03 \x03(\x0b\x32*.freshet.v1.ListTablesResponse.GuardsEntry\x1a\x41\n\x0bGuardsEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12!\n\x05value\x18\x02 \x01(\x0b\x32\x12.freshet.v1.Guards:\x02\x38\x01\",\n\x06Guards\x12\x10\n\x08max_norm\x18\x01 \x01(\x01\x12\x10\n\x08max_move\x18\x02 \x01(\x01\"t\n\nCompletion\x12\x0f\n\x07release\x18\x01 \x01(\t\x12\r\n\x05model\x18\x02 \x01(\t\x12\x10\n\x08\x63omplete\x18\x03 \x01(\x08\x12\x10\n\x08versions\x18\x04 \x03(\x06\x12\x10\n\x08unproved\x18\x05 \x01(\x08J\x04\x08\x06\x10\x07J\x04\x08\x07\x10\x08J\x04\x08\x08\x10\t\"i\n\x0bListRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\x11\n\tpartition\x18\x02 \x01(\r\x12\x0c\n\x04\x66rom\x18\x03 \x01(\x06\x12\x16\n\x0ewithout_values\x18\x04 \x01(\x08\x12\x12\n\nfor_rescue\x18\x05 \x01(\x08\"\xc5\x01\n\x0cListResponse\x12\x0b\n\x03ids\x18\x01 \x03(\x06\x12\x10\n\x08versions\x18\x02 \x03(\x06\x12\x0e\n\x06values\x18\x03 \x01(\x0c\x12\x0c\n\x04next\x18\x04 \x01(\x06\x12\r\n\x05\x61s_of\x18\x05 \x01(\x06\x12\x10\n\x08\x63hecksum\x18\x06 \x01(\x06\x12-\n\x05terms\x18\x07 \x03(\x0b\x32\x1e.freshet.v1.RescueRequest.Term\x12\x14\n\x0crestarted_at\x18\x08 \x01(\x06\x12\x12\n\ndoubted_at\x18\t \x01(\x06\"<\n\x0b\x44ropRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0f\n\x07release\x18\x03 \x01(\t\"\x1f\n\x0c\x44ropResponse\x12\x0f\n\x07version\x18\x01 \x01(\x06\">\n\rExpireRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0f\n\x07\x64ry_run\x18\x03 \x01(\x08\"\x1e\n\x0e\x45xpireResponse\x12\x0c\n\x04rows\x18\x01 \x01(\x04\"\xba\x04\n\rRescueRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\r\x12\x0b\n\x03ids\x18\x03 \x03(\x06\x12\x10\n\x08versions\x18\x04 \x03(\x06\x12\x0e\n\x06values\x18\x05 \x01(\x0c\x12\x0f\n\x07\x64\x65letes\x18\n \x03(\x06\x12\x12\n\nsalvage_id\x18\x13 \x01(\x06\x12\x0f\n\x07guessed\x18\r \x01(\x08\x12-\n\x05terms\x18\x06 \x03(\x0b\x32\x1e.freshet.v1.RescueRequest.Term\x12\x0f\n\x07highest\x18\x07 \x01(\x06\x12\x11\n\trestamped\x18\x11 \x01(\x06\x12\x34\n\x08\x64oubtful\x18\x14 \x01(\x0e\x32\".freshet.v1.RescueRequest.Doubtful\x12\x16\n\x0e\x64\x65lete_unknown\x18\x15 \x01(\x08\x12\x0f\n\x07\x64ry_run\x18\t \x01(\x08\x12\x15\n\x08\x66rontier\x18\x16 \x01(\x06H\x00\x88\x01\x01\x12\x15\n\rother_cluster\x18\x17 \x01(\x08\x12\x10\n\x08\x63hecksum\x18\x0f \x01(\x06\x1a!\n\x04Term\x12\n\n\x02id\x18\x01 \x01(\x06\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x06\"`\n\x08\x44oubtful\x12\x18\n\x14\x44OUBTFUL_UNSPECIFIED\x10\x00\x12\x12\n\x0e\x44OUBTFUL_MERGE\x10\x01\x12\x11\n\rDOUBTFUL_TAKE\x10\x02\x12\x13\n\x0f\x44OUBTFUL_REBASE\x10\x03\x42\x0b\n\t_frontierJ\x04\x08\x08\x10\tJ\x04\x08\x0b\x10\x0cJ\x04\x08\x0c\x10\rJ\x04\x08\x0e\x10\x0fJ\x04\x08\x10\x10\x11J\x04\x08\x12\x10\x13\"\xbe\x01\n\x0eRescueResponse\x12\x11\n\tunchanged\x18\x01 \x01(\x04\x12\x0f\n\x07\x63hanged\x18\x02 \x01(\x04\x12\r\n\x05\x61\x64\x64\x65\x64\x18\x03 \x01(\x04\x12\x0f\n\x07\x64\x65leted\x18\x06 \x01(\x04\x12\x12\n\nsuperseded\x18\x04 \x01(\x04\x12\x10\n\x08\x64oubtful\x18\x05 \x01(\x04\x12\x13\n\x0b\x63onflicting\x18\x08 \x01(\x04\x12\x0f\n\x07unknown\x18\t \x01(\x04\x12\x16\n\x0ewithholds_rows\x18\n \x01(\x08J\x04\x08\x07\x10\x08\"3\n\rReopenRequest\x12\r\n\x05group\x18\x01 \x01(\r\x12\r\n\x05\x66orce\x18\x02 \x01(\x08J\x04\x08\x03\x10\x04\"*\n\x0eReopenResponse\x12\x12\n\nwas_closed\x18\x01 \x01(\x08J\x04\x08\x02\x10\x03\"+\n\x0e\x45xplainRequest\x12\r\n\x05table\x18\x01 \x01(\t\x12\n\n\x02id\x18\x02 \x01(\x06\"u\n\x0f\x45xplainResponse\x12\x11\n\tpartition\x18\x01 \x01(\r\x12#\n\x06origin\x18\x02 \x01(\x0b\x32\x13.freshet.v1.Holding\x12*\n\x07regions\x18\x03 \x03(\x0b\x32\x19.freshet.v1.RegionHolding\"7\n\x07Holding\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\x0f\n\x07version\x18\x02 \x01(\x06\x12\r\n\x05\x66ound\x18\x03 \x01(\x08\"\xa3\x01\n\rRegionHolding\x12\x0e\n\x06region\x18\x01 \x01(\t\x12#\n\x06relays\x18\x02 \x03(\x0b\x32\x13.freshet.v1.Holding\x12\x0e\n\x06silent\x18\x03 \x03(\t\x12\x0f\n\x07\x63urrent\x18\x04 \x01(\x08\x12\x11\n\tqueued_at\x18\x05 \x01(\t\x12)\n\x06\x64ue_in\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration2\xd8\x03\n\x0cTableService\x12K\n\nListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x12\x39\n\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x12\x39\n\x04\x44rop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n\x06\x45xpire\x12\x19.freshet.v1.ExpireRequest\x1a\x1a.freshet.v1.ExpireResponse\x12?\n\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12?\n\x06Reopen\x12\x19.freshet.v1.ReopenRequest\x1a\x1a.freshet.v1.ReopenResponse\x12\x42\n\x07\x45xplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -44,42 +44,40 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_LISTTABLESRESPONSE_GUARDSENTRY']._serialized_end=347
   _globals['_GUARDS']._serialized_start=349
   _globals['_GUARDS']._serialized_end=393
-  _globals['_COMPLETION']._serialized_start=396
-  _globals['_COMPLETION']._serialized_end=568
-  _globals['_FILLING']._serialized_start=570
-  _globals['_FILLING']._serialized_end=609
-  _globals['_LISTREQUEST']._serialized_start=611
-  _globals['_LISTREQUEST']._serialized_end=716
-  _globals['_LISTRESPONSE']._serialized_start=719
-  _globals['_LISTRESPONSE']._serialized_end=916
-  _globals['_DROPREQUEST']._serialized_start=918
-  _globals['_DROPREQUEST']._serialized_end=978
-  _globals['_DROPRESPONSE']._serialized_start=980
-  _globals['_DROPRESPONSE']._serialized_end=1011
-  _globals['_EXPIREREQUEST']._serialized_start=1013
-  _globals['_EXPIREREQUEST']._serialized_end=1075
-  _globals['_EXPIRERESPONSE']._serialized_start=1077
-  _globals['_EXPIRERESPONSE']._serialized_end=1107
-  _globals['_RESCUEREQUEST']._serialized_start=1110
-  _globals['_RESCUEREQUEST']._serialized_end=1680
-  _globals['_RESCUEREQUEST_TERM']._serialized_start=1500
-  _globals['_RESCUEREQUEST_TERM']._serialized_end=1533
-  _globals['_RESCUEREQUEST_DOUBTFUL']._serialized_start=1535
-  _globals['_RESCUEREQUEST_DOUBTFUL']._serialized_end=1631
-  _globals['_RESCUERESPONSE']._serialized_start=1683
-  _globals['_RESCUERESPONSE']._serialized_end=1873
-  _globals['_REOPENREQUEST']._serialized_start=1875
-  _globals['_REOPENREQUEST']._serialized_end=1943
-  _globals['_REOPENRESPONSE']._serialized_start=1945
-  _globals['_REOPENRESPONSE']._serialized_end=1999
-  _globals['_EXPLAINREQUEST']._serialized_start=2001
-  _globals['_EXPLAINREQUEST']._serialized_end=2044
-  _globals['_EXPLAINRESPONSE']._serialized_start=2046
-  _globals['_EXPLAINRESPONSE']._serialized_end=2163
-  _globals['_HOLDING']._serialized_start=2165
-  _globals['_HOLDING']._serialized_end=2220
-  _globals['_REGIONHOLDING']._serialized_start=2223
-  _globals['_REGIONHOLDING']._serialized_end=2386
-  _globals['_TABLESERVICE']._serialized_start=2389
-  _globals['_TABLESERVICE']._serialized_end=2861
+  _globals['_COMPLETION']._serialized_start=395
+  _globals['_COMPLETION']._serialized_end=511
+  _globals['_LISTREQUEST']._serialized_start=513
+  _globals['_LISTREQUEST']._serialized_end=618
+  _globals['_LISTRESPONSE']._serialized_start=621
+  _globals['_LISTRESPONSE']._serialized_end=818
+  _globals['_DROPREQUEST']._serialized_start=820
+  _globals['_DROPREQUEST']._serialized_end=880
+  _globals['_DROPRESPONSE']._serialized_start=882
+  _globals['_DROPRESPONSE']._serialized_end=913
+  _globals['_EXPIREREQUEST']._serialized_start=915
+  _globals['_EXPIREREQUEST']._serialized_end=977
+  _globals['_EXPIRERESPONSE']._serialized_start=979
+  _globals['_EXPIRERESPONSE']._serialized_end=1009
+  _globals['_RESCUEREQUEST']._serialized_start=1012
+  _globals['_RESCUEREQUEST']._serialized_end=1582
+  _globals['_RESCUEREQUEST_TERM']._serialized_start=1402
+  _globals['_RESCUEREQUEST_TERM']._serialized_end=1435
+  _globals['_RESCUEREQUEST_DOUBTFUL']._serialized_start=1437
+  _globals['_RESCUEREQUEST_DOUBTFUL']._serialized_end=1533
+  _globals['_RESCUERESPONSE']._serialized_start=1585
+  _globals['_RESCUERESPONSE']._serialized_end=1775
+  _globals['_REOPENREQUEST']._serialized_start=1777
+  _globals['_REOPENREQUEST']._serialized_end=1828
+  _globals['_REOPENRESPONSE']._serialized_start=1830
+  _globals['_REOPENRESPONSE']._serialized_end=1872
+  _globals['_EXPLAINREQUEST']._serialized_start=1874
+  _globals['_EXPLAINREQUEST']._serialized_end=1917
+  _globals['_EXPLAINRESPONSE']._serialized_start=1919
+  _globals['_EXPLAINRESPONSE']._serialized_end=2036
+  _globals['_HOLDING']._serialized_start=2038
+  _globals['_HOLDING']._serialized_end=2093
+  _globals['_REGIONHOLDING']._serialized_start=2096
+  _globals['_REGIONHOLDING']._serialized_end=2259
+  _globals['_TABLESERVICE']._serialized_start=2262
+  _globals['_TABLESERVICE']._serialized_end=2734
 # @@protoc_insertion_point(module_scope)

@@ -41,32 +41,18 @@ class Guards(_message.Message):
     def __init__(self, max_norm: _Optional[float] = ..., max_move: _Optional[float] = ...) -> None: ...
 
 class Completion(_message.Message):
-    __slots__ = ("release", "model", "complete", "versions", "unproved", "filled", "importing", "fillings")
+    __slots__ = ("release", "model", "complete", "versions", "unproved")
     RELEASE_FIELD_NUMBER: _ClassVar[int]
     MODEL_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
     UNPROVED_FIELD_NUMBER: _ClassVar[int]
-    FILLED_FIELD_NUMBER: _ClassVar[int]
-    IMPORTING_FIELD_NUMBER: _ClassVar[int]
-    FILLINGS_FIELD_NUMBER: _ClassVar[int]
     release: str
     model: str
     complete: bool
     versions: _containers.RepeatedScalarFieldContainer[int]
     unproved: bool
-    filled: _containers.RepeatedScalarFieldContainer[int]
-    importing: bool
-    fillings: _containers.RepeatedCompositeFieldContainer[Filling]
-    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ..., filled: _Optional[_Iterable[int]] = ..., importing: bool = ..., fillings: _Optional[_Iterable[_Union[Filling, _Mapping]]] = ...) -> None: ...
-
-class Filling(_message.Message):
-    __slots__ = ("began", "ended")
-    BEGAN_FIELD_NUMBER: _ClassVar[int]
-    ENDED_FIELD_NUMBER: _ClassVar[int]
-    began: _containers.RepeatedScalarFieldContainer[int]
-    ended: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, began: _Optional[_Iterable[int]] = ..., ended: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, release: _Optional[str] = ..., model: _Optional[str] = ..., complete: bool = ..., versions: _Optional[_Iterable[int]] = ..., unproved: bool = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("table", "partition", "without_values", "for_rescue")
@@ -213,22 +199,18 @@ class RescueResponse(_message.Message):
     def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ..., unknown: _Optional[int] = ..., withholds_rows: bool = ...) -> None: ...
 
 class ReopenRequest(_message.Message):
-    __slots__ = ("group", "force", "void_releases")
+    __slots__ = ("group", "force")
     GROUP_FIELD_NUMBER: _ClassVar[int]
     FORCE_FIELD_NUMBER: _ClassVar[int]
-    VOID_RELEASES_FIELD_NUMBER: _ClassVar[int]
     group: int
     force: bool
-    void_releases: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, group: _Optional[int] = ..., force: bool = ..., void_releases: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, group: _Optional[int] = ..., force: bool = ...) -> None: ...
 
 class ReopenResponse(_message.Message):
-    __slots__ = ("was_closed", "unproved")
+    __slots__ = ("was_closed",)
     WAS_CLOSED_FIELD_NUMBER: _ClassVar[int]
-    UNPROVED_FIELD_NUMBER: _ClassVar[int]
     was_closed: bool
-    unproved: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, was_closed: bool = ..., unproved: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, was_closed: bool = ...) -> None: ...
 
 class ExplainRequest(_message.Message):
     __slots__ = ("table", "id")

@@ -1,0 +1,214 @@
+package origin
+
+// Every new catalog goes to every host. So the beginnings and ends of loads wait in one queue, and all that wait together make at most one.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/model/catalog"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/ledger"
+)
+
+const (
+	// stepsTimeout bounds a turn. Its callers are then told to try again.
+	stepsTimeout = 10 * time.Second
+	// mostTablesInTurn bounds the size of a turn's entry.
+	mostTablesInTurn = 50_000
+)
+
+// loadStep is the beginning or the end of a load. Its tables have the names that catalogs record.
+type loadStep struct {
+	load     catalog.Load
+	finished bool
+	// writer is set for a trainer.
+	writer      string
+	tables      []string
+	withoutRows map[string]bool
+	details     map[string]*freshetv1.LoadedTable
+
+	// done is closed once revision and err are set.
+	done     chan struct{}
+	revision uint64
+	err      error
+}
+
+type stepQueue struct {
+	mu      sync.Mutex
+	waiting []*loadStep
+	// isServed says that a goroutine is taking turns.
+	isServed bool
+}
+
+// recordStep returns the revision of a catalog that has the step, once every group has logged that.
+func (s *releaseService) recordStep(ctx context.Context, step *loadStep) (revision uint64, _ error) {
+	step.done = make(chan struct{})
+	s.steps.mu.Lock()
+	s.steps.waiting = append(s.steps.waiting, step)
+	if !s.steps.isServed {
+		s.steps.isServed = true
+		go s.serveSteps()
+	}
+	s.steps.mu.Unlock()
+	select {
+	case <-step.done:
+		return step.revision, step.err
+	case <-ctx.Done():
+		s.steps.mu.Lock()
+		defer s.steps.mu.Unlock()
+		s.steps.waiting = slices.DeleteFunc(s.steps.waiting, func(other *loadStep) bool { return other == step })
+		return 0, asStatus(ctx.Err())
+	}
+}
+
+// nextTurn takes steps from the queue. If there are none, its caller must stop serving it.
+func (q *stepQueue) nextTurn() (turn []*loadStep) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for tables := 0; len(q.waiting) > 0 && tables < mostTablesInTurn; q.waiting = q.waiting[1:] {
+		turn, tables = append(turn, q.waiting[0]), tables+len(q.waiting[0].tables)
+	}
+	q.isServed = len(turn) > 0
+	return turn
+}
+
+func (s *releaseService) serveSteps() {
+	for turn := s.steps.nextTurn(); len(turn) > 0; turn = s.steps.nextTurn() {
+		ctx, cancel := context.WithTimeout(context.Background(), stepsTimeout)
+		revision, err := s.takeTurn(ctx, turn)
+		if err != nil && ctx.Err() != nil {
+			err = grpcstatus.Error(codes.Unavailable, "a load is recorded only while every group has a leader that takes publishes: see `freshet status`")
+		}
+		cancel()
+		for _, step := range turn {
+			if step.err == nil {
+				step.revision, step.err = revision, err
+			}
+			close(step.done)
+		}
+	}
+}
+
+// takeTurn records some steps. It sets the error of any that it refuses.
+func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revision uint64, _ error) {
+	o := s.origin
+	l, err := o.confirmedLedger(ctx, 0)
+	if err == nil {
+		err = o.checkNotBehind(0)
+	}
+	if err != nil {
+		return 0, err
+	}
+	known := l.Catalog()
+	if known == nil {
+		return 0, errNoCatalog
+	}
+	steps = slices.DeleteFunc(slices.Clone(steps), func(step *loadStep) bool {
+		if err := known.CheckFillable(step.tables); err != nil && !step.finished {
+			step.err = refusal("nothing was changed: %v", err)
+		}
+		return step.err != nil
+	})
+	held, err := s.tablesHeldBefore(ctx, known, steps)
+	if err != nil {
+		return 0, err
+	}
+	if trainers := trainerSteps(known, steps); len(trainers) > 0 {
+		if _, err := o.proposeAndWait(ctx, 0, ledger.TrainersEntry(trainers)); err != nil {
+			return 0, asStatus(err)
+		}
+	}
+	// A beginning takes a point too. Its versions date the opening in each group's log.
+	point, err := s.takePoint(ctx)
+	if err != nil {
+		return 0, err
+	}
+	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
+		for _, step := range steps {
+			if step.finished {
+				edit.FinishLoad(step.load, step.endings(known, l), point)
+			} else if err := edit.BeginLoad(step.load, step.tables, func(name string) bool { return !held[known.Tables[name]] && !step.withoutRows[name] }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return recorded.Revision, nil
+}
+
+// tablesHeldBefore returns the tables that have rows, if some step opens one that has no receipt.
+func (s *releaseService) tablesHeldBefore(ctx context.Context, known *catalog.Catalog, steps []*loadStep) (map[row.Table]bool, error) {
+	isPlain := func(name string) bool { return known.TableState(known.Tables[name]) == catalog.Plain }
+	if !slices.ContainsFunc(steps, func(step *loadStep) bool { return !step.finished && slices.ContainsFunc(step.tables, isPlain) }) {
+		return nil, nil
+	}
+	poll, complete := s.origin.poll(ctx, s.others, true)
+	if len(complete) < s.origin.shape.Partitions { // hosts would refuse a table that was taken for empty
+		return nil, grpcstatus.Error(codes.Unavailable, "some group has yet to say which tables have rows: see `freshet status`")
+	}
+	held := map[row.Table]bool{}
+	for _, table := range poll.Held {
+		held[table] = true
+	}
+	return held, nil
+}
+
+// trainerSteps returns what group 0 must log of some steps, before the catalog changes.
+func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.TrainerStep) {
+	begun := map[row.Table]bool{}
+	for _, step := range steps {
+		for _, name := range step.tables {
+			table, recorded := known.Table(name)
+			if step.load.Kind != catalog.Trainer || !recorded {
+				continue
+			}
+			given := step.details[name]
+			next := ledger.TrainerStep{Table: table, Part: int(given.GetPart()), Parts: int(given.GetParts()), Finished: step.finished, FirstWeights: given.GetFirstWeights()}
+			if next.Parts == 0 {
+				next.Writer = xxh3.HashString(step.writer)
+			}
+			switch {
+			case step.finished, begun[table], known.HasLoad(catalog.Trainer, table):
+			case known.TableState(table) == catalog.Whole:
+				next.Forget = ledger.ForgetUnfinished
+			default:
+				next.Forget = ledger.ForgetAll
+			}
+			begun[table] = begun[table] || !step.finished
+			all = append(all, next)
+		}
+	}
+	return all
+}
+
+// endings says what a finished step has made of its tables. It leaves out those that still wait for other trainers.
+func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger) map[string]catalog.Ending {
+	endings := map[string]catalog.Ending{}
+	for _, name := range step.tables {
+		given, table := step.details[name], known.Tables[name]
+		ending := catalog.Ending{Outcome: catalog.Outcome(given.GetOutcome()), Options: given.GetOptions()}
+		if step.load.Kind == catalog.Trainer {
+			// One that is not on record has been overtaken, as by a rescue or a rollback, or this is a repeat of its end.
+			if !known.HasLoad(catalog.Trainer, table) || !groupZero.TrainersHaveFinished(table, int(given.GetParts())) {
+				continue
+			}
+			ending.Outcome = catalog.Added
+			if given.GetParts() > 0 {
+				ending.Outcome = catalog.Replaced
+			}
+		}
+		endings[name] = ending
+	}
+	return endings
+}

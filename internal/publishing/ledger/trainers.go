@@ -1,0 +1,124 @@
+package ledger
+
+// A table may be filled by a thousand ranks. The catalog says only that trainers have opened it, and group 0 records which have finished.
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
+)
+
+// MaxParts is how many trainers may share a table.
+const MaxParts = 1 << 16
+
+// TrainerStep is the beginning or the end of one trainer's first publish into one table.
+type TrainerStep struct {
+	Table row.Table
+	// Parts trainers together have all of the table, and this is number Part. If Parts is zero, a hash of its Writer's name stands for it.
+	Part, Parts int    `json:",omitzero"`
+	Writer      uint64 `json:",omitzero"`
+	Finished    bool   `json:",omitzero"`
+	// Forget says what is void of the earlier steps.
+	Forget Forget `json:",omitzero"`
+	// FirstWeights is opaque. Zero keeps the one that the part had.
+	FirstWeights uint32 `json:",omitzero"`
+}
+
+// Forget is how much of a table's record a step discards.
+type Forget uint8
+
+const (
+	// ForgetNothing is for a table that trainers have open.
+	ForgetNothing Forget = iota
+	// ForgetUnfinished is for one that is whole. A single rank may start again, and the others' parts stand.
+	ForgetUnfinished
+	// ForgetAll is for any other. Every part must be published.
+	ForgetAll
+)
+
+// trainers is the record of one table. Its slices and its map are only ever replaced.
+type trainers struct {
+	Parts int `json:",omitzero"`
+	// Unfinished has a bit for each part whose last step is not an end.
+	Unfinished []byte `json:",omitempty"`
+	// Writers are the unfinished trainers that have named no part.
+	Writers      []uint64       `json:",omitempty"`
+	FirstWeights map[int]uint32 `json:",omitempty"`
+}
+
+// TrainersEntry returns the entry that records some steps. It belongs in group 0.
+func TrainersEntry(steps []TrainerStep) []byte {
+	text, _ := json.Marshal(steps) // they have only numbers
+	return append([]byte{entry.KindTrainers}, text...)
+}
+
+func (l *Ledger) applyTrainers(body []byte) error {
+	var steps []TrainerStep
+	isMalformed := func(s TrainerStep) bool {
+		return s.Parts < 0 || s.Parts > MaxParts || s.Part < 0 || s.Part >= max(s.Parts, 1)
+	}
+	if json.Unmarshal(body, &steps) != nil || slices.ContainsFunc(steps, isMalformed) {
+		return entry.ErrMalformed
+	}
+	c := l.changes
+	c.Trainers = map[row.Table]trainers{}
+	maps.Copy(c.Trainers, l.changes.Trainers)
+	for _, step := range steps {
+		c.Trainers[step.Table] = c.Trainers[step.Table].after(step)
+	}
+	l.setChanges(c)
+	return nil
+}
+
+func (t trainers) after(step TrainerStep) trainers {
+	switch step.Forget {
+	case ForgetAll:
+		t.Writers, t.Unfinished = nil, nil
+	case ForgetUnfinished:
+		t.Writers, t.Unfinished = nil, make([]byte, len(t.Unfinished))
+	}
+	if step.Parts == 0 {
+		t.Writers = slices.DeleteFunc(slices.Clone(t.Writers), func(writer uint64) bool { return writer == step.Writer })
+		if !step.Finished {
+			t.Writers = append(t.Writers, step.Writer)
+		}
+		return t
+	}
+	if step.Parts != t.Parts {
+		t.Parts, t.Unfinished, t.FirstWeights = step.Parts, nil, nil
+	}
+	t.Unfinished = slices.Clone(t.Unfinished)
+	if len(t.Unfinished) == 0 {
+		t.Unfinished = make([]byte, (t.Parts+7)/8)
+		for part := range t.Parts {
+			t.Unfinished[part/8] |= 1 << (part % 8)
+		}
+	}
+	t.Unfinished[step.Part/8] &^= 1 << (step.Part % 8)
+	if !step.Finished {
+		t.Unfinished[step.Part/8] |= 1 << (step.Part % 8)
+	}
+	if step.FirstWeights != 0 && step.FirstWeights != t.FirstWeights[step.Part] {
+		all := map[int]uint32{}
+		maps.Copy(all, t.FirstWeights)
+		all[step.Part] = step.FirstWeights
+		t.FirstWeights = all
+	}
+	return t
+}
+
+// TrainersHaveFinished reports whether no trainer's first publish into a table is left, given the number of parts that the last has named.
+// Parts that have all finished are the whole table, so they make up for any other trainer. It may be called at any time.
+func (l *Ledger) TrainersHaveFinished(table row.Table, parts int) bool {
+	t := l.currentChanges().Trainers[table]
+	noPartIsLeft := !slices.ContainsFunc(t.Unfinished, func(bits byte) bool { return bits != 0 })
+	return noPartIsLeft && (parts > 0 || len(t.Writers) == 0)
+}
+
+// FirstWeights returns what each of a table's parts has last given. It may be called at any time.
+func (l *Ledger) FirstWeights(table row.Table) []uint32 {
+	return slices.Sorted(maps.Values(l.currentChanges().Trainers[table].FirstWeights))
+}
