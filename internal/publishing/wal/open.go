@@ -114,7 +114,7 @@ func (l *Log) recover() (Contents, error) {
 			l.segment = number
 		} else if strings.HasPrefix(name, damagedPrefix+SegmentPrefix) {
 			damaged = append(damaged, name)
-		} else if isSpare(name) {
+		} else if isSpare(name) || isUnfinishedCopy(name) {
 			l.spares = append(l.spares, name)
 		}
 	}

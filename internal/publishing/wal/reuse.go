@@ -34,6 +34,11 @@ func isSpare(name string) bool {
 	return strings.HasPrefix(name, "spare-"+SegmentPrefix) && strings.HasSuffix(name, disk.Unfinished)
 }
 
+// isUnfinishedCopy is true of what a crash leaves while package disk copies a segment that has a hard link.
+func isUnfinishedCopy(name string) bool {
+	return strings.HasPrefix(name, SegmentPrefix) && strings.HasSuffix(name, disk.Unfinished)
+}
+
 // Trim gives up the segments before the given one, whose entries must not be read again. It keeps
 // spares for as much as is left of the log, so a log that has stopped growing gives its room back.
 func (l *Log) Trim(keep uint64) error {
@@ -87,10 +92,11 @@ func (l *Log) retire(segment uint64, room int64) (kept int64, err error) {
 	delete(l.files, segment)
 	l.mu.Unlock()
 	size, err := file.Size()
-	if err := errors.Join(err, file.Close()); err != nil {
+	linked, linkErr := file.Linked()
+	if err := errors.Join(err, linkErr, file.Close()); err != nil {
 		return 0, err
 	}
-	if size > room {
+	if size > room || linked { // one that a backup shares would have to be copied before it is written over
 		return 0, errors.Join(l.folder.Remove(segmentName(segment)), l.folder.SyncFolder())
 	}
 	// The old name must be gone for good before the file is written over, or the log could seem damaged.

@@ -39,6 +39,9 @@ type File interface {
 	io.WriterAt
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Linked reports whether the file has another name, as in a backup by hard links.
+	// No change shows under that name, so the next one costs a copy of the file.
+	Linked() (bool, error)
 	// Sync makes the contents durable. After it fails, what it was to write
 	// may be lost even though a later Sync succeeds.
 	Sync() error

@@ -136,4 +136,6 @@ func (f *memoryFile) Sync() error {
 	return nil
 }
 
+func (f *memoryFile) Linked() (bool, error) { return false, nil }
+
 func (f *memoryFile) Close() error { return nil }

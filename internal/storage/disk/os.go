@@ -43,7 +43,21 @@ func (f osFolder) String() string { return string(f) }
 
 func (f osFolder) path(name string) string { return filepath.Join(string(f), name) }
 
-func (f osFolder) Create(name string) (File, error) { return f.open(name, os.O_CREATE|os.O_TRUNC) }
+// Create does not use O_TRUNC, which would empty the file under its other names too.
+func (f osFolder) Create(name string) (File, error) {
+	file, err := f.open(name, os.O_CREATE)
+	if err != nil {
+		return nil, err
+	}
+	size, err := file.Size()
+	if size > 0 {
+		err = file.Truncate(0)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
 
 // Open still reads a file that cannot be written, as on a volume that was mounted again read-only. Writes to it then fail.
 func (f osFolder) Open(name string) (File, error) {
@@ -59,7 +73,7 @@ func (f osFolder) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &osFile{folder: f, file: file}, nil
 }
 
 func (f osFolder) Rename(oldName, newName string) error {
@@ -108,18 +122,6 @@ func (f osFolder) Lock() (io.Closer, error) {
 	return folder, nil
 }
 
-type osFile struct{ *os.File }
-
-func (f osFile) Sync() error { return syncData(f.File) }
-
-func (f osFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
-
 // ReadOnly returns a folder that must exist, and may be on a volume that cannot be written. Every change to it fails.
 func ReadOnly(path string) (FS, error) {
 	info, err := os.Stat(path)
@@ -136,8 +138,15 @@ func (f readOnlyFolder) Open(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return readOnlyFile{&osFile{folder: f.osFolder, file: file}}, nil
 }
+
+// readOnlyFile fails every change as the system does, and so never replaces a linked file by a copy.
+type readOnlyFile struct{ *osFile }
+
+func (f readOnlyFile) Write(p []byte) (int, error)                 { return f.file.Write(p) }
+func (f readOnlyFile) WriteAt(p []byte, offset int64) (int, error) { return f.file.WriteAt(p, offset) }
+func (f readOnlyFile) Truncate(size int64) error                   { return f.file.Truncate(size) }
 
 func (readOnlyFolder) Create(string) (File, error) { return nil, unix.EROFS }
 func (readOnlyFolder) Rename(_, _ string) error    { return unix.EROFS }

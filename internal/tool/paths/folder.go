@@ -95,5 +95,6 @@ func (unsupported) ReadAt([]byte, int64) (int, error)  { return 0, errors.ErrUns
 func (unsupported) Write([]byte) (int, error)          { return 0, errors.ErrUnsupported }
 func (unsupported) WriteAt([]byte, int64) (int, error) { return 0, errors.ErrUnsupported }
 func (unsupported) Truncate(int64) error               { return errors.ErrUnsupported }
+func (unsupported) Linked() (bool, error)              { return false, nil }
 func (unsupported) Sync() error                        { return nil }
 func (unsupported) Close() error                       { return nil }
