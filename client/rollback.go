@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/answer"
 )
 
 // ErrRolledBack says that an operator has rolled the table's release back. The Publisher will never publish to that release again.
@@ -76,7 +77,15 @@ func (o *Origin) Groups() int { return o.shape.Groups }
 
 // ReadHistory is for `freshet export --at`.
 func (o *Origin) ReadHistory(ctx context.Context, request *freshetv1.ReadHistoryRequest) (*freshetv1.ReadHistoryResponse, error) {
-	return callRollbacks(ctx, o, int(request.Group), freshetv1.RollbackServiceClient.ReadHistory, request)
+	return callRollbacks(ctx, o, int(request.Group), readHistoryPage, request)
+}
+
+func readHistoryPage(service freshetv1.RollbackServiceClient, ctx context.Context, request *freshetv1.ReadHistoryRequest, options ...grpc.CallOption) (*freshetv1.ReadHistoryResponse, error) {
+	page, err := answer.ReceiveHistory(service.ReadHistory(ctx, request, options...))
+	if failure, isStatus := status.FromError(err); err != nil && isStatus {
+		return nil, printableStatus(failure)
+	}
+	return page, err
 }
 
 func callRollbacks[Request, Response any](

@@ -982,9 +982,9 @@ func (x *ReadHistoryRequest) GetTrustOneCopy() bool {
 
 type ReadHistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rows with their checksums, as the origin stores them.
+	// The rows with their checksums, as the origin stores them. The parts of a page are cut at any byte.
 	Runs []byte `protobuf:"bytes,1,opt,name=runs,proto3" json:"runs,omitempty"`
-	// Where to go on.
+	// Where to go on. Only the last part has it.
 	Through       uint64 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1333,13 +1333,13 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x13ROLLBACK_PHASE_DONE\x10\x03\x12\x19\n" +
 	"\x15ROLLBACK_PHASE_FAILED\x10\x04\x12\x1b\n" +
 	"\x17ROLLBACK_PHASE_RESUMING\x10\x05\x12\x1a\n" +
-	"\x16ROLLBACK_PHASE_RESUMED\x10\x062\x86\x04\n" +
+	"\x16ROLLBACK_PHASE_RESUMED\x10\x062\x88\x04\n" +
 	"\x0fRollbackService\x12Q\n" +
 	"\fPlanRollback\x12\x1f.freshet.v1.PlanRollbackRequest\x1a .freshet.v1.PlanRollbackResponse\x12T\n" +
 	"\rBeginRollback\x12 .freshet.v1.BeginRollbackRequest\x1a!.freshet.v1.BeginRollbackResponse\x12N\n" +
 	"\vGetRollback\x12\x1e.freshet.v1.GetRollbackRequest\x1a\x1f.freshet.v1.GetRollbackResponse\x12T\n" +
-	"\rResumeWriters\x12 .freshet.v1.ResumeWritersRequest\x1a!.freshet.v1.ResumeWritersResponse\x12N\n" +
-	"\vReadHistory\x12\x1e.freshet.v1.ReadHistoryRequest\x1a\x1f.freshet.v1.ReadHistoryResponse\x12T\n" +
+	"\rResumeWriters\x12 .freshet.v1.ResumeWritersRequest\x1a!.freshet.v1.ResumeWritersResponse\x12P\n" +
+	"\vReadHistory\x12\x1e.freshet.v1.ReadHistoryRequest\x1a\x1f.freshet.v1.ReadHistoryResponse0\x01\x12T\n" +
 	"\rRollBackGroup\x12 .freshet.v1.RollBackGroupRequest\x1a!.freshet.v1.RollBackGroupResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
 var (

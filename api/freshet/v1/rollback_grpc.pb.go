@@ -43,8 +43,9 @@ type RollbackServiceClient interface {
 	GetRollback(ctx context.Context, in *GetRollbackRequest, opts ...grpc.CallOption) (*GetRollbackResponse, error)
 	// ResumeWriters returns once the release takes rows again, from writers that are opened afterwards.
 	ResumeWriters(ctx context.Context, in *ResumeWritersRequest, opts ...grpc.CallOption) (*ResumeWritersResponse, error)
-	// ReadHistory returns rows that a group has replaced. It is for Freshet's own tools and nodes.
-	ReadHistory(ctx context.Context, in *ReadHistoryRequest, opts ...grpc.CallOption) (*ReadHistoryResponse, error)
+	// ReadHistory returns a page of the rows that a group has replaced. It is for Freshet's own tools and nodes.
+	// A page has whole versions, and one version may have deleted gigabytes, so the page comes in parts.
+	ReadHistory(ctx context.Context, in *ReadHistoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadHistoryResponse], error)
 	// RollBackGroup has one group take a step. Only origin nodes call it.
 	RollBackGroup(ctx context.Context, in *RollBackGroupRequest, opts ...grpc.CallOption) (*RollBackGroupResponse, error)
 }
@@ -97,15 +98,24 @@ func (c *rollbackServiceClient) ResumeWriters(ctx context.Context, in *ResumeWri
 	return out, nil
 }
 
-func (c *rollbackServiceClient) ReadHistory(ctx context.Context, in *ReadHistoryRequest, opts ...grpc.CallOption) (*ReadHistoryResponse, error) {
+func (c *rollbackServiceClient) ReadHistory(ctx context.Context, in *ReadHistoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadHistoryResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ReadHistoryResponse)
-	err := c.cc.Invoke(ctx, RollbackService_ReadHistory_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &RollbackService_ServiceDesc.Streams[0], RollbackService_ReadHistory_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[ReadHistoryRequest, ReadHistoryResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type RollbackService_ReadHistoryClient = grpc.ServerStreamingClient[ReadHistoryResponse]
 
 func (c *rollbackServiceClient) RollBackGroup(ctx context.Context, in *RollBackGroupRequest, opts ...grpc.CallOption) (*RollBackGroupResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -133,8 +143,9 @@ type RollbackServiceServer interface {
 	GetRollback(context.Context, *GetRollbackRequest) (*GetRollbackResponse, error)
 	// ResumeWriters returns once the release takes rows again, from writers that are opened afterwards.
 	ResumeWriters(context.Context, *ResumeWritersRequest) (*ResumeWritersResponse, error)
-	// ReadHistory returns rows that a group has replaced. It is for Freshet's own tools and nodes.
-	ReadHistory(context.Context, *ReadHistoryRequest) (*ReadHistoryResponse, error)
+	// ReadHistory returns a page of the rows that a group has replaced. It is for Freshet's own tools and nodes.
+	// A page has whole versions, and one version may have deleted gigabytes, so the page comes in parts.
+	ReadHistory(*ReadHistoryRequest, grpc.ServerStreamingServer[ReadHistoryResponse]) error
 	// RollBackGroup has one group take a step. Only origin nodes call it.
 	RollBackGroup(context.Context, *RollBackGroupRequest) (*RollBackGroupResponse, error)
 	mustEmbedUnimplementedRollbackServiceServer()
@@ -159,8 +170,8 @@ func (UnimplementedRollbackServiceServer) GetRollback(context.Context, *GetRollb
 func (UnimplementedRollbackServiceServer) ResumeWriters(context.Context, *ResumeWritersRequest) (*ResumeWritersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResumeWriters not implemented")
 }
-func (UnimplementedRollbackServiceServer) ReadHistory(context.Context, *ReadHistoryRequest) (*ReadHistoryResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ReadHistory not implemented")
+func (UnimplementedRollbackServiceServer) ReadHistory(*ReadHistoryRequest, grpc.ServerStreamingServer[ReadHistoryResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadHistory not implemented")
 }
 func (UnimplementedRollbackServiceServer) RollBackGroup(context.Context, *RollBackGroupRequest) (*RollBackGroupResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RollBackGroup not implemented")
@@ -258,23 +269,16 @@ func _RollbackService_ResumeWriters_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
-func _RollbackService_ReadHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ReadHistoryRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _RollbackService_ReadHistory_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadHistoryRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(RollbackServiceServer).ReadHistory(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: RollbackService_ReadHistory_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RollbackServiceServer).ReadHistory(ctx, req.(*ReadHistoryRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(RollbackServiceServer).ReadHistory(m, &grpc.GenericServerStream[ReadHistoryRequest, ReadHistoryResponse]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type RollbackService_ReadHistoryServer = grpc.ServerStreamingServer[ReadHistoryResponse]
 
 func _RollbackService_RollBackGroup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RollBackGroupRequest)
@@ -318,14 +322,16 @@ var RollbackService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _RollbackService_ResumeWriters_Handler,
 		},
 		{
-			MethodName: "ReadHistory",
-			Handler:    _RollbackService_ReadHistory_Handler,
-		},
-		{
 			MethodName: "RollBackGroup",
 			Handler:    _RollbackService_RollBackGroup_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadHistory",
+			Handler:       _RollbackService_ReadHistory_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "freshet/v1/rollback.proto",
 }

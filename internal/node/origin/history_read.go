@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 )
@@ -30,7 +30,15 @@ const (
 )
 
 // ReadHistory is part of the RollbackService.
-func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.ReadHistoryRequest) (*freshetv1.ReadHistoryResponse, error) {
+func (s *rollbackService) ReadHistory(request *freshetv1.ReadHistoryRequest, stream grpc.ServerStreamingServer[freshetv1.ReadHistoryResponse]) error {
+	page, err := s.readPage(stream.Context(), request)
+	if err != nil {
+		return err
+	}
+	return answer.SendHistory(stream, page)
+}
+
+func (s *rollbackService) readPage(ctx context.Context, request *freshetv1.ReadHistoryRequest) (*freshetv1.ReadHistoryResponse, error) {
 	o := s.origin
 	if err := o.checkGroup(request.Group); err != nil {
 		return nil, invalid(err)
@@ -125,19 +133,19 @@ func (s *rollbackService) source(ctx context.Context, number int, pin undo.Pin, 
 // readFromOthers passes the other nodes' pages to found until it returns false, and returns the nodes that did not answer.
 // It first asks all at once whether they have the query's first version, so that one which is down costs no time unless it is needed.
 func (s *rollbackService) readFromOthers(ctx context.Context, number int, pin undo.Pin, query undo.Query, found func(undo.Page) bool) (silent []string) {
-	type answer struct {
+	type probed struct {
 		node config.Node
 		err  error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	nodes := s.origin.watcher.Current().Origin.Nodes
-	answers := make(chan answer, len(nodes))
+	answers := make(chan probed, len(nodes))
 	probe := undo.Query{Point: query.Point, After: query.After, Through: query.After + 1, Terms: query.Terms}
 	for _, node := range nodes {
 		go func() {
 			_, err := s.readFrom(ctx, node, number, pin, probe, probeTimeout)
-			answers <- answer{node, err}
+			answers <- probed{node, err}
 		}()
 	}
 	for range nodes {
@@ -176,7 +184,7 @@ func (s *rollbackService) readFrom(ctx context.Context, node config.Node, number
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := freshetv1.NewRollbackServiceClient(connection).ReadHistory(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	response, err := answer.ReceiveHistory(freshetv1.NewRollbackServiceClient(connection).ReadHistory(ctx, request))
 	return undo.Page{Runs: response.GetRuns(), Through: row.Version(response.GetThrough())}, err
 }
 
