@@ -15,10 +15,12 @@ import (
 // A partition can gather what it receives for a redo log, which package checkpoint keeps on
 // disk. Replaying the log's batches on the rows that it began with repeats the changes (replay.go).
 //
-// Only ordinary rows, dense layers and drops are gathered. All other changes are rare: an audit's repairs, an
-// override's new versions, a refill, starting over after damage. They end the log, and a new checkpoint takes them in.
-// They need not say so. A batch is complete only if it accounts for all that Partition.Changed has
-// counted, so a change that was made in any other way cannot be followed by a frontier that covers it.
+// Every change of a row is gathered: blocks, dense layers, drops, an audit's repairs, a refill and an override's new versions.
+// A batch is complete only if it accounts for all that Partition.Changed has counted, so
+// a change that was made in any other way cannot be followed by a frontier that covers it.
+//
+// Damage in memory is not logged, and the disk keeps the rows and the frontier that the copy gives up. The two may then
+// differ in a block's bases. So the copy goes on with plain rows, which need none, until the next checkpoint.
 
 // redo is the changes that have been gathered since the last batch was taken.
 type redo struct {
@@ -28,6 +30,11 @@ type redo struct {
 	changed int64
 	// plain is not nil while rows must be logged without bases.
 	plain *plainEncoder
+	// startedOver says that the copy has discarded damage since StartRedo.
+	startedOver bool
+	// restamp, unless nil, is a last step that is still growing. restampBytes is what such steps take of the batch.
+	restamp      *wire.RedoRestamp
+	restampBytes int64
 
 	// What the earlier batches have said.
 	frontier row.Version
@@ -48,42 +55,118 @@ const (
 	mostRedoBytes  = 256 << 20
 )
 
-// StartRedo begins to gather changes, as plain rows. Those can be replayed on a checkpoint that is written meanwhile.
+// StartRedo has changes gathered as plain rows from now on. Those can be replayed on a checkpoint that is written meanwhile.
+// What has been gathered already is kept.
 func (p *Partition) StartRedo() {
-	p.redo = &redo{changed: p.Changed, plain: &plainEncoder{}, frontier: p.Rows.Frontier, tables: len(p.Rows.Tables()), history: p.Rows.History}
+	if p.redo == nil {
+		p.redo = &redo{changed: p.Changed, frontier: p.Rows.Frontier, tables: len(p.Rows.Tables()), history: p.Rows.History}
+	}
+	p.redo.plain, p.redo.startedOver = &plainEncoder{}, false
 }
 
-// RedoBlocks has blocks gathered as they arrived from now on, bases or not.
+// RedoBlocks has blocks gathered as they arrived from now on, bases or not, unless the copy has started over since StartRedo.
 func (p *Partition) RedoBlocks() {
-	if p.redo != nil {
+	if p.redo != nil && !p.redo.startedOver {
 		p.redo.plain = nil
+	}
+}
+
+// RedoIsPlain reports whether changes are being gathered as plain rows.
+func (p *Partition) RedoIsPlain() bool { return p.redo != nil && p.redo.plain != nil }
+
+// startRedoOver follows the discarding of damage.
+func (p *Partition) startRedoOver() {
+	if p.redo != nil {
+		p.redo.plain, p.redo.startedOver = &plainEncoder{}, true
 	}
 }
 
 // StopRedo forgets what was gathered, and gathers no more.
 func (p *Partition) StopRedo() { p.redo = nil }
 
-// gatherRedo follows the Merge of rows that added so much to Changed. block is what they were decoded from, or nil for a dense layer.
-func (p *Partition) gatherRedo(table *rowset.Table, rows []row.Row, block *wire.Rows, changed int64) {
+// gathers reports whether a change that added so much to Changed is to be gathered. It ends the log if the disk has fallen behind.
+// Restamps do not count for that: an override comes faster than any link, and takes only restampedRowBytes of a row.
+func (p *Partition) gathers(changed int64) bool {
 	if p.redo == nil || changed == 0 {
-		return
+		return false
 	}
-	if int64(len(p.redo.steps)) > min(max(p.account.rows/redoShare, leastRedoBytes), mostRedoBytes) {
+	if int64(len(p.redo.steps))-p.redo.restampBytes > min(max(p.account.rows/redoShare, leastRedoBytes), mostRedoBytes) {
 		p.StopRedo()
+	}
+	return p.redo != nil
+}
+
+// gatherRedo follows the merge and the check of rows that added so much to Changed. block is what they were decoded from, or nil for a dense layer.
+func (p *Partition) gatherRedo(table *rowset.Table, rows []row.Row, sums []row.Sum, block *wire.Rows, changed int64) {
+	if !p.gathers(changed) {
 		return
 	}
-	step := &wire.RedoStep{Frontier: uint64(p.Rows.Frontier)}
-	switch {
-	case table.ID().Dense():
-		layer := rows[0]
-		piece := &wire.Piece{Table: uint64(table.ID()), Key: uint64(layer.Key), Version: uint64(layer.Version), Data: layer.Value}
-		step.Change = &wire.RedoStep_Layer{Layer: piece}
-	case p.redo.plain != nil:
-		step.Change = &wire.RedoStep_Rows{Rows: p.redo.plain.encode(table.ID(), rows)}
-	default:
-		step.Change = &wire.RedoStep_Rows{Rows: block}
+	if table.ID().Dense() || p.Rows.Damaged() { // each row then keeps the checksum that it came with, which a damaged one fails
+		for i, r := range rows {
+			p.redo.add(p.rowStep(table, r, sumAt(sums, i)), 0)
+		}
+		p.redo.changed += changed
+		return
 	}
-	p.redo.add(step, changed)
+	if p.redo.plain != nil {
+		block = p.redo.plain.encode(table.ID(), rows)
+	}
+	p.redo.add(&wire.RedoStep{Frontier: uint64(p.Rows.Frontier), Change: &wire.RedoStep_Rows{Rows: block}}, changed)
+}
+
+// sumAt returns zero for rows that came without checksums.
+func sumAt(sums []row.Sum, i int) row.Sum {
+	if i < len(sums) {
+		return sums[i]
+	}
+	return 0
+}
+
+// gatherRow is gatherRedo for a row that was merged by itself.
+func (p *Partition) gatherRow(table *rowset.Table, r row.Row, sum row.Sum, changed int64) {
+	if p.gathers(changed) {
+		p.redo.add(p.rowStep(table, r, sum), changed)
+	}
+}
+
+// gatherRepair is gatherRow for a row that has replaced one of any version.
+func (p *Partition) gatherRepair(table *rowset.Table, r row.Row, sum row.Sum, replaced row.Version, changed int64) {
+	if p.gathers(changed) {
+		step := p.rowStep(table, r, sum)
+		step.Repairs = new(uint64(replaced))
+		p.redo.add(step, changed)
+	}
+}
+
+func (p *Partition) rowStep(table *rowset.Table, r row.Row, sum row.Sum) *wire.RedoStep {
+	piece := &wire.Piece{Table: uint64(table.ID()), Key: uint64(r.Key), Version: uint64(r.Version), Data: r.Value, Checksum: uint64(sum)}
+	return &wire.RedoStep{Frontier: uint64(p.Rows.Frontier), Change: &wire.RedoStep_Row{Row: piece}}
+}
+
+// restampedRowBytes is a key and half a checksum.
+const restampedRowBytes = 12
+
+// gatherRestamp is gatherRow for a row that has kept its value.
+func (p *Partition) gatherRestamp(table *rowset.Table, restamped row.Row, sum row.Sum, changed int64) {
+	if !p.gathers(changed) {
+		return
+	}
+	r := p.redo
+	if r.restamp.GetTable() != uint64(table.ID()) || r.restamp.GetVersion() != uint64(restamped.Version) {
+		r.endRestamp()
+		r.restamp = &wire.RedoRestamp{Table: uint64(table.ID()), Version: uint64(restamped.Version)}
+	}
+	r.restamp.Keys = append(r.restamp.Keys, uint64(restamped.Key))
+	r.restamp.Sums = append(r.restamp.Sums, uint32(sum))
+	r.changed += changed
+}
+
+func (r *redo) endRestamp() {
+	if restamp := r.restamp; restamp != nil {
+		r.restamp = nil
+		r.restampBytes += restampedRowBytes * int64(len(restamp.Keys))
+		r.add(&wire.RedoStep{Change: &wire.RedoStep_Restamp{Restamp: restamp}}, 0)
+	}
 }
 
 // gatherDrop is gatherRedo for a drop.
@@ -94,6 +177,7 @@ func (p *Partition) gatherDrop(table *rowset.Table, version row.Version, changed
 }
 
 func (r *redo) add(step *wire.RedoStep, changed int64) {
+	r.endRestamp()
 	r.steps = appendBatch(r.steps, &wire.RedoBatch{Steps: []*wire.RedoStep{step}})
 	r.changed += changed
 }
@@ -116,12 +200,17 @@ func appendBatch(encoded []byte, fields *wire.RedoBatch) []byte {
 
 // TakeRedo appends a batch of the changes since the last, or nothing if there were none.
 // If any is missing, it reports that the log is not complete, and gathers no more.
+// A damaged copy cannot trust its frontier, so it keeps its changes until it has started over.
 func (p *Partition) TakeRedo(dst []byte) (_ []byte, complete bool) {
 	r, rows := p.redo, p.Rows
-	if r == nil || r.changed != p.Changed || rows.Damaged() {
+	if r == nil || r.changed != p.Changed {
 		p.StopRedo()
 		return dst, false
 	}
+	if rows.Damaged() {
+		return dst, true
+	}
+	r.endRestamp()
 	closing := &wire.RedoBatch{Frontier: uint64(rows.Frontier), Horizon: uint64(rows.Horizon), Restamped: uint64(rows.Restamped)}
 	if len(rows.Tables()) != r.tables {
 		for _, table := range rows.Tables() {
@@ -139,7 +228,7 @@ func (p *Partition) TakeRedo(dst []byte) (_ []byte, complete bool) {
 	if cap(r.steps) > 4*len(r.steps) {
 		r.steps = nil // the room that a burst made
 	}
-	r.steps = r.steps[:0]
+	r.steps, r.restampBytes = r.steps[:0], 0
 	return dst, true
 }
 

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"errors"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larkfeed/freshet/internal/feeding/coding"
@@ -62,14 +64,11 @@ func (r *Receiver) replay(step *wire.RedoStep, decoder *coding.Decoder) error {
 		}
 		return err
 	}
-	if layer := step.GetLayer(); layer != nil {
-		table, err := p.tableNamed(layer.Table)
-		if err != nil || !table.ID().Dense() {
-			return errMalformed
-		}
-		logged := row.Row{Key: row.Key(layer.Key), Version: row.Version(layer.Version), Value: layer.Data}
-		p.replayRow(table, store.NoSlot, logged, row.Version(step.Frontier))
-		return nil
+	if step.GetRow() != nil {
+		return p.replaySingle(step)
+	}
+	if restamp := step.GetRestamp(); restamp != nil {
+		return p.replayRestamp(restamp)
 	}
 	table, err := p.rowTableNamed(step.GetRows().GetTable())
 	if err != nil {
@@ -97,3 +96,57 @@ func (p *Partition) replayRow(table *rowset.Table, likely store.Slot, logged row
 		p.set(table, slot, logged)
 	}
 }
+
+// replaySingle applies a step that has one row.
+func (p *Partition) replaySingle(step *wire.RedoStep) error {
+	piece := step.GetRow()
+	table, err := p.tableNamed(piece.Table)
+	if err != nil {
+		return err
+	}
+	logged := row.Row{Key: row.Key(piece.Key), Version: row.Version(piece.Version), Value: piece.Data}
+	switch {
+	case !table.ID().Dense() && !logged.Deleted() && len(logged.Value) != table.ID().Width():
+		return errMalformed
+	case piece.Checksum != 0 && row.Sum(piece.Checksum) != logged.Sum(table.ID()):
+		// The copy discarded this row too, and a later step has it as it was fetched again.
+	case step.Repairs == nil:
+		p.replayRow(table, store.NoSlot, logged, row.Version(step.Frontier))
+	case logged.Version > table.Dropped:
+		// Any other version is from a later change, which the checkpoint has already.
+		if slot, old := p.findOrInsert(table, store.NoSlot, logged.Key); old.Version <= logged.Version || old.Version == row.Version(step.GetRepairs()) {
+			p.set(table, slot, logged)
+		}
+	}
+	return nil
+}
+
+// replayRestamp fails if a row is not the one that the copy had, which only damage can bring about.
+func (p *Partition) replayRestamp(restamp *wire.RedoRestamp) error {
+	table, err := p.tableNamed(restamp.Table)
+	if err != nil || len(restamp.Keys) != len(restamp.Sums) {
+		return errMalformed
+	}
+	version := row.Version(restamp.Version)
+	if version <= max(p.Rows.Frontier, table.Dropped) {
+		return nil
+	}
+	for i, key := range restamp.Keys {
+		slot, present := table.Find(row.Key(key))
+		if !present {
+			return errNotRestamped
+		}
+		stored := p.Rows.Read(table, slot)
+		if stored.Version >= version {
+			continue
+		}
+		stored.Version = version
+		if uint32(stored.Sum(table.ID())) != restamp.Sums[i] {
+			return errNotRestamped
+		}
+		p.set(table, slot, stored)
+	}
+	return nil
+}
+
+var errNotRestamped = errors.New("a row is not the one to which an override gave its version")

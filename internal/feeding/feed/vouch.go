@@ -95,8 +95,9 @@ func (r *Receiver) RestampedRows() vouch.Candidates {
 		table := p.Rows.Table(id)
 		sum, intact := r.sumVouched(p.Rows, id, restamped)
 		if slot, present := table.Find(restamped.Key); present && intact {
-			ceiling := p.Rows.Ceiling()
+			ceiling, changed := p.Rows.Ceiling(), p.Changed
 			p.set(table, slot, restamped)
+			p.gatherRestamp(table, restamped, sum, p.Changed-changed)
 			p.restampedTo = max(p.restampedTo, restamped.Version)
 			p.Rows.CheckArrived(table, []row.Row{restamped}, []row.Sum{sum}, ceiling)
 		}

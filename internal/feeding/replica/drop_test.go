@@ -8,7 +8,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/coding"
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The relay has heard of a drop from another sender, and so ignores the rows of that table which this one still has.
@@ -68,19 +67,4 @@ func TestADropIsLogged(t *testing.T) {
 	p.publish(101)
 	p.run(t, 30, untouched)
 	replay(true)
-}
-
-func TestARelaysLogGoesOnThroughARepair(t *testing.T) {
-	if knownbug.StillFails(t, "the log has stopped") {
-		return
-	}
-	p := newPair(t)
-	relay := p.relay.Copy(partition.BaseModel.Copy(0))
-	relay.StartLog()
-	p.publish(5)
-	p.run(t, 30, untouched)
-	relay.Partition.DiscardDamaged()
-	if _, complete := relay.TakeLog(nil); !complete {
-		t.Error("the log has stopped")
-	}
 }

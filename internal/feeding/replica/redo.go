@@ -22,6 +22,13 @@ func (c *Copy) LogBlocks() {
 	c.Partition.RedoBlocks()
 }
 
+// LogsPlainRows reports whether it gathers them as plain rows.
+func (c *Copy) LogsPlainRows() bool {
+	c.RLock()
+	defer c.RUnlock()
+	return c.Partition.RedoIsPlain()
+}
+
 // TakeLog appends what was gathered since the last call, and reports whether that is every change.
 func (c *Copy) TakeLog(dst []byte) (_ []byte, complete bool) {
 	c.Lock()

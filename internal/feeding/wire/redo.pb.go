@@ -117,9 +117,12 @@ type RedoStep struct {
 	// Types that are valid to be assigned to Change:
 	//
 	//	*RedoStep_Rows
-	//	*RedoStep_Layer
+	//	*RedoStep_Row
 	//	*RedoStep_Drop
-	Change        isRedoStep_Change `protobuf_oneof:"change"`
+	//	*RedoStep_Restamp
+	Change isRedoStep_Change `protobuf_oneof:"change"`
+	// Set if the row is a repair, to the version that it replaced. That may be higher than its own, and zero if there was no row.
+	Repairs       *uint64 `protobuf:"varint,6,opt,name=repairs,proto3,oneof" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,10 +180,10 @@ func (x *RedoStep) GetRows() *Rows {
 	return nil
 }
 
-func (x *RedoStep) GetLayer() *Piece {
+func (x *RedoStep) GetRow() *Piece {
 	if x != nil {
-		if x, ok := x.Change.(*RedoStep_Layer); ok {
-			return x.Layer
+		if x, ok := x.Change.(*RedoStep_Row); ok {
+			return x.Row
 		}
 	}
 	return nil
@@ -195,6 +198,22 @@ func (x *RedoStep) GetDrop() *Drop {
 	return nil
 }
 
+func (x *RedoStep) GetRestamp() *RedoRestamp {
+	if x != nil {
+		if x, ok := x.Change.(*RedoStep_Restamp); ok {
+			return x.Restamp
+		}
+	}
+	return nil
+}
+
+func (x *RedoStep) GetRepairs() uint64 {
+	if x != nil && x.Repairs != nil {
+		return *x.Repairs
+	}
+	return 0
+}
+
 type isRedoStep_Change interface {
 	isRedoStep_Change()
 }
@@ -204,20 +223,96 @@ type RedoStep_Rows struct {
 	Rows *Rows `protobuf:"bytes,2,opt,name=rows,proto3,oneof"`
 }
 
-type RedoStep_Layer struct {
-	// A whole dense layer.
-	Layer *Piece `protobuf:"bytes,3,opt,name=layer,proto3,oneof"`
+type RedoStep_Row struct {
+	// One whole row or dense layer, with its checksum if it came with one.
+	Row *Piece `protobuf:"bytes,3,opt,name=row,proto3,oneof"`
 }
 
 type RedoStep_Drop struct {
 	Drop *Drop `protobuf:"bytes,4,opt,name=drop,proto3,oneof"`
 }
 
+type RedoStep_Restamp struct {
+	Restamp *RedoRestamp `protobuf:"bytes,5,opt,name=restamp,proto3,oneof"`
+}
+
 func (*RedoStep_Rows) isRedoStep_Change() {}
 
-func (*RedoStep_Layer) isRedoStep_Change() {}
+func (*RedoStep_Row) isRedoStep_Change() {}
 
 func (*RedoStep_Drop) isRedoStep_Change() {}
+
+func (*RedoStep_Restamp) isRedoStep_Change() {}
+
+// RedoRestamp lists rows that have kept their values under the version of an override.
+type RedoRestamp struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Table   uint64                 `protobuf:"fixed64,1,opt,name=table,proto3" json:"table,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Keys    []uint64               `protobuf:"fixed64,3,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// The lower half of each row's checksum under that version.
+	Sums          []uint32 `protobuf:"fixed32,4,rep,packed,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedoRestamp) Reset() {
+	*x = RedoRestamp{}
+	mi := &file_redo_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedoRestamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedoRestamp) ProtoMessage() {}
+
+func (x *RedoRestamp) ProtoReflect() protoreflect.Message {
+	mi := &file_redo_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedoRestamp.ProtoReflect.Descriptor instead.
+func (*RedoRestamp) Descriptor() ([]byte, []int) {
+	return file_redo_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RedoRestamp) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *RedoRestamp) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RedoRestamp) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *RedoRestamp) GetSums() []uint32 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
 
 type RedoHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -233,7 +328,7 @@ type RedoHistory struct {
 
 func (x *RedoHistory) Reset() {
 	*x = RedoHistory{}
-	mi := &file_redo_proto_msgTypes[2]
+	mi := &file_redo_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +340,7 @@ func (x *RedoHistory) String() string {
 func (*RedoHistory) ProtoMessage() {}
 
 func (x *RedoHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_redo_proto_msgTypes[2]
+	mi := &file_redo_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +353,7 @@ func (x *RedoHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoHistory.ProtoReflect.Descriptor instead.
 func (*RedoHistory) Descriptor() ([]byte, []int) {
-	return file_redo_proto_rawDescGZIP(), []int{2}
+	return file_redo_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RedoHistory) GetIds() []uint64 {
@@ -302,13 +397,22 @@ const file_redo_proto_rawDesc = "" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x16\n" +
 	"\x06tables\x18\x05 \x03(\x06R\x06tables\x123\n" +
-	"\ahistory\x18\x06 \x01(\v2\x19.freshet.wire.RedoHistoryR\ahistory\"\xb1\x01\n" +
+	"\ahistory\x18\x06 \x01(\v2\x19.freshet.wire.RedoHistoryR\ahistory\"\x8f\x02\n" +
 	"\bRedoStep\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12(\n" +
-	"\x04rows\x18\x02 \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12+\n" +
-	"\x05layer\x18\x03 \x01(\v2\x13.freshet.wire.PieceH\x00R\x05layer\x12(\n" +
-	"\x04drop\x18\x04 \x01(\v2\x12.freshet.wire.DropH\x00R\x04dropB\b\n" +
-	"\x06change\"o\n" +
+	"\x04rows\x18\x02 \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12'\n" +
+	"\x03row\x18\x03 \x01(\v2\x13.freshet.wire.PieceH\x00R\x03row\x12(\n" +
+	"\x04drop\x18\x04 \x01(\v2\x12.freshet.wire.DropH\x00R\x04drop\x125\n" +
+	"\arestamp\x18\x05 \x01(\v2\x19.freshet.wire.RedoRestampH\x00R\arestamp\x12\x1d\n" +
+	"\arepairs\x18\x06 \x01(\x04H\x01R\arepairs\x88\x01\x01B\b\n" +
+	"\x06changeB\n" +
+	"\n" +
+	"\b_repairs\"e\n" +
+	"\vRedoRestamp\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\x06R\x04keys\x12\x12\n" +
+	"\x04sums\x18\x04 \x03(\aR\x04sums\"o\n" +
 	"\vRedoHistory\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x1c\n" +
@@ -327,26 +431,28 @@ func file_redo_proto_rawDescGZIP() []byte {
 	return file_redo_proto_rawDescData
 }
 
-var file_redo_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_redo_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_redo_proto_goTypes = []any{
 	(*RedoBatch)(nil),   // 0: freshet.wire.RedoBatch
 	(*RedoStep)(nil),    // 1: freshet.wire.RedoStep
-	(*RedoHistory)(nil), // 2: freshet.wire.RedoHistory
-	(*Rows)(nil),        // 3: freshet.wire.Rows
-	(*Piece)(nil),       // 4: freshet.wire.Piece
-	(*Drop)(nil),        // 5: freshet.wire.Drop
+	(*RedoRestamp)(nil), // 2: freshet.wire.RedoRestamp
+	(*RedoHistory)(nil), // 3: freshet.wire.RedoHistory
+	(*Rows)(nil),        // 4: freshet.wire.Rows
+	(*Piece)(nil),       // 5: freshet.wire.Piece
+	(*Drop)(nil),        // 6: freshet.wire.Drop
 }
 var file_redo_proto_depIdxs = []int32{
 	1, // 0: freshet.wire.RedoBatch.steps:type_name -> freshet.wire.RedoStep
-	2, // 1: freshet.wire.RedoBatch.history:type_name -> freshet.wire.RedoHistory
-	3, // 2: freshet.wire.RedoStep.rows:type_name -> freshet.wire.Rows
-	4, // 3: freshet.wire.RedoStep.layer:type_name -> freshet.wire.Piece
-	5, // 4: freshet.wire.RedoStep.drop:type_name -> freshet.wire.Drop
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 1: freshet.wire.RedoBatch.history:type_name -> freshet.wire.RedoHistory
+	4, // 2: freshet.wire.RedoStep.rows:type_name -> freshet.wire.Rows
+	5, // 3: freshet.wire.RedoStep.row:type_name -> freshet.wire.Piece
+	6, // 4: freshet.wire.RedoStep.drop:type_name -> freshet.wire.Drop
+	2, // 5: freshet.wire.RedoStep.restamp:type_name -> freshet.wire.RedoRestamp
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_redo_proto_init() }
@@ -357,8 +463,9 @@ func file_redo_proto_init() {
 	file_wire_proto_init()
 	file_redo_proto_msgTypes[1].OneofWrappers = []any{
 		(*RedoStep_Rows)(nil),
-		(*RedoStep_Layer)(nil),
+		(*RedoStep_Row)(nil),
 		(*RedoStep_Drop)(nil),
+		(*RedoStep_Restamp)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -366,7 +473,7 @@ func file_redo_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_redo_proto_rawDesc), len(file_redo_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

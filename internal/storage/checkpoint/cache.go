@@ -238,6 +238,7 @@ func (f *file) standing(now time.Duration) standing {
 		s.changed = max(s.held, 1) // the file is as good as missing
 	}
 	f.log.describe(&s)
+	s.logInterrupted = s.logInterrupted || f.copy.LogsPlainRows()
 	return s
 }
 

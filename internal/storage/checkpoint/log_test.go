@@ -241,3 +241,35 @@ func TestADiskThatHangsCostsTheLogAndNotMemory(t *testing.T) {
 		t.Errorf("version %d came back, and %d was logged", got, logged)
 	}
 }
+
+// A checkpoint reads every row, so it is the likeliest to find a flipped bit.
+func TestALogOutlastsACheckpointThatFindsDamage(t *testing.T) {
+	folder := disk.NewMemory()
+	r := startRelay(t, folder)
+	r.step()
+	r.checkpoint(target)
+	r.step()
+	now := (1 + targetsBetween) * target
+	r.duringSave = func() {
+		r.duringSave = func() {}
+		r.step()
+		r.WriteLogs(now)
+		if got := recovered(t, folder.Clone()); got != r.version {
+			t.Errorf("after a kill during the checkpoint, version %d of %d came back", got, r.version)
+		}
+		r.copy.Partition.Rows.MarkDamaged()
+	}
+	if !r.SaveNext(now) {
+		t.Fatal("no checkpoint was due")
+	}
+	r.copy.Partition.DiscardDamaged()
+	r.copy.Partition.Rows.Advance(r.version) // as its next comparison would
+	r.step()
+	r.WriteLogs(now)
+	if got := recovered(t, folder.Clone()); got != r.version {
+		t.Errorf("version %d of %d came back", got, r.version)
+	}
+	if !r.SaveNext(now + target/restsPerTarget) {
+		t.Error("the next checkpoint, which ends the logging of plain rows, was not hurried")
+	}
+}

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,17 +23,25 @@ import (
 //
 //	          a checkpoint begins               it is on disk
 //	no log ─────────────────────► plain rows ─────────────────► coded blocks
-//	   ▲─────────────────────────────┴───────────────────────────────┘
-//	     the disk fails or falls behind, or a change cannot be logged
+//	   ▲                             │  ▲───────────────────────────┤
+//	   │                             │    the next begins, or       │
+//	   │                             │    damage is discarded       │
+//	   └─────────────────────────────┴──────────────────────────────┘
+//	                     the disk fails or falls behind
+//
+// Until a checkpoint is on disk, the last one's log gets the same batches. So a kill meanwhile, or a checkpoint
+// that is given up because it has found a damaged row, loses nothing.
 //
 // A log that has stopped is still good as far as it goes. The next checkpoint begins another.
 
 // Logger is what a Cache needs of a copy to keep its log. No call waits for the disk.
 type Logger interface {
-	// StartLog has the copy gather its changes from now on, as plain rows.
+	// StartLog has the copy gather its changes from now on as plain rows. It keeps any that it has gathered.
 	StartLog()
 	// LogBlocks lets it gather them as coded blocks.
 	LogBlocks()
+	// LogsPlainRows is true until LogBlocks, and again once the copy has discarded damage.
+	LogsPlainRows() bool
 	// TakeLog appends what was gathered since the last call, if anything, as one batch.
 	// If some change was left out, it appends nothing, reports that, and stops gathering.
 	TakeLog(dst []byte) (_ []byte, complete bool)
@@ -53,6 +62,8 @@ type logging struct {
 	mu sync.Mutex
 	// writer is nil while there is no log to append to.
 	writer *logWriter
+	// previous, unless nil, is the committed log that the writer's will replace.
+	previous *logWriter
 	// resume, if set, will open the writer for the first batch after a start.
 	// So a node that nobody feeds, such as another cluster's, leaves its folder as it was.
 	resume   func() (*logWriter, error)
@@ -115,7 +126,7 @@ func (c *Cache) WriteLogs(now time.Duration) {
 	for _, f := range c.held() {
 		f.log.mu.Lock()
 		c.writeLog(f)
-		if w := f.log.writer; w != nil && (w.size-w.synced >= eagerSyncBytes || now-f.log.syncedAt >= c.target/syncsPerTarget) {
+		if w := cmp.Or(f.log.previous, f.log.writer); w != nil && (w.size-w.synced >= eagerSyncBytes || now-f.log.syncedAt >= c.target/syncsPerTarget) {
 			f.log.syncedAt = now
 			c.syncLog(f)
 		}
@@ -143,25 +154,44 @@ func (c *Cache) writeLog(f *file) {
 	if len(batch) == lengthBytes {
 		return
 	}
-	if f.log.resume != nil {
-		writer, err := f.log.resume()
-		if err != nil {
-			c.stopLogIfFailed(f, err)
-			return
-		}
-		f.log.writer, f.log.resume = writer, nil
+	if c.openLog(f); f.log.writer == nil {
+		return
 	}
 	written, err := f.log.writer.append(batch)
+	if f.log.previous != nil && err == nil {
+		var again int
+		again, err = f.log.previous.append(batch)
+		written += again
+	}
 	c.mu.Lock()
 	c.totals.BytesWritten += uint64(written)
 	c.mu.Unlock()
 	c.stopLogIfFailed(f, err)
 }
 
+// openLog opens the log that a start has found, if that is still to do.
+func (c *Cache) openLog(f *file) {
+	if f.log.resume == nil {
+		return
+	}
+	writer, err := f.log.resume()
+	if c.stopLogIfFailed(f, err); err == nil {
+		f.log.writer, f.log.resume = writer, nil
+	}
+}
+
+// syncLog syncs the log that a start would read. Any other is synced as it is committed.
 func (c *Cache) syncLog(f *file) {
-	if w := f.log.writer; w != nil && w.synced < w.size {
+	if w := cmp.Or(f.log.previous, f.log.writer); w != nil && w.synced < w.size {
 		c.stopLogIfFailed(f, w.sync())
 	}
+}
+
+func (l *logging) closePrevious() {
+	if l.previous != nil {
+		_ = l.previous.file.Close() // whatever reached the disk is a good prefix
+	}
+	l.previous = nil
 }
 
 func (c *Cache) stopLogIfFailed(f *file, err error) {
@@ -176,6 +206,7 @@ func (c *Cache) stopLog(f *file) {
 		return
 	}
 	f.copy.StopLog()
+	f.log.closePrevious()
 	if f.log.writer != nil {
 		_ = f.log.writer.file.Close() // whatever reached the disk is a good prefix
 	}
@@ -195,25 +226,33 @@ func (c *Cache) finishLog(f *file) {
 
 // beginLog starts the log of a checkpoint that is about to be written.
 func (c *Cache) beginLog(now time.Duration, f *file) {
-	c.finishLog(f)
 	f.log.mu.Lock()
 	defer f.log.mu.Unlock()
-	f.log.interrupted = false
-	if c.sign() != nil {
-		return // a folder that has such a file and no owner could not be opened again
+	if f.log.running() {
+		f.copy.StartLog() // so that what follows the next batch suits both logs
+		c.openLog(f)
+		c.writeLog(f)
+		c.syncLog(f)
 	}
-	writer, err := createLog(c.folder, f.name, c.salt(now, f))
+	var writer *logWriter
+	err := c.sign() // a folder that has such a file and no owner could not be opened again
+	if err == nil {
+		writer, err = createLog(c.folder, f.name, c.salt(now, f))
+	}
 	if err != nil {
-		return // the checkpoint will fail too, and report the disk
+		c.stopLog(f) // the checkpoint will fail too, and report the disk
+	} else {
+		f.log.previous, f.log.writer = f.log.writer, writer
+		f.copy.StartLog()
 	}
-	f.log.writer = writer
-	f.copy.StartLog()
+	f.log.committed, f.log.interrupted = false, false
 }
 
 // commitLog follows a checkpoint that was written.
 func (c *Cache) commitLog(f *file) {
 	f.log.mu.Lock()
 	defer f.log.mu.Unlock()
+	f.log.closePrevious()
 	f.copy.LogBlocks()
 	c.writeLog(f)
 	if f.log.writer != nil {
@@ -226,10 +265,15 @@ func (c *Cache) commitLog(f *file) {
 }
 
 // abandonLog follows a checkpoint that failed. If the disk was at fault, the last checkpoint's
-// log goes too, or on a disk that the logs have filled no checkpoint would ever fit.
+// log goes too, or on a disk that the logs have filled no checkpoint would ever fit. Otherwise that log goes on.
 func (c *Cache) abandonLog(f *file) {
 	f.log.mu.Lock()
 	defer f.log.mu.Unlock()
+	if f.failure == nil && f.log.previous != nil {
+		_ = f.log.writer.file.Close() // no start will read it, and the next checkpoint replaces it
+		f.log.writer, f.log.previous, f.log.committed = f.log.previous, nil, true
+		return
+	}
 	c.stopLog(f)
 	if f.failure != nil {
 		c.removeLogs(f)
