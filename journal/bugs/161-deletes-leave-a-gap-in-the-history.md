@@ -15,4 +15,21 @@ Refusing large deletes was the alternative. It would not have covered dense laye
 
 **Test.** `TestDeletesOfMoreThanTheQueueHoldsLeaveNoGap`, `TestARollbackBringsBackAllThatOneRequestHasDeleted` and `TestAShortHistoryIsReportedWithItsOldestTimeForAsLongAsItIsShort`.
 
-**Cost.** A burst of deletes goes at the speed of the disk. One request's rows are held in memory until they are written. A version of over 2 GiB cannot be sent to another node, so only a leader that has it can restore it.
+**Cost.** A burst of deletes goes at the speed of the disk. One request's rows are held in memory until they are written.
+
+## It came back
+
+After one request that deleted 287 MB, the rollback was refused again, and asked for two running nodes to be started.
+
+**Cause.** A page of history has whole versions, so this one had 287 MB, and went as one answer. A port closes a connection that holds over 256 MiB of unsent answers.
+That had not mattered while a leader trusted its own copy. Once a rollback needed two nodes to agree, the leader's calls ended in `EOF`, which it took for a stopped node. `export --at` reads the same pages.
+Our first guess was the probe's timeout of 5 s, since a large read holds the log's lock. Printing the error showed otherwise.
+
+The test had not noticed. Its rows were few, and the Go publisher splits a batch into requests of a few MB, which our first new test overlooked too, and so passed.
+
+**Fix.** `ReadHistory` streams a page in parts of 1 MiB, so flow control bounds what waits. That also ends the limit of 2 GiB for a version.
+Counting the answer under the limit for rows, 1 GiB, would only have moved the failure. Pages that end inside a version would save memory too, but two nodes' pages can be compared only at the end of one.
+
+**Test.** `TestARollbackUndoesOneDeleteOfMoreThanANodeSendsAtOnce` failed with the same message before.
+
+**What is left.** A page must arrive within a minute, and each node that takes part holds it in memory.

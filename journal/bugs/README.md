@@ -428,6 +428,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 573: [A region that is put back waits for a release whose import is running](573-put-back-beside-an-import.md)
 - 574: [A trainer that centres a layer is refused as noisy](574-centring-trainer-is-refused.md)
 - 575: [A mirror's copies exceed their room by a few hundred weights](575-copies-exceed-their-room.md)
+- 620: [The log writes over a backup that was made with hard links](620-log-writes-over-a-linked-backup.md)
 - 660: [An empty `egress:` or `max_norm:` removed that budget or guard](660-empty-setting.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)
