@@ -15,7 +15,7 @@ import (
 // core is the code that simulations run as it is. All else is wiring, and so is the real disk.
 var core = []string{"internal/model/", "internal/storage/", "internal/feeding/", "internal/publishing/"}
 
-const realDisk = "internal/storage/disk/os.go"
+var realDisk = []string{"internal/storage/disk/os.go", "internal/storage/disk/os_file.go"}
 
 // A mutant is one bug, and the test that must catch it. README.md describes its file.
 type mutant struct {
@@ -32,7 +32,7 @@ type test struct{ pkg, name string }
 func (t test) String() string { return t.pkg + " " + t.name }
 
 func (m mutant) inWiring() bool {
-	return m.file == realDisk || !slices.ContainsFunc(core, func(folder string) bool { return strings.HasPrefix(m.file, folder) })
+	return slices.Contains(realDisk, m.file) || !slices.ContainsFunc(core, func(folder string) bool { return strings.HasPrefix(m.file, folder) })
 }
 
 // load reads all the mutants of the repository at root.
