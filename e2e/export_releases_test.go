@@ -159,12 +159,9 @@ func TestAnExportFromDuringAnImportLeavesThatImportUnfinished(t *testing.T) {
 
 func TestAnExportFromDuringAFirstImportDeletesNothingUnasked(t *testing.T) {
 	c, export := startForRankers(t), t.TempDir()
-	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "the first", Progress: func() float64 { return 0.5 }})
-	c.must(err)
-	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+	c.publishItems(0)
 	c.mustCommand("export", export)
 	c.mustCommand("import", c.checkpointOf(1, 300, 4))
-	load.End()
 	c.checkCommandRefused("lacks 200 rows", "import", export)
 	c.mustCommand("import", export, "--others", "delete")
 }

@@ -54,9 +54,9 @@ func TestAReleaseWhoseImportWasLostIsNotCompletedUnasked(t *testing.T) {
 	c.restoreAndOverride(backups)
 	c.mustCommand("reopen")
 	c.mustCommand("release", "complete", "v3")
-	c.checkCommandRefused("restored after its import", "release", "complete", "v2")
+	c.checkCommandRefused("restored after it was filled", "release", "complete", "v2")
 	c.mustCommand("import", c.checkpointOf(2, 10, 8), "--release", "v2")
-	c.checkCommandRefused("restored after its import", "release", "complete", "v2")
+	c.checkCommandRefused("restored after it was filled", "release", "complete", "v2")
 	c.mustCommand("import", rest, "--release", "v2")
 	c.mustCommand("release", "complete", "v2", "--force")
 }

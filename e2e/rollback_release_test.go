@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func startForRankersWithHistory(t *testing.T) cluster {
@@ -162,14 +164,14 @@ func TestAnOperatorCanGiveUpAKilledFirstImport(t *testing.T) {
 	c := startForRankers(t)
 	c.killImport("items")
 	c.mustCommand("release", "complete", "base", "--force")
-	c.checkOnlyFillingHasEnded()
+	c.expectTableState("items", freshetv1.Receipt_STATE_WHOLE)
 }
 
-func (c cluster) checkOnlyFillingHasEnded() {
-	completions, err := c.origin().Completions(c.ctx)
-	c.must(err)
-	if imports := completions[0].Fillings; len(imports) != 1 || imports[0].Ended == nil {
-		c.t.Errorf("the imports on record are %v", imports)
+func (c cluster) expectTableState(table string, want freshetv1.Receipt_State) {
+	c.t.Helper()
+	receipts, err := c.origin().Receipts(c.ctx, time.Time{}, table)
+	if c.must(err); receipts[table].GetState() != want {
+		c.t.Errorf("the receipt of %s is %v, want %v", table, receipts[table], want)
 	}
 }
 
@@ -179,7 +181,10 @@ func TestAClusterThatWasLoadedFromAnExportBesideAnImportCanBeRolledBack(t *testi
 	c.mustCommand("export", export)
 	c.restartOn(nil, c.Processes()...)
 	c.mustCommand("init")
-	c.mustCommand("import", export)
+	if output := c.mustCommand("import", export); !strings.Contains(output, "hosts refuse these tables") {
+		t.Errorf("the import says: %s", output)
+	}
+	c.mustCommand("release", "complete", "base", "--force")
 	loaded := c.awaitRestorePoint()
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
 	c.mustCommand("rollback", "--to", loaded)
@@ -192,7 +197,7 @@ func TestADropEndsTheKilledImportOfItsTable(t *testing.T) {
 		c.retire(table, true)
 		c.mustCommand("drop", table, "--accept-data-loss")
 	}
-	c.checkOnlyFillingHasEnded()
+	c.expectTableState("items", freshetv1.Receipt_STATE_UNSPECIFIED)
 }
 
 func TestARescueEndsTheImportThatTheBackupCaughtRunning(t *testing.T) {
@@ -202,8 +207,10 @@ func TestARescueEndsTheImportThatTheBackupCaughtRunning(t *testing.T) {
 	c.awaitCommand("import", checkpoint)
 	c.awaitRegionRows(70_000 + 3)
 	c.restoreAndOverride(backups)
+	c.checkCommandRefused("has no rows of table items, or not all", "reopen")
+	c.mustCommand("import", c.salvageQuarantined(c.Relays["europe"]...))
 	c.mustCommand("reopen")
-	c.checkOnlyFillingHasEnded()
+	c.expectTableState("items", freshetv1.Receipt_STATE_WHOLE)
 }
 
 func TestTheMiddleOfARollbackPassesForNoWholeRelease(t *testing.T) {
@@ -270,7 +277,7 @@ func TestAKilledImportOfASalvageHoldsANewClustersReleaseBack(t *testing.T) {
 	c.awaitTableKnown("items@v2", c.Origins)
 	importing := c.launch("import", rescued, "--table", "items@v2", "--rate", "1kbps")
 	c.await(func() error {
-		if completions, err := c.origin().Completions(c.ctx); err != nil || !completions[1].Importing {
+		if receipts, err := c.origin().Receipts(c.ctx, time.Time{}); err != nil || receipts["items@v2"].GetReason() == "" {
 			return errors.Join(err, errors.New("the import is not on record"))
 		}
 		return nil
@@ -322,9 +329,11 @@ func TestTheCatalogHasTheRollbackOfALiveReleaseWhileItRuns(t *testing.T) {
 	rollingBack := c.launch("rollback", "--to", whole)
 	c.awaitStatus(`rollback of v2 `)
 	expectOnRecord(true)
-	completions, err := c.origin().Completions(c.ctx)
-	if c.must(err); completions[1].Importing || completions[1].Unproved {
-		t.Errorf("an export of an earlier moment would count as partial: %v", completions[1])
+	at, err := time.Parse(time.RFC3339, whole)
+	c.must(err)
+	receipts, err := c.origin().Receipts(c.ctx, at)
+	if c.must(err); receipts["items@v2"].State != freshetv1.Receipt_STATE_WHOLE {
+		t.Errorf("an export of an earlier moment would count as partial: %v", receipts)
 	}
 	c.must(c.SetBudget(c.ctx, "europe", 1e9))
 	c.must(rollingBack.Wait())
@@ -344,20 +353,33 @@ func TestAWaitingReleaseIsNotRolledBackToAMixOfTwoCheckpoints(t *testing.T) {
 	c.mustCommand("rollback", "--release", "v2", "--to", before)
 }
 
-// The load is a trainer's first publish of its model. The two imports stand for its batches.
-func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T) {
-	if knownbug.StillFails(t, "want a refusal") {
-		return
-	}
-	c, export := startForRankersWithHistory(t), t.TempDir()
-	load, err := c.origin().BeginLoad(c.ctx, client.LoadOptions{Name: "the first", Progress: func() float64 { return 0.5 }})
+// publishItems is a plain publish, which says nothing of whether the table is whole.
+func (c cluster) publishItems(firstID uint64) {
+	c.t.Helper()
+	_, err := c.publisher("trainer").Publish(c.ctx, client.Batch{Table: "items", IDs: hundredUsers(firstID), Weights: make([]float32, 100*4)})
 	c.must(err)
-	c.mustCommand("import", c.checkpointOf(1, 100, 4))
+}
+
+func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T) {
+	c, export, later := startForRankersWithHistory(t), t.TempDir(), t.TempDir()
+	c.publishItems(0)
 	halfWay := c.awaitRestorePoint()
-	c.mustCommand("import", c.checkpointOf(1, 300, 4))
-	load.End()
+	c.publishItems(100)
+	c.publishItems(200)
 	c.mustCommand("export", export, "--at", halfWay)
 	c.checkCommandRefused("lacks 200 rows", "import", export)
+	c.refusedRollback("lacked 200 rows", "--to", halfWay)
+
+	c.mustCommand("release", "complete", "base")
+	whole := c.awaitRestorePoint()
+	c.publishItems(300)
+	c.refusedRollback("lacked 300 rows", "--to", halfWay)
+	c.mustCommand("export", later, "--at", whole)
+	c.mustCommand("import", later)
+	c.expectOriginRows("items", 300)
+	c.publishItems(400)
+	c.mustCommand("rollback", "--to", whole)
+	c.expectOriginRows("items", 300)
 }
 
 // Only a new version shows a later salvage that the row was written since the restore.
@@ -379,9 +401,6 @@ func TestAnImportAfterAColdStartRenewsTheRowsThatItFindsRight(t *testing.T) {
 }
 
 func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *testing.T) {
-	if knownbug.StillFails(t, `promote base\]: want a refusal`) {
-		return
-	}
 	c, export := startForRankers(t), t.TempDir()
 	c.fillRelease("v2", 2)
 	c.switchTo("v2", 2)
@@ -398,9 +417,6 @@ func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *t
 }
 
 func TestARescueKeepsAKilledImportOnRecord(t *testing.T) {
-	if knownbug.StillFails(t, "the killed import counts as finished") {
-		return
-	}
 	c := startForRankers(t)
 	c.killImport("items")
 	backups := c.backUpOrigin()
@@ -409,9 +425,5 @@ func TestARescueKeepsAKilledImportOnRecord(t *testing.T) {
 	c.awaitRegionRows(uint64(len(c.model())))
 	c.restoreAndOverride(backups)
 	c.mustCommand("reopen")
-	completions, err := c.origin().Completions(c.ctx)
-	c.must(err)
-	if imports := completions[0].Fillings; imports[0].Ended != nil {
-		t.Errorf("the killed import counts as finished: %v", imports)
-	}
+	c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
 }

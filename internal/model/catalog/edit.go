@@ -142,7 +142,7 @@ func tablesIn(release string, shapes map[string]Shape) (map[string]row.Table, er
 // Hosts go on answering from a release that was complete already.
 func (e Edit) Complete(name string, point Point) error {
 	release, err := e.inUse(name)
-	if err = cmp.Or(err, e.draft.checkLoaded(name)); err != nil || slices.Equal(point.Versions, release.Versions) {
+	if err = cmp.Or(err, e.draft.checkLoaded(name)); err != nil || e.hasRecorded(point) {
 		return err
 	}
 	if release.State == Loading {

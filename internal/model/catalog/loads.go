@@ -224,6 +224,9 @@ type Ending struct {
 // load.Began must be a revision from when it began, and the point must have been taken after its last row.
 func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 	c := e.draft
+	if e.hasRecorded(point) {
+		return
+	}
 	outcomes, isLive := map[row.Table]Outcome{}, map[string]bool{}
 	partial := Load{Kind: HalfLoaded, Name: load.Name, Began: e.revision}
 	for name, ending := range endings {
@@ -271,6 +274,12 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 	for name := range isLive {
 		e.noteLoad(name, point.Versions)
 	}
+}
+
+// hasRecorded reports whether an earlier edit has had the same point, so that this one is a repeat.
+func (e Edit) hasRecorded(point Point) bool {
+	recorded := e.draft.Point(point.ID)
+	return recorded.ID != 0 && recorded.Revision != e.revision
 }
 
 // after returns a receipt with what a load says of the table's contents.

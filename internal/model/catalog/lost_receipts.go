@@ -50,8 +50,11 @@ func (e Edit) RecordRescue(rescue Rescue) {
 			c.Receipts.open(Load{Kind: Lost, Began: e.revision, Tables: load.Tables})
 		}
 	}
-	c.breakReceipts(rescue.Broken, rescue.Unservable, e.revision, c)
-	for _, name := range rescue.Unservable {
+	// Another group may have reported the same.
+	broken := slices.DeleteFunc(slices.Clone(rescue.Broken), func(name string) bool { return c.ReceiptOf(c.Tables[name]).Last == 0 })
+	unservable := slices.DeleteFunc(slices.Clone(rescue.Unservable), func(name string) bool { return c.ReceiptOf(c.Tables[name]).Needed == 0 })
+	c.breakReceipts(broken, unservable, e.revision, c)
+	for _, name := range unservable {
 		if release := ReleaseOf(name); e.hadReleases && !c.Releases[release].State.Ended() {
 			e.update(release, c.Releases[release].loadingAgain())
 			e.callOffSwitchesTo(release)

@@ -26,7 +26,7 @@ func TestEachModelSwitchesByItself(t *testing.T) {
 		t.Fatalf("recorded %+v", c)
 	}
 	c = edited(t, c, func(e Edit) error { return e.Create("ads", "ads-2", narrowItems, 0) })
-	c = edited(t, c, func(e Edit) error { return e.Complete("ads-2", nil) })
+	c = edited(t, c, func(e Edit) error { return e.Complete("ads-2", pointAt(5)) })
 	for _, region := range c.Regions() {
 		c = edited(t, c, func(e Edit) error { return e.Promote("ads-2", region, true, false) })
 	}

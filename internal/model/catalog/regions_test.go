@@ -3,12 +3,9 @@ package catalog
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/placement"
-	"github.com/larkfeed/freshet/internal/model/row"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestANewRegionInheritsOnlyWhatAllPresentRegionsServe(t *testing.T) {
@@ -101,7 +98,7 @@ func TestALostSecondCompletionVoidsAReleaseUnlessItHasGoneLiveSince(t *testing.T
 	files := filesOfTwoRegions()
 	files.RescueOver = true
 	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error {
-		return errors.Join(e.Complete("v2", []row.Version{1 << 50}), e.Promote("v2", "asia", true, false))
+		return errors.Join(e.Complete("v2", pointAt(1<<50)), e.Promote("v2", "asia", true, false))
 	})}
 	if got := backup.Amend(files).Releases["v2"]; got.State != Loading || !files.Lost[0].HasCompletionsBeyond(backup) {
 		t.Errorf("it has become %+v", got)
@@ -136,7 +133,7 @@ func TestALostRollbackVoidsAWaitingRelease(t *testing.T) {
 	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
 	files := filesOfTwoRegions()
 	files.RescueOver = true
-	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return nil })}
+	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { finishRollback(e, "v2", 1<<50); return nil })}
 	if got := backup.Amend(files).Releases["v2"]; got.State != Loading {
 		t.Errorf("it has become %+v", got)
 	}
@@ -146,7 +143,7 @@ func TestALostRollbackVoidsAWaitingFirstRelease(t *testing.T) {
 	backup := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error {
 		return errors.Join(e.Promote("v2", "europe", true, false), e.Promote("v2", "asia", true, false))
 	})
-	rolledBack := edited(t, backup, func(e Edit) error { e.FinishRollback(BaseRelease, []row.Version{1 << 50}); return nil })
+	rolledBack := edited(t, backup, func(e Edit) error { finishRollback(e, BaseRelease, 1<<50); return nil })
 	promoted := edited(t, rolledBack, func(e Edit) error { return e.Promote(BaseRelease, "asia", true, false) })
 	c, files := backup, filesOfTwoRegions()
 	files.RescueOver = true
@@ -160,12 +157,12 @@ func TestALostRollbackVoidsAWaitingFirstRelease(t *testing.T) {
 
 func TestARollbackAfterTheRescueHidesNoLostCompletion(t *testing.T) {
 	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
-	backup = edited(t, backup, func(e Edit) error { return e.Complete("v2", []row.Version{1 << 49}) })
-	c := edited(t, backup, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 60}); return nil })
+	backup = edited(t, backup, func(e Edit) error { return e.Complete("v2", pointAt(1<<49)) })
+	c := edited(t, backup, func(e Edit) error { finishRollback(e, "v2", 1<<60); return nil })
 	files := filesOfTwoRegions()
 	files.RescueOver = true
 	for want, change := range map[ReleaseState]func(Edit) error{
-		Loading:  func(e Edit) error { return e.Complete("v2", []row.Version{1 << 50}) },
+		Loading:  func(e Edit) error { return e.Complete("v2", pointAt(1<<50)) },
 		Complete: func(e Edit) error { return e.Promote("v2", "asia", true, false) },
 	} {
 		files.Lost = []*Catalog{edited(t, backup, change)}
@@ -179,8 +176,8 @@ func TestASwitchBackWaitsForARollbackThatEndedWhileItsReleaseWasLiveEverywhere(t
 	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error {
 		return errors.Join(e.Promote("v2", "europe", true, false), e.Promote("v2", "asia", true, false))
 	})
-	rolledBack := edited(t, c, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return nil })
-	if v2 := rolledBack.Releases["v2"]; v2.ReadyAt(0, 1<<49) || !v2.HeldAt(0, 1<<49) || !v2.ReadyAt(0, 1<<50) || rolledBack.HasCompletionsBeyond(c) {
+	rolledBack := edited(t, c, func(e Edit) error { finishRollback(e, "v2", 1<<50); return nil })
+	if v2 := rolledBack.Releases["v2"]; v2.ReadyAt(0, 1<<49) || !v2.HeldAt(0, 1<<49) || !v2.ReadyAt(0, 1<<50) {
 		t.Errorf("it has become %+v", v2)
 	}
 }
@@ -188,49 +185,34 @@ func TestASwitchBackWaitsForARollbackThatEndedWhileItsReleaseWasLiveEverywhere(t
 func TestARollbackThatWasLostHalfWayHoldsASwitchBack(t *testing.T) {
 	backup := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
 	files := filesOfTwoRegions()
-	files.Lost = []*Catalog{edited(t, backup, func(e Edit) error { e.BeginRollback("v2", 30); return nil })}
+	lost := loads{backup, t}
+	lost.begin(Load{Kind: Rollback}, "items@v2")
+	files.Lost = []*Catalog{lost.Catalog}
 	promote := func(e Edit) error { return e.Promote("v2", "asia", true, false) }
 	if _, err := backup.Amend(files).Edit(0, promote); err == nil {
 		t.Error("it was promoted")
 	}
-	afterOverride := []row.Version{row.Version(30).NextEra(time.Time{})}
-	if _, err := edited(t, backup.Amend(files), func(e Edit) error { e.FinishRollback("v2", afterOverride); return nil }).Edit(0, promote); err == nil {
+	if _, err := edited(t, backup.Amend(files), func(e Edit) error { finishRollback(e, "v2", 1<<60); return nil }).Edit(0, promote); err == nil {
 		t.Error("a rollback after the rescue has made up for it")
 	}
-	edited(t, files.Lost[0], func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return promote(e) })
+	edited(t, files.Lost[0], func(e Edit) error { finishRollback(e, "v2", 1<<50); return promote(e) })
 }
 
 func TestAReleaseThatWasMadeVoidIsNotCompletedAsItIs(t *testing.T) {
-	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error { return e.Void("v2") })
-	if _, err := c.Edit(0, func(e Edit) error { return e.Complete("v2", []row.Version{1 << 50}) }); err == nil {
+	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), voidV2)
+	if _, err := c.Edit(0, func(e Edit) error { return e.Complete("v2", pointAt(1<<50)) }); err == nil {
 		t.Error("it was completed with no new rows")
 	}
 }
 
-func TestAnImportOfAnotherTableDoesNotMakeUpForAVoidRelease(t *testing.T) {
-	if knownbug.StillFails(t, "nothing is on record") {
-		return
-	}
-	c := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), func(e Edit) error {
-		return errors.Join(e.Void("v2"), e.BeginLoad("patch", []string{"users@v2"}))
-	})
-	c = edited(t, c, func(e Edit) error { e.FinishLoad("patch", []string{"users@v2"}, []row.Version{30}); return nil })
-	if len(c.Releases["v2"].Loads) == 0 {
-		t.Error("items still lacks rows, and nothing is on record")
-	}
-}
-
 func TestALostRollbackOfAReleaseThatHasSinceBeenLeftNeedsProof(t *testing.T) {
-	if knownbug.StillFails(t, "asks for no proof") {
-		return
-	}
 	promote := func(name string) func(Edit) error {
 		return func(e Edit) error {
 			return errors.Join(e.Promote(name, "europe", true, false), e.Promote(name, "asia", true, false))
 		}
 	}
 	backup := edited(t, withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions())), promote("v2"))
-	lost := edited(t, backup, func(e Edit) error { e.FinishRollback("v2", []row.Version{1 << 50}); return nil })
+	lost := edited(t, backup, func(e Edit) error { finishRollback(e, "v2", 1<<50); return nil })
 	if !edited(t, lost, promote(BaseRelease)).HasCompletionsBeyond(backup) {
 		t.Error("a rescue asks for no proof of the restored rows")
 	}

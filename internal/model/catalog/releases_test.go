@@ -41,7 +41,7 @@ func edited(t *testing.T, c *Catalog, change func(Edit) error) *Catalog {
 
 func withCompleteV2(t *testing.T, first *Catalog) *Catalog {
 	c := edited(t, first, func(e Edit) error { return e.Create(partition.BaseModel, "v2", narrowItems, 0) })
-	return edited(t, c, func(e Edit) error { return e.Complete("v2", []row.Version{10, 20}) })
+	return edited(t, c, func(e Edit) error { return e.Complete("v2", pointAt(10, 20)) })
 }
 
 func TestAReleaseGoesLiveRegionByRegion(t *testing.T) {
@@ -89,7 +89,7 @@ func TestWrongEditsAreRefused(t *testing.T) {
 		`no region "mars"`:     func(e Edit) error { return e.Promote("v2", "mars", true, true) },
 		"not ready in asia":    func(e Edit) error { return e.Promote("v2", "asia", false, false) },
 		"still loading":        func(e Edit) error { return e.Promote("v3", "asia", true, false) },
-		"was retired":          func(e Edit) error { return e.Complete("v4", nil) },
+		"was retired":          func(e Edit) error { return e.Complete("v4", pointAt(5)) },
 		"live in asia, europe": func(e Edit) error { return e.Retire(BaseRelease) },
 		"is complete":          func(e Edit) error { return e.Abort("v2") },
 		"is in use":            func(e Edit) error { return e.Dropped("v2") },
@@ -120,7 +120,7 @@ func TestAnOriginOnABackupUndoesNoSwitch(t *testing.T) {
 func TestAnImportThatIsInterruptedWhileItsReleaseIsLiveHoldsALaterSwitchBack(t *testing.T) {
 	c := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
 	region := c.Regions()[0]
-	c = edited(t, c, func(e Edit) error { return e.BeginLoad("checkpoint", []string{"items"}) })
+	c = edited(t, c, func(e Edit) error { return openTable(e, "items") })
 	c = edited(t, c, func(e Edit) error { return e.Promote("v2", region, true, false) })
 	if _, err := c.Edit(0, func(e Edit) error { return e.Promote(BaseRelease, region, true, false) }); err == nil {
 		t.Error("half of an import went live")

@@ -38,7 +38,7 @@ func checkAsia(t *testing.T, c *Catalog, live, next string) {
 
 func TestARegionThatIsPutBackWaitsForNoImportAndNoLoadingRelease(t *testing.T) {
 	c := withAsiaPutBack(t, func(e Edit) error {
-		return errors.Join(e.BeginLoad("patch", []string{"items@v2"}), e.Create(partition.BaseModel, "v3", narrowItems, 0))
+		return errors.Join(openTable(e, "items@v2"), e.Create(partition.BaseModel, "v3", narrowItems, 0))
 	})
 	checkAsia(t, onceAllHaveArrived(t, c), "v2", "")
 	c = edited(t, c, func(e Edit) error { return e.Promote("v3", "asia", false, true) })
@@ -46,7 +46,7 @@ func TestARegionThatIsPutBackWaitsForNoImportAndNoLoadingRelease(t *testing.T) {
 }
 
 func TestARegionThatIsPutBackWaitsForNoImportOfTheNextRelease(t *testing.T) {
-	c := withAsiaPutBack(t, func(e Edit) error { return e.BeginLoad("patch", []string{"items"}) })
+	c := withAsiaPutBack(t, func(e Edit) error { return openTable(e, "items") })
 	c = edited(t, c, func(e Edit) error { return e.Promote("base", "asia", false, true) })
 	checkAsia(t, onceAllHaveArrived(t, c), "v2", "base")
 }
@@ -61,7 +61,7 @@ func TestARegionThatIsPutBackBesideAPendingSwitchWaitsForItsRows(t *testing.T) {
 	}
 	c = onceAllHaveArrived(t, c)
 	checkAsia(t, c, "v2", "v3")
-	c = edited(t, c, func(e Edit) error { return e.Complete("v3", []row.Version{1 << 50}) })
+	c = edited(t, c, func(e Edit) error { return e.Complete("v3", pointAt(1<<50)) })
 	checkAsia(t, onceAllHaveArrived(t, c), "v3", "")
 }
 
@@ -76,9 +76,9 @@ func TestARegionWithNoReleaseTakesNoneThatTheOthersHaveLeft(t *testing.T) {
 func TestWhatAHostMustHaveToAnswerFromAReleaseThatWasFilledTwice(t *testing.T) {
 	second := []row.Version{1 << 50, 1 << 50}
 	early := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
-	refilled := edited(t, early, func(e Edit) error { return e.Complete("v2", second) })
+	refilled := edited(t, early, func(e Edit) error { return e.Complete("v2", pointAt(second...)) })
 	switched := edited(t, refilled, func(e Edit) error { return e.Promote("v2", "asia", true, false) })
-	importedInto := edited(t, switched, func(e Edit) error { return e.Complete("v2", []row.Version{1 << 51}) })
+	importedInto := edited(t, switched, func(e Edit) error { return e.Complete("v2", pointAt(1<<51)) })
 	for name, c := range map[string]struct {
 		host   *Catalog
 		caller uint64
@@ -104,7 +104,7 @@ func TestAReleaseSettlesAnewAfterEachLaterFilling(t *testing.T) {
 		t.Error("a release that was filled once must wait")
 	}
 	for i, now := range []time.Duration{time.Hour, 2 * time.Hour} {
-		c = edited(t, c, func(e Edit) error { return e.Complete("v2", []row.Version{1 << (50 + i)}) })
+		c = edited(t, c, func(e Edit) error { return e.Complete("v2", pointAt(1<<(50+i))) })
 		if len(s.Unobserved(c)) != 1 || s.HasSettled(now, c, "v2") {
 			t.Errorf("filling %d has settled before every group has logged it", i)
 		}

@@ -54,8 +54,8 @@ func TestRetrainingCanGoOnForEver(t *testing.T) {
 
 func TestAReleaseThatWasFilledAnewHasAnotherCompletion(t *testing.T) {
 	before := withCompleteV2(t, (*Catalog)(nil).Amend(filesOfTwoRegions()))
-	c := edited(t, before, func(e Edit) error { return e.Void("v2") })
-	c = edited(t, c, func(e Edit) error { e.ForgetLoads("v2"); return e.Complete("v2", []row.Version{30, 40}) })
+	c := edited(t, before, voidV2)
+	c = edited(t, c, func(e Edit) error { e.ForgetLoads("v2"); return e.Complete("v2", pointAt(30, 40)) })
 	if before.Releases["v2"].SameCompletion(c.Releases["v2"]) {
 		t.Error("a host would answer from it without waiting for the new rows")
 	}

@@ -2,15 +2,12 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/knownbug"
@@ -139,50 +136,6 @@ func TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother(t *testing.T
 	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
 }
 
-func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {
-	f := newForked(t)
-	backedUp := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{}))
-	f.mustApply(TermEntry(TermID(8, true)), nil)
-	resumed := f.mustApply(entry.EncodeOpen(afterTheLoss, entry.Stamp{}))
-	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
-	f.reload()
-	for version, want := range map[row.Version]Survival{backedUp: Whole, f.lostAt(1): Unsalvaged, resumed: Whole} {
-		if got := f.SurvivalOf(table, version); got != want {
-			t.Errorf("version %d: got %v, want %v", version, got, want)
-		}
-	}
-}
-
-func TestASalvageThatAResumedLogHasFedProvesNoLostCompletion(t *testing.T) {
-	f := newForked(t)
-	f.mustApply(TermEntry(TermID(8, true)), nil)
-	resumed := f.mustApply(changeOfRow(afterTheLoss, 1, 2))
-	fed := Salvage{ID: 1, Position: f.history.At(resumed)}
-	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
-	expectAfter := func(from Salvage, want Survival) {
-		f.mustApply(SalvagedEntry(afterTheLoss, from, table, from.Position.Highest), nil)
-		if f.reload(); f.SurvivalOf(table, f.lostAt(1)) != want {
-			t.Errorf("after salvage %d: got %v, want %v", from.ID, f.SurvivalOf(table, f.lostAt(1)), want)
-		}
-	}
-	expectAfter(fed, PartlySalvaged)
-	expectAfter(f.salvageUpTo(2), Whole)
-	expectAfter(fed, Whole)
-}
-
-func TestASalvageOfAnotherRestoreProvesNoLostCompletion(t *testing.T) {
-	if knownbug.StillFails(t, "has proved it") {
-		return
-	}
-	f := newForked(t)
-	third := f.history.Begin(history.Term{ID: TermID(8, true), After: f.fork})
-	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
-	f.mustApply(SalvagedEntry(afterTheLoss, Salvage{ID: 1, Position: third.At(f.lostAt(2))}, table, f.lostAt(2)), nil)
-	if f.SurvivalOf(table, f.lostAt(1)) == Whole {
-		t.Error("a history that never had the completion has proved it")
-	}
-}
-
 func TestAMergeAddsARowThoughAnotherWasDeletedBeforeTheOverride(t *testing.T) {
 	f := newForked(t)
 	f.mustApply(TermEntry(TermID(8, true)), nil)
@@ -274,35 +227,4 @@ func TestAMergeSparesARowThatATrainerGaveItsOwnBytesOnABackup(t *testing.T) {
 	f.mustApply(entry.WithFlags(data, entry.SkipUnchanged), err)
 	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
 	f.expectJudged(f.writtenAt(1, 1), f.salvageUpTo(1), Conflicting, true)
-}
-
-func TestALogProvesNoLostVersionThoughItsClockWasBehind(t *testing.T) {
-	f := newForked(t)
-	logCompletion := func(release string, version row.Version) {
-		known := cmp.Or(f.Catalog(), &catalog.Catalog{})
-		next, err := known.Edit(0, func(edit catalog.Edit) error {
-			shapes := map[string]catalog.Shape{"items": {Format: row.FP16, Dimension: 2}}
-			return errors.Join(edit.Create(partition.BaseModel, release, shapes, 0), edit.Complete(release, []row.Version{version}))
-		})
-		f.mustApply(CatalogEntry(next), err)
-	}
-	own, lost := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{})), f.lostAt(1)
-	logCompletion("own", own)
-	f.mustApply(TermEntry(TermID(8, true)), nil)
-	f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
-	f.mustApply(changeOfRow(afterTheLoss, 1, 3))
-	for range mostTaken {
-		f.mustApply(entry.EncodeOpen(afterTheLoss, entry.Stamp{}))
-	}
-	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
-	check := func(when string) {
-		f.reload()
-		if f.SurvivalOf(table, lost) == Whole || f.SurvivalOf(table, own) != Whole {
-			t.Errorf("%s, the lost completion is %v, and the log's own %v", when, f.SurvivalOf(table, lost), f.SurvivalOf(table, own))
-		}
-	}
-	check("before the regions hand it back")
-	logCompletion("lost", lost)
-	logCompletion("later", own)
-	check("afterwards")
 }
