@@ -153,7 +153,7 @@ func TestAnExportFromDuringAnImportLeavesThatImportUnfinished(t *testing.T) {
 	c.mustCommand("import", c.checkpointOf(1, 100, 4))
 	c.mustCommand("release", "create", "v2", "--table", "items=fp16:8")
 	c.awaitTableKnown("items@v2", c.Origins)
-	c.mustCommand("import", export)
+	c.mustCommand("import", export, "--others", "delete") // its base was empty, and had no receipt
 	c.checkCommandRefused("may lack rows", "release", "complete", "v2")
 }
 

@@ -140,7 +140,7 @@ func TestAReceiptCarriesOptionsAndTellsOfImports(t *testing.T) {
 	c.mustCommand("export", export)
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
 	expect("", true)
-	c.mustCommand("import", export)
+	c.mustCommand("import", export, "--table", "items")
 	expect("mean\xff", true)
 }
 

@@ -121,6 +121,7 @@ func TestNoRestorePointLiesInsideARescue(t *testing.T) {
 	backups := c.backUpOrigin()
 	c.mustCommand("import", c.checkpointOf(2, 100, 4))
 	c.awaitItemsOnEveryHost("items", 2)
+	c.expectNothingToRepair() // by its end, the relays have reached the import's receipt
 	c.restoreAndOverride(backups)
 	whileClosed := c.awaitRestorePoint()
 	c.mustCommand("import", c.salvageQuarantined(c.Relays["europe"]...))

@@ -119,7 +119,7 @@ func TestAnExportOfAMomentBeforeACompletionLeavesItsImportUnfinished(t *testing.
 		c.mustCommand("release", "create", release, "--table", "items=fp16:8")
 		c.awaitTableKnown("items@"+release, c.Origins)
 	}
-	c.mustCommand("import", export)
+	c.mustCommand("import", export, "--others", "delete") // its base was empty, and had no receipt
 	for _, release := range releases {
 		c.checkCommandRefused("may lack rows", "release", "complete", release)
 	}

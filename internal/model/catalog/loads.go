@@ -224,7 +224,7 @@ type Ending struct {
 // load.Began must be a revision from when it began, and the point must have been taken after its last row.
 func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 	c := e.draft
-	if e.hasRecorded(point) {
+	if len(endings) == 0 || e.hasRecorded(point) {
 		return
 	}
 	outcomes, isLive := map[row.Table]Outcome{}, map[string]bool{}

@@ -74,7 +74,7 @@ func (s *rollbackService) checkNoDeletes(ctx context.Context, r ledger.Rollback,
 		case known.ReceiptOf(known.Tables[name]).Issued:
 			return refusal("table %s was still being filled at %s, and lacked %d rows: choose a later time, or add --force to delete them", name, to, deleted)
 		default:
-			return refusal("table %s lacked %d rows at %s, and nothing shows that it had all of its model then: choose a later time, or add --force to delete them. "+
+			return refusal("table %s lacked %d rows at %s, and has no receipt to show whether it was still being filled: choose a later time, or add --force to delete them. "+
 				"Once plain publishes have filled a table, `freshet release complete %s` says so for the times to come", name, deleted, to, r.Release)
 		}
 	}
