@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/internal/network/leader"
 )
 
 // These calls are for operators; see docs/releases.md. Each may be made again after any failure. [Status] lists the releases.
@@ -48,6 +49,15 @@ func (o *Origin) RetireRelease(ctx context.Context, request *freshetv1.RetireRel
 
 // Releases returns the cluster's releases, as last heard. There are none until one is created.
 func (o *Origin) Releases() []*freshetv1.Release { return o.description.Load().Releases }
+
+// ConfirmedReleases is Releases as the origin has them now. Like Read, it waits through a change of leader.
+func (o *Origin) ConfirmedReleases(ctx context.Context) ([]*freshetv1.Release, error) {
+	listed, err := leader.Ask(ctx, o.leaders, 0, freshetv1.TableServiceClient.ListTables, &freshetv1.ListTablesRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("list the releases: %w", err)
+	}
+	return listed.Releases, nil
+}
 
 func callReleases[Request, Response any](
 	ctx context.Context, o *Origin,

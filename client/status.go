@@ -64,6 +64,11 @@ func Status(ctx context.Context, origins []string, options ...grpc.DialOption) (
 	return nil, errors.Join(append(failures, ctx.Err())...)
 }
 
+// Status is the function [Status] for the origin's own cluster.
+func (o *Origin) Status(ctx context.Context) (*freshetv1.StatusResponse, error) {
+	return Status(ctx, o.leaders.Addresses(), o.options...)
+}
+
 func askStatus(ctx context.Context, address string, options []grpc.DialOption) (*freshetv1.StatusResponse, error) {
 	node, err := reachOrigin(ctx, address, options, describeNodes)
 	if err != nil {

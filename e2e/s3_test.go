@@ -20,6 +20,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
@@ -159,4 +160,35 @@ func TestS3GivesTheSameRowsAsALocalFolder(t *testing.T) {
 	if output, err := b.run("wrong", "import", "s3://models/run 7/plain"); err == nil || !strings.Contains(output, "SignatureDoesNotMatch") {
 		t.Errorf("with a wrong key: %s", output)
 	}
+}
+
+// beginUpload sends a shard of the checkpoint hub-sharded as an upload in parts. The object changes only once that is finished.
+func (b *bucket) beginUpload(shard string) (finish func()) {
+	contents, err := os.ReadFile("../internal/tool/snapshot/testdata/checkpoints/hub-sharded/" + shard)
+	b.must(err)
+	models, key, first := new("models"), new("run 7/hub-sharded/"+shard), new(int32(1))
+	upload, err := b.client.CreateMultipartUpload(b.ctx, &s3.CreateMultipartUploadInput{Bucket: models, Key: key})
+	b.must(err)
+	part, err := b.client.UploadPart(b.ctx, &s3.UploadPartInput{Bucket: models, Key: key, UploadId: upload.UploadId, PartNumber: first, Body: bytes.NewReader(contents)})
+	b.must(err)
+	return func() {
+		parts := &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: first}}}
+		_, err := b.client.CompleteMultipartUpload(b.ctx, &s3.CompleteMultipartUploadInput{Bucket: models, Key: key, UploadId: upload.UploadId, MultipartUpload: parts})
+		b.must(err)
+	}
+}
+
+func TestS3RefusesACheckpointThatAnotherSaveIsReplacing(t *testing.T) {
+	const folder = "s3://models/run 7/hub-sharded"
+	plan := smallest()
+	plan.Settings = "cluster: e2e\npartitions: 6\ngroups: 3\ntables: [{name: users, format: fp32, dimension: 8}]\n"
+	b := start(t, plan).startBucket()
+	b.upload("hub-sharded")
+	finishSecond := b.beginUpload("model-00002-of-00003.safetensors")
+	b.beginUpload("model-00001-of-00003.safetensors")()
+	b.uploadSome("hub-sharded", "*.json") // so that it is the newest file, however the store dates an upload
+	b.expect(`error.*an upload of .*00002-of-00003.safetensors has not finished`, "import", folder, "--table", "users")
+	finishSecond()
+	b.uploadSome("hub-sharded", "*.json")
+	b.expect(`users +0 +0 +10 `, "import", folder, "--table", "users")
 }

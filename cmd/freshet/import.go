@@ -29,7 +29,7 @@ type importCommand struct {
 	Ranks      int                 `placeholder:"N" help:"How many ranks wrote the files of a distributed checkpoint that was not consolidated."`
 	Int8Layout snapshot.Int8Layout `name:"int8-layout" enum:",fbgemm,torchrec" default:"" placeholder:"LAYOUT" help:"Whose int8 rows the U8 tensors have: fbgemm or torchrec."`
 	Layout     map[string]string   `placeholder:"TABLE=FILE" help:"For a dense table's weights that have no layout: a safetensors file of the same model, or none."`
-	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
+	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder, and for ids that have lost their slots."`
 	// IgnoreTimes lets in a copy whose files were written in another order than a save's. It is off by default because those times are the
 	// only sign of a save that stopped halfway. Turn it on for a copy of a finished save. See journal/bugs/211-import-mixes-two-saves.md.
 	IgnoreTimes bool `help:"Take the files for one save, though their times suggest two, as a copy's may."`
@@ -128,12 +128,14 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	return columns.Flush()
 }
 
-// warnOfUnservedReleases is for a snapshot, which has each release's rows, but does not say which was live.
+// warnOfUnservedReleases is for a snapshot that has rows of releases which nobody serves, unless the import has restored the old cluster's choice.
 func warnOfUnservedReleases(releases []*freshetv1.Release, outcomes []snapshot.Outcome) {
 	for _, release := range releases {
-		imported := slices.ContainsFunc(outcomes, func(o snapshot.Outcome) bool { return !o.Retired && catalog.ReleaseOf(o.Table) == release.Name })
+		imported := slices.ContainsFunc(outcomes, func(o snapshot.Outcome) bool {
+			return !o.Retired && !o.Switched && catalog.ReleaseOf(o.Table) == release.Name
+		})
 		if imported && len(release.LiveIn) == 0 {
-			fmt.Fprintf(os.Stderr, "freshet: warning: release %s is live in no region, and an import switches none: "+
+			fmt.Fprintf(os.Stderr, "freshet: warning: release %s is live in no region, and this import has switched none: "+
 				"if rankers should read it, run `freshet release complete %[1]s` and `freshet release promote %[1]s`\n", release.Name)
 		}
 	}

@@ -121,7 +121,9 @@ type ListTablesResponse struct {
 	// One for each release that has not been retired.
 	Completions []*Completion `protobuf:"bytes,2,rep,name=completions,proto3" json:"completions,omitempty"`
 	// By name, for each table that has any.
-	Guards        map[string]*Guards `protobuf:"bytes,3,rep,name=guards,proto3" json:"guards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Guards map[string]*Guards `protobuf:"bytes,3,rep,name=guards,proto3" json:"guards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in DescribeResponse, but never older than the call.
+	Releases      []*Release `protobuf:"bytes,61,rep,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *ListTablesResponse) GetCompletions() []*Completion {
 func (x *ListTablesResponse) GetGuards() map[string]*Guards {
 	if x != nil {
 		return x.Guards
+	}
+	return nil
+}
+
+func (x *ListTablesResponse) GetReleases() []*Release {
+	if x != nil {
+		return x.Releases
 	}
 	return nil
 }
@@ -1541,11 +1550,12 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\n" +
 	"\x16freshet/v1/table.proto\x12\n" +
 	"freshet.v1\x1a\x1afreshet/v1/directory.proto\x1a\x1egoogle/protobuf/duration.proto\"\x13\n" +
-	"\x11ListTablesRequest\"\x8c\x02\n" +
+	"\x11ListTablesRequest\"\xbd\x02\n" +
 	"\x12ListTablesResponse\x12)\n" +
 	"\x06tables\x18\x01 \x03(\v2\x11.freshet.v1.TableR\x06tables\x128\n" +
 	"\vcompletions\x18\x02 \x03(\v2\x16.freshet.v1.CompletionR\vcompletions\x12B\n" +
-	"\x06guards\x18\x03 \x03(\v2*.freshet.v1.ListTablesResponse.GuardsEntryR\x06guards\x1aM\n" +
+	"\x06guards\x18\x03 \x03(\v2*.freshet.v1.ListTablesResponse.GuardsEntryR\x06guards\x12/\n" +
+	"\breleases\x18= \x03(\v2\x13.freshet.v1.ReleaseR\breleases\x1aM\n" +
 	"\vGuardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
@@ -1711,40 +1721,42 @@ var file_freshet_v1_table_proto_goTypes = []any{
 	nil,                         // 20: freshet.v1.ListTablesResponse.GuardsEntry
 	(*RescueRequest_Term)(nil),  // 21: freshet.v1.RescueRequest.Term
 	(*Table)(nil),               // 22: freshet.v1.Table
-	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
+	(*Release)(nil),             // 23: freshet.v1.Release
+	(*durationpb.Duration)(nil), // 24: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
 	22, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
 	4,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
 	20, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
-	5,  // 3: freshet.v1.Completion.fillings:type_name -> freshet.v1.Filling
-	21, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	21, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	0,  // 6: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	18, // 7: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	19, // 8: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	18, // 9: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	23, // 10: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	3,  // 11: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
-	1,  // 12: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	6,  // 13: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	8,  // 14: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	10, // 15: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
-	12, // 16: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	14, // 17: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	16, // 18: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 19: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	7,  // 20: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	9,  // 21: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	11, // 22: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
-	13, // 23: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	15, // 24: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	17, // 25: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	23, // 3: freshet.v1.ListTablesResponse.releases:type_name -> freshet.v1.Release
+	5,  // 4: freshet.v1.Completion.fillings:type_name -> freshet.v1.Filling
+	21, // 5: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	21, // 6: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	0,  // 7: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
+	18, // 8: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	19, // 9: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	18, // 10: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	24, // 11: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	3,  // 12: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
+	1,  // 13: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	6,  // 14: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	8,  // 15: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	10, // 16: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	12, // 17: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	14, // 18: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	16, // 19: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 20: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	7,  // 21: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	9,  // 22: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	11, // 23: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	13, // 24: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	15, // 25: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	17, // 26: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	20, // [20:27] is the sub-list for method output_type
+	13, // [13:20] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }

@@ -55,6 +55,13 @@ func (f *File) SameAs(earlier *File) bool {
 	return f.Size == earlier.Size && os.SameFile(f.info, earlier.info) && f.Modified.Equal(earlier.Modified)
 }
 
+// IsDatedFromItsStart reports whether Modified may be when the writing began, and not when it ended.
+// S3 dates an object that was uploaded in parts that way, and ends its ETag with the number of parts.
+func (f *File) IsDatedFromItsStart() bool { return strings.Contains(f.eTag, "-") }
+
+// OpenUploads returns the paths of the objects under a folder of a bucket whose upload has been begun, and neither finished nor aborted.
+func OpenUploads(folder string) ([]string, error) { return locate(folder).openUploads() }
+
 // Open returns an error that is fs.ErrNotExist if there is no such file.
 func Open(name string) (*File, error) {
 	if InBucket(name) {

@@ -113,6 +113,24 @@ func (l location) list() (names []string, _ error) {
 	return names, err
 }
 
+func (l location) openUploads() (names []string, _ error) {
+	prefix := strings.TrimPrefix(l.key+"/", "/")
+	err := l.call(func(ctx context.Context, client *s3.Client) error {
+		pages := s3.NewListMultipartUploadsPaginator(client, &s3.ListMultipartUploadsInput{Bucket: &l.bucket, Prefix: &prefix})
+		for pages.HasMorePages() {
+			page, err := pages.NextPage(ctx)
+			if err != nil {
+				return err
+			}
+			for _, upload := range page.Uploads {
+				names = append(names, Join(s3Scheme+l.bucket, aws.ToString(upload.Key)))
+			}
+		}
+		return nil
+	})
+	return names, err
+}
+
 func (l location) put(contents []byte) error {
 	return l.call(func(ctx context.Context, client *s3.Client) error {
 		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: &l.bucket, Key: &l.key, Body: bytes.NewReader(contents)})

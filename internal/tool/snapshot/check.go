@@ -25,7 +25,8 @@ type contents struct {
 	bytes   int64
 	// sums has a hash of each chunk, as it was first read.
 	sums sync.Map
-	// ofAnotherCluster is set only for a snapshot.
+	// manifest and ofAnotherCluster are set only for a snapshot.
+	manifest         *Manifest
 	ofAnotherCluster bool
 }
 
@@ -67,7 +68,7 @@ func (m Import) survey(cluster []client.Table) (*contents, error) {
 	c, byName, found := &contents{sources: sources}, map[string]client.Table{}, map[string]bool{}
 	if manifest != nil {
 		c.whole, c.salvage = manifest.Salvage == nil, manifest.Salvage
-		c.ofAnotherCluster = manifest.Cluster != m.cluster
+		c.manifest, c.ofAnotherCluster = manifest, manifest.Cluster != m.cluster
 	}
 	for _, table := range cluster {
 		// A table counts only if tensors go to it, or one renamed away would be emptied. But no layers make no tensor.

@@ -59,6 +59,10 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 	if err := e.readCompletions(ctx); err != nil {
 		return nil, err
 	}
+	live, err := e.liveReleases(ctx)
+	if err != nil {
+		return nil, err
+	}
 	lock, err := e.Folder.Lock()
 	if errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("another process is writing to %s: wait for it, or use another folder", e.Folder)
@@ -88,7 +92,7 @@ func (e Export) Run(ctx context.Context) (*Manifest, error) {
 			return nil, err
 		}
 	}
-	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, Salvage: e.Salvage}
+	manifest := &Manifest{Layout: e.Salvage.layout(), Cluster: e.cluster(), Partitions: partitions, Live: live, Salvage: e.Salvage}
 	if e.Salvage != nil {
 		manifest.Salvage.HasOutlived = e.Salvage.HasDeletes
 	}

@@ -20,6 +20,7 @@ import (
 type Others string
 
 // Auto deletes them if the files are a whole snapshot, for then they were created since.
+// It does the same under a map of slots, which lists every id that has a row of its own.
 const (
 	Auto   Others = "auto"
 	Keep   Others = "keep"
@@ -103,6 +104,8 @@ type Outcome struct {
 	Retired bool
 	// Unchecked says that the origin awaits an override, so that a salvaged module's layout and tag could not be fitted to its weights.
 	Unchecked bool
+	// Switched says that the import has made a release of the table's model live; see restore.go.
+	Switched bool
 }
 
 // importer is one run of an Import.
@@ -191,6 +194,10 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err := run.recordLoad(ctx, files, true); err != nil {
 		return nil, fmt.Errorf("%w; all rows were published: run the command again to record that", err)
 	}
+	run.endPacing()
+	if err := run.restoreSwitches(ctx, files); err != nil {
+		return nil, fmt.Errorf("all rows were published, but the release that the export was serving is not live: %w", err)
+	}
 	return run.outcomes, nil
 }
 
@@ -232,7 +239,8 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	deleting := m.Others == Delete || m.Others == Auto && files.whole
 	hasSlots := files.tablesOfSlots()
 	if err := eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
-		stays := func(id uint64) bool { return !deleting && (!hasSlots[s.table] || !isSharedRow(id)) }
+		// An id that has lost its slot must lose its row too, or rankers would not give it the shared row.
+		stays := func(id uint64) bool { return !deleting && (!hasSlots[s.table] || m.Others == Keep && !isSharedRow(id)) }
 		return m.sweep(ctx, s, stays, 1/float64(len(files.tables)*m.ids.partitions))
 	}); err != nil {
 		return err
@@ -310,6 +318,7 @@ func (m *importer) beginPacing(ctx context.Context) (err error) {
 func (m *importer) endPacing() {
 	if m.pace != nil {
 		m.pace.End()
+		m.pace = nil
 	}
 }
 

@@ -4,6 +4,7 @@ package snapshot
 // so this file looks for the signs, and does so however the files were named.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,7 +53,7 @@ func unfinishedError(path string) error {
 // checkTimes refuses files whose times show a later save. A copy can upset those, so Import.IgnoreTimes skips it.
 func (f *fileSet) checkTimes() error {
 	for list, sources := range f.lists {
-		if err := checkListedLast(list, sources); err != nil {
+		if err := cmp.Or(checkListedLast(list, sources), checkNoOpenUpload(list, sources)); err != nil {
 			return err
 		}
 	}
@@ -81,6 +82,25 @@ func checkListedLast(list string, sources []*source) error {
 	if last := slices.MaxFunc(sources, byTime); last.first.Modified.Sub(listed) > timeGrain {
 		return fmt.Errorf("%s was written after %s, so a later save into this folder may not have finished: import a whole save. "+
 			"If the files are a copy of one, which gave them new times, add --ignore-times", last.path, list)
+	}
+	return nil
+}
+
+// checkNoOpenUpload covers the shards whose time is that of their first byte. One of those may be of a save that overlapped
+// the listed one, and have replaced its shard afterwards. Until that save has replaced all, it shows by its other uploads.
+func checkNoOpenUpload(list string, sources []*source) error {
+	if !slices.ContainsFunc(sources, func(s *source) bool { return s.first.IsDatedFromItsStart() }) {
+		return nil
+	}
+	open, err := paths.OpenUploads(paths.Dir(list))
+	if err != nil {
+		return fmt.Errorf("cannot tell whether another save is writing over %s: allow s3:ListBucketMultipartUploads, or add --ignore-times if none is: %w", list, err)
+	}
+	for _, s := range sources {
+		if slices.Contains(open, paths.Clean(s.path)) {
+			return fmt.Errorf("an upload of %s has not finished, so another save may have replaced some of the files of %s: import a whole save. "+
+				"If that upload is left from before this save, abort it, or add --ignore-times", s.path, list)
+		}
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ class ListTablesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ListTablesResponse(_message.Message):
-    __slots__ = ("tables", "completions", "guards")
+    __slots__ = ("tables", "completions", "guards", "releases")
     class GuardsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -27,10 +27,12 @@ class ListTablesResponse(_message.Message):
     TABLES_FIELD_NUMBER: _ClassVar[int]
     COMPLETIONS_FIELD_NUMBER: _ClassVar[int]
     GUARDS_FIELD_NUMBER: _ClassVar[int]
+    RELEASES_FIELD_NUMBER: _ClassVar[int]
     tables: _containers.RepeatedCompositeFieldContainer[_directory_pb2.Table]
     completions: _containers.RepeatedCompositeFieldContainer[Completion]
     guards: _containers.MessageMap[str, Guards]
-    def __init__(self, tables: _Optional[_Iterable[_Union[_directory_pb2.Table, _Mapping]]] = ..., completions: _Optional[_Iterable[_Union[Completion, _Mapping]]] = ..., guards: _Optional[_Mapping[str, Guards]] = ...) -> None: ...
+    releases: _containers.RepeatedCompositeFieldContainer[_directory_pb2.Release]
+    def __init__(self, tables: _Optional[_Iterable[_Union[_directory_pb2.Table, _Mapping]]] = ..., completions: _Optional[_Iterable[_Union[Completion, _Mapping]]] = ..., guards: _Optional[_Mapping[str, Guards]] = ..., releases: _Optional[_Iterable[_Union[_directory_pb2.Release, _Mapping]]] = ...) -> None: ...
 
 class Guards(_message.Message):
     __slots__ = ("max_norm", "max_move")

@@ -1,0 +1,239 @@
+package snapshot
+
+// A new cluster serves each model's first release, whichever release the old cluster served. So an export records
+// the live releases, and an import into a new cluster switches to them, or fails and says what is left to do.
+//
+// Invariant: an import moves no region off rows that it has not brought itself, and none in the cluster that made the export.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/machine/clock"
+)
+
+const (
+	// switchPatience is how long a restore waits for the regions to get their rows, and silencePatience how long for one that does not report.
+	switchPatience, silencePatience = 30 * time.Minute, 30 * time.Second
+	pollSwitchEvery                 = 500 * time.Millisecond
+)
+
+// releaseSource is a Source that knows which releases are live.
+type releaseSource interface {
+	ConfirmedReleases(context.Context) ([]*freshetv1.Release, error)
+}
+
+// liveReleases returns what a manifest records. It is nil for a salvage, and for a cluster that has no releases.
+func (e Export) liveReleases(ctx context.Context) (map[string][]string, error) {
+	origin, knows := e.Origin.(releaseSource)
+	if !knows {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	releases, err := origin.ConfirmedReleases(ctx)
+	live := map[string][]string{}
+	for _, release := range releases {
+		if len(release.LiveIn) > 0 {
+			live[release.Name] = release.LiveIn
+		}
+	}
+	return live, err
+}
+
+// restoration has what decides the switches that follow an import.
+type restoration struct {
+	manifest *Manifest
+	// imported has the tables that got the export's rows of the same name.
+	imported map[string]bool
+	// releases are the cluster's.
+	releases []*freshetv1.Release
+	// isEmpty reports whether the cluster has no rows of a release, now that the import has ended.
+	isEmpty func(release string) (bool, error)
+}
+
+// plan returns, for each release that is to go live, its regions.
+func (r restoration) plan() (map[string][]string, error) {
+	switches := map[string][]string{}
+	for _, served := range r.releases {
+		candidates := r.candidatesBeside(served)
+		isOther := func(other *freshetv1.Release) bool { return other != served && r.isImported(other.Name) }
+		if len(served.LiveIn) == 0 || !slices.ContainsFunc(candidates, isOther) {
+			continue
+		}
+		isEmpty, err := r.isEmpty(served.Name)
+		if err != nil {
+			return nil, err
+		}
+		// A release that is complete here has been an operator's to promote, so this import only takes rows back.
+		isNew := func(other *freshetv1.Release) bool {
+			return isOther(other) && other.State == freshetv1.ReleaseState_RELEASE_STATE_LOADING
+		}
+		if !isEmpty && (len(r.manifest.Live) == 0 || !r.isImported(served.Name) || !slices.ContainsFunc(candidates, isNew)) {
+			continue
+		}
+		for _, region := range served.LiveIn {
+			wanted, err := r.choose(candidates, region)
+			if err != nil {
+				return nil, err
+			}
+			if wanted != served.Name {
+				switches[wanted] = append(switches[wanted], region)
+			}
+		}
+	}
+	return switches, nil
+}
+
+// candidatesBeside lists the releases of one model that the export has as live. If it does not say, any with rows may have been.
+func (r restoration) candidatesBeside(served *freshetv1.Release) []*freshetv1.Release {
+	return slices.DeleteFunc(slices.Clone(r.releases), func(other *freshetv1.Release) bool {
+		wasLive := r.manifest.Live[other.Name] != nil || len(r.manifest.Live) == 0 && len(r.piecesOf(other.Name)) > 0
+		return other.Model != served.Model || !wasLive
+	})
+}
+
+// choose returns what the old cluster served in a region of that name, or else in all.
+func (r restoration) choose(candidates []*freshetv1.Release, region string) (string, error) {
+	var names []string
+	for _, release := range candidates {
+		names = append(names, release.Name)
+	}
+	at := slices.IndexFunc(names, func(name string) bool { return len(names) == 1 || slices.Contains(r.manifest.Live[name], region) })
+	if at < 0 {
+		return "", fmt.Errorf("the export does not say which of the releases %s is for %s: choose one, and run %s",
+			strings.Join(names, ", "), region, switchCommands("RELEASE"))
+	}
+	name := names[at]
+	isPart := func(piece Piece) bool { return piece.Release != wasComplete }
+	if !slices.Contains(candidates[at].LiveIn, region) && (!r.isImported(name) || slices.ContainsFunc(r.piecesOf(name), isPart)) {
+		return "", fmt.Errorf("the files do not show that they have all of release %s: if they have, or once you have imported the rest, run %s", name, switchCommands(name))
+	}
+	return name, nil
+}
+
+// piecesOf returns those of a release that have rows.
+func (r restoration) piecesOf(release string) []Piece {
+	return slices.DeleteFunc(slices.Clone(r.manifest.Pieces), func(piece Piece) bool {
+		return piece.Rows == 0 || client.Table{Name: piece.Table}.Release() != release
+	})
+}
+
+// isImported reports whether the export has rows of a release, and the import has taken all of them.
+func (r restoration) isImported(release string) bool {
+	pieces := r.piecesOf(release)
+	return len(pieces) > 0 && !slices.ContainsFunc(pieces, func(piece Piece) bool { return !r.imported[piece.Table] })
+}
+
+func switchCommands(release string) string {
+	return fmt.Sprintf("`freshet release complete %s` and `freshet release promote %[1]s --when-ready`", release)
+}
+
+// restoreSwitches ends an import of another cluster's export. It returns once each region serves what the export says.
+func (m *importer) restoreSwitches(ctx context.Context, files *contents) error {
+	if !files.whole || !files.ofAnotherCluster || m.DryRun {
+		return nil
+	}
+	r := restoration{manifest: files.manifest, imported: map[string]bool{}}
+	for _, s := range files.sources {
+		for _, b := range s.blocks {
+			r.imported[b.table.Name] = r.imported[b.table.Name] || s.listed.Table == b.table.Name
+		}
+	}
+	r.isEmpty = func(release string) (bool, error) { return m.hasNoRows(ctx, release) }
+	asking, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var err error
+	if r.releases, err = m.Origin.ConfirmedReleases(asking); err != nil {
+		return err
+	}
+	switches, err := r.plan()
+	if err != nil {
+		return err
+	}
+	releases := slices.Sorted(maps.Keys(switches))
+	for _, release := range releases {
+		if err := m.requestSwitch(ctx, release, switches[release]); err != nil {
+			return fmt.Errorf("%w; to serve release %s, run %s", err, release, switchCommands(release))
+		}
+	}
+	for _, release := range releases {
+		m.note("the export was serving release "+release+", so the import waits until it is live in", switches[release])
+		if err := m.awaitSwitch(ctx, release, switches[release]); err != nil {
+			return fmt.Errorf("%w; each region switches to release %s by itself once it is ready: see `freshet release list`", err, release)
+		}
+		for i, o := range m.outcomes {
+			m.outcomes[i].Switched = o.Switched || m.Origin.ModelOf(client.Table{Name: o.Table}.Release()) == m.Origin.ModelOf(release)
+		}
+	}
+	return nil
+}
+
+func (m *importer) hasNoRows(ctx context.Context, release string) (bool, error) {
+	tables := slices.DeleteFunc(m.Origin.Tables(), func(table client.Table) bool { return table.Release() != release })
+	err := eachSlice(ctx, tables, m.ids.partitions, m.checkEmpty)
+	if errors.Is(err, errHasRows) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// requestSwitch promotes before it completes. An interrupted import then leaves the release loading, so that the next run takes it up again.
+func (m *importer) requestSwitch(ctx context.Context, release string, regions []string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := m.Origin.PromoteRelease(ctx, &freshetv1.PromoteReleaseRequest{Name: release, Regions: regions, WhenReady: true}); err != nil {
+		return err
+	}
+	return m.Origin.CompleteRelease(ctx, &freshetv1.CompleteReleaseRequest{Name: release})
+}
+
+func (m *importer) awaitSwitch(ctx context.Context, release string, regions []string) error {
+	began := clock.Now()
+	for heard := began; clock.Sleep(ctx, pollSwitchEvery); {
+		waiting, silent := m.regionsWithout(ctx, release, regions)
+		if len(silent) == 0 {
+			heard = clock.Now()
+		}
+		switch now := clock.Now(); {
+		case len(waiting) == 0:
+			return nil
+		case now-heard > silencePatience:
+			return fmt.Errorf("nothing is heard of %s", strings.Join(silent, ", "))
+		case now-began > switchPatience:
+			return fmt.Errorf("after %v it is still not live in %s", switchPatience, strings.Join(waiting, ", "))
+		}
+	}
+	return ctx.Err()
+}
+
+// regionsWithout returns those of some regions in which a release is not live yet, and those of them that do not report.
+func (m *importer) regionsWithout(ctx context.Context, release string, regions []string) (waiting, silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, silencePatience)
+	defer cancel()
+	state, _ := m.Origin.Status(ctx) // with no answer, every region is silent
+	byRegion := map[string]*freshetv1.RegionRelease{}
+	for _, listed := range state.GetReleases() {
+		for _, there := range listed.Regions {
+			if listed.Name == release {
+				byRegion[there.Region] = there
+			}
+		}
+	}
+	for _, region := range regions {
+		if there := byRegion[region]; !there.GetLive() {
+			waiting = append(waiting, region)
+			if there == nil || there.Silent {
+				silent = append(silent, region)
+			}
+		}
+	}
+	return waiting, silent
+}
