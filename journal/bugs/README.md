@@ -428,6 +428,10 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 573: [A region that is put back waits for a release whose import is running](573-put-back-beside-an-import.md)
 - 574: [A trainer that centres a layer is refused as noisy](574-centring-trainer-is-refused.md)
 - 575: [A mirror's copies exceed their room by a few hundred weights](575-copies-exceed-their-room.md)
+- 610: [An export that is restored into a new cluster answers "not found"](610-restore-serves-an-empty-release.md)
+- 611: [The documented routing is wrong for `users@base`](611-routing-of-base.md)
+- 612: [An import keeps raw ids that have lost their slots](612-import-keeps-ids-without-slots.md)
+- 613: [Two overlapping saves in S3 pass for one](613-overlapping-saves-in-s3.md)
 - 620: [The log writes over a backup that was made with hard links](620-log-writes-over-a-linked-backup.md)
 - 660: [An empty `egress:` or `max_norm:` removed that budget or guard](660-empty-setting.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
