@@ -663,7 +663,7 @@ type Receipt struct {
 	Imported uint64 `protobuf:"varint,3,opt,name=imported,proto3" json:"imported,omitempty"`
 	// As in Table.
 	Options []byte `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
-	// Each group's version when the table first became whole, or was last completed, or filled while it awaited a switch.
+	// Each group's version when the table was last completed, or was loaded while its release was live nowhere.
 	// Before then it may have lacked rows, whatever receipt it had.
 	WholeSince []uint64 `protobuf:"fixed64,5,rep,packed,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
 	// Unless the table is whole or has no record: why it is open now, in words.

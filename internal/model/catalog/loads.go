@@ -227,7 +227,7 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 	if len(endings) == 0 || e.hasRecorded(point) {
 		return
 	}
-	outcomes, isLive := map[row.Table]Outcome{}, map[string]bool{}
+	outcomes, isEverywhere := map[row.Table]Outcome{}, map[string]bool{}
 	partial := Load{Kind: HalfLoaded, Name: load.Name, Began: e.revision}
 	for name, ending := range endings {
 		if c.CheckFillable([]string{name}) != nil {
@@ -237,8 +237,8 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 		if ending.Outcome == Mixed || ending.Outcome == Partial {
 			partial.Tables = append(partial.Tables, c.Tables[name])
 		}
-		if _, known := isLive[ReleaseOf(name)]; !known {
-			isLive[ReleaseOf(name)] = c.isLiveEverywhere(ReleaseOf(name))
+		if _, known := isEverywhere[ReleaseOf(name)]; !known {
+			isEverywhere[ReleaseOf(name)] = c.isLiveEverywhere(ReleaseOf(name))
 		}
 	}
 	c.Receipts.strike(func(earlier Load, table row.Table) bool {
@@ -266,12 +266,15 @@ func (e Edit) FinishLoad(load Load, endings map[string]Ending, point Point) {
 		if !receipt.Served && hasNoOtherPart {
 			receipt.Served, receipt.First, receipt.Needed = true, point.ID, point.ID
 		}
-		if !isLive[ReleaseOf(name)] {
+		if !isEverywhere[ReleaseOf(name)] {
 			receipt.Needed = point.ID
+		}
+		if load.Kind != Rollback && !c.IsLive(ReleaseOf(name)) {
+			receipt.Since = point.ID
 		}
 		c.Receipts.put(table, receipt)
 	}
-	for name := range isLive {
+	for name := range isEverywhere {
 		e.noteLoad(name, point.Versions)
 	}
 }
@@ -326,7 +329,7 @@ func (e Edit) vouchFor(release string, point Point) {
 			receipt.First = point.ID
 		}
 		receipt.Served, receipt.Issued, receipt.Needed, receipt.Last = true, true, point.ID, point.ID
-		receipt.Revision = e.revision
+		receipt.Since, receipt.Revision = point.ID, e.revision
 		c.Receipts.put(table, receipt)
 	}
 	e.noteLoad(release, point.Versions)

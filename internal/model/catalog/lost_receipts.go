@@ -83,7 +83,7 @@ func (c *Catalog) breakReceipts(broken, unservable []string, revision uint64, is
 		receipt.Served = receipt.Served || !recorded
 		receipt.Revision, receipt.Last = revision, 0
 		if i >= len(broken) {
-			receipt.Served, receipt.First, receipt.Needed = false, 0, 0
+			receipt.Served, receipt.First, receipt.Needed, receipt.Since = false, 0, 0, 0
 		}
 		c.Receipts.put(table, receipt)
 	}

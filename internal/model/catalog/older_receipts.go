@@ -17,6 +17,8 @@ import (
 type olderRelease struct {
 	// Latest has each group's version at the last completion, or at the end of the last load that a switch waited for.
 	Latest []row.Version
+	// Filled has the same for what is now Receipt.Since.
+	Filled []row.Version
 	// Loads has the short names of each unfinished load's tables. It has none for a load that stood for the whole release.
 	Loads map[string][]string
 }
@@ -60,6 +62,7 @@ func (c *Catalog) convert(name string, older olderRelease) {
 	release.Written = highest(release.Written, older.Latest)
 	c.Releases[name] = release
 	receipt := Receipt{Revision: release.Changed, Served: true, Issued: true, Needed: pointAt(needed), Last: pointAt(highest(needed, release.Written))}
+	receipt.Since = pointAt(older.Filled)
 	if receipt.Last == 0 && len(older.Loads) == 0 {
 		return
 	}

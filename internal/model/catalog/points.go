@@ -86,7 +86,7 @@ func (r *Receipts) mergePoints() {
 		}
 		earlier, later := r.Points[closest].ID, r.Points[closest+1].ID
 		for table, receipt := range r.Tables {
-			for _, id := range []*PointID{&receipt.First, &receipt.Needed, &receipt.Last} {
+			for _, id := range receipt.points() {
 				if *id == earlier {
 					*id = later
 				}

@@ -58,11 +58,16 @@ type Receipt struct {
 	First  PointID `json:",omitzero"`
 	Needed PointID `json:",omitzero"`
 	Last   PointID `json:",omitzero"`
+	// Since is the point of the last completion, or of the last load into the release while it was live nowhere, other than a rollback.
+	// Either may have added rows that the table lacked, whatever receipt it had before.
+	Since PointID `json:",omitzero"`
 	// IDs is that of the last import, if it left the table with no other rows. If a rescue loses it, an import of those ids mends the table.
 	IDs uint64 `json:",omitzero"`
 	// Options is opaque, and in base64.
 	Options string `json:",omitzero"`
 }
+
+func (r *Receipt) points() []*PointID { return []*PointID{&r.First, &r.Needed, &r.Last, &r.Since} }
 
 // receiptsByTable is encoded with each distinct receipt once, since one load gives the same to thousands of tables.
 type receiptsByTable map[row.Table]Receipt
@@ -163,7 +168,9 @@ func (c *Catalog) tidyReceipts() {
 	r.Loads = slices.DeleteFunc(r.Loads, func(load Load) bool { return len(load.Tables) == 0 })
 	referred := map[PointID]bool{}
 	for _, receipt := range r.Tables {
-		referred[receipt.First], referred[receipt.Needed], referred[receipt.Last] = true, true, true
+		for _, id := range receipt.points() {
+			referred[*id] = true
+		}
 	}
 	r.Points = slices.DeleteFunc(r.Points, func(point Point) bool { return !referred[point.ID] })
 	slices.SortStableFunc(r.Points, func(a, b Point) int { return cmp.Compare(a.Versions[0], b.Versions[0]) })
