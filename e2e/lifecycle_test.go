@@ -19,6 +19,7 @@ import (
 var (
 	lifecycleSeed   = flag.Uint64("lifecycle-seed", 12, "shuffles the steps of TestEveryRowIsRightThroughTheLivesOfTwoModels")
 	lifecycleRounds = flag.Int("lifecycle-rounds", 1, "how often that test takes each step")
+	lifecycleKills  = flag.Bool("lifecycle-kills", false, "has that test also kill trainers in their first publish")
 )
 
 // This is one round of the audit's scenario lifecycle, with base as one of the models.
@@ -29,7 +30,7 @@ func TestEveryRowIsRightThroughTheLivesOfTwoModels(t *testing.T) {
 	plan.Settings = fmt.Sprintf("cluster: e2e\npartitions: 6\ngroups: 3\ntables: %s # base\nmodels:\n  - name: ads\n    tables: %[1]s # ads", lifecycle.Tables)
 	c := &operatedCluster{startWithHistory(t, plan), map[string]string{"base": lifecycle.Tables, "ads": lifecycle.Tables}, nil}
 	lifecycle.Play(t.Context(), c, lifecycle.Options{
-		Seed: *lifecycleSeed, Rounds: *lifecycleRounds, Models: [2]string{"base", "ads"},
+		Seed: *lifecycleSeed, Rounds: *lifecycleRounds, KillsTrainers: *lifecycleKills, Models: [2]string{"base", "ads"},
 		Folder: t.TempDir(), History: testTimeout, RestorePeriod: restorePeriod,
 	})
 }

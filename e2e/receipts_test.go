@@ -200,3 +200,15 @@ func TestASecondRescueFromTheSameBackupIsProvedByItsSalvage(t *testing.T) {
 		c.awaitWellWithoutQuarantinedRows()
 	}
 }
+
+func (c cluster) awaitTableState(table string, want freshetv1.Receipt_State) {
+	c.t.Helper()
+	origin := c.origin()
+	c.await(func() error {
+		receipts, err := origin.Receipts(c.ctx, time.Time{}, table)
+		if err == nil && receipts[table].GetState() != want {
+			err = fmt.Errorf("the receipt of %s is %v, want %v", table, receipts[table], want)
+		}
+		return err
+	})
+}

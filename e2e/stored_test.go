@@ -29,7 +29,7 @@ import (
 
 // storedArchives were written by the commands of those commits; testdata/stored/make.sh says how. Each has every node's
 // folder and an export. In the rescued one, the origin's checkpoints and its logs each hold an override and an imported salvage.
-var storedArchives = []string{"5d53c00", "a173961", "8be687e0", "8be687e0-rescued", "cb719857", "09d9d624", "172943cd", "370bc3c3"}
+var storedArchives = []string{"5d53c00", "a173961", "8be687e0", "8be687e0-rescued", "cb719857", "09d9d624", "172943cd", "370bc3c3", "cce6a6c3"}
 
 // storedCluster is an unpacked archive.
 type storedCluster struct {
@@ -43,23 +43,25 @@ type storedCluster struct {
 func eachStoredCluster(t *testing.T, test func(*testing.T, storedCluster)) {
 	t.Parallel()
 	for _, name := range storedArchives {
-		t.Run(name, func(t *testing.T) {
-			archive, err := zip.OpenReader(filepath.Join("testdata", "stored", name+".zip"))
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer archive.Close()
-			stored := storedCluster{commit: name, folder: t.TempDir()}
-			expected, err := fs.ReadFile(archive, "expected.json")
-			if err := errors.Join(err, json.Unmarshal(expected, &stored), os.CopyFS(stored.folder, archive)); err != nil {
-				t.Fatal(err)
-			}
-			if len(stored.Rows) != 5 {
-				t.Fatalf("the archive describes %d tables", len(stored.Rows))
-			}
-			test(t, stored)
-		})
+		t.Run(name, func(t *testing.T) { test(t, unpackStored(t, name)) })
 	}
+}
+
+func unpackStored(t *testing.T, name string) storedCluster {
+	archive, err := zip.OpenReader(filepath.Join("testdata", "stored", name+".zip"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	stored := storedCluster{commit: name, folder: t.TempDir()}
+	expected, err := fs.ReadFile(archive, "expected.json")
+	if err := errors.Join(err, json.Unmarshal(expected, &stored), os.CopyFS(stored.folder, archive)); err != nil {
+		t.Fatal(err)
+	}
+	if len(stored.Rows) != 5 {
+		t.Fatalf("the archive describes %d tables", len(stored.Rows))
+	}
+	return stored
 }
 
 // plan is for a cluster like the one that wrote the archive.
@@ -175,6 +177,7 @@ func TestAClusterStartsWholeOnStoredFolders(t *testing.T) {
 		}
 		checkAll()
 		c.expectNothingToRepair()
+		c.awaitTableState("users", freshetv1.Receipt_STATE_WHOLE)
 
 		// What this version then writes over them is whole too, and the log goes on.
 		for _, node := range c.Origins {
@@ -231,4 +234,32 @@ func TestAStoredExportIsImportedWhole(t *testing.T) {
 		c.mustCommand("import", filepath.Join(stored.folder, "export"), "--others", "delete")
 		c.must(stored.checkListed(c.ctx, c.origin(), false))
 	})
+}
+
+// This archive has a killed import into base, a complete release v2, and a killed import into v3.
+func TestTheUpgradeGivesReceiptsAndKeepsKilledImportsOnRecord(t *testing.T) {
+	stored := unpackStored(t, "cce6a6c3-loads")
+	c, checkpoint := stored.startOnFolders(t), filepath.Join(stored.folder, "model.safetensors")
+	stored.checkServed(c, c.Hosts[0])
+	c.awaitTableState("items", freshetv1.Receipt_STATE_WHOLE)
+	c.expectTableState("users", freshetv1.Receipt_STATE_OPEN)
+	c.expectTableState("items@v2", freshetv1.Receipt_STATE_WHOLE)
+	c.checkCommandRefused("has not finished", "release", "complete", "v3")
+
+	// The stored folders are also a backup, which proves its own completion of v2.
+	c.publishUsers(newTrainer(c.publisher("trainer")), 1, hundredUsers(1000), nil)
+	c.expectNothingToRepair()
+	backups := map[*local.Process]string{}
+	for _, node := range c.Origins {
+		backups[node] = filepath.Join(stored.folder, node.Name)
+	}
+	c.restoreAndOverride(backups)
+	c.mustCommand("reopen")
+	c.mustCommand("release", "promote", "v2", "--when-ready", "--force")
+	c.expectTableState("items@v2", freshetv1.Receipt_STATE_WHOLE)
+
+	for release, table := range map[string]string{"base": "users", "v3": "users@v3"} {
+		c.mustCommand("import", checkpoint, "--release", release)
+		c.expectTableState(table, freshetv1.Receipt_STATE_WHOLE)
+	}
 }

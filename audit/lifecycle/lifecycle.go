@@ -57,6 +57,8 @@ type Options struct {
 	Rounds int // Each has every kind of step.
 	Models [2]string
 	Folder string // For checkpoints, exports and salvages.
+	// KillsTrainers adds steps that leave tables open. The same seed then gives another order.
+	KillsTrainers bool
 	// History is origin.history, and RestorePeriod the time between its restore points.
 	History, RestorePeriod time.Duration
 }
@@ -120,6 +122,10 @@ func Play(ctx context.Context, cluster Cluster, options Options) {
 	}
 	o.begin()
 	var waiting []step
+	round := round
+	if o.KillsTrainers {
+		round = slices.Concat(round, trainerSteps)
+	}
 	for range o.Rounds {
 		for _, i := range o.random.Perm(len(round)) {
 			waiting = slices.DeleteFunc(append(waiting, round[i]), o.try)

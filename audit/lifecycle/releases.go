@@ -24,6 +24,7 @@ func (o *operator) complete() bool {
 	part := o.newPath("export")
 	o.run("export", part, "--model", r.model)
 	o.load(r, "keep")
+	o.checkHeldBack(r, "complete")
 	r.stage = standby
 	o.watchHosts(func() { o.run("release", "complete", r.name) })
 	o.runRefused(r.name+" was still loading", "import", part)
@@ -35,6 +36,7 @@ func (o *operator) promote() bool {
 	if !found {
 		return false
 	}
+	o.checkHeldBack(next, "promote")
 	o.run("release", "promote", next.name, "--when-ready")
 	for _, r := range o.releases {
 		if r.model == next.model && r.stage == live {

@@ -55,7 +55,11 @@ func (o *operator) exportPast() bool {
 	if !found || o.obstacle(p) != "" {
 		return false
 	}
-	o.write(export{snapshot: snapshot{p.at, map[string]*release{p.then.name: p.then}}}, "--release", p.now.name, "--at", p.time())
+	then := *p.then
+	if then.receipts == whole && isServed(p.now) && p.now.filled.After(p.at) {
+		then.receipts = unsure
+	}
+	o.write(export{snapshot: snapshot{p.at, map[string]*release{then.name: &then}}}, "--release", p.now.name, "--at", p.time())
 	return true
 }
 
@@ -69,10 +73,19 @@ func (o *operator) rollBack() bool {
 		o.runRefused(obstacle, command...)
 		return true
 	}
-	if p.mayBePartial(p.now) {
+	switch {
+	case p.then.receipts == open:
+		o.runRefused(string(open), command...)
+		o.run(append(command, "--force")...)
+	case p.mayBePartial(p.now), p.then.receipts == unsure:
 		o.runOrConfirm("--force", command...)
-	} else {
+	default:
 		o.run(command...)
+	}
+	if p.then.receipts == whole {
+		p.now.receipts = whole
+	} else if p.now.receipts != whole {
+		p.now.receipts = unsure
 	}
 	p.now.tables = p.then.tables.clone()
 	o.compareOrigin()

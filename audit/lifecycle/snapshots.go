@@ -27,6 +27,9 @@ func (o *operator) load(r *release, others string) {
 	o.must(writeCheckpoint(path, checkpoint))
 	o.run("import", path, "--release", r.name, "--others", others)
 	r.noteImport()
+	if others == "delete" || r.receipts == unvouched {
+		r.receipts = whole
+	}
 }
 
 type export struct {
@@ -99,6 +102,9 @@ func (o *operator) goBack() bool {
 		o.runRefused(partial[0].name+" was still loading", command...)
 		command = importOf(e, restorable)
 	}
+	if slices.ContainsFunc(restorable, e.wouldCutBack) {
+		o.runRefused(string(open), command...)
+	}
 	switch {
 	case slices.ContainsFunc(restorable, e.mayBePartial):
 		o.runOrConfirm("--others delete", command...)
@@ -108,8 +114,17 @@ func (o *operator) goBack() bool {
 	for _, r := range restorable {
 		r.tables = e.releases[r.name].tables.clone()
 		r.noteImport()
+		if r.receipts = e.releases[r.name].receipts; r.receipts == unvouched {
+			r.receipts = whole
+		}
 	}
 	return true
+}
+
+// wouldCutBack reports whether the export was made while a release was open, and lacks some of its items.
+func (e export) wouldCutBack(r *release) bool {
+	then := e.releases[r.name]
+	return then.receipts == open && then.tables.lacksRowsOf(tables{items: r.tables[items]})
 }
 
 // importOf returns the command that imports only some releases of an export.

@@ -89,6 +89,7 @@ type release struct {
 	tables      tables
 	dropped     time.Time // When one of its tables last was.
 	filled      time.Time // When it was last imported into while live nowhere.
+	receipts    wholeness
 }
 
 // servedName is a table's name for hosts, and for `freshet drop`.
@@ -140,7 +141,8 @@ func (s snapshot) differs(r *release) bool {
 
 // mayBePartial reports whether Freshet cannot tell that the snapshot has all of a release, so that it may ask before it deletes the rest.
 func (s snapshot) mayBePartial(r *release) bool {
-	return (r.stage == loading || r.filled.After(s.at)) && s.releases[r.name].tables.lacksRowsOf(r.tables)
+	then := s.releases[r.name]
+	return (r.stage == loading || r.filled.After(s.at) || then.receipts != whole) && then.tables.lacksRowsOf(r.tables)
 }
 
 // drawRows returns new values for about half of a table's ids, or for its dense layer.

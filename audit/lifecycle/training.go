@@ -87,6 +87,11 @@ func (o *operator) drop() bool {
 	o.setRetired(r, true)
 	o.run("drop", r.servedName(items), "--accept-data-loss")
 	r.tables[items], r.dropped = rows{}, time.Now()
+	if r.receipts == whole {
+		r.receipts = unvouched
+	} else if r.receipts == open {
+		r.receipts = unsure // only the other tables are open now
+	}
 	o.setRetired(r, false)
 	return true
 }

@@ -41,7 +41,13 @@ func (s *stage) fitHistory(ctx context.Context) (err error) {
 }
 
 // awaitRestorePoint has the clock start at one, so that a scenario can time its faults by its rollbacks.
+// It first says that the model is loaded, or a rollback would ask before it deletes rows.
 func (s *stage) awaitRestorePoint(ctx context.Context) error {
+	if len(s.rollbacks.planned) > 0 {
+		if err := s.cluster.Operate(ctx, "release", "complete", "base"); err != nil {
+			return err
+		}
+	}
 	if len(s.Rollbacks) > 0 {
 		sleep(ctx, time.Until(s.restorePointAfter(time.Now())))
 	}

@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -26,6 +27,7 @@ var (
 	firstPort = flag.Int("port", 0, "the first of six ports")
 	oldest    = flag.Bool("oldest", false, "do without `freshet init`, rounded tables and relays that serve")
 	rescues   = flag.Bool("rescues", false, "lose publishes twice, and bring them back by an override and a salvage")
+	loads     = flag.Bool("loads", false, "also kill an import into base, complete a release v2, and kill an import into v3")
 )
 
 const configText = `cluster: e2e
@@ -80,6 +82,10 @@ func main() {
 		await(func() error { return command("init") })
 	}
 
+	if *loads {
+		killImport()
+	}
+
 	// A clean stop puts the first half into checkpoints. The second stays in logs, since the nodes are then killed.
 	train(0)
 	train(1)
@@ -94,6 +100,13 @@ func main() {
 	}
 	train(5)
 	must(command("export", "export"))
+	if *loads {
+		must(command("release", "create", "v2"))
+		must(command("import", "model.safetensors", "--release", "v2"))
+		must(command("release", "complete", "v2", "--force"))
+		must(command("release", "create", "v3"))
+		killImport("--release", "v3")
+	}
 	if *rescues {
 		readVersions() // an override gives every row a new one
 	}
@@ -204,6 +217,21 @@ func loseAndRescue(round uint64) {
 	must(command("redelete", "salvaged"))
 	shell("rm -r salvaged europe-*/set-aside-*")
 	await(checkHost)
+}
+
+// killImport lets an import publish one of its two tables. The other would have to wait for minutes.
+func killImport(flags ...string) {
+	header := `{"users.weight":{"dtype":"F32","shape":[2,4],"data_offsets":[0,32]},"words.weight":{"dtype":"F32","shape":[2,5],"data_offsets":[32,72]}}`
+	file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
+	must(os.WriteFile("model.safetensors", client.Encode(file, client.FP32, weights(18)), 0o600))
+	importing := exec.Command(*program, append([]string{"import", "model.safetensors", "--rate", "1bps", "--config", "freshet.yaml"}, flags...)...)
+	importing.Stderr = os.Stderr
+	must(importing.Start())
+	time.Sleep(10 * time.Second)
+	must(importing.Process.Kill())
+	if importing.Wait(); importing.ProcessState.Exited() {
+		log.Panic("the import ended before it was killed")
+	}
 }
 
 func readVersions() {

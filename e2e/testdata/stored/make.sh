@@ -10,6 +10,8 @@
 #   ./make.sh 09d9d624 09d9d624         -port 9941
 #   ./make.sh 172943cd 172943cd         -port 9931
 #   ./make.sh 370bc3c3 370bc3c3         -port 9921
+#   ./make.sh cce6a6c3 cce6a6c3         -port 9911
+#   ./make.sh cce6a6c3 cce6a6c3-loads   -port 9901 -loads
 set -eu
 commit=$1 name=$2
 shift 2

@@ -21,7 +21,7 @@ const (
 	Trainer
 	// Rollback is a rollback's restoring of rows.
 	Rollback
-	// HalfLoaded stands for the load that was unfinished at the moment to which an import or a rollback has gone back.
+	// HalfLoaded stands for the load that was unfinished when an imported export was made.
 	HalfLoaded
 	// Lost stands for a load of which a restored origin may lack rows.
 	Lost
@@ -76,7 +76,7 @@ func (l Load) Reason(release string) string {
 	case Rollback:
 		return "a rollback has not finished: wait for it, or run it again"
 	case HalfLoaded:
-		return fmt.Sprintf("it has the rows of a moment in an unfinished load, from %q: import an export that is whole, or run %s if it has all the rows", l.Name, force)
+		return fmt.Sprintf("the export %q was made during a load: import one that is whole, or run %s if it has all the rows", l.Name, force)
 	case Lost:
 		return "the origin was restored after it was filled: import all of it again or start its trainer, or run " + force + " if it has all the rows by now"
 	}

@@ -117,15 +117,8 @@ func (s *rollbackService) openForRestoring(ctx context.Context, r ledger.Rollbac
 	return err
 }
 
-// rollbackOutcomes goes by a table's state at the restore point. A rollback leaves it as whole as it was then, and no more.
-var rollbackOutcomes = map[freshetv1.Receipt_State]catalog.Outcome{
-	freshetv1.Receipt_STATE_UNSPECIFIED: catalog.Unvouched,
-	freshetv1.Receipt_STATE_FIRST_LOAD:  catalog.Partial,
-	freshetv1.Receipt_STATE_OPEN:        catalog.Mixed,
-	freshetv1.Receipt_STATE_WHOLE:       catalog.Replaced,
-}
-
 // closeAfterRestoring follows a rollback's last row, or the operator's word that its rows may stay as they are.
+// Only a table that has gone back to a moment at which it was whole is rid of the loads that were interrupted since.
 func (s *rollbackService) closeAfterRestoring(ctx context.Context, r ledger.Rollback) error {
 	receipts, err := s.receiptsAt(ctx, r)
 	if err != nil {
@@ -139,16 +132,13 @@ func (s *rollbackService) closeAfterRestoring(ctx context.Context, r ledger.Roll
 		endings := map[string]catalog.Ending{}
 		for name, receipt := range receipts {
 			switch table := known.Tables[name]; {
-			case r.GivenUp && known.HasLoad(catalog.Rollback, table):
+			case !r.GivenUp && receipt.State == freshetv1.Receipt_STATE_WHOLE && known.TableState(table) != catalog.Whole:
+				endings[name] = catalog.Ending{Outcome: catalog.Replaced}
+			case known.HasLoad(catalog.Rollback, table):
 				endings[name] = catalog.Ending{Outcome: catalog.Unvouched}
-			case !r.GivenUp && len(known.LoadsOf(table)) > 0:
-				endings[name] = catalog.Ending{Outcome: rollbackOutcomes[receipt.State]}
 			}
 		}
-		if len(endings) > 0 {
-			name := "the rollback to " + formatTime(time.Unix(r.To, 0))
-			edit.FinishLoad(catalog.Load{Kind: catalog.Rollback, Name: name, Began: known.Revision}, endings, point)
-		}
+		edit.FinishLoad(catalog.Load{Kind: catalog.Rollback, Began: known.Revision}, endings, point)
 		return nil
 	})
 	return err

@@ -96,7 +96,7 @@ func (e Export) describeWholeness(piece *Piece, s slice) {
 	switch {
 	case receipt.GetState() == freshetv1.Receipt_STATE_FIRST_LOAD, isBefore(release.Versions, s.partition, piece.First):
 		piece.Release = wasUnfinished
-	case !release.Complete && (isOpen || release.Unproved || !e.At.IsZero()):
+	case !release.Complete && (isOpen || release.Unproved || !e.At.IsZero() && receipt.GetState() != freshetv1.Receipt_STATE_WHOLE):
 		piece.Release = wasUnfinished
 	case !release.Complete:
 		piece.Release = wasLoading
