@@ -47,14 +47,20 @@ func (w *world) loadWithWallClocks() {
 
 // freeze stops some nodes with all their clocks, while every row changes.
 func (w *world) freeze(length time.Duration, nodes []*node, meanwhile func()) {
+	w.freezeDuring(nodes, func() {
+		w.publish(w.rows)
+		w.run(length / 2)
+		meanwhile()
+		w.run(length / 2)
+	})
+}
+
+func (w *world) freezeDuring(nodes []*node, meanwhile func()) {
 	for _, n := range nodes {
 		n.paused = true
 	}
 	began := w.now
-	w.publish(w.rows)
-	w.run(length / 2)
 	meanwhile()
-	w.run(length / 2)
 	for _, n := range nodes {
 		n.offset -= w.now - began
 		n.wallError -= w.now - began

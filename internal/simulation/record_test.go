@@ -180,6 +180,7 @@ func (w *world) checkAnswer(n *node, h *history) {
 	switch {
 	case n.Role == replica.Host:
 		w.checkServed(n, h)
+	case n.onlyFeeds:
 	case w.flipped[heldRow{n, h}]: // only a lookup would notice the damage, and refuse
 	case n.Role == replica.Relay && n.serving.Copy(n.copyID(h.partition)).Ready(w.lookupClock(n)) == nil:
 		w.checkPromises(n, h)

@@ -3,6 +3,7 @@ package exporter
 // An origin node that was frozen with its clock takes its old marks for young ones. Its members' clocks show that (see freeze.Members),
 // but a relay may call before any of them has answered. So a connection gets no marks until the clock has been checked since it opened.
 // One from before the freeze has been given up by its relay, unless the freeze was too short to matter.
+// This guards a region that was frozen with the node. One that ran on shows the freeze itself; see freeze.Receivers.
 
 import (
 	"sync/atomic"

@@ -7,14 +7,16 @@
 // A sender's boot clock is never stepped. If it has advanced by an hour more than ours, we have lost
 // that hour. The node then makes all its proofs an hour older, before it takes any more from that sender (senders.go).
 //
-// A wall clock, be it the node's own, a relay's, a receiver's or a caller's, may just be wrong. So its jump is only a suspicion:
+// A wall clock, be it the node's own, a relay's or a caller's, may just be wrong. So its jump is only a suspicion:
 // the node adds the jump to the age of its proofs, until it has a mark that the origin made after the jump was seen (jump.go).
 // That mark has come past a comparison of boot clocks at every hop, so any lost time has been counted by then.
 // A relay that has just restarted has had nothing to compare with, so its marks do not count yet; see Detector.Marked.
 // It could never find out that another relay's old marks look too young, and nor could a node that has just aged its own.
 // So that relay holds them back until it has had a new one (meetings.go).
-// Marks come about twice a second anyway, so a suspicion causes no traffic. The jump of a caller's or a
-// receiver's clock counts only in the answers to that caller or receiver.
+// Marks come about twice a second anyway, so a suspicion causes no traffic. The jump of a caller's clock counts only in the answers to that caller.
+//
+// A node may also be frozen together with all its senders, or have none, as on the origin. So a sender dates its marks
+// by each receiver's clock too, for that receiver alone (receivers.go).
 //
 // journal/frozen-clocks.md has the other designs, and what this one leaves open.
 package freeze
@@ -102,13 +104,17 @@ func (d *duration) store(v time.Duration) { d.nanos.Store(int64(v)) }
 
 // New returns a detector. It judges no clock before the first call of Tick or Epoch.
 func New(options Options) *Detector {
-	d := &Detector{options: options, tolerance: max(options.Target/toleranceParts, minTolerance), senders: map[string]*sender{}, meetings: map[string]meeting{}}
+	d := &Detector{options: options, tolerance: toleranceFor(options.Target), senders: map[string]*sender{}, meetings: map[string]meeting{}}
 	d.newestMark.store(frontier.Never)
 	d.markedAt.store(frontier.Never)
 	d.unbrokenSince.store(frontier.Never)
 	d.oldestProof.store(frontier.Never)
 	d.usualOffset.store(Micros(maxMicros))
 	return d
+}
+
+func toleranceFor(target time.Duration) time.Duration {
+	return max(target/toleranceParts, minTolerance)
 }
 
 // Tolerance returns by how much clocks may disagree without showing a jump.
@@ -219,7 +225,7 @@ func (d *Detector) Settled(jump Jump) bool { return d.markedAt.load() > jump.See
 // A step of a wall clock does not show here, unless the origin is out of reach.
 func (d *Detector) ForReadiness() time.Duration { return d.overdueJump.load() }
 
-// ForCaller returns what to add to the age of the node's proofs in an answer to a caller or a receiver,
+// ForCaller returns what to add to the age of the node's proofs in an answer to a caller,
 // given a reading of its wall clock that has just arrived. A reading of zero is none.
 func (d *Detector) ForCaller(clock *Clock, now, reading time.Duration) Jump {
 	var theirs Jump

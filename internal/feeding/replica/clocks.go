@@ -26,8 +26,6 @@ type peerClocks struct {
 	// sentLead went with it.
 	sentLead freeze.Lead
 	remote   atomic.Pointer[wire.Clocks]
-	// receiver follows the remote's wall clock, for the marks that it is sent.
-	receiver freeze.Clock
 	// metAfter is what freeze.Detector.ObserveSender last returned. It is nil before the first reading:
 	// zero is a time like any other, that of the machine's boot.
 	metAfter atomic.Pointer[time.Duration]
@@ -53,6 +51,7 @@ func (n *Node) AgeProofs(lost time.Duration) {
 		c.Partition.Timeline.Age(lost)
 		c.Unlock()
 	}
+	n.receivers.Counted(lost)
 	if n.hooks.ClockMissed != nil {
 		n.hooks.ClockMissed()
 	}
@@ -118,6 +117,7 @@ func (p *Peer) writeClocks(frame *wire.Frame) {
 	p.clocks.sentWall, p.clocks.sentLead = wall, lead
 	boot := p.SentAt(0) + p.clocks.epoch.LostFor(p.tier())
 	frame.Clocks = &wire.Clocks{BootUs: boot.Microseconds(), WallUs: wall.Microseconds(), Corrections: p.clocks.epoch.Corrections()}
+	frame.Clocks.OtherLostUs = (p.clocks.epoch.LostFor(freeze.Host) - p.clocks.epoch.LostFor(p.tier())).Microseconds()
 	frame.Clocks.LeadUs, frame.Clocks.LeadSlackUs = lead.Most.Microseconds(), lead.Slack.Microseconds()
 }
 
@@ -140,6 +140,9 @@ func (p *Peer) readClocks(now time.Duration, frame *wire.Frame, pingSent time.Du
 			Lead: leadOf(opened), After: pingSent, Before: now,
 		})
 		p.clocks.metAfter.Store(&metAfter)
+	}
+	if frame.Ping != 0 {
+		p.lossShownBy(frame.Ping, pingSent, now)
 	}
 	if p.predatesFreeze() {
 		return ErrFrozen
@@ -199,22 +202,16 @@ func (out *Outbound) writeClockCheck(turn mux.Turn, progress *wire.Progress) {
 	}
 }
 
-// clockJump returns what to add to the ages of the marks that the session sends now. If the receiver's clock
-// has jumped, this node may have been frozen, and its marks would be older than they look.
-// Once that is settled, the marks are sent again with their true ages.
-//
-// An origin node adds nothing. Its marks are what settles a jump, and there is no clock above it to compare with.
-func (out *Outbound) clockJump(turn mux.Turn) time.Duration {
-	peer := out.Peer
-	opened := peer.clocks.remote.Load()
-	if opened == nil || peer.node.hooks.MakesMarks {
-		return 0
+// lossShownBy takes a ping that the peer sent between two times of this node's, of which the first may be frontier.Never.
+// It returns how much older the marks that answer the ping must be made; see freeze.Receivers.
+func (p *Peer) lossShownBy(ping uint64, after, before time.Duration) freeze.Loss {
+	opened := p.clocks.remote.Load()
+	if opened == nil || p.node.options.Wall == nil {
+		return freeze.Loss{}
 	}
-	reading := freeze.Micros(opened.WallUs) + mux.SinceOpening(turn.Ping)
-	jump := peer.node.freezes.ForCaller(&peer.clocks.receiver, turn.PingArrived, reading)
-	if out.agedMarks && jump.By == 0 {
-		out.Sender.RepeatMarks()
-	}
-	out.agedMarks = jump.By > 0
-	return jump.By
+	since := mux.SinceOpening(ping)
+	return p.node.receivers.Observe(freeze.Reading{
+		Name: p.Remote.Name, Incarnation: p.Remote.Incarnation, After: after, Before: before,
+		Boot: freeze.Micros(opened.BootUs) + freeze.Micros(opened.OtherLostUs) + since, Wall: freeze.Micros(opened.WallUs) + since,
+	})
 }

@@ -64,6 +64,7 @@ type Node struct {
 	incidents incidents
 	checkups  checkups
 	freezes   *freeze.Detector
+	receivers *freeze.Receivers
 	sealing   sealing
 	sent      sentRows
 	traffic   Traffic
@@ -92,6 +93,7 @@ func New(options Options, hooks Hooks) *Node {
 	n.offer.Store(&Offer{})
 	n.checkups.init(options)
 	n.freezes = freeze.New(freeze.Options{Target: options.Target, Wall: n.readWall, AgeProofs: n.AgeProofs})
+	n.receivers = freeze.NewReceivers(options.Target)
 	return n
 }
 
@@ -166,6 +168,7 @@ func (n *Node) TickEvery() time.Duration {
 
 // Tick does all that depends on time passing. It must not run beside itself.
 func (n *Node) Tick(now time.Duration) {
+	n.receivers.Tick(now, n.readWall())
 	n.freezes.Tick(now)
 	n.noteOldestProof(now)
 	peers := n.Peers()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/failover"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
+	"github.com/larkfeed/freshet/internal/feeding/frontier"
 	"github.com/larkfeed/freshet/internal/feeding/mux"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -62,8 +63,6 @@ type Outbound struct {
 	preferred bool
 	// answered is the last ping that got a Progress.
 	answered uint64
-	// agedMarks says that the last Progress had a jump added to its marks; see clocks.go.
-	agedMarks bool
 	// keepsUp says that the last turn left nothing to send. Only Take uses it.
 	keepsUp bool
 	// movedAt is when the session was last seen to get somewhere; see stall.go.
@@ -329,7 +328,8 @@ func (out *Outbound) Take(turn mux.Turn, messages []*wire.Message) []*wire.Messa
 	sentSome := len(messages) > before
 	if turn.Ping != 0 && (turn.Ping != out.answered || out.Sender.HasNews(restored)) {
 		out.Sender.HoldMarks(out.Peer.holdsMarks())
-		if progress := out.Sender.Progress(turn.PingArrived+out.clockJump(turn), restored); progress != nil {
+		out.Sender.AgeMarks(out.Peer.lossShownBy(turn.Ping, frontier.Never, turn.PingArrived))
+		if progress := out.Sender.Progress(turn.PingArrived, restored); progress != nil {
 			out.answered, progress.Doubts = turn.Ping, c.doubtsFor(out.Peer)
 			out.writeClockCheck(turn, progress)
 			promised := row.Version(progress.From + progress.Advance)

@@ -385,8 +385,10 @@ type Clocks struct {
 	// How often the process has found that it was frozen.
 	Corrections uint64 `protobuf:"varint,3,opt,name=corrections,proto3" json:"corrections,omitempty"`
 	// From a relay to its own region: its wall clock is ahead of the origin's by lead_us, or by up to lead_slack_us less. Both are zero if that is unknown.
-	LeadUs        int64 `protobuf:"zigzag64,4,opt,name=lead_us,json=leadUs,proto3" json:"lead_us,omitempty"`
-	LeadSlackUs   int64 `protobuf:"varint,5,opt,name=lead_slack_us,json=leadSlackUs,proto3" json:"lead_slack_us,omitempty"`
+	LeadUs      int64 `protobuf:"zigzag64,4,opt,name=lead_us,json=leadUs,proto3" json:"lead_us,omitempty"`
+	LeadSlackUs int64 `protobuf:"varint,5,opt,name=lead_slack_us,json=leadSlackUs,proto3" json:"lead_slack_us,omitempty"`
+	// Time that the node knows its boot clock to have lost, and that boot_us leaves out.
+	OtherLostUs   int64 `protobuf:"varint,6,opt,name=other_lost_us,json=otherLostUs,proto3" json:"other_lost_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *Clocks) GetLeadUs() int64 {
 func (x *Clocks) GetLeadSlackUs() int64 {
 	if x != nil {
 		return x.LeadSlackUs
+	}
+	return 0
+}
+
+func (x *Clocks) GetOtherLostUs() int64 {
+	if x != nil {
+		return x.OtherLostUs
 	}
 	return 0
 }
@@ -4080,13 +4089,14 @@ const file_wire_proto_rawDesc = "" +
 	"\rseals_unsaved\x18\xa3\x01 \x01(\bR\fsealsUnsaved\x12\x13\n" +
 	"\x04part\x18\xaa\x01 \x01(\fR\x04part\x12\x1c\n" +
 	"\tlast_part\x18\xab\x01 \x01(\bR\blastPart\x12,\n" +
-	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\"\x99\x01\n" +
+	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\"\xbd\x01\n" +
 	"\x06Clocks\x12\x17\n" +
 	"\aboot_us\x18\x01 \x01(\x03R\x06bootUs\x12\x17\n" +
 	"\awall_us\x18\x02 \x01(\x03R\x06wallUs\x12 \n" +
 	"\vcorrections\x18\x03 \x01(\x04R\vcorrections\x12\x17\n" +
 	"\alead_us\x18\x04 \x01(\x12R\x06leadUs\x12\"\n" +
-	"\rlead_slack_us\x18\x05 \x01(\x03R\vleadSlackUs\"\xbe\x02\n" +
+	"\rlead_slack_us\x18\x05 \x01(\x03R\vleadSlackUs\x12\"\n" +
+	"\rother_lost_us\x18\x06 \x01(\x03R\votherLostUs\"\xbe\x02\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +

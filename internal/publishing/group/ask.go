@@ -119,15 +119,15 @@ type ClockReading struct {
 	AskedAt, Read, Wall time.Duration
 }
 
-// AskForClocks has Options.HeardClock called soon, by asking the members of each group in turn, one group a tick.
+// AskForClocks has Options.HeardClock called soon, by asking every other node, once a tick.
+// A check of the clock waits for each node that has answered lately, and in an election those without a seat do too.
 func (n *Node) AskForClocks(now time.Duration) {
 	g := n.groups[int(now/TickEvery)%len(n.groups)]
 	if n.err != nil || now < n.askForClocksAt || g.busy != "" {
 		return
 	}
 	n.askForClocksAt = now + TickEvery
-	members := g.presumedMembership().Seats
-	for _, s := range members[:seats] {
-		g.sendQuestion(s.Node, g.question(now))
+	for _, node := range n.options.Nodes {
+		g.sendQuestion(node, g.question(now))
 	}
 }

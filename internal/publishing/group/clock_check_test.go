@@ -6,7 +6,6 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/freeze"
 	"github.com/larkfeed/freshet/internal/publishing/group"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 func TestThreeNodesCheckTheirClocksWithinThreeSecondsOfALeadersDeath(t *testing.T) {
@@ -16,9 +15,6 @@ func TestThreeNodesCheckTheirClocksWithinThreeSecondsOfALeadersDeath(t *testing.
 }
 
 func TestSevenNodesCheckTheirClocksWithinThreeSecondsOfALeadersDeath(t *testing.T) {
-	if knownbug.StillFails(t, "may pass no plain Publish on") {
-		return
-	}
 	for seed := range uint64(8) {
 		checkClocksAfterALeadersDeath(t, seed, 7)
 	}
