@@ -30,7 +30,7 @@ func TLS(folder string) (grpc.DialOption, error) {
 }
 
 func dial(role trust.Role, address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
-	return trust.Dial(role, address, connectTimeout, append(slices.Clip(options), grpc.WithChainUnaryInterceptor(printableAnswers))...)
+	return trust.Dial(role, address, connectTimeout, append(slices.Clip(options), grpc.WithChainUnaryInterceptor(printableAnswers), trust.ExplainSilence)...)
 }
 
 // directPool returns the pool for lookups that bypass gRPC. That would bypass a caller's

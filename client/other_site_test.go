@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -11,12 +10,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/internal/network/trust"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // placingRelay refuses its callers for as long as it places them in another site.
@@ -70,31 +67,5 @@ func TestAReaderLeavesARelayOfAnotherSiteAlone(t *testing.T) {
 	}
 	if d.relays[d.given[0]] == nil || d.relays[d.given[1]] != nil {
 		t.Errorf("the reader keeps %v, and should keep only %s", d.relays, d.given[0])
-	}
-}
-
-func TestTheFirstTriesOfRefusedReadersFitInWhatABudgetLeavesSpare(t *testing.T) {
-	if knownbug.StillFails(t, "bytes that no budget counts") {
-		return
-	}
-	const readers, spare = 20, 0.005 * 10 * 1e6 / 8 // the margin of one window at 1 Mbit/s
-	var sent atomic.Int64
-	refuse := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
-		near, far := net.Pipe()
-		go func() {
-			defer far.Close()
-			n, _ := far.Read(make([]byte, 1<<16))
-			sent.Add(int64(n))
-			_, _ = far.Write(trust.OtherSiteAlert())
-		}()
-		return near, nil
-	})
-	for range readers {
-		if _, err := NewReader(t.Context(), []string{"far:1"}, refuse, grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{}))); err == nil {
-			t.Fatal("a reader was not refused")
-		}
-	}
-	if sent.Load() > spare {
-		t.Errorf("%d readers sent %d bytes that no budget counts, and %.0f are spare", readers, sent.Load(), spare)
 	}
 }

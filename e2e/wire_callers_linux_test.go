@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +15,6 @@ import (
 	"time"
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
-	"github.com/larkfeed/freshet/knownbug"
 	"github.com/larkfeed/freshet/lab/network"
 	"github.com/larkfeed/freshet/lab/window"
 )
@@ -47,7 +48,9 @@ func (r *wireRig) launchHost() *wireNode {
 
 // probe returns a node's whole answer to a probe from some machine.
 func (r *wireRig) probe(from *network.Machine, node *wireNode) (string, error) {
-	return probeUntil(r.ctx, from, node)
+	ctx, cancel := context.WithTimeout(r.ctx, time.Second) // a caller of another site hears nothing
+	defer cancel()
+	return probeUntil(ctx, from, node)
 }
 
 func probeUntil(ctx context.Context, from *network.Machine, node *wireNode) (string, error) {
@@ -67,16 +70,16 @@ func probeUntil(ctx context.Context, from *network.Machine, node *wireNode) (str
 func TestAPlainHostRefusesACallerOfAnotherSite(t *testing.T) {
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(1e6, wireToEurope)})
 	host := r.startHost()
-	for site, want := range map[string]string{wireOrigin: "run this in its site", "europe": "200 OK"} {
+	for site, want := range map[string]bool{wireOrigin: false, "europe": true} {
 		machine, err := r.wan.AddMachine(site)
 		r.must(err)
-		// On a busy machine a refusal may come too late to be heard.
+		// On a busy machine an answer may come too late to be heard.
 		var answer string
 		for try := 0; try < 10 && answer == ""; try++ {
 			answer, err = r.probe(machine, host)
 		}
-		if !strings.Contains(answer, want) {
-			t.Errorf("a caller in %s got %q, %v, and should get %q", site, answer, err, want)
+		if timeout, _ := errors.AsType[net.Error](err); want && !strings.Contains(answer, "200 OK") || !want && (timeout == nil || !timeout.Timeout()) {
+			t.Errorf("a caller in %s got %q, %v", site, answer, err)
 		}
 	}
 }
@@ -100,11 +103,8 @@ func TestRefusalsOfACallerThatKeepsTryingStayWithinTheBudget(t *testing.T) {
 	r.checkBudget("while a caller kept trying", back, began)
 }
 
-// The same job runs on many machines. Each is told 20 times why it is refused, which adds up to over three times the least budget.
+// The same job runs on many machines. To tell each of them 20 times why it is refused would take over three times the least budget.
 func TestAPlainHostsRefusalsOfManyMachinesStayWithinTheBudget(t *testing.T) {
-	if knownbug.StillFails(t, "europe>training was over its budget") {
-		return
-	}
 	r := startWireRig(t, wirePlan{regions: []string{"europe"}, shards: 1, budgets: wireBothWays(100e3, wireToEurope), regionNetworks: true})
 	host := r.startHost()
 	machines := make([]*network.Machine, 40)

@@ -108,7 +108,7 @@ type Exchange struct {
 // both SetBudgets and SetShare have been called.
 func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shape, log *slog.Logger) *Exchange {
 	return &Exchange{
-		Dial:      new(dialer).dial,
+		Dial:      dialFeed,
 		hello:     hello{Protocol: Protocol, Shape: shape, Node: self},
 		log:       log,
 		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },

@@ -32,8 +32,8 @@ const (
 // errSitesUnknown is from a new host, which has no rows to serve either.
 var errSitesUnknown = errors.New("no relay has yet said where the sites are, and until one has, only callers in this node's subnet are served: see that a relay answers")
 
-// refuseElsewhere turns away a client that is not of this site, since its calls may cross a link outside the budget.
-// Even a TLS handshake takes kilobytes, so the refusal comes first, and is charged to the link.
+// refuseElsewhere turns away a client that is not of this site, and has passed the filter all the same: by the chance of
+// its source port, or on a system that has none. Even a TLS handshake takes kilobytes, so the refusal comes first, and is charged to the link.
 func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted *connection, first [3]byte) error {
 	if p.Sites == nil {
 		return nil
@@ -52,15 +52,9 @@ func (p *Port) refuseElsewhere(ctx context.Context, conn *net.TCPConn, accepted 
 	if p.Charge != nil && site != "" {
 		p.Charge(site, refusalBytes)
 	}
-	note, say := p.blocklist.note, sayOtherSite
+	say := sayOtherSite
 	if errors.Is(reason, errSitesUnknown) {
 		say = p.sayNotYet
-		if isProbe(first) {
-			note = p.blocklist.noteProbe
-		}
-	}
-	if !note(addressOf(conn.RemoteAddr()), addressOf(conn.LocalAddr()), time.Now()) {
-		return errors.Join(reason, conn.SetLinger(0))
 	}
 	// A socket that lingers would go on retransmitting. Whatever fails here, the caller is reset.
 	if errors.Join(conn.SetLinger(0), conn.SetDeadline(time.Now().Add(refusalTimeout))) == nil && say(conn, first) == nil {
@@ -89,8 +83,9 @@ func addressOf(end net.Addr) netip.Addr {
 	return end.(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
 }
 
-// placeAgain resets the connections that the map, as it now is, would not have let in.
+// placeAgain follows a change of the map. It renews the filter, and resets the connections that would not be let in now.
 func (p *Port) placeAgain() {
+	p.filterCallers(p.Sites, p.Charge != nil)
 	for _, conn := range p.admitted.all() {
 		if _, reason := p.place(conn); reason != nil {
 			p.guard.refused(conn.RemoteAddr().String(), reason)
@@ -153,12 +148,10 @@ func sayOtherSite(conn net.Conn, first [3]byte) (err error) {
 	return err
 }
 
-func isProbe(first [3]byte) bool { return string(first[:]) == "GET" }
-
 // sayNotYet answers a plain HTTP probe. Any other caller is only reset, as by a node that is down:
 // it may well be of this site, and a client that is told otherwise does not come back.
 func (p *Port) sayNotYet(conn net.Conn, first [3]byte) error {
-	if !isProbe(first) {
+	if string(first[:]) != "GET" {
 		return errSitesUnknown
 	}
 	const live = "GET /livez"

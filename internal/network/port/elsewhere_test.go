@@ -2,20 +2,34 @@ package port_test
 
 import (
 	"context"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/larkfeed/freshet/internal/network/port"
 	"github.com/larkfeed/freshet/internal/network/sites"
 	"github.com/larkfeed/freshet/internal/network/trust"
 )
+
+// dialAsAFeed stands for a client whose system or NAT has happened to give it a feed's source port.
+func dialAsAFeed(ctx context.Context, address string) (net.Conn, error) {
+	for {
+		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{Port: port.FeedPort()}}).DialContext(ctx, "tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			return conn, err
+		}
+	}
+}
 
 func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
 	p, err := port.Listen("127.0.0.1:0", port.Security{})
@@ -33,7 +47,8 @@ func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 
-	answer, err := http.Get("http://" + p.Address() + "/metrics")
+	web := &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dialAsAFeed(ctx, address) }}
+	answer, err := (&http.Client{Transport: web}).Get("http://" + p.Address() + "/metrics")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,7 +56,7 @@ func TestAClientOfAnotherSiteIsToldWhereToRun(t *testing.T) {
 	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusForbidden || !strings.Contains(string(text), "run this in its site") {
 		t.Errorf("HTTP got %s: %s", answer.Status, text)
 	}
-	connection, err := trust.Dial(trust.Origin, p.Address(), time.Minute)
+	connection, err := trust.Dial(trust.Origin, p.Address(), time.Minute, grpc.WithContextDialer(dialAsAFeed))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +95,9 @@ func TestACallerThatCameBeforeTheSitesWereKnownIsRefusedAfterwards(t *testing.T)
 		time.Sleep(time.Millisecond)
 	}
 	time.Sleep(time.Second)
-	if _, err := health.Check(ctx, &grpc_health_v1.HealthCheckRequest{}); err == nil {
+	limited, cancel := context.WithTimeout(ctx, 2*time.Second) // its next connection gets no answer
+	defer cancel()
+	if _, err := health.Check(limited, &grpc_health_v1.HealthCheckRequest{}); err == nil {
 		t.Error("a caller of another site is still served")
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"net/netip"
 	"path"
 	"slices"
 	"sync"
@@ -79,15 +78,15 @@ type Port struct {
 	Enter func(ctx context.Context, method string) context.Context
 	// Direct, if set, answers the lookups that come without gRPC.
 	Direct DirectHandler
-	// Sites, if set, places callers. A client that is not of this site is refused.
-	// Charge, if set, is told the size of each refusal that goes to another site.
+	// Sites, if set, places callers. A client that is not of this site gets no answer.
+	// Charge is set if the node has a share of the budgets, and so takes feeds from other sites.
+	// It is told the size of each refusal that goes to a client which has passed for such a feed.
 	Sites  *sites.Map
 	Charge func(site string, bytes int)
 
 	guard       *guard
 	connections connections
 	admitted    *admitted
-	blocklist   *blocklist
 	calls       *calls
 	memory      *memory
 	evictions   *evictions
@@ -103,7 +102,7 @@ type Port struct {
 }
 
 // listenTCP listens without keep-alive probes or multipath options, which are bytes that no budget has allowed.
-// A multipath socket would take no filter either, and the blocklist needs one.
+// A multipath socket would take no filter either, and filter.go needs one.
 func listenTCP(address string) (*net.TCPListener, error) {
 	config := net.ListenConfig{KeepAlive: -1, Control: limitAnswersToSYNs}
 	config.SetMultipathTCP(false)
@@ -143,8 +142,8 @@ func Listen(address string, security Security, options ...grpc.ServerOption) (*P
 		memory:        newMemory(),
 	}
 	p.Feeds, p.guard = p.feeds, newGuard(security, p.Metrics)
-	p.evictions, p.blocklist = newEvictions(p.Metrics), newBlocklist(p.listener)
-	p.blocklist.isNode = func(caller netip.Addr) bool { return p.Sites.HasNode(caller) }
+	p.evictions = newEvictions(p.Metrics)
+	p.filterCallers(sites.NewMap(""), true) // a node may take minutes to load, before it calls Serve
 	p.GRPC = grpc.NewServer(slices.Concat(p.defaultOptions(), options)...)
 	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	p.HTTP.Handle("GET /metrics", rendered(promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{})))
@@ -201,7 +200,8 @@ func (p *Port) Serve(ctx context.Context) error {
 	tasks.Go(func() error { p.keepHealthPublished(ctx); return nil })
 	if p.Sites != nil {
 		tasks.Go(func() error { p.Sites.Run(ctx, p.placeAgain); return nil })
-		tasks.Go(func() error { p.keepUnblocking(ctx); return nil })
+	} else {
+		detachFilter(p.listener)
 	}
 	tasks.Go(func() error {
 		<-ctx.Done()

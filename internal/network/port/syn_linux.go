@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 	"math"
 	"net"
-	"net/netip"
 	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larkfeed/freshet/internal/network/sites"
 )
 
 // limitAnswersToSYNs has the kernel repeat its answer to a SYN once, and not five times over half a minute.
@@ -19,63 +20,93 @@ func limitAnswersToSYNs(_, _ string, listener syscall.RawConn) error {
 	})
 }
 
-// dropSYNs has the kernel ignore new connections from just these addresses, but for feeds from those that isNode names.
+// attach replaces the listener's filter. After an error it has none, since the last may shut out callers that now belong here.
 // An accepted socket inherits the filter, which passes every packet of an open connection.
-func dropSYNs(listener *net.TCPListener, callers []netip.Addr, isNode func(netip.Addr) bool) {
+func (f filter) attach(listener *net.TCPListener) (failure error) {
 	raw, err := listener.SyscallConn()
 	if err != nil {
-		return // it is closed
+		return err
 	}
-	_ = raw.Control(func(fd uintptr) {
-		// Where a kernel or sandbox allows no filter, callers are still reset without a word.
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-		if len(callers) > 0 {
-			program := synFilter(callers, isNode)
-			_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
-		}
+	program := f.program()
+	_ = raw.Control(func(fd uintptr) { // it fails only once the listener is closed
+		failure = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(min(len(program), math.MaxUint16)), Filter: &program[0]})
 	})
+	if failure != nil {
+		detachFilter(listener)
+	}
+	return failure
 }
 
-// synFilter returns a classic BPF program. It sees a packet from the TCP header on, and the IP header at a special offset.
-func synFilter(callers []netip.Addr, isNode func(netip.Addr) bool) []unix.SockFilter {
-	const (
-		tcpFlags, syn      = 13, 0x02
-		ipHeader           = 0xFFF00000 // SKF_NET_OFF
-		source4, source6   = ipHeader + 12, ipHeader + 8
-		loadByte, loadWord = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
-		ifEqual, ifAnySet  = unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET
-	)
-	pass, drop := unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32}, unix.SockFilter{Code: unix.BPF_RET}
-	var of4, of6 []unix.SockFilter
-	for _, caller := range callers {
-		address, action := caller.AsSlice(), []unix.SockFilter{drop}
-		if isNode(caller) {
-			action = []unix.SockFilter{
-				{Code: unix.BPF_LD | unix.BPF_H | unix.BPF_ABS}, // the source port
-				{Code: unix.BPF_JMP | unix.BPF_JGE, K: FirstFeedPort, Jf: 1},
-				pass, drop,
-			}
-		}
-		if caller.Is4() {
-			of4 = append(append(of4, unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address), Jf: uint8(len(action))}), action...)
-			continue
-		}
-		// A word that differs skips the other words of this address, and its action.
-		for word := range 4 {
-			of6 = append(of6,
-				unix.SockFilter{Code: loadWord, K: source6 + uint32(4*word)},
-				unix.SockFilter{Code: ifEqual, K: binary.BigEndian.Uint32(address[4*word:]), Jf: uint8(2*(3-word) + len(action))})
-		}
-		of6 = append(of6, action...)
+func detachFilter(listener *net.TCPListener) {
+	if raw, err := listener.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) // it fails if there is none
+		})
 	}
-	of4 = slices.Concat([]unix.SockFilter{{Code: loadWord, K: source4}}, of4, []unix.SockFilter{pass})
-	return slices.Concat([]unix.SockFilter{
-		{Code: loadByte, K: tcpFlags},
-		{Code: ifAnySet, K: syn, Jt: 1},
-		pass,
+}
+
+// A classic BPF program sees a packet from the TCP header on, and the IP header at a special offset.
+const (
+	sourcePort, tcpFlags, synFlag = 0, 13, 0x02
+	ipHeader                      = 0xFFF00000 // SKF_NET_OFF
+	hopsLeft4, hopsLeft6          = ipHeader + 8, ipHeader + 7
+	source4, source6              = ipHeader + 12, ipHeader + 8
+	// firstHops is the time to live with which Linux and macOS send a packet.
+	firstHops = 64
+
+	loadByte  = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS
+	loadHalf  = unix.BPF_LD | unix.BPF_H | unix.BPF_ABS
+	loadWord  = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
+	ifEqual   = unix.BPF_JMP | unix.BPF_JEQ
+	ifAtLeast = unix.BPF_JMP | unix.BPF_JGE
+	ifAnySet  = unix.BPF_JMP | unix.BPF_JSET
+)
+
+type program = []unix.SockFilter
+
+var pass, drop = unix.SockFilter{Code: unix.BPF_RET, K: math.MaxUint32}, unix.SockFilter{Code: unix.BPF_RET}
+
+func (f filter) program() program {
+	head := program{{Code: loadByte, K: tcpFlags}, {Code: ifAnySet, K: synFlag, Jt: 1}, pass}
+	if f.feeds {
+		head = append(head, program{{Code: loadHalf, K: sourcePort}, {Code: ifAtLeast, K: firstFeedPort, Jf: 2}, {Code: ifAnySet, K: 1, Jf: 1}, pass}...)
+	}
+	var of4, of6 program
+	if f.neighbours {
+		of4, of6 = passNeighbours(hopsLeft4), passNeighbours(hopsLeft6)
+	}
+	for _, zone := range f.zones {
+		if zone.Addr().Is4() {
+			of4 = append(of4, decide(zone, source4)...)
+		} else {
+			of6 = append(of6, decide(zone, source6)...)
+		}
+	}
+	return slices.Concat(head, program{
 		{Code: loadByte, K: ipHeader},
 		{Code: unix.BPF_ALU | unix.BPF_RSH, K: 4}, // the version of IP
 		{Code: ifEqual, K: 4, Jt: 1},
-		{Code: unix.BPF_JMP | unix.BPF_JA, K: uint32(len(of4))},
-	}, of4, of6, []unix.SockFilter{pass})
+		{Code: unix.BPF_JMP | unix.BPF_JA, K: uint32(len(of4) + 1)},
+	}, of4, program{drop}, of6, program{drop})
+}
+
+func passNeighbours(hopsLeft uint32) program {
+	return program{{Code: loadByte, K: hopsLeft}, {Code: ifEqual, K: firstHops, Jt: 1}, {Code: ifEqual, K: firstHops - 1, Jf: 1}, pass}
+}
+
+// decide returns the instructions that end the program if the address at an offset is in a zone, and otherwise go on.
+func decide(zone sites.Zone, source uint32) program {
+	rest := program{drop}
+	if zone.Own {
+		rest = program{pass}
+	}
+	address := zone.Masked().Addr().AsSlice()
+	for word := (zone.Bits()+31)/32 - 1; word >= 0; word-- {
+		rest = append(program{
+			{Code: loadWord, K: source + uint32(4*word)},
+			{Code: unix.BPF_ALU | unix.BPF_AND, K: math.MaxUint32 << max(0, 32*(word+1)-zone.Bits())},
+			{Code: ifEqual, K: binary.BigEndian.Uint32(address[4*word:]), Jf: uint8(len(rest))},
+		}, rest...)
+	}
+	return rest
 }

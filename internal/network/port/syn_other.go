@@ -4,10 +4,13 @@ package port
 
 import (
 	"net"
-	"net/netip"
 	"syscall"
 )
 
+// Other systems have no filter for a socket, so callers of other sites are refused once they have connected.
+
 func limitAnswersToSYNs(_, _ string, _ syscall.RawConn) error { return nil }
 
-func dropSYNs(*net.TCPListener, []netip.Addr, func(netip.Addr) bool) {}
+func (filter) attach(*net.TCPListener) error { return nil }
+
+func detachFilter(*net.TCPListener) {}

@@ -53,8 +53,6 @@ type table struct {
 	defaults []netip.Prefix
 	// resolved is the same by site.
 	resolved []Site
-	// nodes has the addresses of the listed nodes.
-	nodes []netip.Addr
 }
 
 type network struct {
@@ -111,11 +109,6 @@ func (m *Map) refresh(ctx context.Context) {
 			next.defaults = append(next.defaults, site.Subnets...)
 		}
 	}
-	for _, answer := range m.answers {
-		for _, address := range *answer {
-			next.nodes = append(next.nodes, address.Unmap())
-		}
-	}
 	slices.SortStableFunc(next.given, func(a, b network) int { return b.Bits() - a.Bits() })
 	m.table.Store(next)
 }
@@ -169,17 +162,13 @@ func subnetOf(address netip.Addr) netip.Prefix {
 	return subnet
 }
 
+// Known reports whether the map has been told of the sites.
+func (m *Map) Known() bool { return m.table.Load().known }
+
 // TooEarlyFor reports whether Place would only guess at a caller, since the map has yet to be told of any sites. Ask it before Place.
 func (m *Map) TooEarlyFor(caller, called netip.Addr) bool {
-	return !m.table.Load().known && !isNextTo(caller, called)
+	return !m.Known() && !isNextTo(only(caller), called)
 }
-
-func isNextTo(caller, called netip.Addr) bool {
-	return caller.IsLoopback() || subnetOf(called).Contains(caller)
-}
-
-// HasNode reports whether a listed origin node or relay has an address.
-func (m *Map) HasNode(address netip.Addr) bool { return slices.Contains(m.table.Load().nodes, address) }
 
 // Own returns the site of the node that has the map.
 func (m *Map) Own() string { return m.own }
@@ -189,32 +178,81 @@ func (m *Map) Own() string { return m.own }
 // Failing that, a caller is in the site of the nodes in its subnet.
 // To refuse a trainer by mistake would be an outage, so any sign of this site wins.
 func (m *Map) Place(caller, called netip.Addr) string {
-	caller = caller.Unmap().WithZone("")
-	table := m.table.Load()
-	for _, given := range table.given {
-		if !given.Contains(caller) {
+	return m.table.Load().place(only(caller), called, m.own)
+}
+
+// place is Place for those addresses of a network that are in no smaller one which the table knows.
+func (t *table) place(callers netip.Prefix, called netip.Addr, own string) string {
+	for _, given := range t.given {
+		if !covers(given.Prefix, callers) {
 			continue
 		}
-		if subnet := subnetOf(caller); subnet.Bits() > given.Bits() && slices.Contains(table.defaults, subnet) {
+		if slices.ContainsFunc(t.defaults, func(subnet netip.Prefix) bool { return subnet.Bits() > given.Bits() && covers(subnet, callers) }) {
 			break
 		}
-		if slices.Contains(table.given, network{given.Prefix, m.own}) {
-			return m.own
+		if slices.Contains(t.given, network{given.Prefix, own}) {
+			return own
 		}
 		return given.site
 	}
-	if isNextTo(caller, called) {
-		return m.own
+	if isNextTo(callers, called) {
+		return own
 	}
 	site := ""
-	for _, subnet := range table.subnets {
-		if !subnet.Contains(caller) {
+	for _, subnet := range t.subnets {
+		if !covers(subnet.Prefix, callers) {
 			continue
 		}
-		if subnet.site == m.own {
-			return m.own
+		if subnet.site == own {
+			return own
 		}
 		site = subnet.site
 	}
 	return site
+}
+
+// Zone is a network, and whether its callers are in the map's own site.
+type Zone struct {
+	netip.Prefix
+	Own bool
+}
+
+// Zones returns Place as a list, for a node that is called at some addresses.
+// The first zone that has a caller decides, and one that is in none is not of this site.
+func (m *Map) Zones(called []netip.Addr) []Zone {
+	t, networks := m.table.Load(), slices.Clone(loopbacks)
+	for _, known := range slices.Concat(t.given, t.subnets) {
+		networks = append(networks, known.Masked())
+	}
+	for _, address := range called {
+		networks = append(networks, subnetOf(address))
+	}
+	slices.SortFunc(networks, func(a, b netip.Prefix) int { return cmp.Or(a.Bits()-b.Bits(), a.Addr().Compare(b.Addr())) })
+
+	// Going from the widest to the narrowest, a network needs a zone only if it differs from what lies around it.
+	var zones []Zone
+	for _, callers := range networks {
+		own := slices.ContainsFunc(called, func(address netip.Addr) bool { return t.place(callers, address, m.own) == m.own })
+		around := slices.IndexFunc(zones, func(wider Zone) bool { return covers(wider.Prefix, callers) })
+		if own != (around >= 0 && zones[around].Own) {
+			zones = slices.Insert(zones, 0, Zone{callers, own})
+		}
+	}
+	return zones
+}
+
+var loopbacks = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
+
+func isNextTo(callers netip.Prefix, called netip.Addr) bool {
+	return covers(subnetOf(called), callers) || slices.ContainsFunc(loopbacks, func(loopback netip.Prefix) bool { return covers(loopback, callers) })
+}
+
+func covers(wide, narrow netip.Prefix) bool {
+	return wide.Bits() <= narrow.Bits() && wide.Contains(narrow.Addr())
+}
+
+// only returns the network that has just one address.
+func only(address netip.Addr) netip.Prefix {
+	address = address.Unmap().WithZone("")
+	return netip.PrefixFrom(address, address.BitLen())
 }

@@ -3,7 +3,9 @@ package sites
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 )
 
@@ -128,5 +130,33 @@ func TestAMapThatHasBeenToldNothingPlacesOnlyItsOwnSubnet(t *testing.T) {
 	m.Set([]Site{{Name: "europe"}})
 	if m.refresh(t.Context()); m.TooEarlyFor(netip.MustParseAddr("10.0.0.77"), called) {
 		t.Error("it is still too early once a relay has answered")
+	}
+}
+
+func TestZonesPlaceEveryCallerAsPlaceDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	address := func() netip.Addr {
+		return netip.AddrFrom4([4]byte{10, byte(random.IntN(2)), byte(random.IntN(4)), byte(random.IntN(4) << 6)})
+	}
+	for range 500 {
+		var all []Site
+		for _, name := range []string{"training", "europe", "asia"} {
+			site := Site{Name: name, Subnets: []netip.Prefix{subnetOf(address())}}
+			for range random.IntN(3) {
+				site.Networks = append(site.Networks, netip.PrefixFrom(address(), 14+random.IntN(13)).Masked())
+			}
+			all = append(all, site)
+		}
+		m, called := NewMap("europe"), address()
+		m.Set(all)
+		m.refresh(t.Context())
+		zones := m.Zones([]netip.Addr{called})
+		for range 50 {
+			caller := address()
+			first := slices.IndexFunc(zones, func(zone Zone) bool { return zone.Contains(caller) })
+			if site := m.Place(caller, called); (first >= 0 && zones[first].Own) != (site == "europe") {
+				t.Fatalf("%v calls %v among %v. It is in %q, and the zones are %v", caller, called, all, site, zones)
+			}
+		}
 	}
 }

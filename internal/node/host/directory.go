@@ -347,7 +347,7 @@ func (d *directory) askRelay(ctx context.Context, address string) (*freshetv1.De
 }
 
 func (d *directory) call(ctx context.Context, address string) (*freshetv1.DescribeResponse, error) {
-	connection, err := trust.Dial(trust.Relay, address, askTimeout, d.credentials.DialOption())
+	connection, err := trust.Dial(trust.Relay, address, askTimeout, d.credentials.DialOption(), trust.ExplainSilence)
 	if err != nil {
 		return nil, err
 	}

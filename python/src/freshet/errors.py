@@ -90,5 +90,18 @@ def other_site(error: grpc.RpcError) -> bool:
     return "takes no calls from another site" in details or "ALERT_ACCESS_DENIED" in details
 
 
+#: For a caller that gets no answer. It cannot tell a node that ignores it from a machine that is down.
+SILENCE_ADVICE = (
+    "If a node is up, it may be ignoring a caller from outside its site: "
+    "run this in its site, or add this machine's address to that site's `networks`"
+)
+
+
+def timed_out(error: grpc.RpcError) -> bool:
+    """Whether a call got no answer at all, by its own deadline or by that of its attempt to connect."""
+    details = (error.details() or "").lower()
+    return error.code() == grpc.StatusCode.DEADLINE_EXCEEDED or "timed out" in details or "timeout" in details
+
+
 def explain(error: grpc.RpcError) -> str:
     return distrust(error) or f"{error.details()} ({error.code().name})"

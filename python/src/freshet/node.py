@@ -12,7 +12,7 @@ from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 import grpc
 
 from freshet import forks
-from freshet.errors import FreshetError, distrust, explain, other_site, transient
+from freshet.errors import SILENCE_ADVICE, FreshetError, distrust, explain, other_site, timed_out, transient
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
@@ -222,7 +222,7 @@ def describe(
     finished: queue.SimpleQueue[grpc.Future[DescribeResponse]] = queue.SimpleQueue()
     calls: dict[grpc.Future[DescribeResponse], Node] = {}
     answers: list[DescribeResponse] = []
-    failures, silent = [], False
+    failures, silent, ignored = [], False, False
 
     def next_finished() -> "grpc.Future[DescribeResponse]":
         for node in nodes[len(calls) :]:
@@ -244,6 +244,7 @@ def describe(
             answer = call.result()
         except grpc.RpcError as error:
             failures.append(f"{node.address}: {explain(error)}")
+            ignored |= timed_out(error)
             node.refused |= other_site(error)
             silent |= transient(error) and not distrust(error)
             continue
@@ -259,5 +260,6 @@ def describe(
     for call in calls:
         call.cancel()
     if not answers:
-        raise (SilentError if silent else FreshetError)(f"no {nodes[0].role} node answers: {'; '.join(failures)}")
+        message = f"no {nodes[0].role} node answers: {'; '.join(failures)}"
+        raise (SilentError if silent else FreshetError)(f"{message}. {SILENCE_ADVICE}" if ignored else message)
     return answers

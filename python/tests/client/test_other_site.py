@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import grpc
 import pytest
 
+from freshet import Publisher, Reader
 from freshet.discovery import Discovery
 from freshet.errors import FreshetError
 
@@ -38,3 +39,11 @@ def test_a_reader_leaves_a_relay_of_another_site_alone() -> None:
             discovery.close()
             for caller in callers:
                 caller.close()
+
+
+@pytest.mark.parametrize("connect", [Reader, lambda nodes, timeout: Publisher(nodes, "trainer", timeout=timeout)])
+def test_a_client_that_is_ignored_suggests_why(connect) -> None:
+    # A listener whose queue is full drops SYNs, as a node of another site does.
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as listener, socket.create_connection(listener.getsockname()):
+        with pytest.raises((FreshetError, TimeoutError), match="run this in its site"):
+            connect([f"127.0.0.1:{listener.getsockname()[1]}"], timeout=2)
