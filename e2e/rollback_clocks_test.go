@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -78,5 +80,51 @@ func TestClocksThatAreSetWhileTheOriginIsDownStopARollbackUntilTheyAreSetBack(t 
 	c.refusedRollback("most origin nodes' clocks were wrong", "--to", point)
 	restartWrongBy(0)
 	c.mustCommand("rollback", "--to", point)
+	c.checkRestored(trainer.model(), wanted)
+}
+
+// The clocks are slow from the start, and are set right by a reboot. To the origin that looks just like a longer outage.
+func TestATimeBeforeARebootOfAllOriginMachinesIsRestoredOnlyOnTheOperatorsWord(t *testing.T) {
+	const slowBy = 2 * restorePeriod
+	plan := smallest()
+	var clocks originClocks
+	plan.Binary, clocks = withOriginClocks(t)
+	if err := clocks.Set(-slowBy); err != nil {
+		t.Fatal(err)
+	}
+	c := startWithHistory(t, plan)
+	trainer := newTrainer(c.publisher("trainer"))
+	c.publishUsers(trainer, 1, hundredUsers(0), nil)
+	wanted, point := trainer.model(), c.awaitRestorePoint()
+	c.publishUsers(trainer, 2, hundredUsers(50), nil)
+	c.awaitEqual(trainer)
+	time.Sleep(clocksCompared)
+	c.stopAll(c.Origins...)
+	c.must(clocks.Set(0))
+	for _, node := range c.Origins {
+		// After a reboot, the offset in this file is of no use.
+		c.must(os.Remove(filepath.Join(node.Data, "clock-steps")))
+	}
+	c.startAll(c.Origins...)
+	c.awaitWhole()
+	time.Sleep(clocksCompared)
+	c.stopAll(c.Origins...) // a restart of the processes does not make the origin forget
+	c.startAll(c.Origins...)
+	c.awaitWhole()
+
+	const remedy = "--trust-clocks"
+	c.refusedRollback(remedy, "--to", point)
+	c.refusedRollback(remedy, "--to", point, "--force")
+	c.refusedRollback(remedy, "--to", point, "--dry-run")
+	if output, err := c.command("export", t.TempDir(), "--at", point); err == nil || !strings.Contains(output, remedy) {
+		t.Errorf("the export was not refused: %v: %s", err, output)
+	}
+	c.mustCommand("rollback", "--to", c.awaitRestorePoint(), "--dry-run")
+
+	meant, err := time.Parse(time.RFC3339, point)
+	c.must(err)
+	byTheSlowClocks := meant.Add(-slowBy).Format(time.RFC3339)
+	c.mustCommand("export", t.TempDir(), "--at", byTheSlowClocks, remedy)
+	c.mustCommand("rollback", "--to", byTheSlowClocks, remedy)
 	c.checkRestored(trainer.model(), wanted)
 }

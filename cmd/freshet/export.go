@@ -56,7 +56,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	limited, cancel := context.WithTimeout(ctx, rollbackCallTimeout)
 	defer cancel()
-	rounded, err := origin.PlanRollback(limited, &freshetv1.PlanRollbackRequest{To: c.At.point, OnlyTime: true})
+	rounded, err := origin.PlanRollback(limited, &freshetv1.PlanRollbackRequest{To: c.At.point, OnlyTime: true, TrustClocks: c.TrustClocks})
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,9 @@ type historyFlags struct {
 	// TrustOneCopy is off by default because that copy may have a wrong row. Turn it on if no second node can be brought back.
 	// See journal/bugs/165-rollback-spreads-a-wrong-row.md.
 	TrustOneCopy bool `help:"Use history that only one origin node has, and that no other can confirm."`
+	// TrustClocks is off by default because a clock that was wrong would restore another minute. Turn it on if the origin's clocks are known
+	// to have been right, as after an ordinary loss of power. See journal/bugs/164-rollback-after-a-wrong-clock.md.
+	TrustClocks bool `help:"Go back past a reboot of all origin machines, before which nothing shows whether their clocks were right."`
 }
 
 type rollbackCommand struct {
@@ -94,7 +97,7 @@ func (c *rollbackCommand) Run(ctx context.Context) error {
 }
 
 func (c *rollbackCommand) plan(ctx context.Context, origin *client.Origin) error {
-	plan, err := origin.PlanRollback(ctx, &freshetv1.PlanRollbackRequest{Release: c.Release, To: c.To.point, TrustOneCopy: c.TrustOneCopy})
+	plan, err := origin.PlanRollback(ctx, &freshetv1.PlanRollbackRequest{Release: c.Release, To: c.To.point, TrustOneCopy: c.TrustOneCopy, TrustClocks: c.TrustClocks})
 	if err != nil {
 		return err
 	}
@@ -116,7 +119,7 @@ func (c *rollbackCommand) plan(ctx context.Context, origin *client.Origin) error
 func (c *rollbackCommand) rollBack(ctx context.Context, origin *client.Origin) error {
 	limited, cancel := context.WithTimeout(ctx, rollbackCallTimeout)
 	defer cancel()
-	begun, err := origin.BeginRollback(limited, &freshetv1.BeginRollbackRequest{Release: c.Release, To: c.To.point, Force: c.Force, TrustOneCopy: c.TrustOneCopy})
+	begun, err := origin.BeginRollback(limited, &freshetv1.BeginRollbackRequest{Release: c.Release, To: c.To.point, Force: c.Force, TrustOneCopy: c.TrustOneCopy, TrustClocks: c.TrustClocks})
 	switch status.Code(err) {
 	case codes.OK:
 	case codes.FailedPrecondition, codes.NotFound, codes.PermissionDenied:

@@ -241,7 +241,9 @@ type PlanRollbackRequest struct {
 	// Only round the time, and check that it is within origin.history. No release is meant.
 	OnlyTime bool `protobuf:"varint,3,opt,name=only_time,json=onlyTime,proto3" json:"only_time,omitempty"`
 	// As in BeginRollbackRequest.
-	TrustOneCopy  bool `protobuf:"varint,4,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
+	TrustOneCopy bool `protobuf:"varint,4,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
+	// As in BeginRollbackRequest.
+	TrustClocks   bool `protobuf:"varint,130,opt,name=trust_clocks,json=trustClocks,proto3" json:"trust_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *PlanRollbackRequest) GetOnlyTime() bool {
 func (x *PlanRollbackRequest) GetTrustOneCopy() bool {
 	if x != nil {
 		return x.TrustOneCopy
+	}
+	return false
+}
+
+func (x *PlanRollbackRequest) GetTrustClocks() bool {
+	if x != nil {
+		return x.TrustClocks
 	}
 	return false
 }
@@ -452,7 +461,9 @@ type BeginRollbackRequest struct {
 	// Go back even to a time at which a live release had no rows, or at which a release was still being filled.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// Use history that only one node has, and that no other can confirm.
-	TrustOneCopy  bool `protobuf:"varint,4,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
+	TrustOneCopy bool `protobuf:"varint,4,opt,name=trust_one_copy,json=trustOneCopy,proto3" json:"trust_one_copy,omitempty"`
+	// Go back past a restart through which no origin node kept the time, so that nothing shows whether its clocks were right before.
+	TrustClocks   bool `protobuf:"varint,130,opt,name=trust_clocks,json=trustClocks,proto3" json:"trust_clocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +522,13 @@ func (x *BeginRollbackRequest) GetForce() bool {
 func (x *BeginRollbackRequest) GetTrustOneCopy() bool {
 	if x != nil {
 		return x.TrustOneCopy
+	}
+	return false
+}
+
+func (x *BeginRollbackRequest) GetTrustClocks() bool {
+	if x != nil {
+		return x.TrustClocks
 	}
 	return false
 }
@@ -1233,12 +1251,13 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\fRestorePoint\x120\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12-\n" +
 	"\x03ago\x18\x02 \x01(\v2\x19.google.protobuf.DurationH\x00R\x03agoB\x06\n" +
-	"\x04when\"\x9c\x01\n" +
+	"\x04when\"\xc0\x01\n" +
 	"\x13PlanRollbackRequest\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12(\n" +
 	"\x02to\x18\x02 \x01(\v2\x18.freshet.v1.RestorePointR\x02to\x12\x1b\n" +
 	"\tonly_time\x18\x03 \x01(\bR\bonlyTime\x12$\n" +
-	"\x0etrust_one_copy\x18\x04 \x01(\bR\ftrustOneCopy\"\x99\x03\n" +
+	"\x0etrust_one_copy\x18\x04 \x01(\bR\ftrustOneCopy\x12\"\n" +
+	"\ftrust_clocks\x18\x82\x01 \x01(\bR\vtrustClocks\"\x99\x03\n" +
 	"\x14PlanRollbackResponse\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12D\n" +
@@ -1254,12 +1273,13 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\brestored\x18\x01 \x01(\x04R\brestored\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\x04R\adeleted\x12#\n" +
-	"\rwaiting_bytes\x18\x04 \x01(\x04R\fwaitingBytes\"\x96\x01\n" +
+	"\rwaiting_bytes\x18\x04 \x01(\x04R\fwaitingBytes\"\xba\x01\n" +
 	"\x14BeginRollbackRequest\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12(\n" +
 	"\x02to\x18\x02 \x01(\v2\x18.freshet.v1.RestorePointR\x02to\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12$\n" +
-	"\x0etrust_one_copy\x18\x04 \x01(\bR\ftrustOneCopy\"I\n" +
+	"\x0etrust_one_copy\x18\x04 \x01(\bR\ftrustOneCopy\x12\"\n" +
+	"\ftrust_clocks\x18\x82\x01 \x01(\bR\vtrustClocks\"I\n" +
 	"\x15BeginRollbackResponse\x120\n" +
 	"\brollback\x18\x01 \x01(\v2\x14.freshet.v1.RollbackR\brollback\".\n" +
 	"\x12GetRollbackRequest\x12\x18\n" +

@@ -4,15 +4,10 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // An origin node that restarts under the same id takes the move of its boot clock for a step of the wall clocks.
 func TestABootClockWithAnotherOffsetHasAnotherID(t *testing.T) {
-	if knownbug.StillFails(t, "and has the same id") {
-		return
-	}
 	const variable = "EARLIER_BOOT_ID"
 	if earlier, moved := os.LookupEnv(variable); moved {
 		if BootID() == earlier {

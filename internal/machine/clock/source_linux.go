@@ -2,6 +2,7 @@ package clock
 
 import (
 	"os"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,5 +23,12 @@ func read(reading *unix.Timespec) error {
 // BootID names the moment that Now counts from. It is empty if the system does not say.
 func BootID() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	// A time namespace moves the boot clock, and has the machine's id all the same.
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets")
+	for line := range strings.Lines(string(offsets)) {
+		if fields := strings.Fields(line); len(id) > 0 && len(fields) == 3 && fields[0] == "boottime" && (fields[1] != "0" || fields[2] != "0") {
+			return string(id) + line
+		}
+	}
 	return string(id)
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
@@ -47,6 +49,8 @@ type timekeeper struct {
 	boot   string
 	// loaded is what the folder had at the start.
 	loaded savedTime
+	// isNew says that the folder was then of no cluster.
+	isNew bool
 
 	// changing is held to replace the clock.
 	changing sync.Mutex
@@ -59,7 +63,7 @@ func openTimekeeper(o *origin, folder disk.FS) (*timekeeper, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrDamaged) { // the other nodes have them too
 		return nil, fmt.Errorf("data folder %s: %w", folder, err)
 	}
-	k := &timekeeper{origin: o, folder: folder, boot: clock.BootID(), loaded: saved}
+	k := &timekeeper{origin: o, folder: folder, boot: clock.BootID(), loaded: saved, isNew: o.cluster.ID() == clusterid.None}
 	k.clock.Store(&agreedtime.Clock{Steps: saved.Steps})
 	return k, nil
 }
@@ -96,10 +100,42 @@ func (k *timekeeper) checkRestorePoint(at time.Time) error {
 	return nil
 }
 
+// checkClocksVouchFor refuses a time from before the origin lost track of its clocks. Only an operator can know whether they were right.
+func (k *timekeeper) checkClocksVouchFor(at time.Time) error {
+	k.noteVersionsAhead()
+	switch agreed := k.clock.Load(); {
+	case !agreed.Set:
+		return status.Error(codes.Unavailable, "the origin nodes have yet to agree on the time")
+	case !agreed.Steps.IsChecked(time.Duration(at.UnixNano())):
+		return refusal("no origin node kept the time through a restart, as after a reboot of all their machines, so a wrong clock before %s would go unnoticed: "+
+			"choose a later time, or add --trust-clocks if the origin's clocks were right at %s",
+			formatTime(time.Unix(0, int64(agreed.Steps.UncheckedUntil))), formatTime(at))
+	}
+	return nil
+}
+
+// noteVersionsAhead extends the unchecked times over versions that are dated in the future by no known step.
+// Clocks that were ahead before the restart gave those, and versions never fall.
+func (k *timekeeper) noteVersionsAhead() {
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	agreed := *k.clock.Load()
+	if !agreed.Set || agreed.Steps.UncheckedUntil == 0 {
+		return
+	}
+	for _, l := range k.origin.ledgers {
+		if dated := l.LatestDate(); dated.After(k.latest().Add(mostClockSkew)) {
+			agreed.Steps = agreed.Steps.Unchecked(time.Duration(dated.UnixNano()))
+		}
+	}
+	k.clock.Store(&agreed)
+}
+
 // ReadTime is part of the TimeService.
 func (k *timekeeper) ReadTime(context.Context, *report.ReadTimeRequest) (*report.ReadTimeResponse, error) {
 	agreed := k.clock.Load()
-	response := &report.ReadTimeResponse{Wall: int64(clock.Wall()), StepCount: agreed.Steps.Count, GuessedAt: int64(agreed.GuessedAt)}
+	response := &report.ReadTimeResponse{Wall: int64(clock.Wall()), GuessedAt: int64(agreed.GuessedAt), New: k.isNew}
+	response.StepCount, response.UncheckedUntil = agreed.Steps.Count, int64(agreed.Steps.UncheckedUntil)
 	if agreed.Set {
 		response.Agreed = int64(agreed.At(clock.Now()))
 	} else {
@@ -124,6 +160,7 @@ func (k *timekeeper) run(ctx context.Context, others *siblings) {
 	saved, warned := k.loaded, false
 	for range clock.Ticks(ctx, compareClocksEvery) {
 		k.compare(ctx, others)
+		k.noteVersionsAhead()
 		agreed := k.clock.Load()
 		present := savedTime{Steps: agreed.Steps}
 		// A guess is not worth remembering, and a folder that may be another cluster's is left as it is.
@@ -131,7 +168,7 @@ func (k *timekeeper) run(ctx context.Context, others *siblings) {
 		if isSure {
 			present.Boot, present.Offset = k.boot, agreed.At(0)
 		}
-		hasMoved := isSure && (present.Boot != saved.Boot || (present.Offset-saved.Offset).Abs() > agreedtime.Tolerance/4)
+		hasMoved := isSure && (present.Boot != saved.Boot || present.UncheckedUntil != saved.UncheckedUntil || (present.Offset-saved.Offset).Abs() > agreedtime.Tolerance/4)
 		if present.Count == saved.Count && !hasMoved {
 			continue
 		}
@@ -193,7 +230,7 @@ func (k *timekeeper) compare(ctx context.Context, others *siblings) {
 }
 
 func (k *timekeeper) followLocked(others []agreedtime.Reading, nodes int) {
-	own := agreedtime.Reading{Asked: clock.Now(), Wall: clock.Wall(), Remembered: k.remembered(), Answered: clock.Now(), Steps: k.loaded.Steps}
+	own := agreedtime.Reading{Asked: clock.Now(), Wall: clock.Wall(), Remembered: k.remembered(), Answered: clock.Now(), Steps: k.loaded.Steps, New: k.isNew}
 	k.clock.Store(new(k.clock.Load().Following(append([]agreedtime.Reading{own}, others...), nodes)))
 }
 
@@ -206,8 +243,8 @@ func readTime(ctx context.Context, others *siblings, node config.Node) (agreedti
 	answer, err := report.NewTimeServiceClient(connection).ReadTime(ctx, &report.ReadTimeRequest{})
 	reading := agreedtime.Reading{
 		Asked: asked, Answered: clock.Now(), Wall: time.Duration(answer.GetWall()), Agreed: time.Duration(answer.GetAgreed()),
-		Steps: agreedtime.Steps{Count: answer.GetStepCount()}, GuessedAt: time.Duration(answer.GetGuessedAt()),
-		Remembered: time.Duration(answer.GetRemembered()),
+		Steps:     agreedtime.Steps{Count: answer.GetStepCount(), UncheckedUntil: time.Duration(answer.GetUncheckedUntil())},
+		GuessedAt: time.Duration(answer.GetGuessedAt()), Remembered: time.Duration(answer.GetRemembered()), New: answer.GetNew(),
 	}
 	for _, step := range answer.GetRecentSteps() {
 		reading.Steps.Recent = append(reading.Steps.Recent, agreedtime.Step{From: time.Duration(step.From), To: time.Duration(step.To)})

@@ -6,7 +6,8 @@
 // origin nodes' wall clocks demand. While most are right and answer, it is right. While too few answer, it runs on.
 //
 // Most clocks may be stepped together, as by a bad time server. The agreed time then follows them, and Steps says
-// which times have become unfit for restore points. journal/agreed-time.md has the alternatives.
+// which times have become unfit for restore points. If all origin machines reboot together, nothing can show such a step,
+// so Steps says that the times before are unchecked. journal/agreed-time.md has the alternatives.
 package agreedtime
 
 import (
@@ -34,6 +35,8 @@ type Reading struct {
 	// Remembered is what the agreed time would be if the node had not restarted.
 	// It is zero unless the node has no such time yet, and its machine has kept its boot clock.
 	Remembered time.Duration
+	// New says that the node started on an empty folder, and so had no time to remember.
+	New bool
 }
 
 // offsets are those from our boot clock that a reading allows.
@@ -86,6 +89,9 @@ func (c Clock) Following(readings []Reading, nodes int) Clock {
 			now := readings[0].Answered
 			return Clock{Set: true, Steps: c.Steps.with(Step{From: now + before, To: now + offset}), offset: offset}
 		}
+		if c.hasLostTheTime(readings) {
+			c.Steps = c.Steps.Unchecked(readings[0].Answered + offset)
+		}
 		return Clock{Set: true, Steps: c.Steps, GuessedAt: readings[0].Asked + offset, offset: offset}
 	case c.Set && len(readings) >= majority:
 		demanded := offsets{least[len(least)-majority], most[majority-1]}
@@ -97,11 +103,21 @@ func (c Clock) Following(readings []Reading, nodes int) Clock {
 	return c
 }
 
+// isRememberedBy reports whether a node still has the time that followed the last step.
+func (c Clock) isRememberedBy(r Reading) bool {
+	return r.Remembered != 0 && r.Steps.Count >= c.Steps.Count
+}
+
+// hasLostTheTime reports whether the origin has run before, and no node that answers has kept its time.
+func (c Clock) hasLostTheTime(readings []Reading) bool {
+	return slices.ContainsFunc(readings, func(r Reading) bool { return !r.New }) && !slices.ContainsFunc(readings, c.isRememberedBy)
+}
+
 // offsetBeforeAnUnseenStep finds that the clocks were set while all nodes were down: some remember a time, and no wall clock shows any such.
 // One that agrees is enough to deny it, since the rest may be one wrong clock, or a machine that was frozen.
 func (c Clock) offsetBeforeAnUnseenStep(readings []Reading) (before time.Duration, stepped bool) {
 	for _, r := range readings {
-		if r.Remembered == 0 || r.Steps.Count < c.Steps.Count {
+		if !c.isRememberedBy(r) {
 			continue
 		}
 		remembered := r.offsetsOf(r.Remembered)

@@ -186,15 +186,50 @@ func TestANodeThatMissedAStepDoesNotRecordItAgain(t *testing.T) {
 	}
 }
 
-func TestATimeOfWrongClocksIsUnfitThoughARebootOfAllSetThem(t *testing.T) {
-	if knownbug.StillFails(t, "finds minute 1 fit: true") {
-		return
+func (w *world) expectChecked(minutes map[time.Duration]bool) {
+	w.t.Helper()
+	for minute, want := range minutes {
+		for i, n := range w.nodes {
+			if checked := n.Steps.IsChecked(noon + minute*time.Minute); checked != want {
+				w.t.Errorf("node %d finds minute %d checked: %t", i, minute, checked)
+			}
+		}
 	}
+}
+
+func TestATimeOfWrongClocksIsUnfitThoughARebootOfAllSetThem(t *testing.T) {
 	w := &world{t: t}
 	w.runAllWrongBy(-time.Hour, 2*time.Minute)
 	for i, n := range w.nodes {
 		w.nodes[i].Clock = Clock{Steps: n.Steps}
 	}
+	w.nodes[2].down = true
 	w.runAllWrongBy(0, time.Minute)
-	w.expectFit(map[time.Duration]bool{1: false})
+	w.nodes[2].down = false
+	w.run(time.Minute)
+	w.restartAll()
+	w.run(time.Minute)
+	w.expectChecked(map[time.Duration]bool{-59: false, 1: false, 3: true})
+}
+
+func TestTimesStayCheckedWhileOneMachineKeepsItsBootClock(t *testing.T) {
+	for kept := range 3 {
+		w := &world{t: t}
+		w.run(2 * time.Minute)
+		w.restartAll()
+		w.nodes[(kept+1)%3].before, w.nodes[(kept+2)%3].before = Clock{}, Clock{}
+		w.run(time.Minute)
+		for rebooted := range 3 { // now in turn
+			w.nodes[rebooted] = node{}
+			w.run(time.Minute)
+		}
+		w.expectChecked(map[time.Duration]bool{1: true})
+	}
+}
+
+func TestANewClusterHasNoUncheckedTime(t *testing.T) {
+	empty := Reading{Wall: noon, New: true}
+	if c := (Clock{}).Following([]Reading{empty, empty}, 3); !c.Set || c.Steps.UncheckedUntil != 0 {
+		t.Errorf("it begins with %+v", c)
+	}
 }

@@ -17,17 +17,32 @@ type Steps struct {
 	// Count includes those that are no longer among the Recent.
 	Count  uint64
 	Recent []Step
+	// UncheckedUntil is the last time at which the agreed time began anew, with no node to remember the one before.
+	// The clocks may have been stepped then, by any amount.
+	UncheckedUntil time.Duration `json:",omitempty"`
 }
 
 func (s Steps) with(step Step) Steps {
-	return Steps{s.Count + 1, slices.Concat(s.Recent[max(0, len(s.Recent)+1-mostSteps):], []Step{step})}
+	s.Count++
+	s.Recent = slices.Concat(s.Recent[max(0, len(s.Recent)+1-mostSteps):], []Step{step})
+	return s
 }
 
+// Unchecked returns the steps with all the times until one counted as unchecked.
+func (s Steps) Unchecked(until time.Duration) Steps {
+	s.UncheckedUntil = max(s.UncheckedUntil, until)
+	return s
+}
+
+// IsChecked reports whether every step since a time would have been seen.
+func (s Steps) IsChecked(at time.Duration) bool { return at > s.UncheckedUntil }
+
+// later merges what two nodes know.
 func later(ours, theirs Steps) Steps {
 	if theirs.Count > ours.Count {
-		return theirs
+		return theirs.Unchecked(ours.UncheckedUntil)
 	}
-	return ours
+	return ours.Unchecked(theirs.UncheckedUntil)
 }
 
 // period is the time before one step, and after any other, as it was dated then. By the present clock it was later by shift.

@@ -59,15 +59,17 @@ func (*ReadTimeRequest) Descriptor() ([]byte, []int) {
 
 // ReadTimeResponse is an agreedtime.Reading. Times are Unix nanoseconds.
 type ReadTimeResponse struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Wall          int64                    `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
-	Agreed        int64                    `protobuf:"varint,2,opt,name=agreed,proto3" json:"agreed,omitempty"`
-	StepCount     uint64                   `protobuf:"varint,3,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
-	RecentSteps   []*ReadTimeResponse_Step `protobuf:"bytes,4,rep,name=recent_steps,json=recentSteps,proto3" json:"recent_steps,omitempty"`
-	GuessedAt     int64                    `protobuf:"varint,5,opt,name=guessed_at,json=guessedAt,proto3" json:"guessed_at,omitempty"`
-	Remembered    int64                    `protobuf:"varint,6,opt,name=remembered,proto3" json:"remembered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState   `protogen:"open.v1"`
+	Wall           int64                    `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
+	Agreed         int64                    `protobuf:"varint,2,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	StepCount      uint64                   `protobuf:"varint,3,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
+	RecentSteps    []*ReadTimeResponse_Step `protobuf:"bytes,4,rep,name=recent_steps,json=recentSteps,proto3" json:"recent_steps,omitempty"`
+	GuessedAt      int64                    `protobuf:"varint,5,opt,name=guessed_at,json=guessedAt,proto3" json:"guessed_at,omitempty"`
+	Remembered     int64                    `protobuf:"varint,6,opt,name=remembered,proto3" json:"remembered,omitempty"`
+	UncheckedUntil int64                    `protobuf:"varint,7,opt,name=unchecked_until,json=uncheckedUntil,proto3" json:"unchecked_until,omitempty"`
+	New            bool                     `protobuf:"varint,8,opt,name=new,proto3" json:"new,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadTimeResponse) Reset() {
@@ -142,6 +144,20 @@ func (x *ReadTimeResponse) GetRemembered() int64 {
 	return 0
 }
 
+func (x *ReadTimeResponse) GetUncheckedUntil() int64 {
+	if x != nil {
+		return x.UncheckedUntil
+	}
+	return 0
+}
+
+func (x *ReadTimeResponse) GetNew() bool {
+	if x != nil {
+		return x.New
+	}
+	return false
+}
+
 type ReadTimeResponse_Step struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -200,7 +216,7 @@ const file_time_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"time.proto\x12\x11freshet.report.v1\"\x11\n" +
-	"\x0fReadTimeRequest\"\x95\x02\n" +
+	"\x0fReadTimeRequest\"\xd0\x02\n" +
 	"\x10ReadTimeResponse\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x16\n" +
 	"\x06agreed\x18\x02 \x01(\x03R\x06agreed\x12\x1d\n" +
@@ -211,7 +227,9 @@ const file_time_proto_rawDesc = "" +
 	"guessed_at\x18\x05 \x01(\x03R\tguessedAt\x12\x1e\n" +
 	"\n" +
 	"remembered\x18\x06 \x01(\x03R\n" +
-	"remembered\x1a*\n" +
+	"remembered\x12'\n" +
+	"\x0funchecked_until\x18\a \x01(\x03R\x0euncheckedUntil\x12\x10\n" +
+	"\x03new\x18\b \x01(\bR\x03new\x1a*\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to2b\n" +
