@@ -50,6 +50,7 @@ const frameBytes = 1514
 // TCP headers of every segment.
 type Counter struct {
 	Sent    uint64 // bytes that passed the shaper
+	Packets uint64 // that those bytes were in
 	Queued  uint64 // bytes waiting in it
 	Dropped uint64 // packets that it had no room for
 }

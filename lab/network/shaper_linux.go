@@ -110,7 +110,7 @@ func counterOf(shapers []netlink.Qdisc, device int, parent uint32) (_ Counter, p
 			continue
 		}
 		if counts := attributes.Statistics; counts != nil && counts.Basic != nil && counts.Queue != nil {
-			return Counter{Sent: counts.Basic.Bytes, Queued: uint64(counts.Queue.Backlog), Dropped: uint64(counts.Queue.Drops)}, counts.Basic.Packets, true
+			return Counter{Sent: counts.Basic.Bytes, Packets: uint64(counts.Basic.Packets), Queued: uint64(counts.Queue.Backlog), Dropped: uint64(counts.Queue.Drops)}, counts.Basic.Packets, true
 		}
 	}
 	return Counter{}, 0, false

@@ -29,7 +29,7 @@ func (lim *Limiter) SetCallers(now time.Duration, bySite map[string]int) {
 func (lim *Limiter) countUnanswered() {
 	total := 0.0
 	for site, link := range lim.links {
-		link.unanswered = unansweredRate * float64(max(0, lim.callers[site]-link.accepted))
+		link.unanswered = lim.tunnel.bare(unansweredRate) * float64(max(0, lim.callers[site]-link.accepted))
 		total += link.unanswered
 	}
 	if lim.egress != nil {

@@ -90,7 +90,7 @@ func (f *Flow) Finish() {
 func (f *Flow) Connect(now time.Duration, opening int) {
 	f.limiter.advance(now)
 	f.turn = 0
-	f.book(connectionCost + f.meter.onWire(opening))
+	f.book(f.limiter.tunnel.bare(connectionCost) + f.meter.onWire(opening))
 }
 
 // Close ends the flow. Its socket must have been reset, so that nothing more is sent.

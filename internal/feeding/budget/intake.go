@@ -91,9 +91,9 @@ func (f *Flow) isLopsided() bool { return f.limiter.reverse[f.site] >= lopsided*
 // readRate is the bytes a second that all flows under one of this flow's budgets may read.
 func (f *Flow) readRate(l *limit) float64 {
 	if f.isLopsided() {
-		return Intake * l.settled()
+		return f.limiter.tunnel.Intake() * l.settled()
 	}
-	return Intake * l.next
+	return f.limiter.tunnel.Intake() * l.next
 }
 
 // read returns how long to wait after reading some bytes, to stay within a rate.

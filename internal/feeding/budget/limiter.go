@@ -31,6 +31,7 @@ type Limiter struct {
 	callers map[string]int
 	// reverse has the budget of the link back from each site.
 	reverse map[string]float64
+	tunnel  Tunnel
 }
 
 // limit is a configured budget and this node's account under it.
@@ -110,6 +111,7 @@ func (lim *Limiter) SetShare(now time.Duration, share Share) {
 }
 
 func (lim *Limiter) applyShare() {
+	lim.share.tunnel = lim.tunnel
 	for site, link := range lim.links {
 		link.setShare(lim.share, site)
 	}
@@ -119,7 +121,7 @@ func (lim *Limiter) applyShare() {
 }
 
 func (l *limit) setShare(share Share, site string) {
-	own := Share{Senders: share.Senders, Kept: share.Kept, WayBack: share.WayBack}.On(site)
+	own := Share{Senders: share.Senders, Kept: share.Kept, WayBack: share.WayBack, tunnel: share.tunnel}.On(site)
 	l.formerHolders = share.formerHolders()
 	l.setRate(share.On(site).of(l.budget), own.of(l.budget))
 	share.Borrowed = nil
@@ -156,7 +158,7 @@ func (lim *Limiter) Open(site string) (*Flow, error) {
 	if link == nil || link.budget == 0 {
 		return nil, fmt.Errorf("no link to site %q has a budget; add one under links in the configuration", site)
 	}
-	flow := &Flow{limiter: lim, site: site, link: link}
+	flow := &Flow{limiter: lim, site: site, link: link, meter: meter{tunnel: lim.tunnel}}
 	link.flows++
 	lim.flows = append(lim.flows, flow)
 	return flow, nil

@@ -1,6 +1,9 @@
 package budget
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Counters is what TCP says about one connection.
 type Counters struct {
@@ -39,6 +42,7 @@ type meter struct {
 	last     Counters
 	received recent
 	gapUntil time.Duration
+	tunnel   Tunnel
 }
 
 // read returns the wire bytes sent since the last reading.
@@ -60,12 +64,7 @@ func (m *meter) read(now time.Duration, counters Counters) float64 {
 // rise is by how much a total has grown. One that has gone back was misread, now or before, and counts for nothing.
 func rise(before, after uint64) uint64 { return after - min(before, after) }
 
-func (m *meter) header() int {
-	if m.last.Header == 0 {
-		return maxHeader
-	}
-	return m.last.Header
-}
+func (m *meter) header() int { return cmp.Or(m.last.Header, maxHeader) + int(m.tunnel) }
 
 func (m *meter) segment() int {
 	if m.last.Segment == 0 {

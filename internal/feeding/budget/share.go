@@ -46,6 +46,7 @@ type Share struct {
 
 	// isWayBack says that On has chosen that link.
 	isWayBack bool
+	tunnel    Tunnel
 }
 
 // Egress stands for the egress budget where a [Share] names sites.
@@ -74,9 +75,9 @@ func (s Share) of(budget float64) float64 {
 		return 0
 	}
 	senders := float64(s.Senders)
-	usable := max(0, budget/8*(1-margin)-senders*unseen/Window.Seconds())
+	usable := max(0, budget/8*(1-margin)-senders*s.tunnel.bare(unseen)/Window.Seconds())
 	floor := min(max(usable*min(floorPart, allFloorsPart/senders), floorRate), usable/senders/4)
-	floor = max(floor, min(leastFloor, usable/senders), min(callersFloor, usable/senders*callersFloorPart))
+	floor = max(floor, min(leastFloor, usable/senders), min(s.tunnel.bare(callersFloor), usable/senders*callersFloorPart))
 	if s.isWayBack {
 		floor = max(floor, min(leastFloorBack, usable/senders))
 	}

@@ -15,7 +15,7 @@ import (
 //   - a connection that keeps sending small segments rests between them, since the far end must acknowledge each;
 //   - every sender has a floor that pays for a few connections, whatever else it has lost.
 //
-// [Check] refuses a budget that is too thin even so.
+// [Tunnel.Check] refuses a budget that is too thin even so.
 
 const (
 	// round is how long it may take for all of a node's connections to have a turn.
@@ -42,10 +42,10 @@ const (
 
 // Check returns an error if a budget, in bits a second, cannot keep so many connections alive for each of
 // so many senders. Of those connections, callers are dialled by the far end. It names a budget that can.
-func Check(budget float64, senders, connections, callers int) error {
+func (t Tunnel) Check(budget float64, senders, connections, callers int) error {
 	suffices := func(budget float64) bool {
-		floor, equal := Share{Senders: senders}, Share{Senders: senders, Kept: 1 / float64(senders)}
-		return equal.of(budget) >= connectionRate*float64(connections) && floor.of(budget)*mostUnanswered >= unansweredRate*float64(callers)
+		floor, equal := Share{Senders: senders, tunnel: t}, Share{Senders: senders, Kept: 1 / float64(senders), tunnel: t}
+		return equal.of(budget) >= t.bare(connectionRate)*float64(connections) && floor.of(budget)*mostUnanswered >= t.bare(unansweredRate)*float64(callers)
 	}
 	if suffices(budget) {
 		return nil

@@ -120,10 +120,10 @@ func TestSmallSegmentsCostTheWayBackLittle(t *testing.T) {
 }
 
 func TestABudgetThatCannotKeepItsConnectionsAliveIsRefused(t *testing.T) {
-	if err := budget.Check(leastBudget, 6, 3, 0); err != nil {
+	if err := budget.Tunnel(0).Check(leastBudget, 6, 3, 0); err != nil {
 		t.Errorf("six relays: %v", err)
 	}
-	if err := budget.Check(leastBudget, 12, 3, 0); err == nil || !strings.Contains(err.Error(), "at least 200kbps") {
+	if err := budget.Tunnel(0).Check(leastBudget, 12, 3, 0); err == nil || !strings.Contains(err.Error(), "at least 200kbps") {
 		t.Errorf("twelve relays: %v", err)
 	}
 }

@@ -148,6 +148,11 @@ func (x *Exchange) SetReverseBudgets(bySite map[string]float64) {
 	x.throttle.with(func(_ time.Duration, limiter *budget.Limiter) { limiter.SetReverseBudgets(bySite) })
 }
 
+// SetTunnel says how many bytes the network adds to each packet between sites.
+func (x *Exchange) SetTunnel(tunnel budget.Tunnel) {
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { limiter.SetTunnel(now, tunnel) })
+}
+
 // SetCallers says how many nodes of each other site keep this one dialled.
 func (x *Exchange) SetCallers(bySite map[string]int) {
 	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { limiter.SetCallers(now, bySite) })

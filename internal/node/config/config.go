@@ -32,6 +32,8 @@ type Config struct {
 	Regions []Region
 	// Links holds both directions of every link.
 	Links []Link
+	// TunnelHeaders is counted for each packet, in every budget.
+	TunnelHeaders budget.Tunnel
 }
 
 // Staleness is how far a host may fall behind.
@@ -198,7 +200,7 @@ func (c *Config) CapacitiesTo(to string) map[string]float64 {
 	capacities := c.BudgetsTo(to)
 	for from, back := range c.Budgets(to) {
 		if forth, linked := capacities[from]; linked {
-			capacities[from] = min(forth, budget.Intake*back)
+			capacities[from] = min(forth, c.TunnelHeaders.Intake()*back)
 		}
 	}
 	return capacities

@@ -1,9 +1,6 @@
 package config
 
-import (
-	"github.com/larkfeed/freshet/internal/feeding/budget"
-	"github.com/larkfeed/freshet/internal/model/placement"
-)
+import "github.com/larkfeed/freshet/internal/model/placement"
 
 // checkConnections refuses a budget that cannot keep its senders' connections alive.
 func (c *Config) checkConnections(links, origin field) {
@@ -15,12 +12,12 @@ func (c *Config) checkConnections(links, origin field) {
 		var err error
 		switch from, to := c.relaysIn(link.From), c.relaysIn(link.To); c.Origin.Site {
 		case link.From: // every relay dials every origin node
-			err = budget.Check(float64(link.Budget), nodes, len(to), len(to))
+			err = c.TunnelHeaders.Check(float64(link.Budget), nodes, len(to), len(to))
 		case link.To:
-			err = budget.Check(float64(link.Budget), len(from), nodes, 0)
+			err = c.TunnelHeaders.Check(float64(link.Budget), len(from), nodes, 0)
 		default:
 			peers := c.mostPeers(from, to)
-			err = budget.Check(float64(link.Budget), len(from), peers, peers)
+			err = c.TunnelHeaders.Check(float64(link.Budget), len(from), peers, peers)
 		}
 		if err != nil {
 			links.fail("%s from %s to %s is %w", link.Budget, link.From, link.To, err)
@@ -29,7 +26,7 @@ func (c *Config) checkConnections(links, origin field) {
 	if c.Origin.Egress == 0 {
 		return
 	}
-	if err := budget.Check(float64(c.Origin.Egress), nodes, allRelays, allRelays); err != nil {
+	if err := c.TunnelHeaders.Check(float64(c.Origin.Egress), nodes, allRelays, allRelays); err != nil {
 		origin.fail("an egress of %s is %w", c.Origin.Egress, err)
 	}
 }

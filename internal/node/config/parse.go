@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/budget"
 	"github.com/larkfeed/freshet/internal/feeding/feed"
 	"github.com/larkfeed/freshet/internal/feeding/priority"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -24,7 +25,9 @@ const (
 	defaultTarget     = 10 * time.Minute
 	defaultBound      = 15 * time.Minute
 	defaultAuditEvery = time.Hour
-	defaultHistory    = 30 * time.Minute
+	// maxTunnelHeaders has room for several tunnels inside each other. A larger number is more likely an MTU.
+	maxTunnelHeaders = 400
+	defaultHistory   = 30 * time.Minute
 )
 
 // Load reads and checks the file at path.
@@ -63,7 +66,7 @@ func Parse(text []byte) (*Config, error) {
 type parser struct{ sites, nodes, addresses firstUses }
 
 func (p parser) config(f field) *Config {
-	top := f.section("cluster", "partitions", "groups", "staleness", "feeds", "tables", "models", "origin", "regions", "links")
+	top := f.section("cluster", "partitions", "groups", "staleness", "feeds", "tables", "models", "origin", "regions", "links", "tunnel_headers")
 	c := &Config{
 		Cluster:    required(top["cluster"], "ranking", parseName),
 		Partitions: optional(top["partitions"], defaultPartitions, between(1, MaxPartitions)),
@@ -79,6 +82,7 @@ func (p parser) config(f field) *Config {
 		c.Regions = append(c.Regions, p.region(region, c.Shape()))
 	}
 	c.Links = parseLinks(top["links"], c.Origin.Site, c.RegionNames())
+	c.TunnelHeaders = budget.Tunnel(optional(top["tunnel_headers"], 0, between(0, maxTunnelHeaders)))
 	if *f.mistake == nil {
 		c.checkConnections(top["links"], top["origin"])
 	}

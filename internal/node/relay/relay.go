@@ -207,6 +207,7 @@ func (r *relay) apply(cluster *config.Config) {
 	r.node.Exchange.SetCallers(r.callers(cluster, recorded, partitions))
 	r.node.Exchange.SetReverseBudgets(cluster.BudgetsTo(r.region))
 	r.sites.Set(cluster.Sites())
+	r.node.Exchange.SetTunnel(cluster.TunnelHeaders)
 	lowered := r.node.Exchange.SetBudgets(cluster.Budgets(r.region), 0)
 	if lowered {
 		r.node.Replica.NoteLoweredBudget()

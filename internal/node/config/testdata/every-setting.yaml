@@ -74,3 +74,4 @@ links:
   - from: training
     to: europe
     budget: 1Gbps
+tunnel_headers: 80
