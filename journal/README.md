@@ -153,6 +153,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The lab's network](the-labs-network.md)
 - [Judging every answer as it arrives](judging-answers.md)
 - [Checking a window with a sampler that stalls](budget-windows.md)
+- [A client of another site gets no answer](no-answer-for-other-sites.md)
 - [A workload that starves rows](starvation.md)
 - [Separate machines](separate-machines.md)
 - [Three million rows a second](three-million-rows.md)
@@ -186,6 +187,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Planted bugs, and what survived](planted-bugs.md)
 - [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
 - [A node that was frozen with its clock](frozen-clocks.md)
+- [Marks are dated by each receiver's clock](marks-by-the-receivers-clock.md)
 - [One try at breaking restarts, expiries, budgets, frozen clocks and rates](tries-against-restarts-clocks-and-budgets.md)
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
 - [Flipping bits at random](random-flips.md)

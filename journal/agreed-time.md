@@ -24,7 +24,7 @@ Four cases needed more.
 
 - **A start.** A node takes a running node's time. It does so before it handles a Raft message, since one version from a clock that is ahead would raise all later ones.
 - **A step of most clocks.** Nodes follow it, record it in a file, and pass the record on. A time is refused if it lies in a period with which the present clock disagrees. So an error that is set right leaves the times before it usable.
-- **A step while all nodes are down.** Each saves its offset, which holds until its machine reboots. If no wall clock agrees with any saved one, that is a step too.
+- **A step while all nodes are down.** Each saves its offset, which holds until its machine reboots. If no wall clock agrees with any saved one, that is a step too. If no node has one, [the earlier times are unchecked](bugs/164-rollback-after-a-wrong-clock.md#a-reboot-of-all-machines).
 - **A frozen machine** sees all wall clocks jump. It records no step if another node has had that time all along.
 
 Clock readings on Raft's heartbeats would have needed no new call. But a paused node reads those late, and would take all the other clocks to have gone back.

@@ -45,7 +45,7 @@ Only the last was built.
 [A later try at breaking this](tries-against-restarts-clocks-and-budgets.md) found two wrong answers and three false alarms, and lists what their fixes leave.
 
 - If every clock that a node can see has stopped with it, an hour looks like a second. A new caller whose clock is slow by as much as the freeze shows nothing either.
-- An origin node's boot clock is the reference. If that is frozen, the marks that it made earlier look young to a region that still needs them. To correct it by the relays' clocks would let one region age another's proofs.
+- An origin node's boot clock is the reference. If that is frozen, the marks that it made earlier look young to a region that still needs them. To correct it by the relays' clocks would let one region age another's proofs. [Each receiver's clock now counts for that receiver alone](marks-by-the-receivers-clock.md).
 - Until a sender's clock shows the freeze, a relay believes in its lease, for at most its 2 s.
 
 ## Tests that were replaced

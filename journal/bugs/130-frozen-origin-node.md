@@ -1,6 +1,6 @@
 # An origin node that is frozen with its clock breaks the bound
 
-**Fixed in part.** Found by a model that read the journal and the documents. A simulation showed the stale rows. No real machine was frozen, before or after.
+**Fixed,** but for what the last section names. Found by a model that read the journal and the documents. A simulation showed the stale rows. No real machine was frozen, before or after.
 
 **Cause.** The node's boot clock dates every mark and expiry, and nothing checked it.
 
@@ -32,8 +32,12 @@ Taking every new process whose boot clock is ahead for a freeze was considered: 
 
 **Tests.** `TestAFreezeIsSeenThoughAnotherMemberWasFrozenToo` and `TestAFreezeIsSeenThoughAMemberRestartsWithItsWallClockBehind`. `TestADeadOrSlowMemberHoldsUpTheCheckForTwoSeconds` bounds the cost.
 
-**Cost.** Until 2 s after an origin node's death, a new connection gets no marks, and a plain `Publish` is passed to no new leader. Nodes that share no group ask each other seldom, so in a larger origin that wait can come with no death, and [a failover can take over 3 s](570-plain-publish-stalls-after-a-failover.md). The Go and Python clients do not use plain `Publish`.
+**Cost.** Until 2 s after an origin node's death, a new connection gets no marks, and a plain `Publish` is passed to no new leader. In a larger origin that wait came with no death too, so that [a failover took over 3 s](570-plain-publish-stalls-after-a-failover.md). The Go and Python clients do not use plain `Publish`.
 
-**Open.** The member that ran on may be out of reach for those 2 s: `TestAFreezeOfTwoMembersIsSeenThoughTheThirdIsOutOfReach`. By members' clocks no fix can exist: the two see just what they would if the third had died, and must then go on. Likewise a third that has restarted looks like one whose wall clock is ahead.
+## No member that ran on
 
-**Untried, for lack of time.** A relay's clock could count as a suspicion in the marks for that relay alone, as a caller's does on a host.
+**Cause.** The member that ran on may be out of reach for those 2 s, or all may have been frozen. By members' clocks no fix can exist: two that woke together see just what they would if the third had died.
+
+**Fix.** Every sender [dates its marks by each receiver's clock](../marks-by-the-receivers-clock.md), for that receiver alone. That page also has what is left: a node that was frozen with the origin and all its senders, and expiries.
+
+**Tests.** `TestAnOriginThatWasFrozenAsAWholeVouchesForNoOldRows` failed in all eight of its cases. `TestAFreezeOfTwoMembersIsSeenThoughTheThirdIsOutOfReach` asked `freeze.Members` for what it cannot know. It now plays the same fault in the simulation, and checks what the regions serve.

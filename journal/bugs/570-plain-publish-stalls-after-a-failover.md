@@ -1,6 +1,6 @@
 # With seven origin nodes, a plain `Publish` stalls for over 3 s at a failover
 
-**Open.** Found by a model that checked a record of clients' requests. It called plain `Publish` at every node of a real origin with three groups, and stopped, killed and paused nodes in turn. No call at a healthy node failed, and no row was wrong. But the manual gives a failover 3 s. The longest gaps between acknowledgements at healthy nodes were:
+**Fixed.** Found by a model that checked a record of clients' requests. It called plain `Publish` at every node of a real origin with three groups, and stopped, killed and paused nodes in turn. No call at a healthy node failed, and no row was wrong. But the manual gives a failover 3 s. The longest gaps between acknowledgements at healthy nodes were:
 
 | Nodes | Fault | Before `3daad7cd` | After |
 |---|---|---|---|
@@ -10,8 +10,8 @@
 
 That commit stays, since [the bug that it narrows](130-frozen-origin-node.md) is a wrong answer. The Go and Python clients do not use plain `Publish`.
 
-**Cause.** A node checks its clock before it passes a plain `Publish` to a new leader. Since that commit, a check waits for every node that has answered a question of the last 2 s. A member that has lost its leader asks all nodes, about 1 s after the death. But `AskForClocks` asks only nodes that have a seat. So a node with no seat is waited for and not asked, until 2 s after the election. The simulation shows this: the two members that stalled had last heard the two such nodes during the election.
+**Cause.** A node checks its clock before it passes a plain `Publish` to a new leader. Since that commit, a check waits for every node that has answered a question of the last 2 s. A member that has lost its leader asks all nodes, about 1 s after the death. But `AskForClocks` asked only nodes that have a seat. So a node with no seat was waited for and not asked, until 2 s after the election. The simulation shows this: the two members that stalled had last heard the two such nodes during the election.
 
-**To try.** Have `AskForClocks` ask every node that the check waits for. The 2 s for the dead node would remain. There was no time, and nothing was tried.
+**Fix.** `AskForClocks` asks every node. The 2 s for the dead node remain. It costs a question to each node at each tick, while a plain `Publish` waits.
 
-**Test.** `TestSevenNodesCheckTheirClocksWithinThreeSecondsOfALeadersDeath` is expected to fail. It runs the real groups and `freeze.Members` on a simulated clock, and times the check, with no call of `Publish`. It passes with that commit's rule undone, and so does its twin with three nodes as things are.
+**Test.** `TestSevenNodesCheckTheirClocksWithinThreeSecondsOfALeadersDeath` runs the real groups and `freeze.Members` on a simulated clock, and times the check, with no call of `Publish`. The table was not measured again.

@@ -675,3 +675,4 @@ One file each. Those with a number were found by reviews of the promises, and th
 - [A wide `networks` entry locked another site out of its own nodes](wide-network-locks-a-site-out.md)
 - [A wrapper that calls no hook can be published half way through its step](wrapper-without-hooks.md)
 - [The members' comparison left out the writers](writers-not-compared.md)
+- 640: [A tunnel's headers were in no budget](640-tunnel-headers.md)

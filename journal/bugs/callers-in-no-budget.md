@@ -6,7 +6,7 @@
 
 **Cause.** Origin nodes and relays charge their refusals to the link, but a plain host has no share to charge. Most of a refusal's bytes are the kernel's, which answers a SYN before the node hears of it.
 
-**Fix.** A node tells an address why 20 times in a minute. Then it has the kernel [drop that address's SYNs](../../internal/network/port/blocklist.go) for a minute, with a filter on the listening socket.
+**Fix.** A node tells an address why 20 times in a minute. Then it has the kernel drop that address's SYNs for a minute, with a filter on the listening socket. That filter has since come to [drop every such caller's](../no-answer-for-other-sites.md).
 That also stops the caller's 2 KB of TLS. The same case now fills 13% of the budget in its first window, and next to nothing afterward.
 
 At first only plain hosts did so. A tester then put a link at 3.8 times its budget with a relay's refusals, which a charge does not hold back.
