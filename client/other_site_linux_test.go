@@ -63,8 +63,8 @@ func TestTheFirstTriesOfRefusedReadersFitInWhatABudgetLeavesSpare(t *testing.T) 
 	var tries sync.WaitGroup
 	for range readers {
 		tries.Go(func() {
-			if _, err := NewReader(ctx, []string{relay}, count, grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{ServerName: "relay"}))); err == nil {
-				t.Error("a reader was not refused")
+			if _, err := NewReader(ctx, []string{relay}, count, grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{}))); err == nil || !strings.Contains(err.Error(), "run this in its site") {
+				t.Errorf("a reader got %v", err)
 			}
 		})
 	}
