@@ -8,4 +8,4 @@
 To lower the budget by a fixed part would not do, since the part depends on the size of the packets. To infer the headers from the MTU would be a guess, and misses a tunnel on jumbo frames.
 It is one number for the cluster, so a link with no tunnel gives up that part. A number for each link was not built.
 
-**Tests.** `TestAFullLinkStaysWithinItsBudgetWithATunnelsHeaders` adds 80 bytes for each packet that the kernel counts on the link, with no real tunnel. The fullest window has 0.983 of the budget, and MUTANT without the charge.
+**Tests.** `TestAFullLinkStaysWithinItsBudgetWithATunnelsHeaders` adds 80 bytes for each packet that the kernel counts on the link, with no real tunnel. The fullest window has 0.983 of the budget, and 1.035 without the charge.
