@@ -15,7 +15,8 @@ import (
 // It returns what each group has done, even with an error. Calling it again is safe, and so is calling it when nothing waits.
 //
 // It first waits until every group has a leader, and resumes none if a relay has versions that any of them lacks.
-// If the origin is on a backup, and no relay in reach shows that, hosts may go backward: use [Override] then.
+// Every row is then shown under a higher version, so no host goes backward. But if the origin is on a backup, and no relay
+// in reach shows that, the later publishes are lost with no rescue: use [Override] then.
 func Resume(ctx context.Context, origins []string, options ...grpc.DialOption) ([]*freshetv1.ResumedGroup, error) {
 	cluster, err := describeOrigin(ctx, origins, options, describeWhenUp)
 	if err != nil {

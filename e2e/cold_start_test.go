@@ -12,7 +12,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // resume is the operator's word that the origin is on its newest disks. Many tests give it falsely, to show what still holds then.
@@ -123,9 +122,6 @@ func TestARunningHostThatIsAheadStopsPublishesAfterAResume(t *testing.T) {
 }
 
 func TestNoHostGoesBackwardAfterAResumeOnABackup(t *testing.T) {
-	if knownbug.StillFails(t, "rows at lower versions") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, host, ids := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(0)
 	c.publishUsers(trainer, 1, ids, nil)

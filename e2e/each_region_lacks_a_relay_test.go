@@ -42,12 +42,16 @@ func (c cluster) awaitSuspended(relays float64) {
 	}
 }
 
-func TestAnOriginPublishesAfterALossOfPowerWhileEachRegionLacksARelay(t *testing.T) {
+// The log has them as suspended, but it may be a backup from before they came back.
+func TestAnOriginWaitsAfterALossOfPowerForRelaysThatWereLongDead(t *testing.T) {
 	c, trainer := losePowerWhileEachRegionLacksARelay(t)
+	c.awaitStatus("has not heard from asia-relay-1, europe-relay-1.*freshet resume")
+	c.expectNoAcknowledgement(trainer.publisher)
+	c.resume()
 	ctx, cancel := context.WithTimeout(c.ctx, 25*time.Second)
 	defer cancel()
 	if _, err := trainer.publisher.Publish(ctx, client.Batch{Table: "users", IDs: []uint64{777777}, Values: make([]byte, 16)}); err != nil {
-		t.Errorf("nothing is published after the loss of power: %v", err)
+		t.Errorf("nothing is published after the resume: %v", err)
 	}
 }
 

@@ -17,7 +17,7 @@ type resumeCommand struct {
 func (*resumeCommand) Help() string {
 	return "After two or more origin nodes have restarted together, the origin waits until its relays have shown that it is not on a backup. " +
 		"Run this if `freshet status` names relays that cannot, and you know that the origin's nodes are on the disks that they last ran on. " +
-		"If those were restored from a backup or a snapshot, hosts could go backward: run `freshet override` instead."
+		"If those were restored from a backup or a snapshot, what was published since would be lost unseen: run `freshet override` instead."
 }
 
 func (c *resumeCommand) Run(ctx context.Context) error {
@@ -25,12 +25,9 @@ func (c *resumeCommand) Run(ctx context.Context) error {
 	defer cancel()
 	groups, err := client.Resume(ctx, c.Origin, c.dialOption)
 	for _, g := range groups {
-		switch {
-		case len(g.Without) > 0:
+		if len(g.Without) > 0 {
 			fmt.Printf("group %d: goes on without the word of %s\n", g.Group, strings.Join(g.Without, ", "))
-		case len(g.Readmitted) > 0:
-			fmt.Printf("group %d: feeds %s again\n", g.Group, strings.Join(g.Readmitted, ", "))
-		default:
+		} else {
 			fmt.Printf("group %d: was not waiting\n", g.Group)
 		}
 	}

@@ -10,30 +10,10 @@ import (
 )
 
 // A suspended relay is not fed until it has been recalled, and after a cut its region has little time to spare.
-func TestNoRelayIsSuspendedForBeingTheLastToDialAfterACut(t *testing.T) {
-	t.Parallel()
-	w := twoRegions(t, false).withSeals()
-	relays := []string{"east-relay-0", "west-relay-0", "east-relay-1", "west-relay-1"}
-	for _, name := range relays {
-		w.cuts[[2]string{home, name}]++
-	}
-	w.run(longAbsence, w.train)
-	for _, name := range relays {
-		w.cuts[[2]string{home, name}]--
-		w.run(1500*time.Millisecond, w.train, func() {
-			if w.leader.lineage.CountSuspended() > 0 {
-				w.fatalf("a relay was suspended once %s had connected", name)
-			}
-		})
-	}
-	w.converge()
-}
-
-// The question that has the first recall witnessed is too early for the second. The next must not wait its usual 2 s.
 func TestARelayThatReturnsJustAfterAnotherIsRecalledAsQuickly(t *testing.T) {
 	t.Parallel()
 	w := twoRegions(t, false).withSeals()
-	relays := []string{"east-relay-0", "west-relay-0"}
+	relays := []string{"east-relay-0", "west-relay-0", "east-relay-1", "west-relay-1"}
 	for _, name := range relays {
 		w.cuts[[2]string{home, name}]++
 	}

@@ -34,8 +34,8 @@ func (w *world) followRelays(n *node) {
 	}
 	if transitions, due := n.lineage.DueTransitions(); due && n.leads && n.applied == len(w.log) {
 		e := entry{transitions: transitions}
-		if lineage.TakesVersion(transitions) {
-			w.issue(w.version + 1)
+		if version := lineage.VersionFor(transitions, w.version); version != 0 {
+			w.issue(version)
 			e.version, e.terms = w.version, w.terms
 		}
 		w.log = append(w.log, e)
@@ -59,11 +59,25 @@ func (w *world) resume() error {
 		if w.leader == nil {
 			continue
 		}
-		if _, err := w.leader.lineage.Resume(false); err != lineage.ErrNotLeading {
-			w.leader.lineage.Readmit()
-			return err
+		without, err := w.leader.lineage.MayResume()
+		if err == lineage.ErrNotLeading {
+			continue
 		}
+		if len(without) > 0 {
+			w.logResume()
+			w.leader.lineage.EndColdStartWith(w.terms.TermOf(w.version).ID)
+			w.run(step)
+		}
+		return err
 	}
+}
+
+// logResume does what a ledger does with the entry of a resume.
+func (w *world) logResume() {
+	w.elected = true
+	w.issue(w.version.Resumed(w.wallClock))
+	w.terms.Resumes = w.terms.Resumes.With(w.version)
+	w.log = append(w.log, entry{version: w.version, terms: w.terms})
 }
 
 func (w *world) mustResume() {
@@ -203,86 +217,53 @@ func TestWhatRelaysSaidBeforeAColdStartDoesNotEndIt(t *testing.T) {
 	w.expectWitnessed()
 }
 
-func TestALossOfPowerDoesWithoutRelaysThatWereLongDead(t *testing.T) {
+func TestALossOfPowerWaitsEvenForRelaysThatWereLongDead(t *testing.T) {
 	t.Parallel()
 	w := twoRegions(t, true).withSeals()
-	w.stopAll("east-relay-0", "west-relay-1")
+	dead := []string{"east-relay-0", "west-relay-1"}
+	w.stopAll(dead...)
 	w.run(longAbsence, w.train)
 	w.restartOriginOn(w.backUp())
+	w.run(target)
+	w.expectWaitFor(lineage.Wait{Absent: dead})
+	w.mustResume()
 	w.run(2*target, w.train)
 	w.expectWitnessed()
 	w.expectAnswering("east-host-0", "west-host-0")
-
-	// They are needed again once they are back.
-	w.startAll("east-relay-0", "west-relay-1")
+	w.startAll(dead...)
 	w.run(target, w.train)
 	w.converge()
-	w.stopAll("east-relay-0")
-	w.restartOriginOn(w.backUp())
-	w.run(target)
-	w.expectWaitFor(lineage.Wait{Absent: []string{"east-relay-0"}})
 }
 
-// The origin outlives its connections, as when the relays are shut down first, or its site's routers lose power before it does.
-func TestALongDeadRelayIsNotAwaitedThoughTheOthersStoppedBeforeTheOrigin(t *testing.T) {
+// The backup has a relay as suspended. That relay came back afterwards, and was the only one to be fed.
+func TestABackupDoesNotPassForCurrentWhileItsSuspendedRelayIsAway(t *testing.T) {
 	t.Parallel()
+	others := []string{"east-relay-1", "west-relay-0", "west-relay-1"}
 	w := twoRegions(t, true).withSeals()
 	w.stopAll("east-relay-0")
 	w.run(longAbsence, w.train)
-	others := []string{"east-relay-1", "west-relay-0", "west-relay-1"}
-	for _, name := range others {
-		w.stopAll(name)
-		w.run(500 * time.Millisecond)
-	}
-	w.run(longAbsence)
-	w.restartOriginOn(w.backUp())
+	w.stopAll(others...)
+	backup := w.backUp()
+	w.startAll("east-relay-0")
+	w.run(longAbsence, w.train)
+	w.mustResume()
+	w.run(3*target, w.train)
+	w.expectAnswering("east-relay-0", "east-host-0")
+
+	w.stopAll("east-relay-0", "east-host-0", "east-host-1")
+	w.restore(backup)
 	w.startAll(others...)
-	w.run(2*target, w.train)
-	w.expectWitnessed()
-}
-
-// The backup has a relay as suspended. If it were fed while no other is up, a restore would do without the only one that knew.
-func TestASuspendedRelayIsFedOnlyOnceAnotherHasNotedItsReturn(t *testing.T) {
-	others := []string{"east-relay-1", "west-relay-0", "west-relay-1"}
-	for _, end := range []string{"another returns", "an operator says so", "a restore"} {
-		t.Run(end, func(t *testing.T) {
-			t.Parallel()
-			w := twoRegions(t, true).withSeals()
-			w.stopAll("east-relay-0")
-			w.run(longAbsence, w.train)
-			w.stopAll(others...)
-			backup := w.backUp()
-			w.startAll("east-relay-0")
-			w.run(longAbsence, w.train)
-			if w.highestInRegions() > backup.version {
-				w.fatalf("the relay was fed with no witness")
-			}
-			if unfed := w.leader.lineage.Unfed(w.clock(w.leader)); !slices.Equal(unfed, []string{"east-relay-0"}) {
-				w.fatalf("status would name %v", unfed)
-			}
-			if end == "an operator says so" {
-				w.mustResume()
-			} else {
-				w.startAll("west-relay-0")
-			}
-			w.run(3*target, w.train)
-			w.expectAnswering("east-relay-0", "east-host-0")
-			if end != "a restore" {
-				return
-			}
-			w.stopAll("east-relay-0", "west-relay-0")
-			w.restore(backup)
-			w.startAll(others...)
-			w.run(3*target, w.serveAllEverywhere)
-			if !w.cold || w.resume() == nil {
-				w.fatalf("the loss was not seen")
-			}
-		})
+	w.run(3*target, w.serveAllEverywhere)
+	w.expectWaitFor(lineage.Wait{Absent: []string{"east-relay-0"}})
+	w.startAll("east-relay-0")
+	w.run(target)
+	if w.resume() == nil {
+		w.fatalf("the loss was not seen")
 	}
 }
 
-// The relays die one after another. While the last is up it notes the recall of the others, so whichever returns first is fed.
-func TestRelaysAreRecalledWhileAWitnessIsLeft(t *testing.T) {
+// The relays die one after another.
+func TestWhicheverRelayReturnsFirstIsFed(t *testing.T) {
 	t.Parallel()
 	w := twoRegions(t, false).withSeals()
 	for _, name := range []string{"east-relay-0", "west-relay-0", "east-relay-1", "west-relay-1"} {
@@ -292,6 +273,34 @@ func TestRelaysAreRecalledWhileAWitnessIsLeft(t *testing.T) {
 	w.startAll("east-relay-0")
 	w.run(3*target, w.train)
 	w.expectAnswering("east-relay-0")
+}
+
+// Hosts show old rows under a resume's version. They must go on doing so through crashes, old disks, further resumes and overrides.
+func TestFaultsAndResumes(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed)
+		for round := range 3 {
+			w.run(w.between(time.Second, 2*bound), w.train, w.maybeFault)
+			w.serveAllOnRunningHosts()
+			if round == 2 && w.chance(0.5) {
+				w.override(w.random.IntN(len(w.log) + 1))
+			} else {
+				w.logResume()
+			}
+		}
+		w.run(2*bound, w.train, w.maybeFault)
+		w.heal()
+		w.converge()
+		w.serveAllOnRunningHosts()
+	})
+}
+
+func (w *world) serveAllOnRunningHosts() {
+	for _, host := range w.withRole(replica.Host) {
+		if host.running() {
+			w.serveAll(host)
+		}
+	}
 }
 
 // Relays die, return and lose the origin, for long. Then the origin goes back to some moment, and the relays that were

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larkfeed/freshet/internal/feeding/replica"
+	terms "github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/storage/disk"
 )
@@ -23,8 +24,10 @@ func (w *world) override(lost int) {
 		}
 	}
 	w.wallClock = w.wallClock.Add(-w.between(0, 5*time.Hour)) // the lost leader's clock was ahead
+	reached := w.version
 	w.version, w.terms, w.elected = survivor, w.terms.At(survivor).History, true
-	w.issue(survivor.NextEra(w.wallClock))
+	w.terms.Resumes = slices.DeleteFunc(slices.Clone(w.terms.Resumes), func(resume terms.Thrice[row.Version]) bool { return resume.Get() > survivor })
+	w.issue(reached.NextEra(w.wallClock)) // the regions have shown it any era that is lost
 	w.terms.Restamped = w.version
 	w.logf("an override goes back to %d, and on to %d", survivor, w.version)
 	if w.newer != nil {

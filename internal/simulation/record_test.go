@@ -167,8 +167,12 @@ func (w *world) checkHeld(n *node, h *history, frontier row.Version) {
 
 func (w *world) checkServed(n *node, h *history) {
 	clock := func() time.Duration { return w.lookupClock(n) }
-	if n.serving.NewReader().Lookup(clock, n.copyID(h.partition).Model, h.table, []row.Key{h.key}, func(int, row.Row) {}) != nil {
+	var shown row.Version
+	if n.serving.NewReader().Lookup(clock, n.copyID(h.partition).Model, h.table, []row.Key{h.key}, func(_ int, r row.Row) { shown = r.Version }) != nil {
 		return
+	}
+	if held, _ := w.read(n, h); shown != w.shownVersion(n, h, held) {
+		w.fatalf("%s shows version %d of %v as %d", n.Name, held.Version, h, shown)
 	}
 	w.answers++
 	w.checkPromises(n, h)
@@ -186,9 +190,16 @@ func (w *world) checkAnswer(n *node, h *history) {
 	}
 }
 
+// shownVersion returns the version under which a node would serve a row that it holds.
+func (w *world) shownVersion(n *node, h *history, held row.Row) row.Version {
+	rows := n.replica.Copy(n.copyID(h.partition)).Partition.Rows
+	return max(held.Version, rows.History.Resumes.Floor(rows.Frontier))
+}
+
 // checkPromises takes the row that a node holds for its answer.
 func (w *world) checkPromises(n *node, h *history) {
 	held, position := w.read(n, h)
+	held.Version = w.shownVersion(n, h, held)
 	if held.Version < h.served[n] {
 		w.fatalf("%s went back from version %d to %d of %v", n.Name, h.served[n], held.Version, h)
 	}

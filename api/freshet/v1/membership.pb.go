@@ -224,7 +224,7 @@ type ResumedGroup struct {
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	// The relays that it was waiting for.
 	Without []string `protobuf:"bytes,2,rep,name=without,proto3" json:"without,omitempty"`
-	// The relays that were back after an absence, and that it now feeds with no other relay as a witness.
+	// It is always empty: a relay that returns is fed without an operator's word.
 	Readmitted    []string `protobuf:"bytes,3,rep,name=readmitted,proto3" json:"readmitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -871,6 +871,8 @@ type ReadHistoryRequest struct {
 	// Asks any origin node for its own records, of the log that has these terms.
 	LocalOnly bool                  `protobuf:"varint,6,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
 	Terms     []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
+	// With `local_only`: the time as a version of that log.
+	Point uint64 `protobuf:"fixed64,11,opt,name=point,proto3" json:"point,omitempty"`
 	// With `local_only`: the rollback that reads, if any. The node keeps its records from `to` on until that has ended.
 	Release    string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
 	RollbackId uint64 `protobuf:"fixed64,9,opt,name=rollback_id,json=rollbackId,proto3" json:"rollback_id,omitempty"`
@@ -959,6 +961,13 @@ func (x *ReadHistoryRequest) GetTerms() []*RescueRequest_Term {
 	return nil
 }
 
+func (x *ReadHistoryRequest) GetPoint() uint64 {
+	if x != nil {
+		return x.Point
+	}
+	return 0
+}
+
 func (x *ReadHistoryRequest) GetRelease() string {
 	if x != nil {
 		return x.Release
@@ -985,7 +994,9 @@ type ReadHistoryResponse struct {
 	// The rows with their checksums, as the origin stores them.
 	Runs []byte `protobuf:"bytes,1,opt,name=runs,proto3" json:"runs,omitempty"`
 	// Where to go on.
-	Through       uint64 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
+	Through uint64 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
+	// The time as a version. A row below it has not changed since.
+	Point         uint64 `protobuf:"fixed64,3,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1041,13 @@ func (x *ReadHistoryResponse) GetRuns() []byte {
 func (x *ReadHistoryResponse) GetThrough() uint64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *ReadHistoryResponse) GetPoint() uint64 {
+	if x != nil {
+		return x.Point
 	}
 	return 0
 }
@@ -1280,7 +1298,7 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"T\n" +
 	"\x15ResumeWritersResponse\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12!\n" +
-	"\fwere_stopped\x18\x02 \x01(\bR\vwereStopped\"\xd4\x02\n" +
+	"\fwere_stopped\x18\x02 \x01(\bR\vwereStopped\"\xea\x02\n" +
 	"\x12ReadHistoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12\x14\n" +
@@ -1289,15 +1307,17 @@ const file_freshet_v1_rollback_proto_rawDesc = "" +
 	"\x06tables\x18\x05 \x03(\x06R\x06tables\x12\x1d\n" +
 	"\n" +
 	"local_only\x18\x06 \x01(\bR\tlocalOnly\x124\n" +
-	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
+	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x14\n" +
+	"\x05point\x18\v \x01(\x06R\x05point\x12\x18\n" +
 	"\arelease\x18\b \x01(\tR\arelease\x12\x1f\n" +
 	"\vrollback_id\x18\t \x01(\x06R\n" +
 	"rollbackId\x12$\n" +
 	"\x0etrust_one_copy\x18\n" +
-	" \x01(\bR\ftrustOneCopy\"C\n" +
+	" \x01(\bR\ftrustOneCopy\"Y\n" +
 	"\x13ReadHistoryResponse\x12\x12\n" +
 	"\x04runs\x18\x01 \x01(\fR\x04runs\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x06R\athrough\"\xf0\x02\n" +
+	"\athrough\x18\x02 \x01(\x06R\athrough\x12\x14\n" +
+	"\x05point\x18\x03 \x01(\x06R\x05point\"\xf0\x02\n" +
 	"\x14RollBackGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x129\n" +
 	"\x04step\x18\x02 \x01(\x0e2%.freshet.v1.RollBackGroupRequest.StepR\x04step\x12\x18\n" +

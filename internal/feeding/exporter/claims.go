@@ -9,7 +9,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // WitnessesToHalt is how many relays must be ahead of a group, with no proof, before it stops for everybody.
@@ -21,8 +20,8 @@ type Testimony struct {
 	Relay, Region string
 	Kind          wire.Claim_Kind
 	history.Claim
-	// MAC is that of a seal.
-	MAC uint64
+	// MAC and Tag are those of a seal.
+	MAC, Tag uint64
 	// Hearsay says that another relay may have put the claim into this one's mouth, and that it would have a seal to show if it were true.
 	Hearsay bool
 	// Heard is when it arrived.
@@ -57,8 +56,6 @@ type testifier struct {
 // question is a request for a relay's present claims.
 type question struct {
 	at time.Duration
-	// seals are the last that were sent with it or before it. The relay saves those before it answers.
-	seals map[int]history.Seal
 }
 
 // Testifier is what a connected relay has shown of its folder, for one group.
@@ -67,9 +64,8 @@ type Testifier struct {
 	HasSeal, HasVersions bool
 	// AskedAt and AnsweredAt are those of the last question that it has answered, or zero; see [Node.AskForClaims].
 	AskedAt, AnsweredAt time.Duration
-	// Saved is a version of which its folder had the seal by then. HasSavedSeal tells a seal of version zero from none.
-	Saved        row.Version
-	HasSavedSeal bool
+	// FirstHeard is when the connection's first claims came.
+	FirstHeard time.Duration
 }
 
 func (n *Node) claimHooks() replica.PeerHooks {
@@ -127,7 +123,7 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	for _, claim := range slices.DeleteFunc(slices.Concat(frame.Claims.Seals, frame.Claims.Claims), isLeaving) {
 		if group := int(claim.Group); group < n.options.Shape().Groups && len(relay.byGroup[group]) < mostPerGroup {
 			relay.byGroup[group] = append(relay.byGroup[group], history.Keep(Testimony{
-				Relay: peer.Remote.Name, Region: peer.Remote.Site, Kind: claim.Kind, Claim: replica.DecodeClaim(claim), MAC: claim.Mac,
+				Relay: peer.Remote.Name, Region: peer.Remote.Site, Kind: claim.Kind, Claim: replica.DecodeClaim(claim), MAC: claim.Mac, Tag: claim.Tag,
 				Hearsay: frame.Claims.KeepsSeals && claim.Kind != wire.Claim_KIND_SEALED, Heard: now,
 			}))
 		}
@@ -145,9 +141,6 @@ func (n *Node) hearClaims(now time.Duration, peer *replica.Peer, frame *wire.Fra
 	relay.hasVersions = len(frame.Claims.Claims) > 0
 	if frame.AnswersForClaims && relay.open != nil {
 		relay.answered, relay.answeredAt, relay.open = *relay.open, now, nil
-		if frame.SealsUnsaved {
-			relay.answered.seals = nil
-		}
 	}
 	if !peer.Closed() {
 		n.testimonies.byPeer[peer] = relay
@@ -215,12 +208,11 @@ func (n *Node) Testifiers(group int) map[string]Testifier {
 	isDirectSeal := func(kept history.Thrice[Testimony]) bool { return kept.Get().Kind == wire.Claim_KIND_SEALED }
 	n.eachTestifier(func(name string, relay *testifier) {
 		all[name] = Testifier{
-			HasSeal:      slices.ContainsFunc(relay.byGroup[group], isDirectSeal),
-			HasVersions:  relay.hasVersions,
-			AskedAt:      relay.answered.at,
-			AnsweredAt:   relay.answeredAt,
-			Saved:        relay.answered.seals[group].Version,
-			HasSavedSeal: relay.answered.seals[group] != history.Seal{},
+			HasSeal:     slices.ContainsFunc(relay.byGroup[group], isDirectSeal),
+			HasVersions: relay.hasVersions,
+			AskedAt:     relay.answered.at,
+			AnsweredAt:  relay.answeredAt,
+			FirstHeard:  relay.firstHeard,
 		}
 	})
 	return all
@@ -242,7 +234,7 @@ func (n *Node) writeQuestion(now time.Duration, peer *replica.Peer, frame *wire.
 	n.testimonies.mu.Lock()
 	defer n.testimonies.mu.Unlock()
 	if relay := n.testimonies.byPeer[peer]; relay != nil && relay.wanted {
-		relay.wanted, relay.open = false, &question{at: now, seals: peer.SealsSent()}
+		relay.wanted, relay.open = false, &question{at: now}
 		frame.AsksForClaims = true
 	}
 }

@@ -33,7 +33,7 @@ func SumOfClaims(claims *wire.Claims) uint32 {
 	for _, list := range [][]*wire.Claim{claims.Claims, claims.Seals} {
 		sum = sum.add(uint64(len(list)))
 		for _, c := range list {
-			sum = sum.add(c.Term, c.Version, uint64(c.Group), uint64(c.Kind), c.Mac)
+			sum = sum.add(c.Term, c.Version, uint64(c.Group), uint64(c.Kind), c.Mac, c.Tag)
 		}
 	}
 	if claims.KeepsSeals {
@@ -54,7 +54,7 @@ func CheckClaims(claims *wire.Claims) error {
 func SumOfPosition(message *wire.Message) uint32 {
 	var sum wordSum
 	if p := message.Position; p != nil {
-		sum = sum.add(uint64(len(p.Ids))).add(p.Ids...).add(p.Afters...).add(p.Highest, p.Restamped)
+		sum = sum.add(uint64(len(p.Ids))).add(p.Ids...).add(p.Afters...).add(p.Highest, p.Restamped).add(p.Resumes...)
 		if p.Current {
 			sum = sum.add(1)
 		}

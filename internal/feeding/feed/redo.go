@@ -144,7 +144,7 @@ func (p *Partition) TakeRedo(dst []byte) (_ []byte, complete bool) {
 }
 
 func encodeHistory(rows *rowset.Set) *wire.RedoHistory {
-	encoded := &wire.RedoHistory{Restamped: uint64(rows.History.Restamped), Ceiling: uint64(rows.Ceiling())}
+	encoded := &wire.RedoHistory{Restamped: uint64(rows.History.Restamped), Ceiling: uint64(rows.Ceiling()), Resumes: rows.History.Resumes.Words()}
 	for _, term := range rows.History.Terms {
 		encoded.Ids = append(encoded.Ids, term.ID)
 		encoded.Afters = append(encoded.Afters, uint64(term.After))

@@ -46,7 +46,7 @@ func (p *Partition) Replay(encoded []byte, decoder *coding.Decoder) error {
 }
 
 func decodeHistory(encoded *wire.RedoHistory) history.History {
-	decoded := history.History{Restamped: row.Version(encoded.Restamped)}
+	decoded := history.History{Restamped: row.Version(encoded.Restamped), Resumes: history.ResumesOf(encoded.Resumes)}
 	for i, id := range encoded.Ids {
 		decoded.Terms = append(decoded.Terms, history.Term{ID: id, After: row.Version(encoded.Afters[i])})
 	}

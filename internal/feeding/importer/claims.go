@@ -105,7 +105,7 @@ func (n *Node) listClaims(now time.Duration) {
 			if earlier := highest[k]; earlier == nil {
 				highest[k], listed.Claims = claim, append(listed.Claims, claim)
 			} else if claim.Version > earlier.Version {
-				earlier.Version, earlier.Mac = claim.Version, claim.Mac
+				earlier.Version, earlier.Mac, earlier.Tag = claim.Version, claim.Mac, claim.Tag
 			}
 		}
 	}
@@ -165,7 +165,7 @@ func (n *Node) claimHooks() replica.PeerHooks {
 			defer c.mu.Unlock()
 			if list, asked := c.asked[peer]; asked && c.finished >= list {
 				delete(c.asked, peer)
-				frame.Claims, frame.AnswersForClaims, frame.SealsUnsaved = c.latest, true, peer.AskedWhileStuck()
+				frame.Claims, frame.AnswersForClaims = c.latest, true
 				c.sent[peer] = claimsSent{c.news, c.latest, turn.Now}
 				return
 			}

@@ -116,19 +116,6 @@ func (c *Conn) copies() int {
 // restingOnSeals are the fields that a relay may act on only once its seals are saved: any that can hold a version.
 var restingOnSeals = []protowire.Number{frameField("messages"), frameField("part")}
 
-var questionField = frameField("asks_for_claims")
-
-// AsksForClaims decodes only that field of a frame.
-func AsksForClaims(encoded []byte) bool {
-	for {
-		field, _, length := protowire.ConsumeField(encoded)
-		if length < 0 || field == questionField {
-			return length >= 0
-		}
-		encoded = encoded[length:]
-	}
-}
-
 func frameField(name protoreflect.Name) protowire.Number {
 	return new(wire.Frame).ProtoReflect().Descriptor().Fields().ByName(name).Number()
 }

@@ -27,7 +27,7 @@ func (in *Inbound) admit(now time.Duration, before history.Position, message *wi
 		in.Unsubscribe()
 		return sender, false, false
 	}
-	if c.awaitsQuarantine(withDrops(sender, message), before) {
+	if c.dropsOutrun(sender, before, message) || c.awaitsQuarantine(sender, before) {
 		in.Unsubscribe()
 		c.retryAt[in.Peer] = now + retryAfterQuarantine
 		return sender, false, false

@@ -181,7 +181,7 @@ func (in *Inbound) rejectDiverged(now time.Duration, senderIsCurrent bool) {
 }
 
 func encodePosition(position history.Position) *wire.Position {
-	encoded := &wire.Position{Restamped: uint64(position.Restamped)}
+	encoded := &wire.Position{Restamped: uint64(position.Restamped), Resumes: position.Resumes.Words()}
 	var previous row.Version
 	for _, term := range position.Terms {
 		encoded.Ids = append(encoded.Ids, term.ID)
@@ -195,7 +195,7 @@ func encodePosition(position history.Position) *wire.Position {
 // decodePosition returns the zero Position for one that is absent or malformed.
 func decodePosition(encoded *wire.Position) history.Position {
 	var position history.Position
-	if encoded == nil || len(encoded.Ids) != len(encoded.Afters) || len(encoded.Ids) > history.MaxTerms {
+	if encoded == nil || len(encoded.Ids) != len(encoded.Afters) || len(encoded.Ids) > history.MaxTerms || len(encoded.Resumes) > row.LastEra {
 		return position
 	}
 	var previous row.Version
@@ -204,5 +204,6 @@ func decodePosition(encoded *wire.Position) history.Position {
 		position.Terms = append(position.Terms, history.Term{ID: id, After: previous})
 	}
 	position.Highest, position.Restamped = previous+row.Version(encoded.Highest), row.Version(encoded.Restamped)
+	position.Resumes = history.ResumesOf(encoded.Resumes)
 	return position
 }

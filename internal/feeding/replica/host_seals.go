@@ -54,7 +54,7 @@ func (c *Copy) tickOlderSeal(now time.Duration) {
 
 func hostsClaim(seal history.Seal) *wire.Claim {
 	claim := EncodeClaim(seal.Claim)
-	claim.Kind, claim.Mac = wire.Claim_KIND_HOSTS, seal.MAC
+	claim.Kind, claim.Mac, claim.Tag = wire.Claim_KIND_HOSTS, seal.MAC, seal.Tag
 	return claim
 }
 

@@ -81,15 +81,15 @@ func (c *Copy) awaitsQuarantine(sender, own history.Position) bool {
 	return true
 }
 
-// withDrops returns the position that a message's effects come from. A relay passes a drop on before it has
-// the marks of the override that made it, and so cannot say whether that override's log has the receiver's rows.
-func withDrops(sender history.Position, message *wire.Message) history.Position {
+// dropsOutrun reports whether a message would take rows away by a drop of an era that neither its sender nor this copy has reached.
+// A relay passes a drop on before it has that era's marks. Until it has, it cannot say whether an override has lost this copy's rows.
+func (c *Copy) dropsOutrun(sender, own history.Position, message *wire.Message) bool {
 	for _, drop := range message.GetStart().GetDrops() {
-		if version := row.Version(drop.Version); version.Era() > max(sender.Highest, sender.Restamped).Era() {
-			return history.Position{History: history.History{Restamped: version}, Highest: version}
+		if row.Version(drop.Version).Era() > max(sender.Highest, sender.Restamped, own.Highest).Era() {
+			return c.Partition.Rows.Ceiling() != 0
 		}
 	}
-	return sender
+	return false
 }
 
 // AskToQuarantine is the origin's word that it lacks versions of a term. It takes the lock.

@@ -61,11 +61,10 @@ type Peer struct {
 	// Only Receive uses this.
 	dispatcher Dispatcher
 	// Only Next uses these.
-	scratch         feed.Scratch
-	catalogSent     *signedCatalog
-	nextReport      time.Duration
-	sealsSent       sealsSent
-	askedWhileStuck atomic.Bool
+	scratch     feed.Scratch
+	catalogSent *signedCatalog
+	nextReport  time.Duration
+	sealsSent   sealsSent
 	// returned has the catalogs that were handed up while the remote's was returnedTo.
 	returned   []*catalog.Catalog
 	returnedTo *catalog.Catalog

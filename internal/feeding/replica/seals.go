@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,7 +28,7 @@ const (
 	// Of news that no row or mark brings, a sender tells at once. It then rests for sealRest, or for long
 	// enough that seals of sealBytes take one part in sealsShare of the connection.
 	sealRest   = 250 * time.Millisecond
-	sealBytes  = 36
+	sealBytes  = 45
 	sealsShare = 200
 	// passedOnLasts is how long a passed-on seal keeps lower ones out. It may be false, and far too high.
 	passedOnLasts = time.Minute
@@ -156,21 +155,12 @@ func (n *Node) KeepSeals(now time.Duration, from *Peer, claims *wire.Claims) {
 // It must not run beside Receive.
 func (p *Peer) KeepSealsAhead(now time.Duration, frame []byte) (kept, mustWait bool) {
 	claims, mustWait := p.ClaimsIn(frame)
-	if mux.AsksForClaims(frame) {
-		// A cold start needs the answer even from a relay whose disk is stuck. Only a recall needs the seals saved.
-		stuck := p.node.SealsStuck()
-		p.askedWhileStuck.Store(stuck)
-		mustWait = mustWait || !stuck
-	}
 	if len(claims.GetSeals()) == 0 || feed.CheckClaims(claims) != nil {
 		return false, mustWait
 	}
 	p.node.KeepSeals(now, p, claims)
 	return true, mustWait
 }
-
-// AskedWhileStuck reports whether the peer's last question for claims was taken in without waiting for a save.
-func (p *Peer) AskedWhileStuck() bool { return p.askedWhileStuck.Load() }
 
 // SetSealsStuck says whether the node's driver cannot save its seals for now, and reports whether that is news.
 func (n *Node) SetSealsStuck(stuck bool) (changed bool) { return n.sealing.stuck.Swap(stuck) != stuck }
@@ -204,9 +194,6 @@ type sealsSent struct {
 	byGroup   map[int]history.Seal
 	restUntil time.Duration
 }
-
-// SealsSent returns the last seal of each group that the peer has been sent. Call it only while a frame is being written.
-func (p *Peer) SealsSent() map[int]history.Seal { return maps.Clone(p.sealsSent.byGroup) }
 
 // WriteSeals adds to a frame's header the seals that the peer has not had, unless the connection is resting.
 func (p *Peer) WriteSeals(turn mux.Turn, frame *wire.Frame, newest NewestSeals) {
@@ -261,11 +248,11 @@ func ClaimsOf(frame *wire.Frame) *wire.Claims {
 // EncodeSeal returns a seal as it is sent.
 func EncodeSeal(group int, seal history.Seal) *wire.Claim {
 	encoded := EncodeClaim(seal.Claim)
-	encoded.Group, encoded.Mac = uint32(group), seal.MAC
+	encoded.Group, encoded.Mac, encoded.Tag = uint32(group), seal.MAC, seal.Tag
 	return encoded
 }
 
 // DecodeSeal leaves the group to the caller.
 func DecodeSeal(encoded *wire.Claim) history.Seal {
-	return history.Seal{Claim: DecodeClaim(encoded), MAC: encoded.GetMac()}
+	return history.Seal{Claim: DecodeClaim(encoded), Tag: encoded.GetTag(), MAC: encoded.GetMac()}
 }

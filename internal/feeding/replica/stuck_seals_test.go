@@ -8,23 +8,15 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 )
 
-func TestARelayWhoseDiskIsStuckTakesAQuestionAtOnce(t *testing.T) {
-	peer := &Peer{node: &Node{}}
-	waits := func(frame *wire.Frame) bool {
+// A cold start needs the answer even from a relay whose disk is stuck.
+func TestAQuestionWaitsForNoSaveOfSeals(t *testing.T) {
+	for frame, want := range map[*wire.Frame]bool{{AsksForClaims: true}: false, {AsksForClaims: true, Messages: []*wire.Message{{}}}: true} {
 		encoded, err := proto.Marshal(frame)
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, mustWait := peer.KeepSealsAhead(0, encoded)
-		return mustWait
-	}
-	for _, stuck := range []bool{true, false} {
-		peer.node.SetSealsStuck(stuck)
-		if waits(&wire.Frame{AsksForClaims: true}) == stuck || peer.AskedWhileStuck() != stuck {
-			t.Errorf("stuck is %v: the question must either wait for a save, or be answered as unsaved", stuck)
-		}
-		if !waits(&wire.Frame{AsksForClaims: true, Messages: []*wire.Message{{}}}) {
-			t.Errorf("stuck is %v: messages do not wait", stuck)
+		if _, mustWait := (&Peer{node: &Node{}}).KeepSealsAhead(0, encoded); mustWait != want {
+			t.Errorf("%v waits: %v", frame, mustWait)
 		}
 	}
 }

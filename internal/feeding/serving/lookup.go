@@ -41,6 +41,14 @@ type view struct {
 	// id is the table that was last asked for, and table its rows, or nil if the copy has none.
 	id    row.Table
 	table *rowset.Table
+	// floor is the copy's, while it is locked.
+	floor row.Version
+}
+
+// floor returns the lowest version that clients may be shown; see history.Resumes. The lock must be held.
+func (c *Copy) floor() row.Version {
+	rows := c.Partition.Rows
+	return rows.History.Resumes.Floor(rows.Frontier)
 }
 
 // rowsOf is called under the copy's lock.
@@ -152,7 +160,9 @@ func (r *Reader) place(tableOf []row.Table, keys []row.Key) error {
 func (r *Reader) lock() {
 	slices.Sort(r.locked)
 	for _, p := range r.locked {
-		r.views[p].copy.RLock()
+		v := &r.views[p]
+		v.copy.RLock()
+		v.floor = v.copy.floor()
 	}
 }
 
@@ -191,7 +201,7 @@ func readTogether(views []*view, tableOf []row.Table, keys []row.Key, first int,
 			}
 		}
 		rows, key := v.copy.Partition.Rows, keys[first+i]
-		use := func(r row.Row) { found(first+i, r) }
+		use := func(r row.Row) { found(first+i, r.AtLeast(v.floor)) }
 		switch {
 		case slots[i] == store.NoSlot:
 		case tables[i].Holds(slots[i], key):
@@ -209,6 +219,7 @@ func readTogether(views []*view, tableOf []row.Table, keys []row.Key, first int,
 func (c *Copy) Scan(now func() time.Duration, id row.Table, from, last row.Key, limit int, found func(row.Row)) (next row.Key, more bool, expiry time.Duration, err error) {
 	c.RLock()
 	defer c.RUnlock()
-	next, more = c.ScanRows(id, from, last, limit, found)
+	floor := c.floor()
+	next, more = c.ScanRows(id, from, last, limit, func(r row.Row) { found(r.AtLeast(floor)) })
 	return next, more, c.expiry(), c.ready(now())
 }

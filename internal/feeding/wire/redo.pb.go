@@ -226,7 +226,8 @@ type RedoHistory struct {
 	Afters    []uint64 `protobuf:"varint,2,rep,packed,name=afters,proto3" json:"afters,omitempty"`
 	Restamped uint64   `protobuf:"varint,3,opt,name=restamped,proto3" json:"restamped,omitempty"`
 	// The copy's ceiling at the time.
-	Ceiling       uint64 `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Ceiling       uint64   `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Resumes       []uint64 `protobuf:"fixed64,5,rep,packed,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +290,13 @@ func (x *RedoHistory) GetCeiling() uint64 {
 	return 0
 }
 
+func (x *RedoHistory) GetResumes() []uint64 {
+	if x != nil {
+		return x.Resumes
+	}
+	return nil
+}
+
 var File_redo_proto protoreflect.FileDescriptor
 
 const file_redo_proto_rawDesc = "" +
@@ -308,12 +316,13 @@ const file_redo_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x01(\v2\x12.freshet.wire.RowsH\x00R\x04rows\x12+\n" +
 	"\x05layer\x18\x03 \x01(\v2\x13.freshet.wire.PieceH\x00R\x05layer\x12(\n" +
 	"\x04drop\x18\x04 \x01(\v2\x12.freshet.wire.DropH\x00R\x04dropB\b\n" +
-	"\x06change\"o\n" +
+	"\x06change\"\x89\x01\n" +
 	"\vRedoHistory\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x1c\n" +
 	"\trestamped\x18\x03 \x01(\x04R\trestamped\x12\x18\n" +
-	"\aceiling\x18\x04 \x01(\x04R\aceilingB3Z1github.com/larkfeed/freshet/internal/feeding/wireb\x06proto3"
+	"\aceiling\x18\x04 \x01(\x04R\aceiling\x12\x18\n" +
+	"\aresumes\x18\x05 \x03(\x06R\aresumesB3Z1github.com/larkfeed/freshet/internal/feeding/wireb\x06proto3"
 
 var (
 	file_redo_proto_rawDescOnce sync.Once

@@ -144,8 +144,6 @@ type Frame struct {
 	AsksForClaims bool `protobuf:"varint,161,opt,name=asks_for_claims,json=asksForClaims,proto3" json:"asks_for_claims,omitempty"`
 	// From a relay: `claims` is its answer to that.
 	AnswersForClaims bool `protobuf:"varint,162,opt,name=answers_for_claims,json=answersForClaims,proto3" json:"answers_for_claims,omitempty"`
-	// With that answer: the relay's disk is stuck, so it has not saved those seals.
-	SealsUnsaved bool `protobuf:"varint,163,opt,name=seals_unsaved,json=sealsUnsaved,proto3" json:"seals_unsaved,omitempty"`
 	// The next bytes of an encoded Frame with one message, which was too long for a thin connection; see mux/parts.go.
 	// Only for a node whose hello says that it joins parts.
 	Part []byte `protobuf:"bytes,170,opt,name=part,proto3" json:"part,omitempty"`
@@ -348,13 +346,6 @@ func (x *Frame) GetAnswersForClaims() bool {
 	return false
 }
 
-func (x *Frame) GetSealsUnsaved() bool {
-	if x != nil {
-		return x.SealsUnsaved
-	}
-	return false
-}
-
 func (x *Frame) GetPart() []byte {
 	if x != nil {
 		return x.Part
@@ -468,6 +459,7 @@ type Claim struct {
 	Region string `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
 	// In a seal; see replica/seals.go.
 	Mac           uint64 `protobuf:"fixed64,6,opt,name=mac,proto3" json:"mac,omitempty"`
+	Tag           uint64 `protobuf:"fixed64,7,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +532,13 @@ func (x *Claim) GetRegion() string {
 func (x *Claim) GetMac() uint64 {
 	if x != nil {
 		return x.Mac
+	}
+	return 0
+}
+
+func (x *Claim) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
 	}
 	return 0
 }
@@ -1650,7 +1649,9 @@ type Position struct {
 	Highest   uint64 `protobuf:"varint,3,opt,name=highest,proto3" json:"highest,omitempty"`
 	Restamped uint64 `protobuf:"varint,4,opt,name=restamped,proto3" json:"restamped,omitempty"`
 	// The sender has lately had marks, so its history is the one that the origin has now.
-	Current       bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	// The version of each of the log's resumes.
+	Resumes       []uint64 `protobuf:"fixed64,6,rep,packed,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1718,6 +1719,13 @@ func (x *Position) GetCurrent() bool {
 		return x.Current
 	}
 	return false
+}
+
+func (x *Position) GetResumes() []uint64 {
+	if x != nil {
+		return x.Resumes
+	}
+	return nil
 }
 
 type Subscribe struct {
@@ -4048,7 +4056,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ffreshet.wire\"\x8c\b\n" +
+	"wire.proto\x12\ffreshet.wire\"\xee\a\n" +
 	"\x05Frame\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x04R\x04ping\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x04R\x04echo\x12 \n" +
@@ -4076,24 +4084,24 @@ const file_wire_proto_rawDesc = "" +
 	"\bsublease\x18\x8d\x01 \x01(\v2\x16.freshet.wire.SubleaseR\bsublease\x12-\n" +
 	"\x06claims\x18\xa0\x01 \x01(\v2\x14.freshet.wire.ClaimsR\x06claims\x12'\n" +
 	"\x0fasks_for_claims\x18\xa1\x01 \x01(\bR\rasksForClaims\x12-\n" +
-	"\x12answers_for_claims\x18\xa2\x01 \x01(\bR\x10answersForClaims\x12$\n" +
-	"\rseals_unsaved\x18\xa3\x01 \x01(\bR\fsealsUnsaved\x12\x13\n" +
+	"\x12answers_for_claims\x18\xa2\x01 \x01(\bR\x10answersForClaims\x12\x13\n" +
 	"\x04part\x18\xaa\x01 \x01(\fR\x04part\x12\x1c\n" +
 	"\tlast_part\x18\xab\x01 \x01(\bR\blastPart\x12,\n" +
-	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocks\"\x99\x01\n" +
+	"\x06clocks\x18\t \x01(\v2\x14.freshet.wire.ClocksR\x06clocksJ\x06\b\xa3\x01\x10\xa4\x01\"\x99\x01\n" +
 	"\x06Clocks\x12\x17\n" +
 	"\aboot_us\x18\x01 \x01(\x03R\x06bootUs\x12\x17\n" +
 	"\awall_us\x18\x02 \x01(\x03R\x06wallUs\x12 \n" +
 	"\vcorrections\x18\x03 \x01(\x04R\vcorrections\x12\x17\n" +
 	"\alead_us\x18\x04 \x01(\x12R\x06leadUs\x12\"\n" +
-	"\rlead_slack_us\x18\x05 \x01(\x03R\vleadSlackUs\"\xbe\x02\n" +
+	"\rlead_slack_us\x18\x05 \x01(\x03R\vleadSlackUs\"\xd0\x02\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12,\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x18.freshet.wire.Claim.KindR\x04kind\x12\x16\n" +
 	"\x06region\x18\x05 \x01(\tR\x06region\x12\x10\n" +
-	"\x03mac\x18\x06 \x01(\x06R\x03mac\"\x98\x01\n" +
+	"\x03mac\x18\x06 \x01(\x06R\x03mac\x12\x10\n" +
+	"\x03tag\x18\a \x01(\x06R\x03tag\"\x98\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4200,13 +4208,14 @@ const file_wire_proto_rawDesc = "" +
 	"\rpartial_layer\x18Y \x01(\v2\x13.freshet.wire.PieceH\x00R\fpartialLayer\x124\n" +
 	"\bquestion\x18\x14 \x01(\v2\x16.freshet.wire.QuestionH\x00R\bquestion\x12.\n" +
 	"\x06answer\x18\x15 \x01(\v2\x14.freshet.wire.AnswerH\x00R\x06answerB\x06\n" +
-	"\x04bodyJ\x04\b(\x10)\"\x86\x01\n" +
+	"\x04bodyJ\x04\b(\x10)\"\xa0\x01\n" +
 	"\bPosition\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x18\n" +
 	"\ahighest\x18\x03 \x01(\x04R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x04 \x01(\x04R\trestamped\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\xee\x04\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
+	"\aresumes\x18\x06 \x03(\x06R\aresumes\"\xee\x04\n" +
 	"\tSubscribe\x12\x1a\n" +
 	"\bfrontier\x18\x01 \x01(\x04R\bfrontier\x12\x16\n" +
 	"\x06marked\x18\x02 \x01(\x04R\x06marked\x12\x16\n" +

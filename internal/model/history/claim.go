@@ -13,6 +13,8 @@ type Claim struct {
 // Seal is a claim in the origin's own words. Only a member of the group can make its MAC, or check it.
 type Seal struct {
 	Claim
+	// Tag tells two futures of the term apart; see package lineage. The MAC covers it. It is zero in older seals.
+	Tag uint64 `json:",omitempty"`
 	// MAC is zero if the group had no key yet.
 	MAC uint64
 }

@@ -20,7 +20,7 @@ import (
 // MaxTerms is how many terms a history keeps. A copy that has missed more cannot be judged, and is not fed until an override.
 const MaxTerms = 4096
 
-// Term is a leader's term that has issued versions. An override begins one too. The zero Term is an unknown one.
+// Term is a leader's term that has issued versions. An override or a resume begins one too. The zero Term is an unknown one.
 type Term struct {
 	ID uint64
 	// After is the group's last version before the term began.
@@ -34,6 +34,8 @@ type History struct {
 	Terms []Term `json:",omitempty"`
 	// Restamped is the version of the log's last override, or zero.
 	Restamped row.Version `json:",omitempty"`
+	// Resumes outlast their terms.
+	Resumes Resumes `json:",omitempty"`
 }
 
 // Begin returns the history with one more term.
@@ -58,6 +60,7 @@ func (h History) Join(later History) History {
 			later.Terms = newest(slices.Concat(h.Terms[:at], later.Terms))
 		}
 	}
+	later.Resumes = later.Resumes.withThoseBefore(later.Restamped, h.Resumes)
 	return later
 }
 

@@ -10,11 +10,14 @@ func (s Sum) With(a, b uint64) Sum {
 	return Sum(bits.RotateLeft64(uint64(s), 29) + a*0x9e3779b97f4a7c15 + b*0xc2b2ae3d27d4eb4f)
 }
 
-// Sum covers the terms and the last override, and one more word that the caller keeps beside them.
+// Sum covers the terms, the resumes and the last override, and one more word that the caller keeps beside them.
 func (h History) Sum(beside uint64) Sum {
 	sum := Sum(0).With(uint64(h.Restamped), beside)
 	for _, term := range h.Terms {
 		sum = sum.With(term.ID, uint64(term.After))
+	}
+	for _, resume := range h.Resumes {
+		sum = sum.With(uint64(resume.Get()), 0)
 	}
 	return sum
 }

@@ -39,8 +39,7 @@ func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.Re
 		return nil, invalid(fmt.Errorf("release: %q is no release's name", request.Release))
 	}
 	number, through := int(request.Group), row.Version(request.Through)
-	query := undo.Query{Point: undo.PointAt(request.To.AsTime(), through), Through: through}
-	query.After = max(row.Version(request.After), query.Point-1)
+	query := undo.Query{Point: row.Version(request.Point), Through: through}
 	for _, id := range request.Tables {
 		query.Tables = append(query.Tables, row.Table(id))
 	}
@@ -56,6 +55,7 @@ func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.Re
 		if err := o.time.checkRestorePoint(request.To.AsTime()); err != nil {
 			return nil, err
 		}
+		query.Point = o.ledgers[number].PointAt(request.To.AsTime(), through)
 		whole, err := view.Query(query.Point, through, query.Tables)
 		if err != nil {
 			return nil, asStatus(err)
@@ -63,11 +63,12 @@ func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.Re
 		query.Terms = whole.Terms
 		source = s.source(ctx, number, undo.Pin{}, request.TrustOneCopy)
 	}
+	query.After = max(row.Version(request.After), query.Point-1)
 	if query.After >= through {
-		return &freshetv1.ReadHistoryResponse{Through: request.Through}, nil
+		return &freshetv1.ReadHistoryResponse{Through: request.Through, Point: uint64(query.Point)}, nil
 	}
 	page, err := source(query)
-	return &freshetv1.ReadHistoryResponse{Runs: page.Runs, Through: uint64(page.Through)}, asStatus(err)
+	return &freshetv1.ReadHistoryResponse{Runs: page.Runs, Through: uint64(page.Through), Point: uint64(query.Point)}, asStatus(err)
 }
 
 // ownSource reads this node's log of a group. A pin with no ID is none.
@@ -162,7 +163,7 @@ func (s *rollbackService) readFrom(ctx context.Context, node config.Node, number
 	}
 	request := &freshetv1.ReadHistoryRequest{
 		Group: uint32(number), To: timestamppb.New(query.Point.Time()), After: uint64(query.After), Through: uint64(query.Through), LocalOnly: true,
-		Release: pin.Release, RollbackId: pin.ID,
+		Point: uint64(query.Point), Release: pin.Release, RollbackId: pin.ID,
 	}
 	for _, table := range query.Tables {
 		request.Tables = append(request.Tables, uint64(table))

@@ -75,6 +75,6 @@ func (t *lossTimer) lasted(now time.Duration, known *catalog.Catalog, lost []*ca
 
 // mayBeginRescue reports whether a lost completion, if any, has been followed by no override. The relay that has
 // returned it is then about to show that it is ahead, and `freshet reopen` will hold the record against the rows.
-func (t *lossTimer) mayBeginRescue(now time.Duration, completion, newest row.Version) bool {
-	return completion != 0 && completion.Era() >= newest.Era() && now-t.since < voidAfter
+func (t *lossTimer) mayBeginRescue(now time.Duration, completion, override row.Version) bool {
+	return completion != 0 && completion.Era() >= override.Era() && now-t.since < voidAfter
 }

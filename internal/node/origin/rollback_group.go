@@ -65,7 +65,7 @@ func (s *rollbackService) examineHistory(ctx context.Context, view ledger.View, 
 	}
 	response.Version = taken
 	newest := row.Version(taken)
-	query, err := view.Query(undo.PointAt(request.To.AsTime(), newest), newest, o.ledgers[number].TablesOf(request.Release))
+	query, err := view.Query(o.ledgers[number].PointAt(request.To.AsTime(), newest), newest, o.ledgers[number].TablesOf(request.Release))
 	if err != nil {
 		return err
 	}

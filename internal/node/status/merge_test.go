@@ -129,7 +129,6 @@ func TestEachProblemHasItsOwnWarning(t *testing.T) {
 		"region_silent":                 func(s *scene) { s.relays = nil },
 		"no_leader origin_down":         func(s *scene) { s.origins = slices.Delete(s.origins, 1, 2) },
 		"origin_unchecked":              func(s *scene) { s.origins[0].Groups[0].AbsentRelays = []string{"europe-1"} },
-		"relay_unfed":                   func(s *scene) { s.origins[0].Groups[0].UnfedRelays = []string{"europe-1"} },
 		"member_waiting":                func(s *scene) { s.origins[0].Groups[0].Waiting = "catching up" },
 		"origin_closed":                 func(s *scene) { s.origins[0].Groups[0].Closed = true },
 		"origin_rows_aside":             func(s *scene) { s.origins[0].Groups[0].Quarantined = []string{"in a folder"} },

@@ -13,7 +13,7 @@ import (
 
 // An override reaches each copy in its own time, and the copy quarantines its lost rows only then. An operator
 // must not salvage and delete those folders before. A copy takes no version of the override's era until its rows
-// are safe, so one whose highest version is of an earlier era than its group's may have more to quarantine.
+// are safe, so one whose highest version is of an earlier era than the override may have more to quarantine.
 
 var (
 	overrideUnfinished = problem{"override_unfinished", warning}
@@ -85,14 +85,18 @@ func (r knownHosts) lowerEras(now time.Duration, own eras, groups int) eras {
 	return own
 }
 
-// warnOfUnfinishedOverride needs the groups' status.
 func (m *merger) warnOfUnfinishedOverride(relay *report.Relay) {
-	closed := m.closedGroups()
+	closed, overridden := m.closedGroups(), map[int]row.Version{}
+	for _, origin := range m.origins {
+		for _, group := range origin.Groups {
+			overridden[int(group.Group)] = max(overridden[int(group.Group)], row.Version(group.Overridden))
+		}
+	}
 	for number, seen := range relay.GetEras() {
 		if slices.Contains(closed, number) {
 			continue // nobody can follow that override yet
 		}
-		if number < len(m.status.Groups) && seen != 0 && uint64(seen) <= row.Version(m.status.Groups[number].Version).Era() {
+		if seen != 0 && uint64(seen) <= overridden[number].Era() {
 			m.warn(overrideUnfinished, relay.Sender.GetName(),
 				"it or one of its hosts has yet to follow the last override, and may have more rows to save: wait before you salvage or delete any")
 			return

@@ -59,7 +59,11 @@ const (
 	// KindWitness is followed by a lineage.Witness, as JSON. It takes no version.
 	KindWitness = 16
 	// KindKey is followed by a lineage.Key. It takes no version.
-	KindKey = 41
+	KindKey = 121
+	// KindOldKey is KindKey in the logs of software that made short seals with that key.
+	KindOldKey = 41
+	// KindResume is followed by 8 bytes each: the wall clock in seconds, and a term's id. It takes the first version of a new era.
+	KindResume = 120
 	// KindRegister is followed by a list of lineage.Transition, as JSON. It takes a version if it recalls a relay.
 	KindRegister = 60
 )

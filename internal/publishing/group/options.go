@@ -169,7 +169,7 @@ type Image interface {
 // Landmark names a machine's state. A machine remembers its own for far longer than the log has their entries.
 type Landmark struct {
 	Version uint64
-	Tag     uint16
+	Tag     uint64
 }
 
 // Condition is a machine's account of itself.

@@ -72,7 +72,7 @@ func (l *Ledger) override(now time.Duration, body []byte) (uint64, error) {
 	for version.Era() <= era {
 		version = version.NextEra(wall)
 	}
-	l.keepHistory(history.History{Terms: l.history.Terms, Restamped: version}, l.nextTerm)
+	l.keepHistory(history.History{Terms: l.history.Terms, Restamped: version, Resumes: l.history.Resumes}, l.nextTerm)
 	if !l.issue(version) {
 		return 0, group.ErrNotLeader
 	}

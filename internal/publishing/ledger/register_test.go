@@ -58,7 +58,7 @@ func TestAnImageKeepsTheRegisterEvenIfItIsEmpty(t *testing.T) {
 			lineage.Transition{Relay: "blank", To: lineage.Active},
 			lineage.Transition{Relay: "unlisted", To: lineage.Active},
 			lineage.Transition{Relay: "dead", To: lineage.Suspended},
-		)}, []string{"blank", "unlisted"}},
+		)}, []string{"blank", "dead", "unlisted"}},
 	} {
 		f := newSealingLeader(t)
 		f.applyAll(test.log...)
@@ -84,7 +84,7 @@ func TestFoldersFromBeforeThereWereSealsWitnessByTheirRows(t *testing.T) {
 func TestOnlyANewOverrideEndsAColdStartAndOnlyOnceItIsApplied(t *testing.T) {
 	f, _ := newLeader(t)
 	f.Refusals().SetWitnessed(false)
-	f.Refusals().ExpectOverride(4)
+	f.Refusals().EndColdStartWith(4)
 	f.applyAll(OverrideEntry(noon, 2, 0))
 	if !errors.Is(f.Held(), lineage.ErrColdStart) {
 		t.Error("an override that was replayed has ended it")

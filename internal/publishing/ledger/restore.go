@@ -210,7 +210,7 @@ func (l *Ledger) applyRestore(now time.Duration, body []byte) error {
 	}
 	next := l.currentRollbacks()
 	stop := next.Stops[step.Release]
-	if stop.ID != step.ID || stop.Steps != step.Steps || stop.At.Era() != l.version.Era() {
+	if stop.ID != step.ID || stop.Steps != step.Steps || stop.At < l.history.Restamped {
 		return ErrSuperseded
 	}
 	for _, part := range publishes {

@@ -81,6 +81,8 @@ type Stop struct {
 	Resumed bool
 	// At is the group's last version before the Stop. The changes from the restore point up to Undone have been undone.
 	At, Undone row.Version
+	// Resumes counts the group's resumes between the restore point and At, each of which began an era.
+	Resumes uint64 `json:",omitempty"`
 	// Recalled is how far the first pass has got; see restore.go.
 	Recalled row.Version
 	// Steps counts the entries that have restored rows, and Counts their rows.
@@ -89,7 +91,9 @@ type Stop struct {
 }
 
 // Point returns the restore point as a version.
-func (s Stop) Point() row.Version { return undo.PointAt(time.Unix(s.To, 0), s.At) }
+func (s Stop) Point() row.Version {
+	return undo.PointAt(time.Unix(s.To, 0), s.At.InEra(s.At.Era()-s.Resumes))
+}
 
 // Finished reports whether the group has no more rows to restore.
 func (s Stop) Finished() bool { return s.Resumed || s.Undone >= s.At }
@@ -189,6 +193,7 @@ func (l *Ledger) applyStop(body []byte) error {
 		return nil
 	}
 	stop.At = l.version
+	stop.Resumes = stop.At.Era() - l.history.EraAt(time.Unix(stop.To, 0), stop.At)
 	stop.Undone = stop.Point() - 1
 	stop.Recalled = stop.Undone
 	next.Stops = with(next.Stops, stop.Release, stop)

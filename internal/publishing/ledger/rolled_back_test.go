@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/replica"
 	"github.com/larkfeed/freshet/internal/feeding/serving"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
@@ -15,7 +16,6 @@ import (
 	"github.com/larkfeed/freshet/internal/publishing/batch"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // The origin's running machines are rolled back while the region is away, so no term begins. Their clocks are right, so the log has a gap.
@@ -76,7 +76,7 @@ func TestMembersOfOneFutureTakeEachOthersSeals(t *testing.T) {
 	first := newSealingLeader(t)
 	loaded, upgraded := first.restored(first.backUp()), first.restored(first.backUp())
 	saved := upgraded.refusals.Save()
-	saved.Tags, saved.Hash = nil, 0
+	saved.RunTags, saved.VersionTags, saved.Hash = nil, nil, 0
 	upgraded.refusals.Load(upgraded.history.At(upgraded.version), saved)
 	members := []fixture{first, loaded, upgraded}
 	for i := range 8 {
@@ -141,10 +141,64 @@ func TestALossIsSeenThoughItEndsInTheSecondOfTheSnapshot(t *testing.T) {
 }
 
 func TestALossInTheSecondOfTheSnapshotIsSeenThoughItsRelayReturnsLate(t *testing.T) {
-	if knownbug.StillFails(t, "the loss is not seen") {
-		return
-	}
 	loseAPublishOfTheSnapshotsSecond(t, 33_000)
+}
+
+// The relay is away while the group issues more versions than it keeps tags for, changes its leader, and is restarted.
+func TestALossInTheSecondOfTheSnapshotIsSeenAfterALongAbsence(t *testing.T) {
+	lost := newSealingLeader(t)
+	lost.applyAll(registerEntry(lineage.Transition{Relay: "relay", To: lineage.Active}))
+	kept, second := lost.restored(lost.backUp()), lost.version.Time()
+	lost.applyAll(SalvageEntry(second, 1))
+	kept.applyAll(SalvageEntry(second, 2))
+	sound := kept.seal(wire.Claim_KIND_SEALED)
+	kept.trainWithoutTheRelay(second)
+	for seal, isLost := range map[*wire.Claim]bool{sound: false, lost.seal(wire.Claim_KIND_SEALED): true} {
+		f := kept.restored(kept.backUp())
+		f.hearOfSeals(time.Hour, "relay", seal)
+		f.expectHalted(2*time.Hour, isLost)
+	}
+	if kept := len(kept.refusals.Save().VersionTags) / 5; kept > 130_000 {
+		t.Errorf("the group keeps %d tags of 300,000", kept)
+	}
+}
+
+// trainWithoutTheRelay issues 1,000 versions a second for 5 minutes. Its first leaders do not last long enough to suspend a relay.
+func (f fixture) trainWithoutTheRelay(from time.Time) {
+	for elapsed := time.Second; elapsed <= 5*time.Minute; elapsed += time.Second {
+		if elapsed <= 50*time.Second && elapsed%(10*time.Second) == 0 {
+			f.SetLeading(true)
+			f.applyAll(TermEntry(uint64(elapsed) | 1))
+		}
+		f.Refusals().Advance(elapsed, lineage.Relays{Regions: map[string]string{"relay": "east"}})
+		f.applyAll(f.Poll(elapsed).Notes...)
+		for range 1000 {
+			f.applyAll(SalvageEntry(from.Add(elapsed), 2))
+		}
+	}
+}
+
+// In the lost future a relay comes back from a long absence, is given one seal, and goes again, all in the second of the snapshot.
+func TestALossIsSeenThoughItsRelayWasBackOnlyInTheSecondOfTheSnapshot(t *testing.T) {
+	lost, relay := newSealingLeader(t), replica.Identity{Name: "relay", Site: "east"}
+	lost.applyAll(registerEntry(lineage.Transition{Relay: "relay", To: lineage.Suspended}))
+	lost.applyAll(SalvageEntry(noon.Add(time.Minute), 1))
+	kept, second := lost.restored(lost.backUp()), lost.version.Time()
+	lost.applyAll(SalvageEntry(second, 1))
+	if lost.Refusals().SealFor(relay, 0) != (history.Seal{}) {
+		t.Fatal("a suspended relay is given a seal")
+	}
+	lost.Refusals().Advance(time.Second, lineage.Relays{Regions: map[string]string{"relay": "east"}, Connected: map[string]exporter.Testifier{"relay": {}}})
+	lost.applyAll(lost.Poll(time.Second).Notes...)
+	seal := replica.EncodeSeal(0, lost.Refusals().SealFor(relay, 0))
+	seal.Kind = wire.Claim_KIND_SEALED
+
+	for range 10 {
+		kept.applyAll(SalvageEntry(second, 2))
+	}
+	kept.trainWithoutTheRelay(second)
+	kept.hearOfSeals(time.Hour, "relay", seal)
+	kept.expectHalted(2*time.Hour, true)
 }
 
 func loseAPublishOfTheSnapshotsSecond(t *testing.T, versionsBeforeTheRelayReturns int) {

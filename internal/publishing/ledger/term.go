@@ -68,7 +68,7 @@ func (l *Ledger) nameTerm(body []byte) error {
 func (l *Ledger) issue(version row.Version) bool {
 	if l.nextTerm != 0 {
 		term := history.Term{ID: l.nextTerm, After: l.version}
-		if c := l.changes; followsRestart(term) && version.Era() == l.version.Era() {
+		if c := l.changes; followsRestart(term) && version != l.history.Restamped {
 			c.Survived = c.Survived.afterRestart(l.version, version)
 			l.setChanges(c)
 		}

@@ -26,6 +26,8 @@ type sealedRegion struct {
 	links [][2]*replica.Peer
 	// bytesPerSecond is the leader's share of the link.
 	bytesPerSecond float64
+	// startsCold has each new leader begin with a cold start, as one does whose whole group has restarted.
+	startsCold bool
 }
 
 func newSealedRegion(t *testing.T, bytesPerSecond float64) *sealedRegion {
@@ -75,6 +77,7 @@ func (s *sealedRegion) lead(log [][]byte, seals bool) {
 	for _, data := range log {
 		s.commit(data)
 	}
+	s.ledger.Refusals().SetWitnessed(!s.startsCold)
 	s.ledger.SetLeading(true)
 	s.elect()
 	s.step() // so that the relays have something to say
@@ -154,6 +157,7 @@ func TestStoredMarksWithoutSealsHaltARestoredGroup(t *testing.T) {
 	s.publishAndFeed(2)
 	s.pass(2 * time.Second)
 	s.recallUnsealed()
+	s.startsCold = true
 	s.expectHaltedOn(backup)
 }
 

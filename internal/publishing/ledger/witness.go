@@ -30,8 +30,8 @@ func (l *Ledger) applyRegister(now time.Duration, body []byte) error {
 	if json.Unmarshal(body, &transitions) != nil {
 		return entry.ErrMalformed
 	}
-	if lineage.TakesVersion(transitions) {
-		if !l.issue(l.version + 1) {
+	if version := lineage.VersionFor(transitions, l.version); version != 0 {
+		if !l.issue(version) {
 			return group.ErrNotLeader
 		}
 		_ = l.writeRows(now, publish{Publish: entry.Publish{Flags: entry.Bulk}}, l.version) // it compares no rows, and so cannot fail

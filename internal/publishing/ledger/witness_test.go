@@ -14,7 +14,6 @@ import (
 	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
 	"github.com/larkfeed/freshet/internal/publishing/lineage"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // newLeader returns a leader in term 1, and the one version that it has issued.
@@ -172,9 +171,6 @@ func TestNoNumberOfRelaysHaltsAGroupInServiceWithoutASeal(t *testing.T) {
 
 // The relays have just shown good seals, so their folders are not from before there were any.
 func TestNoNumberOfRelaysHaltsAnIdleGroupWithoutASeal(t *testing.T) {
-	if knownbug.StillFails(t, "halted is the origin is behind") {
-		return
-	}
 	earlier := newSealingLeader(t)
 	good, forged := earlier.seal(wire.Claim_KIND_SEALED), earlier.seal(wire.Claim_KIND_SEALED)
 	forged.Version++
@@ -188,6 +184,7 @@ func TestNoNumberOfRelaysHaltsAnIdleGroupWithoutASeal(t *testing.T) {
 
 func TestHearsayHaltsABackupFromBeforeThereWereSeals(t *testing.T) {
 	f, version := newLeader(t)
+	f.Refusals().SetWitnessed(false) // as it is after any restore
 	f.OfferKey(lineage.Key{2})
 	f.Confirm(1)
 	f.applyAll(f.Poll(1).Notes...)
@@ -205,4 +202,16 @@ func TestAMemberThatMayFeedNobodySendsNoSeal(t *testing.T) {
 	if f.SetUnverified(true); f.seal(0).Version != 0 {
 		t.Error("a leader whose rows are in doubt seals them")
 	}
+}
+
+// It has had no publish since the upgrade.
+func TestAGroupFromBeforeSealsGetsAKeyOnceItIsWitnessed(t *testing.T) {
+	f, version := newLeader(t)
+	f.OfferKey(lineage.Key{2})
+	f.Confirm(1)
+	f.applyAll(f.Poll(1).Notes...)
+	for _, relay := range []string{"first", "second"} {
+		f.hear(time.Second, relay, &wire.Claim{Kind: wire.Claim_KIND_KNOWN, Term: 1, Version: version + 1})
+	}
+	f.expectHalted(time.Minute, false)
 }

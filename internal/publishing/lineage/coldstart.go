@@ -10,6 +10,7 @@ import (
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
 	"github.com/larkfeed/freshet/internal/feeding/wire"
+	"github.com/larkfeed/freshet/internal/model/row"
 )
 
 // A cold start is a restart of two or all of a group's members together. Nothing on their disks can tell
@@ -20,8 +21,9 @@ import (
 // So every version that any region has had is known to some relay that the origin fed. If all of those report
 // from folders that have their seals, and none is ahead of the log, then no host has served anything that the log lacks.
 //
-// One that is dead, or has lost its folder, may be the only one that knew. The group does without
-// it only if the origin had provably stopped feeding it; see register.go.
+// One that is dead, or has lost its folder, may be the only one that knew, however long the log has had it as absent:
+// the log may be a backup. Only an operator can do without it. A resume then begins a new era, so that hosts
+// go forward even if the operator is wrong; see history.History.Resumes.
 
 // StartState is how far a member has got since its group's last cold start.
 type StartState uint8
@@ -35,6 +37,9 @@ const (
 	AwaitingRelays
 )
 
+// answerWithin is how long a connected relay may take to answer before it counts as absent.
+const answerWithin = 10 * time.Second
+
 // ErrColdStart says why a group takes no publish.
 var ErrColdStart = errors.New("the origin has restarted, and only its relays can show that it is not on a backup")
 
@@ -45,8 +50,8 @@ type coldStart struct {
 	// An earlier report does not count: a member that was cut off,
 	// and kept running, still has what the relays said before the other two went on without it.
 	askedAt time.Duration
-	// overrideTerm is the id of the term that this member's last override begins, or zero.
-	overrideTerm uint64
+	// endingTerm is the id of the term that this member's last override or resume begins, or zero.
+	endingTerm uint64
 	// wait and allJudged are from the last survey.
 	wait      Wait
 	allJudged bool
@@ -120,12 +125,12 @@ func (l *Refusals) SetLeading(leading bool) {
 	}
 }
 
-// ExpectOverride has a cold start end when the override that begins this term is applied, and no sooner: until
-// then the rows have their old versions. An override that is only replayed from the disk ends nothing.
-func (l *Refusals) ExpectOverride(term uint64) {
+// EndColdStartWith has a cold start end when the override or resume that begins this term is applied, and no sooner:
+// until then the rows have their old versions. One that is only replayed from the disk ends nothing.
+func (l *Refusals) EndColdStartWith(term uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.start.overrideTerm = term
+	l.start.endingTerm = term
 }
 
 // ColdStart returns the member's state, and whom it waits for.
@@ -154,7 +159,8 @@ func (l *Refusals) Advance(now time.Duration, relays Relays) (askSince time.Dura
 	defer l.mu.Unlock()
 	start := &l.start
 	if start.state == Witnessed {
-		return l.keepRegister(now, relays)
+		l.keepRegister(now, relays)
+		return 0
 	}
 	if start.state == AwaitingLeader && start.leading {
 		start.state, start.askedAt = AwaitingRelays, now
@@ -184,10 +190,9 @@ func (l *Refusals) survey(now time.Duration, relays Relays) (wait Wait, allJudge
 		answered := relay.AskedAt >= l.start.askedAt
 		judged := answered && relay.AnsweredAt < l.reviewed
 		switch {
-		case l.register[name].State == Suspended:
-		case !connected, !answered && now-l.start.askedAt >= stuckAfter:
+		case !connected, !answered && now-l.start.askedAt >= answerWithin:
 			wait.Absent = append(wait.Absent, name)
-		case answered && l.mayHaveLostSeals(name, relay):
+		case answered && l.mayHaveLostSeals(relay):
 			wait.Emptied = append(wait.Emptied, name)
 			allJudged = allJudged && judged
 		case !judged:
@@ -201,13 +206,11 @@ func (l *Refusals) survey(now time.Duration, relays Relays) (wait Wait, allJudge
 }
 
 // mayHaveLostSeals reports whether a relay's folder may have been emptied or damaged. That the log has never seen
-// the relay proves nothing: the log may be a backup from before the relay first connected.
-func (l *Refusals) mayHaveLostSeals(name string, relay exporter.Testifier) bool {
+// the relay, or has no version, proves nothing: it may be a backup from the cluster's first seconds.
+func (l *Refusals) mayHaveLostSeals(relay exporter.Testifier) bool {
 	switch {
 	case relay.HasSeal:
 		return false
-	case l.past.position.Highest == 0:
-		return l.register[name].Sealed // otherwise the cluster is still being set up
 	case l.register == nil && len(l.keys) == 0:
 		return !relay.HasVersions // the folders are from before there were seals
 	}
@@ -237,12 +240,15 @@ func (l *Refusals) contradicting() []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// ErrNotLeading is Resume's answer while a member does not lead, or is still hearing the relays that are in reach.
+// lastEraOfResumes leaves the last eras to overrides, without which a group might never go on.
+const lastEraOfResumes = row.LastEra - 100
+
+// ErrNotLeading is MayResume's answer while a member does not lead, or is still hearing the relays that are in reach.
 var ErrNotLeading = errors.New("this member does not lead its group yet")
 
-// Resume is the operator's word that the group is on its newest disks. It returns the relays whose word it stands in for.
-// It fails if a relay says otherwise. A dry run changes nothing.
-func (l *Refusals) Resume(dryRun bool) (without []string, _ error) {
+// MayResume returns the relays whose word an operator's would stand in for. With none, the group needs no resume.
+// It fails if a relay says that the group is not on its newest disks.
+func (l *Refusals) MayResume() (without []string, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.start.state == Witnessed && l.start.leading {
@@ -254,20 +260,19 @@ func (l *Refusals) Resume(dryRun bool) (without []string, _ error) {
 	if ahead := l.contradicting(); len(ahead) > 0 {
 		return nil, fmt.Errorf("the origin is not on its newest disks. %v", Wait{Ahead: ahead})
 	}
-	if !dryRun {
-		l.start.state = Witnessed
+	if l.past.position.Highest.Era() >= lastEraOfResumes {
+		return nil, errors.New("its versions have no room for another resume: run `freshet override --accept-data-loss`, " +
+			"and then move to a new cluster with `freshet export` and `freshet import`")
 	}
 	return l.start.wait.Relays(), nil
 }
 
 // Needed names the registered relays whose word a cold start needs. It returns none for a group that is witnessed.
-func (l *Refusals) Needed() (names []string) {
+func (l *Refusals) Needed() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for name, entry := range l.register {
-		if l.start.state != Witnessed && entry.State != Suspended {
-			names = append(names, name)
-		}
+	if l.start.state == Witnessed {
+		return nil
 	}
-	return names
+	return slices.Collect(maps.Keys(l.register))
 }

@@ -48,7 +48,7 @@ func TestAColdStartLastsWhileAnyoneIsAheadEvenWithoutASeal(t *testing.T) {
 			if (state == Witnessed) != (c.ahead == nil) || !slices.Equal(wait.Ahead, c.ahead) {
 				t.Errorf("the state is %v, and %v are ahead", state, wait.Ahead)
 			}
-			if _, err := l.Resume(false); (err == nil) != (c.ahead == nil) {
+			if _, err := l.MayResume(); (err == nil) != (c.ahead == nil) {
 				t.Errorf("a resume gives %v", err)
 			}
 		})
@@ -57,9 +57,6 @@ func TestAColdStartLastsWhileAnyoneIsAheadEvenWithoutASeal(t *testing.T) {
 
 // The log is a backup from the cluster's first seconds, before the relay had saved a seal. The relay has lost its folder since.
 func TestAnEmptiedRelayIsNoWitnessToALogFromBeforeItsFirstSeal(t *testing.T) {
-	if knownbug.StillFails(t, "the cold start has ended") {
-		return
-	}
 	var l Refusals
 	l.Load(history.Position{}, Saved{Keys: []Key{{1}}, Register: map[string]Registration{"relay": {State: Active}}})
 	l.SetWitnessed(false)
@@ -101,4 +98,38 @@ func TestAColdStartOutlastsTheDeathOfOneRelayInFour(t *testing.T) {
 	if err := l.Unwitnessed(); err != nil {
 		t.Errorf("after a minute: %v", err)
 	}
+}
+
+// The log may be a backup from before the relay came back, and was the only one to be fed.
+func TestAColdStartWaitsForARelayThatTheLogHasAsSuspended(t *testing.T) {
+	l := coldLeaderAt(50)
+	if _, wait := l.ColdStart(); !slices.Equal(wait.Absent, []string{"away"}) {
+		t.Errorf("it waits for %+v", wait)
+	}
+}
+
+func TestResumesLeaveTheLastErasToOverrides(t *testing.T) {
+	for era, mayResume := range map[uint64]bool{row.LastEra - 101: true, row.LastEra - 100: false} {
+		if _, err := coldLeaderAt(row.Version(50).InEra(era)).MayResume(); (err == nil) != mayResume {
+			t.Errorf("in era %d a resume gives %v", era, err)
+		}
+	}
+}
+
+// coldLeaderAt has heard every relay but one, which its log has as suspended.
+func coldLeaderAt(version row.Version) *Refusals {
+	var l Refusals
+	l.Load(history.Position{}, Saved{Keys: []Key{{1}}, Register: map[string]Registration{"relay": {State: Active}, "away": {State: Suspended}}})
+	l.Issue(history.History{}.Begin(history.Term{ID: 3}), version, 0)
+	l.SetWitnessed(false)
+	l.SetLeading(true)
+	relays := Relays{
+		Regions:   map[string]string{"relay": "europe", "away": "europe"},
+		Connected: map[string]exporter.Testifier{"relay": {HasSeal: true, AskedAt: time.Second, AnsweredAt: 2 * time.Second}},
+	}
+	l.Advance(time.Second, relays)
+	l.Confirm(version, 3*time.Second)
+	l.Review(3*time.Second, nil)
+	l.Advance(time.Hour, relays)
+	return &l
 }

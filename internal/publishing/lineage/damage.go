@@ -3,6 +3,8 @@ package lineage
 import (
 	"encoding/binary"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larkfeed/freshet/internal/model/history"
 )
 
@@ -49,8 +51,8 @@ func (s Saved) Sum(position history.Position) history.Sum {
 	for _, number := range s.Runs {
 		sum = sum.With(number, 0)
 	}
-	for _, tag := range s.Tags {
+	for _, tag := range s.RunTags {
 		sum = sum.With(uint64(tag), 0)
 	}
-	return sum.With(s.Hash, 0)
+	return sum.With(s.Hash, xxh3.Hash(s.VersionTags))
 }

@@ -3,9 +3,8 @@ package lineage
 // Machines that are rolled back while they run, clocks and all, go on in their term and issue the lost versions
 // again. The term then has two *futures*, which neither its id nor its versions tell apart. Their entries do.
 //
-// So a member keeps a hash of its term's entries, and each run of versions has a tag: 16 bits of that hash as the run began.
-// A run begins with each second that has a version. Seals carry their version's tag, and members show each other their newest.
-// Futures therefore differ from the first second after the snapshot on, but for one chance in 65,536. For that second itself, see recent.go.
+// So a member keeps a hash of its term's entries. A seal carries its version's Tag, which is taken from that hash,
+// and members show each other their newest.
 //
 // Relays, hosts and salvages go by terms alone. So the override that follows gives the term another id; see ForkedTerm.
 
@@ -19,10 +18,25 @@ import (
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
-// Tag tells the futures of a term apart. Zero is unknown, and contradicts nothing.
-type Tag uint16
+// Tag tells the futures of a term apart. Its high half is from the hash as the version's run began. A run begins with each second
+// that has a version, and members remember those for hours. Its low half is from the hash as the version itself was issued; see tags.go.
+type Tag uint64
 
-func tagOf(hash uint64) Tag { return Tag(hash >> 48) }
+type halfTag uint32
+
+func tagOf(run, version halfTag) Tag { return Tag(run)<<32 | Tag(version) }
+
+func runTagOf(hash uint64) halfTag { return halfTag(hash >> 32) }
+
+func versionTagOf(hash uint64) halfTag { return halfTag(hash)&^0xff | halfTag(1+hash%255) }
+
+// tagParts are the parts of a tag, each of which is zero if it is unknown. Older seals and images have only the first and the last.
+var tagParts = [...]Tag{0xffff << 48, 0xffff << 32, 0xffffff << 8, 0xff}
+
+// differs reports whether some part is known in both tags, and is not the same.
+func (t Tag) differs(other Tag) bool {
+	return slices.ContainsFunc(tagParts[:], func(part Tag) bool { return t&part != 0 && other&part != 0 && t&part != other&part })
+}
 
 // nextHash leaves an unknown hash unknown.
 func nextHash(hash uint64, version row.Version, entryHash uint64) uint64 {
@@ -51,7 +65,7 @@ func (l *Refusals) Newest() (row.Version, Tag) {
 func (l *Refusals) Contradicts(version row.Version, tag Tag) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return version <= l.past.position.Highest && l.past.contradicts(version, tags{run: tag}) && l.sound()
+	return version <= l.past.position.Highest && l.past.contradicts(version, tag) && l.sound()
 }
 
 // showsFork reports whether a witness is ahead of the log, though it would not be by terms and versions alone.

@@ -77,7 +77,7 @@ func (l *Refusals) Admit(now time.Duration, s exporter.Subscription) bool {
 	if earlier != nil && earlier.version != theirs {
 		earlier = nil
 	}
-	proved := earlier != nil && earlier.proved || s.Diverged || s.Known.Version <= own && !l.past.covers(s.Known, tags{})
+	proved := earlier != nil && earlier.proved || s.Diverged || s.Known.Version <= own && !l.past.covers(s.Known, 0)
 
 	switch {
 	case !l.sound(): // the copies share the terms, so Diverged may be wrong too

@@ -22,12 +22,9 @@ type past struct {
 	position history.Position
 	// termEnded says that a later term than the position's has begun, and has issued no version yet.
 	termEnded bool
-	// live says that a version was issued after this member had been confirmed, and so was not replayed from its disk.
-	live bool
 	// runs is the newest versions, in rising order.
 	runs []run
-	// recent has the fine tags of the very newest.
-	recent recent
+	tags versionTags
 	// hash covers the term's entries that have taken a version. It is zero if this member has not followed the term from its start.
 	hash history.Thrice[uint64]
 	// damaged says that a check has failed; see damage.go.
@@ -37,11 +34,11 @@ type past struct {
 // run is some consecutive versions of one term, all of which were issued.
 type run struct {
 	first, last row.Version
-	tag         Tag
+	tag         halfTag
 	sum         history.Sum
 }
 
-func newRun(first, last row.Version, tag Tag) run {
+func newRun(first, last row.Version, tag halfTag) run {
 	return run{first, last, tag, history.Sum(tag).With(uint64(first), uint64(last))}
 }
 
@@ -56,47 +53,49 @@ func (p *past) run(i int) run {
 func (p *past) add(term history.Term, beginsTerm bool, version row.Version, entryHash uint64) {
 	hash := p.hash.Get()
 	if beginsTerm {
-		hash = term.ID
+		hash, p.tags.runsInTerm = term.ID, 0
 	}
 	hash = nextHash(hash, version, entryHash)
 	p.hash = history.Keep(hash)
-	p.recent = p.recent.with(version, hash)
+	if hash != 0 {
+		p.tags.list = append(p.tags.list, newTaggedVersion(version, versionTagOf(hash)))
+	}
 	if n := len(p.runs); n > 0 && !beginsTerm {
 		if newest := p.run(n - 1); newest.last+1 == version {
 			p.runs[n-1] = newRun(newest.first, version, newest.tag)
 			return
 		}
 	}
-	p.runs = append(p.runs[max(0, len(p.runs)+1-maxRuns):], newRun(version, version, tagOf(hash)))
+	p.runs = append(p.runs[max(0, len(p.runs)+1-maxRuns):], newRun(version, version, runTagOf(hash)))
+	if p.tags.runsInTerm = min(p.tags.runsInTerm+1, recentRuns); p.tags.runsInTerm == recentRuns {
+		p.tags.recentFrom = p.run(len(p.runs) - recentRuns).first
+	}
 }
 
-// find returns the tag of a version, or zero if that is not known. inGap says that the log has provably not issued it.
+// find returns as much of a version's tag as is known. inGap says that the log has provably not issued it.
 func (p *past) find(version row.Version) (tag Tag, inGap bool) {
 	if len(p.runs) == 0 || version < p.run(0).first {
-		return 0, false
+		return tagOf(0, p.tags.of(version)), false
 	}
 	at := len(p.runs) - 1
 	if version < p.run(at).first {
 		at = sort.Search(at, func(i int) bool { return p.run(i).last >= version })
 	}
 	if r := p.run(at); r.first <= version && version <= r.last {
-		return r.tag, false
+		return tagOf(r.tag, p.tags.of(version)), false
 	}
 	return 0, true
 }
 
-// covers is history.Position.Covers for a mark, with its tags or zeros. A mark's version was issued, so it cannot lie in a gap.
-func (p *past) covers(mark history.Claim, theirs tags) bool {
+// covers is history.Position.Covers for a mark, with its tag or zero. A mark's version was issued, so it cannot lie in a gap.
+func (p *past) covers(mark history.Claim, theirs Tag) bool {
 	return p.position.Covers(mark) && (mark.Version < p.position.Restamped || !p.contradicts(mark.Version, theirs))
 }
 
-func (p *past) contradicts(version row.Version, theirs tags) bool {
+func (p *past) contradicts(version row.Version, theirs Tag) bool {
 	own, inGap := p.find(version)
-	return inGap || differ(own, theirs.run) || differ(p.recent.tagOf(version), theirs.fine)
+	return inGap || own.differs(theirs)
 }
-
-// differ reports whether two tags are both known, and not the same.
-func differ[T Tag | fineTag](a, b T) bool { return a != 0 && b != 0 && a != b }
 
 // forgotten reports whether a version is from before the oldest term that the log remembers.
 func (p *past) forgotten(version row.Version) bool {
@@ -108,10 +107,17 @@ type Saved struct {
 	Witnesses []Witness `json:",omitempty"`
 	// Runs has the first and the last version of each run, each less the number before it.
 	Runs []uint64 `json:",omitempty"`
-	// Tags has one for each run, and Hash is past.hash. Older images have neither.
-	Tags []Tag  `json:",omitempty"`
+	// RunTags has one for each run. Older images have Tags, which are their high 16 bits, or neither.
+	RunTags []uint32 `json:",omitempty"`
+	Tags    []uint16 `json:",omitempty"`
+	// VersionTags is from versionTags.encode, and RecentFrom is versionTags.recentFrom.
+	VersionTags []byte      `json:",omitempty"`
+	RecentFrom  row.Version `json:",omitempty"`
+	// Hash is past.hash.
 	Hash uint64 `json:",omitempty"`
 	Keys []Key  `json:",omitempty"`
+	// NoShortSeals says that none of the keys is from software that made short seals.
+	NoShortSeals bool `json:",omitempty"`
 	// Register is nil if the log has had no entry for it.
 	Register map[string]Registration `json:",omitzero"`
 }
@@ -124,12 +130,19 @@ func (l *Refusals) Issue(terms history.History, version row.Version, entryHash u
 	term := terms.TermOf(version)
 	beginsTerm := term.ID != 0 && term.After == l.past.position.Highest
 	l.past.add(term, beginsTerm, version, entryHash)
+	l.past.tags.trimIfDue(l.register)
 	l.replace(history.Position{History: terms, Highest: version}, l.keys)
 	l.past.termEnded = false
-	l.past.live = l.past.live || l.confirmed.Get() != 0
-	if l.start.overrideTerm != 0 && l.past.position.Term().ID == l.start.overrideTerm {
-		l.start.state, l.start.overrideTerm = Witnessed, 0
+	if l.start.endingTerm != 0 && l.past.position.Term().ID == l.start.endingTerm {
+		l.start.state, l.start.endingTerm = Witnessed, 0
 	}
+}
+
+// History returns the log's terms, its resumes and its last override.
+func (l *Refusals) History() history.History {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.past.position.History
 }
 
 // EndTerm follows the entry with which a new leader names its term.
@@ -145,12 +158,13 @@ func (l *Refusals) Save() Saved {
 	defer l.mu.Unlock()
 	saved := Saved{Witnesses: slices.Clone(l.recorded), Keys: slices.Clone(l.keys), Runs: make([]uint64, 0, 2*len(l.past.runs))}
 	saved.Register = maps.Clone(l.register)
-	saved.Hash = l.past.hash.Get()
+	saved.Hash, saved.NoShortSeals = l.past.hash.Get(), !l.takesShortSeals
+	saved.VersionTags, saved.RecentFrom = l.past.tags.encode(), l.past.tags.recentFrom
 	var previous row.Version
 	for i := range l.past.runs {
 		r := l.past.run(i)
 		saved.Runs = append(saved.Runs, uint64(r.first-previous), uint64(r.last-r.first))
-		saved.Tags = append(saved.Tags, r.tag)
+		saved.RunTags = append(saved.RunTags, uint32(r.tag))
 		previous = r.last
 	}
 	return saved
@@ -164,14 +178,17 @@ func (l *Refusals) Load(position history.Position, saved Saved) {
 	defer l.mu.Unlock()
 	l.past, l.sealing, l.sum, l.recorded = past{}, sealing{}, 0, saved.Witnesses
 	l.register, l.registrar = maps.Clone(saved.Register), registrar{}
-	l.past.hash = history.Keep(saved.Hash)
+	l.past.hash, l.takesShortSeals = history.Keep(saved.Hash), len(saved.Keys) > 0 && !saved.NoShortSeals
+	l.past.tags = versionTags{list: decodeTags(saved.VersionTags), recentFrom: saved.RecentFrom}
 	var previous row.Version
 	for i := range len(saved.Runs) / 2 {
 		first := previous + row.Version(saved.Runs[2*i])
 		previous = first + row.Version(saved.Runs[2*i+1])
-		var tag Tag
-		if i < len(saved.Tags) {
-			tag = saved.Tags[i]
+		var tag halfTag
+		if i < len(saved.RunTags) {
+			tag = halfTag(saved.RunTags[i])
+		} else if i < len(saved.Tags) {
+			tag = halfTag(saved.Tags[i]) << 16
 		}
 		l.past.runs = append(l.past.runs, newRun(first, previous, tag))
 	}

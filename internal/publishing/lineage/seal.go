@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -24,27 +25,26 @@ const (
 // Key must be random, and belongs to one group.
 type Key [32]byte
 
-// seal puts the tags that are known in the low bits of the MAC, where relays keep them without knowing. The other bits, at least 40, cover them.
-func (k *Key) seal(claim history.Claim, known tags) history.Seal {
+// mac returns 64 bits that cover a claim and some more bytes.
+func (k *Key) mac(claim history.Claim, more []byte) uint64 {
 	mac := hmac.New(sha256.New, k[:])
 	mac.Write(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, claim.Term), uint64(claim.Version)))
-	if known == (tags{}) {
-		return history.Seal{Claim: claim, MAC: max(binary.LittleEndian.Uint64(mac.Sum(nil)), 1)}
-	}
-	covered := []byte{byte(known.run), byte(known.run >> 8), byte(known.fine)}
-	if known.fine == 0 {
-		covered = covered[:2]
-	}
-	mac.Write(covered)
-	return history.Seal{Claim: claim, MAC: binary.LittleEndian.Uint64(mac.Sum(nil))<<(8*len(covered)) | uint64(known.fine)<<16 | uint64(known.run)}
+	mac.Write(more)
+	return binary.LittleEndian.Uint64(mac.Sum(nil))
 }
 
-// tagsIn returns the tags that a MAC has, if it has both.
-func tagsIn(mac uint64) tags { return tags{run: Tag(mac), fine: fineTag(mac >> 16)} }
+func (k *Key) seal(claim history.Claim, tag Tag) history.Seal {
+	var more []byte
+	if tag != 0 {
+		more = binary.LittleEndian.AppendUint64(nil, uint64(tag))
+	}
+	return history.Seal{Claim: claim, Tag: uint64(tag), MAC: max(k.mac(claim, more), 1)}
+}
 
 // sealing is the part of Refusals that makes and checks seals.
 type sealing struct {
 	keys []Key
+	shortSeals
 	// newest is made as its version is issued, so that no bit that flips later is sealed.
 	newest  history.Thrice[history.Seal]
 	feeding bool
@@ -54,7 +54,7 @@ func (l *Refusals) sealNewest() {
 	newest := history.Seal{Claim: l.past.position.ClaimOf(l.past.position.Highest)}
 	if len(l.keys) > 0 {
 		tag, _ := l.past.find(newest.Version)
-		newest = l.keys[len(l.keys)-1].seal(newest.Claim, tags{run: tag, fine: l.past.recent.tagOf(newest.Version)})
+		newest = l.keys[len(l.keys)-1].seal(newest.Claim, tag)
 	}
 	if l.sound() {
 		l.newest = history.Keep(newest)
@@ -67,23 +67,24 @@ func (l *Refusals) isSealed(t exporter.Testimony) bool {
 	return sealed
 }
 
-// unseal is isSealed, and also returns the tags that a good seal has.
-func (l *Refusals) unseal(t exporter.Testimony) (_ tags, sealed bool) {
-	for _, known := range []tags{tagsIn(t.MAC), {run: Tag(t.MAC)}, {}} {
-		if t.MAC != 0 && slices.ContainsFunc(l.keys, func(key Key) bool { return key.seal(t.Claim, known).MAC == t.MAC }) {
-			return known, true
-		}
+// unseal is isSealed, and also returns the tag of a good seal.
+func (l *Refusals) unseal(t exporter.Testimony) (_ Tag, sealed bool) {
+	if t.MAC == 0 {
+		return 0, false
 	}
-	return tags{}, false
+	if slices.ContainsFunc(l.keys, func(key Key) bool { return key.seal(t.Claim, Tag(t.Tag)).MAC == t.MAC }) {
+		return Tag(t.Tag), true
+	}
+	return l.unsealShort(t)
 }
 
-// covers is past.covers, by the tags in a good seal. It checks the MAC, which is slow, only if they would matter.
+// covers is past.covers, by the tag of a good seal. It checks the MAC, which is slow, only if the tag would matter.
 func (l *Refusals) covers(t exporter.Testimony) bool {
-	if l.past.covers(t.Claim, tagsIn(t.MAC)) {
+	if l.past.covers(t.Claim, cmp.Or(Tag(t.Tag), tagInShortMAC(t.MAC))) {
 		return true
 	}
-	known, _ := l.unseal(t)
-	return l.past.covers(t.Claim, known)
+	tag, _ := l.unseal(t)
+	return l.past.covers(t.Claim, tag)
 }
 
 func isSeal(t exporter.Testimony) bool {
@@ -91,11 +92,11 @@ func isSeal(t exporter.Testimony) bool {
 }
 
 // WantsKey reports whether a leader should put a key in the log. A log without one may be a backup from
-// before there were seals, and hearsay counts against it. So it gets none until it has been let publish.
+// before there were seals, and hearsay counts against it. So it gets none until its cold start is over.
 func (l *Refusals) WantsKey() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.keys) == 0 && l.confirmed.Get() != 0 && (l.past.live || l.past.position.Highest == 0 && len(l.uncovered) == 0)
+	return len(l.keys) == 0 && l.confirmed.Get() != 0 && l.start.state == Witnessed
 }
 
 // AddKey applies a key's entry.
@@ -120,7 +121,7 @@ func (l *Refusals) SealFor(relay replica.Identity, heard time.Duration) history.
 	defer l.mu.Unlock()
 	ahead := func(t exporter.Testimony) bool { return t.Relay == relay.Name && l.suggestsLoss(t) }
 	inRegion := func(w Witness) bool { return w.Region == relay.Site }
-	if !l.feeding || l.past.damaged || l.start.state != Witnessed {
+	if !l.feeding || l.past.damaged || l.start.state != Witnessed || !l.register[relay.Name].State.MayBeFed() {
 		return history.Seal{}
 	}
 	if l.reviewed <= heard || slices.ContainsFunc(l.uncovered, ahead) {

@@ -20,8 +20,8 @@ import (
 // no publish, since the operator may yet go back to the newer folders, and vouches for no copy at all. That takes
 // one good seal (see seal.go), or two witnesses of which neither can be repeating a lie. A host is a witness only with a good seal.
 //
-// The word of two is for a group that has just started, perhaps on a backup, beside folders from before there were seals. Once it is
-// in service again, and has published, only a seal halts it. Otherwise the keys of any two relays could stop every trainer at any time.
+// The word of two counts only during a cold start, which may be on a backup, beside folders from before there were seals.
+// Only a seal halts a group that is witnessed. Otherwise the keys of any two relays could stop every trainer at any time.
 //
 // Marks follow rows by about a second, so a relay may be ahead by its rows alone. If their term is unknown
 // here, it is a witness too. If not, one flipped bit could explain that, and nothing is recorded. But
@@ -129,8 +129,7 @@ func (l *Refusals) witnessOf(t exporter.Testimony) Witness {
 	if t.Kind == wire.Claim_KIND_HOSTS {
 		t.Relay = HostOf + t.Relay
 	}
-	inService := l.past.live && l.start.state == Witnessed
-	proved, needsSeal := l.isSealed(t), len(l.keys) > 0 && (t.Hearsay || inService)
+	proved, needsSeal := l.isSealed(t), len(l.keys) > 0 && (t.Hearsay || l.start.state == Witnessed)
 	return Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim, Proved: proved, Hearsay: needsSeal && !proved}
 }
 

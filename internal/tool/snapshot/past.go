@@ -50,6 +50,8 @@ type Past struct {
 
 // groupPast has the rows of a group that were replaced between the restore point and a version.
 type groupPast struct {
+	// point is the restore point as a version, or zero until the origin has said.
+	point    row.Version
 	mu       sync.Mutex
 	through  uint64
 	replaced map[bucket][]replacedRow
@@ -125,11 +127,10 @@ func (p *Past) List(ctx context.Context, request *freshetv1.ListRequest) (*fresh
 	if !table.Dense() {
 		limit = pastPageBytes / table.Width()
 	}
-	rows, err := p.replacedIn(table, request, present, limit+1)
+	rows, point, err := p.replacedIn(table, request, present, limit+1)
 	if err != nil {
 		return nil, err
 	}
-	point := undo.PointAt(p.at, row.Version(present.AsOf))
 	for i, id := range present.Ids {
 		width := len(present.Values) / len(present.Ids)
 		if version := row.Version(present.Versions[i]); version < point {
@@ -178,15 +179,15 @@ type summedRow struct {
 	sum row.Sum
 }
 
-// replacedIn returns the first rows in a page's range of keys that had been replaced when the page was read.
-func (p *Past) replacedIn(table row.Table, request *freshetv1.ListRequest, page *freshetv1.ListResponse, limit int) ([]summedRow, error) {
+// replacedIn returns the first rows in a page's range of keys that had been replaced when the page was read, and the restore point.
+func (p *Past) replacedIn(table row.Table, request *freshetv1.ListRequest, page *freshetv1.ListResponse, limit int) ([]summedRow, row.Version, error) {
 	listed := partition.ID(request.Partition)
 	number := listed.Group(p.shape.Groups)
 	group := &p.groups[number]
 	group.mu.Lock()
 	defer group.mu.Unlock()
 	if err := p.readHistory(number, page.AsOf); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	first, last := row.Key(request.From), row.Key(page.Next-1)
 	var found []replacedRow
@@ -202,11 +203,11 @@ func (p *Past) replacedIn(table row.Table, request *freshetv1.ListRequest, page 
 	for _, r := range found[:min(len(found), limit)] {
 		value := make([]byte, r.length)
 		if _, err := p.values.ReadAt(value, r.offset); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		rows = append(rows, summedRow{row.Row{Key: r.key, Version: r.version, Value: value}, r.sum})
 	}
-	return rows, nil
+	return rows, group.point, nil
 }
 
 func prefixOf(key row.Key) row.Key { return key >> (64 - bucketBits) }
@@ -218,7 +219,7 @@ func (p *Past) readHistory(number int, through uint64) error {
 	for _, id := range p.tables {
 		request.Tables = append(request.Tables, uint64(id))
 	}
-	for group.through < through {
+	for group.through < through || group.point == 0 {
 		request.After = group.through
 		page, err := callWithTimeout(p.life, p.ReadHistory, request)
 		if err != nil {
@@ -227,7 +228,7 @@ func (p *Past) readHistory(number int, through uint64) error {
 		if err := p.keep(group, page.Runs); err != nil {
 			return err
 		}
-		group.through = page.Through
+		group.through, group.point = page.Through, row.Version(page.Point)
 	}
 	return nil
 }

@@ -1577,8 +1577,8 @@ type Group struct {
 	AbsentRelays        []string `protobuf:"bytes,60,rep,name=absent_relays,json=absentRelays,proto3" json:"absent_relays,omitempty"`
 	EmptiedRelays       []string `protobuf:"bytes,61,rep,name=emptied_relays,json=emptiedRelays,proto3" json:"emptied_relays,omitempty"`
 	ContradictingRelays []string `protobuf:"bytes,62,rep,name=contradicting_relays,json=contradictingRelays,proto3" json:"contradicting_relays,omitempty"`
-	// The relays that have come back, and that it cannot feed until another has witnessed that.
-	UnfedRelays []string `protobuf:"bytes,63,rep,name=unfed_relays,json=unfedRelays,proto3" json:"unfed_relays,omitempty"`
+	// The version of the group's last override, or zero.
+	Overridden uint64 `protobuf:"fixed64,64,opt,name=overridden,proto3" json:"overridden,omitempty"`
 	// For each folder in which the node has quarantined rows of the group: where it is, and what to do.
 	Quarantined []string `protobuf:"bytes,9,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// The node is no member, and reports the group only for those folders. It also says so in waiting, for an earlier version of Freshet.
@@ -1715,11 +1715,11 @@ func (x *Group) GetContradictingRelays() []string {
 	return nil
 }
 
-func (x *Group) GetUnfedRelays() []string {
+func (x *Group) GetOverridden() uint64 {
 	if x != nil {
-		return x.UnfedRelays
+		return x.Overridden
 	}
-	return nil
+	return 0
 }
 
 func (x *Group) GetQuarantined() []string {
@@ -2866,7 +2866,7 @@ const file_report_proto_rawDesc = "" +
 	"\fRefusedRelay\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x96\x04\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x99\x04\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -2883,10 +2883,12 @@ const file_report_proto_rawDesc = "" +
 	"\frelays_ahead\x18( \x03(\tR\vrelaysAhead\x12#\n" +
 	"\rabsent_relays\x18< \x03(\tR\fabsentRelays\x12%\n" +
 	"\x0eemptied_relays\x18= \x03(\tR\remptiedRelays\x121\n" +
-	"\x14contradicting_relays\x18> \x03(\tR\x13contradictingRelays\x12!\n" +
-	"\funfed_relays\x18? \x03(\tR\vunfedRelays\x12 \n" +
+	"\x14contradicting_relays\x18> \x03(\tR\x13contradictingRelays\x12\x1e\n" +
+	"\n" +
+	"overridden\x18@ \x01(\x06R\n" +
+	"overridden\x12 \n" +
 	"\vquarantined\x18\t \x03(\tR\vquarantined\x12\x1a\n" +
-	"\bseatless\x18+ \x01(\bR\bseatless\"\xa8\x02\n" +
+	"\bseatless\x18+ \x01(\bR\bseatlessJ\x04\b?\x10@\"\xa8\x02\n" +
 	"\x06Sender\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x05links\x18\x02 \x03(\v2\x17.freshet.report.v1.LinkR\x05links\x12\x18\n" +
