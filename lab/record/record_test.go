@@ -233,3 +233,23 @@ func TestListsKeepTheirItemsThroughMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAResumeLetsARowBeShownUnderALaterEra(t *testing.T) {
+	s := newStory(t)
+	s.publish(1, "old", 10)
+	s.publish(2, "new", 20)
+	isSound := func(version uint64, value string) bool {
+		finding, _ := s.record.Check(Answer{Version: version, Value: bytesOf(value), Host: rand.Uint32()})
+		return len(finding.Broken) == 0
+	}
+	if isSound(perEra+30, "new") {
+		t.Error("a version is raised with no resume")
+	}
+	s.record.ExpectResume()
+	if !isSound(perEra+30, "new") || !s.record.IsLast(0, perEra+30, bytesOf("new")) {
+		t.Error("the resume's version is refused")
+	}
+	if isSound(perEra+30, "old") || isSound(30, "new") || isSound(2*perEra, "new") {
+		t.Error("an old value, or a version that no resume explains, passes")
+	}
+}
