@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -77,6 +80,7 @@ func TestRelaysOnEmptyFoldersAreNoWitnessesThoughTheLogHasNeverSeenThem(t *testi
 	c.startAll(c.Processes()...)
 	c.awaitStatus("empty or damaged folders of europe-relay-1, europe-relay-2")
 	c.resume()
+	c.followResume(trainer)
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.awaitEqual(trainer)
 }
@@ -87,9 +91,9 @@ func TestABackupFromBeforeTheFirstPublishDoesNotPassForANewCluster(t *testing.T)
 	c := start(t, plan)
 	for _, relay := range c.Relays["europe"] {
 		c.await(func() error {
-			entry := fmt.Sprintf(`{"Relay":%q,"From":{"State":1},"To":1,"Sealed":true}`, relay.Name)
-			if holders := c.originsWithBytesOnDisk([]byte(entry)); len(holders) < len(c.Origins) {
-				return fmt.Errorf("only %v have logged that %s has a seal", holders, relay.Name)
+			seals, _ := os.ReadFile(filepath.Join(relay.Data, "seals"))
+			if saved := bytes.Count(seals, []byte(`"Direct"`)); saved < 3 {
+				return fmt.Errorf("%s has saved the seals of %d groups", relay.Name, saved)
 			}
 			return nil
 		})

@@ -152,6 +152,7 @@ func TestARestoredOriginAdmitsNewRelaysOnceAnOldOneHasCalled(t *testing.T) {
 
 	old[0].SetFlag("--config", own)
 	c.restartOn(nil, old[0])
+	c.followResume(trainer)
 	c.awaitEqualOn(trainer, added)
 }
 

@@ -19,6 +19,27 @@ func (c cluster) resumeWithAnEmptiedRelay() {
 	c.resume()
 }
 
+// shownAfterResume returns the version that hosts must show for a row that was published before a resume: the one that the origin reads.
+func (c cluster) shownAfterResume(origin *client.Origin, name rowName, published state) uint64 {
+	c.t.Helper()
+	rows, err := origin.Read(c.ctx, name.table, []uint64{name.id})
+	c.must(err)
+	if !bytes.Equal(rows[0].Value, published.value) || row.Version(rows[0].Version).Era() != row.Version(published.version).Era()+1 {
+		c.t.Fatalf("%v was published as %d, and after one resume the origin reads %x at %d", name, published.version, rows[0].Value, rows[0].Version)
+	}
+	return rows[0].Version
+}
+
+// followResume has a trainer expect its rows under the version of a resume.
+func (c cluster) followResume(t *trainer) {
+	c.t.Helper()
+	origin := c.origin()
+	for name := range t.history {
+		published := t.latest(name)
+		t.history[name] = append(t.history[name], state{c.shownAfterResume(origin, name, published), published.value})
+	}
+}
+
 // The second resume begins the same era as the first, which the backup lacks.
 func TestNoHostGoesBackwardThoughOneBackupIsResumedTwice(t *testing.T) {
 	c := start(t, smallest())

@@ -20,6 +20,7 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/storage/disk"
@@ -111,6 +112,7 @@ func (s storedCluster) checkListed(ctx context.Context, source lister, sameVersi
 
 // checkServed looks up every row. A deleted one may be reported missing at any later version.
 func (s storedCluster) checkServed(c cluster, node *local.Process) {
+	origin := c.origin()
 	for table, rows := range s.Rows {
 		ids := slices.Sorted(maps.Keys(rows))
 		var got *client.Rows
@@ -125,6 +127,9 @@ func (s storedCluster) checkServed(c cluster, node *local.Process) {
 		})
 		for i, id := range ids {
 			want := rows[id]
+			if s.needsResume() && want.Value != nil && row.Version(want.Version).Era() == 0 {
+				want.Version = c.shownAfterResume(origin, rowName{table, id}, state{want.Version, want.Value})
+			}
 			rightVersion := got.Versions[i] == want.Version || want.Value == nil && got.Versions[i] > want.Version
 			if !rightVersion || !bytes.Equal(got.Value(i), want.Value) {
 				c.t.Errorf("%s serves row %d of %s as %x at version %d, want %x at %d", node.Name, id, table, got.Value(i), got.Versions[i], want.Value, want.Version)
@@ -132,6 +137,9 @@ func (s storedCluster) checkServed(c cluster, node *local.Process) {
 		}
 	}
 }
+
+// needsResume is for folders from before ids. Relays load no file that lacks one, so they can witness nothing.
+func (s storedCluster) needsResume() bool { return s.commit == "5d53c00" }
 
 // startOnFolders starts every node on its stored folder, and at the address that it had.
 func (s storedCluster) startOnFolders(t *testing.T) cluster {
@@ -153,8 +161,8 @@ func (s storedCluster) startOnFolders(t *testing.T) cluster {
 		folders[node] = filepath.Join(s.folder, node.Name)
 	}
 	c.restartOn(folders, c.Processes()...)
-	if s.commit == "5d53c00" {
-		c.resume() // relays load no file that lacks an id, so they can witness nothing
+	if s.needsResume() {
+		c.resume()
 	}
 	return c
 }

@@ -21,7 +21,7 @@ func SendHistory(stream grpc.ServerStreamingServer[freshetv1.ReadHistoryResponse
 			return err
 		}
 	}
-	return stream.Send(&freshetv1.ReadHistoryResponse{Runs: runs, Through: page.Through})
+	return stream.Send(&freshetv1.ReadHistoryResponse{Runs: runs, Through: page.Through, Point: page.Point})
 }
 
 // ReceiveHistory puts together the page that SendHistory has sent. It takes the results of a call of ReadHistory.
@@ -30,15 +30,15 @@ func ReceiveHistory(stream grpc.ServerStreamingClient[freshetv1.ReadHistoryRespo
 		return nil, err
 	}
 	var parts [][]byte
-	var through uint64
+	var last *freshetv1.ReadHistoryResponse
 	for {
 		part, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
-			return &freshetv1.ReadHistoryResponse{Runs: slices.Concat(parts...), Through: through}, nil
+			return &freshetv1.ReadHistoryResponse{Runs: slices.Concat(parts...), Through: last.GetThrough(), Point: last.GetPoint()}, nil
 		}
 		if err != nil {
 			return nil, err
 		}
-		parts, through = append(parts, part.Runs), part.Through
+		parts, last = append(parts, part.Runs), part
 	}
 }

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -224,6 +225,9 @@ func (p *Past) readHistory(number int, through uint64) error {
 		page, err := callWithTimeout(p.life, p.ReadHistory, request)
 		if err != nil {
 			return fmt.Errorf("read the history: %w", err)
+		}
+		if page.Point == 0 {
+			return errors.New("the origin has named no restore point: use the same version of Freshet as it does")
 		}
 		if err := p.keep(group, page.Runs); err != nil {
 			return err
