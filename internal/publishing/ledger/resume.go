@@ -24,7 +24,7 @@ func (l *Ledger) resume(now time.Duration, body []byte) (uint64, error) {
 	version := l.version.Resumed(time.Unix(int64(binary.LittleEndian.Uint64(body)), 0))
 	// A publish that left an older row alone would be answered with a version that no host shows any more.
 	c := l.changes
-	c.BeforeRestart = l.version
+	c.BeforeRestart = version
 	l.setChanges(c)
 	h := l.history
 	h.Resumes = h.Resumes.With(version)
