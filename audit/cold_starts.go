@@ -7,17 +7,19 @@ import (
 	"time"
 )
 
-// This file has the scenarios of docs/cold-start.md, in which the origin must wait for some relays and not for others.
+// This file has the scenarios of docs/cold-start.md, in which the origin must wait for its relays.
 
 // coldStarts cuts the origin's power three times. No origin disk is lost, so no publish may be.
 func coldStarts(r *run) {
 	relays := shuffled(r.random, r.find(anySite, "relay"))
 
-	// A relay that has been dead for 15 s is not waited for.
+	// Even a relay that has long been dead is waited for.
 	startRelay := r.powerOff(relays[0])
 	time.Sleep(25 * second)
 	r.powerOff(r.origins()...)()
-	r.awaitPublishes("P77", 30*second)
+	r.mustNotPublish("P77", func() { r.awaitWarning("P77", 30*second, "origin_unchecked", true) })
+	r.succeed("P76", "resume")
+	r.awaitPublishes("P76", 30*second)
 	startRelay()
 	r.recover()
 

@@ -82,7 +82,7 @@ func (r *Record) judge(h history, q question) Finding {
 	case q.Version < h.states[0].version:
 		i = -1
 	default:
-		i = h.identify(q)
+		i = r.identify(h, q)
 	}
 	if i < 0 {
 		return r.judgeStranger(h, q)
@@ -130,7 +130,7 @@ func (h history) newestWith(hash uint64) int {
 }
 
 // identify returns which state an answer is, or -1.
-func (h history) identify(q question) int {
+func (r *Record) identify(h history, q question) int {
 	// As of the answer's version the row was in states[certain], or in one of the
 	// doubtful states that follow it up to end.
 	end := sort.Search(len(h.states), func(i int) bool { return h.states[i].version > q.Version })
@@ -139,13 +139,14 @@ func (h history) identify(q question) int {
 		certain--
 	}
 	known := &h.states[certain]
+	raised := r.isRaised(known.version, q.Version)
 	if known.version < q.Version {
-		if i := h.identifyDoubtful(q, certain+1, end); i >= 0 {
+		if i := h.identifyDoubtful(q, certain+1, end, raised); i >= 0 {
 			return i
 		}
 	}
 	// Absence holds at every version until the next write. A value has only one.
-	if known.hash != q.hash || q.hash != absent && known.version != q.Version {
+	if known.hash != q.hash || q.hash != absent && known.version != q.Version && !raised {
 		return -1
 	}
 	known.published = min(known.published, q.Received)
@@ -153,8 +154,8 @@ func (h history) identify(q question) int {
 }
 
 // identifyDoubtful looks among states[first:end], whose publishes all failed.
-// A value that can only be one of them proves it published, at that version.
-func (h history) identifyDoubtful(q question, first, end int) int {
+// A value that can only be one of them proves it published, at that version, unless a resume may have raised that.
+func (h history) identifyDoubtful(q question, first, end int, raised bool) int {
 	found, matches := -1, 0
 	for i := first; i < end; i++ {
 		if h.states[i].hash == q.hash {
@@ -162,7 +163,7 @@ func (h history) identifyDoubtful(q question, first, end int) int {
 			matches++
 		}
 	}
-	if matches == 1 && q.hash != absent {
+	if matches == 1 && q.hash != absent && !raised {
 		h.states[found].published = q.Received
 		for i := found; i < end; i++ {
 			h.states[i].version = q.Version

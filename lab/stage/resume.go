@@ -24,6 +24,7 @@ func (s *stage) resumeIfAsked(ctx context.Context, status *freshetv1.StatusRespo
 				return
 			}
 		}
+		s.traffic.ExpectResume()
 		if s.cluster.Resume(ctx) == nil { // otherwise the next status asks again
 			s.resumes++
 			s.say("the operator has resumed the origin without %s", match[1])
