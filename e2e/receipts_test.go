@@ -212,3 +212,9 @@ func (c cluster) awaitTableState(table string, want freshetv1.Receipt_State) {
 		return err
 	})
 }
+
+// completeBase gives tables that plain publishes fill a receipt, so that rollbacks and imports delete their rows unasked.
+func (c cluster) completeBase() {
+	c.t.Helper()
+	c.awaitCommand("release", "complete", "base")
+}

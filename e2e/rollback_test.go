@@ -56,6 +56,7 @@ func (c cluster) refusedRollback(why string, arguments ...string) {
 
 func TestARollbackRestoresEveryRowAndStopsEveryWriter(t *testing.T) {
 	c := startWithHistory(t, smallest())
+	c.completeBase()
 	trainer := newTrainer(c.publisher("trainer"))
 	idle := newTrainer(c.publisher("idle"))
 	c.train(trainer)
@@ -163,6 +164,7 @@ func (c cluster) parseTime(text string) time.Time {
 
 func TestARollbackReadsTheHistoryOfAMemberThatHasMovedAndIsRefusedWithoutIt(t *testing.T) {
 	c := startWithHistory(t, smallest())
+	c.completeBase()
 	trainer := newTrainer(c.publisher("trainer"))
 	c.train(trainer)
 	wanted, point := trainer.model(), c.awaitRestorePoint()
@@ -196,6 +198,7 @@ func TestARollbackReadsTheHistoryOfAMemberThatHasMovedAndIsRefusedWithoutIt(t *t
 
 func TestARollbackWhoseHistoryCannotBeReadChangesNoRow(t *testing.T) {
 	c := startWithHistory(t, smallest())
+	c.completeBase()
 	trainer := newTrainer(c.publisher("trainer"))
 	c.train(trainer)
 	point := c.awaitRestorePoint()
@@ -221,6 +224,7 @@ func TestARollbackWhoseHistoryCannotBeReadChangesNoRow(t *testing.T) {
 
 func TestAnExportIsOfOneMomentWhileTheTrainerRuns(t *testing.T) {
 	c := startWithHistory(t, smallest())
+	c.completeBase()
 	trainer, folder := newTrainer(c.publisher("trainer")), t.TempDir()
 	c.train(trainer)
 	c.publishPages(trainer)

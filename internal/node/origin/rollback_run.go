@@ -134,7 +134,11 @@ func (r *rollbackRun) stopAndCount(ctx context.Context) (total ledger.Counts, _ 
 	if _, err := r.service.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_STOP, r.record); err != nil {
 		return total, err
 	}
-	return r.service.count(ctx, r.record)
+	byTable, err := r.service.countByTable(ctx, r.record)
+	for _, counts := range byTable {
+		total = total.Plus(counts)
+	}
+	return total, err
 }
 
 func (r *rollbackRun) hear(number int, answer *freshetv1.RollBackGroupResponse) {

@@ -59,17 +59,13 @@ func (s *rollbackService) checkNoDeletes(ctx context.Context, r ledger.Rollback,
 	if len(tables) == 0 {
 		return nil
 	}
-	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, r)
+	counts, err := s.countByTable(ctx, r)
 	if err != nil {
 		return err
 	}
 	known, to := s.origin.replica.Catalog(), formatTime(time.Unix(r.To, 0))
 	for _, name := range tables {
-		var deleted uint64
-		for _, answer := range answers {
-			deleted += answer.Tables[uint64(known.Tables[name])].GetDeleted()
-		}
-		switch {
+		switch deleted := counts[known.Tables[name]].Deleted; {
 		case deleted == 0:
 		case known.ReceiptOf(known.Tables[name]).Issued:
 			return refusal("table %s was still being filled at %s, and lacked %d rows: choose a later time, or add --force to delete them", name, to, deleted)
@@ -90,15 +86,16 @@ func (s *rollbackService) receiptsAt(ctx context.Context, r ledger.Rollback) (ma
 	return s.origin.leaders.ListReceipts(ctx, s.origin.shape.Groups, tables, time.Unix(r.To, 0))
 }
 
-// count has every group read a rollback's history through.
-func (s *rollbackService) count(ctx context.Context, r ledger.Rollback) (total ledger.Counts, _ error) {
+// countByTable has every group read a rollback's history through.
+func (s *rollbackService) countByTable(ctx context.Context, r ledger.Rollback) (map[row.Table]ledger.Counts, error) {
 	answers, err := s.askGroups(ctx, freshetv1.RollBackGroupRequest_STEP_COUNT, r)
+	all := map[row.Table]ledger.Counts{}
 	for _, answer := range answers {
-		for _, counts := range answer.GetTables() {
-			total = total.Plus(countsOf(counts))
+		for table, counts := range answer.GetTables() {
+			all[row.Table(table)] = all[row.Table(table)].Plus(countsOf(counts))
 		}
 	}
-	return total, err
+	return all, err
 }
 
 // openForRestoring precedes a rollback's first row.
