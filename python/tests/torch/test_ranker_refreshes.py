@@ -18,6 +18,7 @@ import freshet.torch
 from freshet.local import Cluster
 
 X = torch.randn(5, 4, generator=torch.Generator().manual_seed(0))
+REPLACED = "has read a weight that the Ranker has replaced"
 
 
 @pytest.fixture
@@ -259,7 +260,7 @@ def test_a_weight_that_a_later_global_holds_raises(reader, publish, monkeypatch,
     ranker = freshet.torch.Ranker(reader, model, {"tower": model[0]})
     monkeypatch.setitem(globals(), "serving_weight", take(model[0].weight))
     for _ in range(2):
-        with pytest.raises(ValueError, match="'forward' is tied to the model"):
+        with pytest.raises(ValueError, match=REPLACED):
             ranker(X)
 
 
@@ -270,18 +271,8 @@ def test_a_weight_that_a_global_gets_after_a_call_raises(reader, publish, monkey
     monkeypatch.setitem(globals(), "serving_weight", torch.ones(1, 4))
     ranker(X)
     monkeypatch.setitem(globals(), "serving_weight", take(model[0].weight))
-    with pytest.raises(ValueError, match="tied to the model"):
+    with pytest.raises(ValueError, match=REPLACED):
         ranker(X)
-
-
-def test_a_slow_search_is_not_repeated(monkeypatch):
-    monkeypatch.setattr("freshet.torch.old_weights._SLOWEST_REPEATED", -1, raising=False)
-    weight, searches = torch.ones(4), []
-    old_weights = freshet.torch.old_weights.OldWeights([weight])
-    for _ in range(2):
-        old_weights.check_before_a_call(searches.append)
-        old_weights.check_in_the_background(searches.append)
-    assert len(searches) == 1
 
 
 kept_weights = []
@@ -294,20 +285,18 @@ class KeepsItsWeight(nn.Sequential):
         return x @ kept_weights[0].T
 
 
-def test_a_refresh_finds_a_list_of_old_weights_that_a_global_gets(reader, publish, monkeypatch):
+def test_a_list_of_old_weights_that_a_global_gets_raises(reader, publish, monkeypatch):
     model = KeepsItsWeight(publish(nn.Linear(4, 1)))
     ranker, weights = freshet.torch.Ranker(reader, model, {"tower": model[0]}, every=3600), [model[0].weight]
     monkeypatch.setitem(globals(), "kept_weights", [])
     ranker(X)
     monkeypatch.setitem(globals(), "kept_weights", weights)
-    ranker.refresh()
-    with pytest.raises(ValueError, match="'forward' is tied to the model"):
+    with pytest.raises(ValueError, match=REPLACED):
         ranker(X)
     kept_weights.clear()
     assert torch.equal(ranker(X), X @ model[0].weight.T)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a cache looks like a log of weights")
 def test_a_weight_that_a_call_has_cached_in_a_global_raises_once_it_is_replaced(reader, publish, monkeypatch):
     model = KeepsItsWeight(publish(nn.Linear(4, 1)))
     ranker = freshet.torch.Ranker(reader, model, {"tower": model[0]}, every=3600)
@@ -315,7 +304,7 @@ def test_a_weight_that_a_call_has_cached_in_a_global_raises_once_it_is_replaced(
     ranker(X)
     publish(nn.Linear(4, 1))
     ranker.refresh()
-    with pytest.raises(ValueError, match="tied to the model"):
+    with pytest.raises(ValueError, match=REPLACED):
         ranker(X)
 
 
@@ -334,7 +323,6 @@ def test_a_call_that_reaches_the_original_raises(reader, publish, monkeypatch, k
         ranker(X)
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="PyTorch swaps no tensor that has a weak reference")
 def test_the_original_can_be_cast_by_swapping_its_parameters(reader, publish):
     model = nn.Sequential(publish(nn.Linear(4, 1)))
     original = copy.deepcopy(model)

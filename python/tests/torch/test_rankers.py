@@ -268,7 +268,7 @@ def test_a_model_that_keeps_a_view_of_a_weight_is_refused(reader, retrain, ranke
         ranker_of(model)
 
 
-def test_a_model_that_only_seems_tied_is_served(reader, publisher, eventually, ranker_of):
+def test_a_model_that_only_seems_tied_is_served(reader, publisher, eventually):
     """A GRU keeps a list of its weights, and these share one buffer, as cuDNN would have them."""
 
     class Recurrent(nn.Module):
@@ -290,7 +290,9 @@ def test_a_model_that_only_seems_tied_is_served(reader, publisher, eventually, r
 
     def scores_as_trained():
         with contextlib.suppress(ValueError):  # Some host may still have the last test's tower.
-            return torch.equal(ranker_of(Recurrent())(IDS.float()), trained(IDS.float()))
+            model = Recurrent()
+            ranker = freshet.torch.Ranker(reader, model, {"tower": model.tower}, fixed=[model.graph])
+            return torch.equal(ranker(IDS.float()), trained(IDS.float()))
         return False
 
     eventually(scores_as_trained)

@@ -4,6 +4,9 @@ copy.deepcopy copies neither functions nor classes. After `model.forward = torch
 forward still runs the original, and weights that are loaded into the copy never serve. The same goes for a method that
 names the original by a global variable. And a view of a weight, such as `weight.detach().T`, follows that weight only
 in the original.
+
+A Ranker searches once, when it is made, so that such a model is refused before it serves or is sent to another
+process. Whatever a program does later is caught by old_weights.
 """
 
 import contextlib
@@ -19,6 +22,8 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 import torch
 from torch import nn
 
+from freshet.torch.tracing import addresses
+
 _HOLDERS = (dict, list, tuple, set, frozenset, types.MappingProxyType, types.MethodType, types.CellType)
 #: Their objects hold only what the user has put in them, as a deque, a cached function or a threading.local does.
 _HOLDER_MODULES = {"_thread", "collections", "functools", "weakref"}
@@ -27,14 +32,14 @@ _METHOD_WRAPPERS = (property, staticmethod, classmethod)
 _LIBRARIES = sys.stdlib_module_names | {"fbgemm_gpu", "freshet", "numpy", "torch", "torchrec"}
 
 
-def attribute_leading_to(originals: Iterable[object], copied: nn.Module) -> str | None:
-    """The path of an attribute or method of the copy through which one of the originals can be reached, if any."""
+def attributes_leading_to(originals: Iterable[object], copied: nn.Module) -> Iterator[str]:
+    """The paths of attributes or methods of the copy through which one of the originals can be reached."""
     wanted = set(map(id, originals))
-    return _find_attribute(copied, lambda value: id(value) in wanted)
+    return _find_attributes(copied, lambda value: id(value) in wanted)
 
 
-def attribute_viewing(tensors: Collection[torch.Tensor], model: nn.Module) -> str | None:
-    """The path of an attribute or method that reaches the memory of the model's tensors through some other tensor."""
+def attributes_viewing(tensors: Collection[torch.Tensor], model: nn.Module) -> Iterator[str]:
+    """The paths of attributes or methods that reach the memory of the model's tensors through some other tensor."""
     own, spans = set(map(id, tensors)), [addresses(tensor) for tensor in tensors]
 
     def is_view(value: object) -> bool:
@@ -43,21 +48,10 @@ def attribute_viewing(tensors: Collection[torch.Tensor], model: nn.Module) -> st
             return False
         return any(span.start < other.stop and other.start < span.stop for other in spans)
 
-    return _find_attribute(model, is_view)
+    return _find_attributes(model, is_view)
 
 
-def addresses(value: object) -> range:
-    """From a plain tensor's first byte to its last. Its storage would not do: all of a mapped file may be one."""
-    if type(value) not in (torch.Tensor, nn.Parameter):
-        return range(0)
-    assert isinstance(value, torch.Tensor)
-    if value.layout != torch.strided or value.is_nested or value.is_meta or not value.numel():
-        return range(0)
-    last = sum((size - 1) * stride for size, stride in zip(value.shape, value.stride(), strict=True))
-    return range(value.data_ptr(), value.data_ptr() + (last + 1) * value.element_size())
-
-
-def _find_attribute(model: nn.Module, is_wanted: Callable[[object], bool]) -> str | None:
+def _find_attributes(model: nn.Module, is_wanted: Callable[[object], bool]) -> Iterator[str]:
     seen: dict[int, object] = {id(part): part for part in model.modules()}
     for path, part in model.named_modules():
         attributes = dict([*part._parameters.items(), *part._buffers.items()]) | vars(part)
@@ -65,8 +59,7 @@ def _find_attribute(model: nn.Module, is_wanted: Callable[[object], bool]) -> st
             if f"{name}_orig" in part._parameters:
                 continue  # spectral_norm and pruning compute it again for each call.
             if any(map(is_wanted, _reachable(value, seen))):
-                return f"{path}.{name}".lstrip(".")
-    return None
+                yield f"{path}.{name}".lstrip(".")
 
 
 def _reachable(start: object, seen: dict[int, object]) -> Iterator[object]:

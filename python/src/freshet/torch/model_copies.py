@@ -20,13 +20,18 @@ class ModelCopy:
     modules: list[nn.Module]
     tensors: list[torch.Tensor]
 
+    def state(self) -> list[torch.Tensor]:
+        """All its parameters and buffers."""
+        dicts = (tensors for part in self.modules for tensors in (part._parameters, part._buffers))
+        return [tensor for tensors in dicts for _, tensor in tensors.items() if tensor is not None]
+
     def on_gpus(self) -> list[torch.Tensor]:
         return [each for each in (*self.tensors, *self.model.parameters(), *self.model.buffers()) if each.is_cuda]
 
 
-def copy_model(model: nn.Module, own: Collection[torch.Tensor]) -> ModelCopy:
-    """The copy shares the model's parameters and buffers, apart from those in own."""
-    shared = {id(tensor): tensor for tensor in {*model.parameters(), *model.buffers()}.difference(own)}
+def copy_model(model: nn.Module, own: Collection[torch.Tensor], constants: Iterable[torch.Tensor] = ()) -> ModelCopy:
+    """The copy shares the model's parameters and buffers, and the constants, apart from those in own."""
+    shared = {id(tensor): tensor for tensor in {*model.parameters(), *model.buffers(), *constants}.difference(own)}
     memo: dict[int, object] = dict(shared)
     with torch.inference_mode(False):
         copied = copy.deepcopy(model, memo)

@@ -25,16 +25,17 @@ from torch import nn
 from freshet.errors import FreshetError
 from freshet.reader import Reader
 from freshet.torch import calls
-from freshet.torch.closures import attribute_leading_to, attribute_viewing
+from freshet.torch.admission import check_copies_stand_alone, check_no_cache, check_tensors_travel, tower_tensors
 from freshet.torch.exports import restore_ties
 from freshet.torch.fit import check_fit, check_options, exported_release, move_stand_ins
 from freshet.torch.layout import Layout
 from freshet.torch.model_copies import ModelCopy, Retired, copy_model, take_settings, wait_for_gpus
 from freshet.torch.modes import redo_eval, tensors_that_modes_may_change, undo_eval
 from freshet.torch.moments import untraced
-from freshet.torch.old_weights import OldWeights
+from freshet.torch.old_weights import OldWeights, layers_with
 from freshet.torch.serving import announce_load, listens_for_loads, load_tower
 from freshet.torch.stand_ins import ConnectedModule
+from freshet.torch.tracing import Trace
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
 _GRACE = 10.0
@@ -51,8 +52,8 @@ class Ranker(ConnectedModule):
     many seconds. The model that was given keeps its weights: the attribute `model` is the copy that serves now.
     If refreshes keep failing, calls raise their error.
 
-    A parameter or buffer that is in no tower is refused, since it would be served untrained. fixed lists the modules
-    and tensors that have their final values already.
+    A parameter, buffer or plain tensor that no tower carries is refused, since it would be served untrained. fixed
+    lists the modules and tensors that have their final values already. A call that reads a replaced weight raises.
 
     When another release becomes live, a refresh moves the towers and all stand-ins to it together, if the model fits
     it. With a reader from in_release, it stays with that release.
@@ -80,24 +81,24 @@ class Ranker(ConnectedModule):
         self.model = model
         self.training = model.training
         self._paths = {table: paths[tower] for table, tower in towers.items()}
-        _check_copies_stand_alone(model, list(self._paths.values()))
-        self._every = every
+        check_copies_stand_alone(model, self._paths.values())
+        self._every, fixed = every, list(fixed)
         final = {
             tensor for each in fixed for tensor in (Layout(each).state() if isinstance(each, nn.Module) else [each])
         }
-        _check_tensors_travel(model, self._paths.values(), final)
+        check_tensors_travel(model, self._paths.values(), final)
+        check_no_cache(model, self._paths.values(), fixed)
         self._fixed_buffers = {name for name, buffer in model.named_buffers() if buffer in final}
-        self._template = copy_model(model, _tower_tensors(model, self._paths.values()) | self._written(model))
+        self._template = copy_model(model, tower_tensors(model, self._paths.values()) | self._written(model))
         undo_eval(self._template.model)
         self._exported_release = exported_release(reader, self._template.modules)
         #: The last release that the model has served. A copy of the Ranker falls back on it.
         self._fitting_release: str | None = None
         self._refresher = _Refresher()
-        layers = [part for tower in towers.values() for part in tower.modules() if Layout(part).tensors]
-        self._refresher.originals.update(layers)
-        self._refresher.old_weights = OldWeights(_tower_tensors(model, self._paths.values()))
         self.refresh()
-        calls.watch(layers)
+        weights = tower_tensors(model, self._paths.values())
+        self._refresher.old_weights.replace(weights)
+        self._refresher.old_weights.guard(layers_with(weights, model.modules()))
         self._refresher.start(self)
 
     def __getstate__(self) -> dict[str, Any]:
@@ -131,17 +132,30 @@ class Ranker(ConnectedModule):
             return super()._apply(*args, **kwargs)  # type: ignore[no-untyped-call]
 
     def forward(self, *args: Any, **kwargs: Any) -> Any:
-        serving, scope = self._current()
-        return self._call_in_scope(serving, scope, args, kwargs)
+        serving, scope, trace = self._current(is_compiled=torch.compiler.is_dynamo_compiling())
+        return self._call_in_scope(serving, scope, trace, args, kwargs)
 
     @torch.compiler.disable(recursive=False)  # type: ignore[no-untyped-call, untyped-decorator]
-    def _call_in_scope(self, serving: ModelCopy, scope: calls.Scope, args: Any, kwargs: Any) -> Any:
+    def _call_in_scope(self, serving: ModelCopy, scope: calls.Scope, trace: Trace | None, args: Any, kwargs: Any) -> Any:
         outer = calls.this_thread.scope
         try:
             calls.this_thread.scope = scope
+            if trace:
+                return self._call_traced(trace, serving.model, args, kwargs)
             return self._refresher.call(serving.model, *args, **kwargs)
         finally:
             calls.this_thread.scope = outer
+
+    @untraced
+    def _call_traced(self, trace: Trace, model: nn.Module, args: Any, kwargs: Any) -> Any:
+        """It is not compiled, since a compiled kernel does not show what it reads."""
+        try:
+            with trace:
+                answer = model(*args, **kwargs)
+        finally:
+            self._refresher.old_weights.take_results(trace)
+        self._refresher.has_answered = True
+        return answer
 
     def compile(self, *args: Any, **kwargs: Any) -> None:
         """Compiles the model's call, once for each release. Unlike torch.compile(ranker), it allows fullgraph."""
@@ -171,7 +185,6 @@ class Ranker(ConnectedModule):
                     self._refresher.warned_of = reader.release
                 self._load(reader.in_release(serving))
             self._refresher.refreshed_at = start
-            self._refresher.old_weights.check_in_the_background(self._search_for)
 
     def _wanted_reader(self) -> Reader:
         if self._exported_release:
@@ -184,7 +197,7 @@ class Ranker(ConnectedModule):
         if not changed and not moves:
             return
         last = self._template.model
-        template = copy_model(last, _tower_tensors(last, changed.values()) | tensors_that_modes_may_change(last))
+        template = copy_model(last, tower_tensors(last, changed.values()) | tensors_that_modes_may_change(last))
         take_settings(template.model, self.model)
         if moves:
             move_stand_ins(reader, template.modules)
@@ -215,6 +228,7 @@ class Ranker(ConnectedModule):
             if not self._refresher.serving:
                 _log.warning("the model cannot load its own state_dict, so drops no cache in doing so: %r", error)
             return template
+        self._guard(template)
         return told
 
     def _serve(self, template: ModelCopy, reader: Reader, versions: dict[str, int]) -> None:
@@ -222,9 +236,15 @@ class Ranker(ConnectedModule):
         fresh = copy_model(template.model, self._written(template.model))
         redo_eval(fresh.model)
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
+        scope, weights = calls.Scope(reader, refresher.old_weights), tower_tensors(fresh.model, self._paths.values())
+        # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
+        weakref.finalize(scope, refresher.old_weights.guard, layers_with(weights, fresh.modules)).atexit = False  # type: ignore[misc]
         if refresher.serving:
             refresher.retired.add(refresher.serving[0])
-        refresher.serving = fresh, calls.Scope(reader, refresher.originals)
+        with refresher.old_weights.lock:
+            refresher.old_weights.serve(weights, [*fresh.state(), *template.state()])
+            refresher.serving = fresh, scope
+        self._guard(self._template)
         self._template, self.model, refresher.versions = template, fresh.model, versions
         self._fitting_release = refresher.release = reader.release
 
@@ -233,27 +253,36 @@ class Ranker(ConnectedModule):
         buffers = {buffer for name, buffer in model.named_buffers() if name not in self._fixed_buffers}
         return buffers | tensors_that_modes_may_change(model)
 
+    def _guard(self, unused: ModelCopy) -> None:
+        """A copy that has a cycle lives until the garbage collector finds it. Unguarded, it would hold its weights."""
+        self._refresher.old_weights.guard(layers_with(tower_tensors(unused.model, self._paths.values()), unused.modules))
+
     @untraced
-    def _current(self) -> tuple[ModelCopy, calls.Scope]:
+    def _current(self, *, is_compiled: bool) -> tuple[ModelCopy, calls.Scope, Trace | None]:
         is_traced = torch.jit.is_tracing() or torch._guards.active_fake_mode()  # type: ignore[attr-defined, no-untyped-call]
         if is_traced:
             raise RuntimeError(
                 "an export or a trace of a freshet.torch.Ranker would keep today's dense layers for good: "
                 "export its model, and put the loaded program's module in a Ranker"
             )
-        self._refresher.old_weights.check_before_a_call(self._search_for)
+        refresher = self._refresher
         if self._is_overdue():
             self.reader._owner.check("Reader")
             # The first load of a copy is no sign of trouble, and takes several lookups, each within the timeout.
-            timeout = self.reader.timeout if self._refresher.serving else None
-            self._refresher.share_attempt(self._refresh_if_overdue, timeout)
-        self._refresher.start(self)
-        assert self._refresher.serving
-        return self._refresher.serving
-
-    def _search_for(self, originals: set[torch.Tensor]) -> None:
-        _check_no_view_of(originals, self._template.model)
-        _check_nothing_leads_to(originals, self._template.model)
+            timeout = self.reader.timeout if refresher.serving else None
+            refresher.share_attempt(self._refresh_if_overdue, timeout)
+        refresher.start(self)
+        # A first call is where a model fills its caches. One that is compiled is left alone, so that it warms up.
+        is_first = not refresher.has_answered and not is_compiled and refresher.call is _call
+        # A refresh tells old_weights before it serves. So whoever sees the new copy sees that weights were replaced.
+        serving = refresher.serving
+        assert serving
+        if not is_first and not refresher.old_weights.may_be_held():
+            return *serving, None
+        with refresher.old_weights.lock:
+            serving = refresher.serving
+            assert serving
+            return *serving, refresher.old_weights.trace(anyway=is_first)
 
     def _refresh_if_overdue(self) -> None:
         with self._refresher.lock:
@@ -274,8 +303,8 @@ class _Refresher:
     def __init__(self) -> None:
         self.lock = threading.RLock()
         self.serving: tuple[ModelCopy, calls.Scope] | None = None
-        self.originals: weakref.WeakSet[nn.Module] = weakref.WeakSet()
         self.old_weights = OldWeights()
+        self.has_answered = False  # whether a traced call has
         self.retired = Retired()
         self.versions: dict[str, int] = {}
         self.release: str | None = None
@@ -351,57 +380,3 @@ def _call(model: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
 def _call_with_own_code() -> Callable[..., Any]:
     """A graph names its release, and PyTorch compiles only 8 for one piece of code. With fullgraph, a ninth raises."""
     return types.FunctionType(_call.__code__.replace(), globals())
-
-
-def _check_copies_stand_alone(model: nn.Module, paths: list[str]) -> None:
-    """A copy that reached the model's towers or stand-ins would score with weights or a release that never change."""
-    stand_ins = [part for part in model.modules() if isinstance(part, ConnectedModule)]
-    tensors = _tower_tensors(model, paths)
-    _check_no_view_of(tensors, model)
-    _check_nothing_leads_to([*tensors, *stand_ins], copy_model(model, tensors).model)
-
-
-def _check_no_view_of(tensors: set[torch.Tensor], model: nn.Module) -> None:
-    attribute = attribute_viewing(tensors, model)
-    if attribute:
-        raise ValueError(
-            f"{attribute!r} is tied to the model that it was made for, by a view of a tower's weights, so it would "
-            "not see new ones: take the view in each call, from self"
-        )
-
-
-def _check_nothing_leads_to(originals: Iterable[object], copied: nn.Module) -> None:
-    attribute = attribute_leading_to(originals, copied)
-    if attribute:
-        raise ValueError(
-            f"{attribute!r} is tied to the model that it was made for, by a closure or a global variable, so it would "
-            "not see new weights: reach all layers through self, in methods, and compile or wrap the Ranker instead"
-        )
-
-
-def _check_tensors_travel(model: nn.Module, paths: Iterable[str], fixed: set[torch.Tensor]) -> None:
-    """Freezing a parameter says that it is fixed too, unless the towers are frozen as well, as for serving.
-
-    A layer whose parameters are all fixed has fixed buffers. Any other buffer may be trained, as a running mean is.
-    """
-    carried = _tower_tensors(model, paths)
-    known = carried | fixed
-    if any(tensor.requires_grad for tensor in carried):
-        known |= {parameter for parameter in model.parameters() if not parameter.requires_grad}
-    if left_out := [name for name, each in model.named_parameters() if each not in known and each.numel()]:
-        raise ValueError(
-            f"no table carries the parameters {left_out}, so they would be served untrained: put them in a tower, in "
-            "the trainer too. If they have their final values, list them or their modules in fixed"
-        )
-    for part in model.modules():
-        if (parameters := set(part.parameters())) and parameters.isdisjoint(carried):
-            known.update(part.buffers())
-    if left_out := [name for name, each in Layout(model).by_name().items() if each not in known and each.numel()]:
-        raise ValueError(
-            f"no table carries the buffers {left_out}, so they would be served untrained: put them in a tower, in "
-            "the trainer too. If they are constants, list them in fixed, or register them with persistent=False"
-        )
-
-
-def _tower_tensors(model: nn.Module, paths: Iterable[str]) -> set[torch.Tensor]:
-    return {tensor for path in paths for tensor in Layout(model.get_submodule(path)).tensors}

@@ -1,0 +1,142 @@
+"""Watches the operators of one call, and raises if any is given the memory of a replaced weight."""
+
+import bisect
+import contextlib
+import functools
+import itertools
+import weakref
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple, Self
+
+import torch
+from torch import nn
+from torch.utils._python_dispatch import TorchDispatchMode
+
+_Key = torch._C.DispatchKey
+_AUTOCAST = torch._C.DispatchKeySet(_Key.AutocastCPU).add(_Key.AutocastCUDA)
+_AUTOCAST_AND_VIEWS = _AUTOCAST.add(_Key.ADInplaceOrView)
+
+
+def has_memory(value: object) -> bool:
+    """Whether it is a plain tensor, with elements that lie at some address."""
+    if type(value) not in (torch.Tensor, nn.Parameter):
+        return False
+    assert isinstance(value, torch.Tensor)
+    is_plain = value.layout == torch.strided and not (value.is_nested or value.is_meta or value._is_zerotensor())
+    return is_plain and value.numel() > 0
+
+
+def addresses(value: Any) -> range:
+    """From a plain tensor's first byte to its last. Its storage would not do: all of a mapped file may be one."""
+    if not has_memory(value):
+        return range(0)
+    start = value.data_ptr()
+    if value.is_contiguous():
+        return range(start, start + value.nbytes)
+    last = sum((size - 1) * stride for size, stride in zip(value.shape, value.stride(), strict=True))
+    return range(start, start + (last + 1) * value.element_size())
+
+
+class Memory(NamedTuple):
+    """Where a tensor lies. It keeps nothing alive, and its span means something only while its storage lives."""
+
+    storage: "weakref.ref[torch.UntypedStorage]"
+    span: range
+
+    @classmethod
+    def of(cls, tensor: torch.Tensor) -> Self:
+        return cls(weakref.ref(tensor.untyped_storage()), addresses(tensor))
+
+
+class _Spans:
+    """Tells whether a tensor overlaps some memory. It keeps that memory from being freed, and so from being reused."""
+
+    def __init__(self, memories: Iterable[Memory]) -> None:
+        alive = [(memory.span, storage) for memory in memories if (storage := memory.storage()) is not None]
+        alive.sort(key=lambda each: each[0].start)
+        self._storages = [storage for _, storage in alive]
+        self._starts = [span.start for span, _ in alive]
+        self._furthest = list(itertools.accumulate((span.stop for span, _ in alive), max))
+
+    def overlap(self, span: range) -> bool:
+        before = bisect.bisect_left(self._starts, span.stop)
+        return before > 0 and self._furthest[before - 1] > span.start
+
+
+class Trace(TorchDispatchMode):
+    """For one call on one thread. It also notes what the call computes from weights alone, as it would for a cache."""
+
+    supports_higher_order_operators = True
+
+    def __init__(self, replaced: Iterable[Memory], weights: Iterable[Memory], constants: Iterable[Memory]) -> None:
+        """weights and constants are those of the copy that is called."""
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._replaced = _Spans(replaced)
+        #: By storage, the weights that its contents come from. It has no storage that depends on the call's input.
+        self._sources: dict[object, frozenset[Memory]] = {memory.storage: frozenset() for memory in constants}
+        for memory in weights:
+            self._sources[memory.storage] = self._sources.get(memory.storage, frozenset()) | {memory}
+        #: Each result of weights alone, with those weights.
+        self.derived: dict[Memory, frozenset[Memory]] = {}
+
+    def __enter__(self) -> Self:
+        """PyTorch's own method sets flags of the whole process, which two threads can leave set for good."""
+        torch._C._push_on_torch_dispatch_stack(self)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        torch._C._pop_torch_dispatch_stack(None)
+        torch.clear_autocast_cache()  # Its casts of the weights would pass for a cache of the model's.
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        """Some functions, such as torch.cond and flex_attention, work only if they may compile."""
+        return True
+
+    def __torch_dispatch__(self, operator: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        sources: frozenset[Memory] | None = frozenset()
+        for tensor in _tensors_in((*args, *kwargs.values()) if kwargs else args):
+            span = addresses(tensor)
+            if span and self._replaced.overlap(span):
+                raise ValueError(
+                    "the call has read a weight that the Ranker has replaced, or a result that was kept of one: "
+                    "reach all weights through self, and keep caches in self, not in a global variable or a closure"
+                )
+            if sources is not None:
+                more = self._sources.get(weakref.ref(tensor.untyped_storage())) if span else None
+                sources = None if more is None else sources | more
+        with _as_if_untraced(operator):
+            result = operator(*args, **(kwargs or {}))
+        if sources:
+            for memory in map(Memory.of, filter(has_memory, _tensors_in([result]))):
+                if memory.storage not in self._sources:
+                    self._sources[memory.storage] = self.derived[memory] = sources
+        return result
+
+
+def _as_if_untraced(operator: Any) -> Any:
+    """PyTorch switches autocast and the tracking of views off inside a mode. This gives them back to an operator.
+
+    One that is made of others needs them. A fused transformer layer would fail, or differ in its last bits.
+    """
+    if not isinstance(operator, torch._ops.OpOverload):  # such as torch.cond
+        return contextlib.nullcontext()
+    with torch._C._RestorePythonTLSSnapshot():
+        off_for_the_caller = torch._C._dispatch_tls_local_exclude_set()
+    wanted = _AUTOCAST_AND_VIEWS if torch.is_inference_mode_enabled() and not _tracks_views(operator) else _AUTOCAST
+    off = torch._C._dispatch_tls_local_exclude_set() - (wanted - off_for_the_caller)
+    return torch._C._ForceDispatchKeyGuard(torch._C._dispatch_tls_local_include_set(), off)
+
+
+@functools.cache
+def _tracks_views(operator: Any) -> bool:
+    """Such an operator has done so on its way here, and must not do it twice."""
+    return bool(operator.has_kernel_for_dispatch_key(_Key.ADInplaceOrView))
+
+
+def _tensors_in(values: Iterable[object]) -> Iterator[torch.Tensor]:
+    for value in values:
+        if isinstance(value, torch.Tensor):
+            yield value
+        elif isinstance(value, (list, tuple)):
+            yield from _tensors_in(value)

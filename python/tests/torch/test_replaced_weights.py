@@ -1,0 +1,264 @@
+"""A call that reads a replaced weight raises, and a call that cannot is not traced."""
+
+import contextlib
+import copy
+import gc
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+from torch import nn
+
+import freshet.torch
+from freshet.local import Cluster
+
+X = torch.randn(3, 5, 4, generator=torch.Generator().manual_seed(0))
+REPLACED = "that the Ranker has replaced"
+
+
+@pytest.fixture
+def cluster():
+    with Cluster([{"name": name, "format": "fp32", "dense": True} for name in ("tower", "head")]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def publish(publisher, reader, eventually):
+    def publish(tower, table="tower"):
+        """Returns it once the only host has it."""
+        versions = []
+        freshet.torch.attach(publisher, [], {table: tower}, on_published=lambda _, new: versions.extend(new)).close()
+        eventually(lambda: freshet.torch.load_dense(reader, table, copy.deepcopy(tower)) == versions[-1])
+        return tower.eval()
+
+    return publish
+
+
+@pytest.fixture
+def traced(monkeypatch):
+    """Has an entry for each call that was traced."""
+    calls, real = [], freshet.torch.Ranker._call_traced
+    monkeypatch.setattr(freshet.torch.Ranker, "_call_traced", lambda *given: calls.append(None) or real(*given))
+    return calls
+
+
+def ranker_of(reader, model, **options):
+    return freshet.torch.Ranker(reader, model.eval(), {"tower": model}, every=3600, **options)
+
+
+#: What a model keeps outside itself, and how it scores with that.
+CACHES = {
+    "weight": (lambda tower: tower.weight, lambda kept: X @ kept.T),
+    "view": (lambda tower: tower.weight.detach().T, lambda kept: X @ kept),
+    "array": (lambda tower: tower.weight.detach().numpy(), lambda kept: X @ torch.from_numpy(kept).T),
+    "state_dict": (lambda tower: tower.state_dict(), lambda kept: nn.functional.linear(X, **kept)),
+    "layer": (lambda tower: tower, lambda kept: nn.Linear.forward(kept, X)),
+    "result": (lambda tower: (2 * tower.weight + tower.bias).detach().T.clone(), lambda kept: X @ kept),
+}
+
+
+@pytest.mark.parametrize("mode", [contextlib.nullcontext, torch.inference_mode])
+def test_whatever_a_call_caches_outside_the_model_raises_once_its_weights_are_replaced(reader, publish, mode):
+    class Caching(nn.Linear):
+        def forward(self, kept, keep, score):
+            if not kept:
+                kept.append(keep(self))
+            return score(kept[0])
+
+    publish(nn.Linear(4, 1))
+    cases = [(ranker_of(reader, Caching(4, 1)), [], *cache) for cache in CACHES.values()]
+    with mode():
+        for ranker, *arguments in 2 * cases:
+            ranker(*arguments)
+    trained = publish(nn.Linear(4, 1))
+    for ranker, kept, keep, score in cases:
+        ranker.refresh()
+        with mode():
+            for _ in range(2):
+                with pytest.raises(ValueError, match=REPLACED):
+                    ranker(kept, keep, score)
+            assert torch.equal(ranker([], keep, score), score(keep(trained)))
+
+
+@pytest.mark.parametrize("how", ["ranker.compile", "torch.compile"])
+def test_a_compiled_call_that_reads_a_replaced_weight_raises(reader, publish, how):
+    class Given(nn.Linear):
+        def forward(self, weight):
+            return X @ weight.T
+
+    publish(nn.Linear(4, 1))
+    ranker = called = ranker_of(reader, Given(4, 1))
+    if how == "torch.compile":
+        called = torch.compile(ranker, backend="aot_eager")
+    else:
+        ranker.compile(backend="aot_eager", fullgraph=True)
+    kept = ranker.model.weight
+    called(kept)
+    publish(nn.Linear(4, 1))
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REPLACED):
+        called(kept)
+
+
+class Ordinary(nn.Module):
+    """It has statistics, attention, a recurrent layer, tied weights, and a cycle."""
+
+    def __init__(self):
+        super().__init__()
+        self.norm, self.recurrent = nn.BatchNorm1d(5), nn.GRU(4, 4, batch_first=True)
+        self.attention = nn.TransformerEncoderLayer(4, 2, 8, batch_first=True)
+        self.first, self.last = nn.Linear(4, 4), nn.Linear(4, 4)
+        self.last.weight = self.first.weight
+        self.register_buffer("mask", torch.full((5, 5), -torch.inf).triu(1), persistent=False)
+        self.last.register_forward_hook(self.double_it)
+
+    def double_it(self, _layer, _inputs, output):
+        return 2 * output
+
+    def forward(self, x):
+        return self.last(self.recurrent(self.attention(self.norm(self.first(x)), self.mask))[0])
+
+
+def plain():
+    return nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(5), nn.ReLU(), nn.Linear(4, 1))
+
+
+@pytest.mark.parametrize("how", ["no_grad", "grad", "inference", "autocast", "ranker.compile", "torch.compile"])
+def test_only_the_first_call_of_an_ordinary_model_is_traced(reader, publish, traced, how):
+    """The program keeps the original, as the README's does, and the garbage collector never runs."""
+    make = plain if "compile" in how else Ordinary
+    publish(make())
+    model = make()
+    ranker = called = ranker_of(reader, model)
+    if how == "torch.compile":
+        called = torch.compile(ranker, backend="aot_eager")
+    elif how == "ranker.compile":
+        ranker.compile(backend="aot_eager", fullgraph=True)
+    with contextlib.ExitStack() as stack:
+        stack.callback(gc.enable)
+        gc.disable()
+        stack.enter_context(torch.inference_mode() if how == "inference" else torch.set_grad_enabled(how == "grad"))
+        for _ in range(3):
+            trained = publish(make())
+            ranker.refresh()
+            with torch.autocast("cpu", enabled=how == "autocast"):
+                for _ in range(2):
+                    assert torch.equal(called(X), trained(X))
+                model(X)
+    assert len(traced) == ("compile" not in how)
+
+
+def test_calls_are_traced_for_just_as_long_as_something_holds_a_replaced_weight(
+    reader, publish, traced, monkeypatch, caplog
+):
+    monkeypatch.setattr("freshet.torch.old_weights._WARN_AFTER", 0)
+    trained, model = publish(Ordinary()), Ordinary()
+    ranker = ranker_of(reader, model)
+    ranker(X)
+    for hold in lambda: torch.optim.SGD(model.parameters()), model.state_dict, lambda: model.double().first.bias:
+        traced.clear()
+        holder = hold()
+        for _ in range(2):
+            with torch.no_grad():
+                assert torch.equal(ranker(X), trained(X))
+        del holder
+        gc.collect()
+        ranker(X)
+        assert len(traced) == 2
+    assert "calls are traced" in caplog.text
+
+
+def test_a_tower_that_has_not_changed_is_not_replaced(reader, publish, traced):
+    """Both towers lie in one storage, as after loading a mapped file."""
+    model = copy.deepcopy(nn.Sequential(publish(nn.Linear(4, 4)), publish(nn.Linear(4, 1), "head")))
+    nn.utils.vector_to_parameters(nn.utils.parameters_to_vector(model.parameters()).detach(), model.parameters())
+    ranker = freshet.torch.Ranker(reader, model, {"tower": model[0], "head": model[1]}, every=3600)
+    ranker(X)
+    head = publish(nn.Linear(4, 1), "head")
+    ranker.refresh()
+    assert torch.equal(ranker(X), head(model[0](X)))
+    assert len(traced) == 1
+    held = model[1].weight
+    assert torch.equal(ranker(X), head(model[0](X)))
+    assert (len(traced), held.shape) == (2, (1, 4))
+
+
+def test_calls_beside_refreshes_never_raise(reader, publish):
+    towers = [publish(Ordinary())]
+    ranker, done = ranker_of(reader, Ordinary()), threading.Event()
+
+    def call():
+        scores = {}
+        while not done.is_set():
+            with torch.no_grad():
+                scores[ranker(X).sum().item()] = None
+        return scores.keys()
+
+    with ThreadPoolExecutor(2) as threads, torch.no_grad():
+        callers = [threads.submit(call) for _ in range(2)]
+        try:
+            for _ in range(4):
+                towers.append(publish(Ordinary()))
+                ranker.refresh()
+        finally:
+            done.set()
+        assert all(caller.result() <= {tower(X).sum().item() for tower in towers} for caller in callers)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_a_traced_call_may_compile_and_use_any_kind_of_tensor(reader, publish):
+    from torch.nn.attention.flex_attention import flex_attention
+
+    sine = torch.compile(lambda x: x.sin(), backend="aot_eager", fullgraph=True)
+
+    class Unusual(nn.Linear):
+        def forward(self, x):
+            x = torch.vmap(super().forward)(x)
+            x = torch.cond(x.sum() > 0, torch.cos, torch.tanh, (sine(x),))
+            x = flex_attention(x[None], x[None], x[None])[0]
+            x = torch.nested.as_nested_tensor([x[0], x[1, :2]], layout=torch.jagged).relu().values()
+            return torch.sparse.mm(torch.eye(7).to_sparse(), x)
+
+    trained = publish(Unusual(4, 4))
+    ranker = ranker_of(reader, Unusual(4, 4))
+    with torch.no_grad():
+        for _ in range(2):
+            assert torch.equal(ranker(X), trained(X))
+
+
+class Folding(nn.Linear):
+    def __init__(self, kept):
+        super().__init__(4, 1)
+        self.kept = kept
+
+    def forward(self, x):
+        if not self.kept:
+            self.kept["folded"] = self.weight.detach().T.clone()
+        return x @ self.kept["folded"]
+
+
+class FoldingInEval(Folding):
+    def train(self, mode=True):
+        if not mode:
+            self.kept["folded"] = self.weight.detach().T.clone()
+        return super().train(mode)
+
+
+def test_a_cache_of_untrained_weights_is_refused_unless_a_load_renews_it(reader, publish):
+    trained, model = publish(Folding({})), Folding({})
+    model(X)
+    with pytest.raises(ValueError, match=r"no table carries the tensors in \['kept'\]"):
+        ranker_of(reader, model)
+    assert torch.equal(ranker_of(reader, FoldingInEval({}))(X), trained(X))
+
+
+def test_a_plain_tensor_is_served_if_it_is_fixed(reader, publish):
+    publish(nn.Linear(4, 4))
+    model = nn.Sequential(nn.Linear(4, 4), Folding({"folded": torch.ones(4, 1)}).requires_grad_(False))
+    freshet.torch.Ranker(reader, model, {"tower": model[0]})
+    model[0].scale = torch.ones(())
+    with pytest.raises(ValueError, match=r"\['0.scale'\]"):
+        freshet.torch.Ranker(reader, model, {"tower": model[0]})
+    for fixed in model[0].scale, model[0], model:
+        freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[fixed])
