@@ -18,6 +18,7 @@ from freshet.errors import FreshetError, NotReadyError, explain
 from freshet.inbox import Call, GrpcCall, Inbox, ThreadInbox, run_blocking
 from freshet.node import Node
 from freshet.results import DamagedAnswerError, Results
+from freshet.rows import Lifetime
 from freshet.shelter import sheltered
 from freshet.small_lookup import SmallLookup
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse, NotReady
@@ -346,6 +347,8 @@ class Lookup:
                 raise _late(answer.host)
             if not self._answered(request):
                 self._rows.take(request.positions, request.question, answer, values)
+                lifetime = Lifetime(request.good_for, request.sent, request.sent_by_wall)
+                self._rows.note_lifetime(request.positions, lifetime)
                 self._sources[request.positions], self._wanted[request.positions] = len(self._taken), False
                 self._taken.append((request, answer.host))
         except FreshetError as error:

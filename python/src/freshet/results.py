@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from freshet.answers import lookup_checksum
 from freshet.arrays import Ids, Positions
 from freshet.errors import FreshetError
-from freshet.rows import Rows
+from freshet.rows import Lifetime, Rows
 from freshet.table import Table, partitions_of
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
 
@@ -119,6 +119,10 @@ class Results:
             self._scatter(positions, values)
         self._versions[positions], self._found[positions] = versions, found
         self.answered[positions] = True
+
+    def note_lifetime(self, positions: Positions, lifetime: Lifetime) -> None:
+        if self.is_layer(positions):
+            self.tables[self._tables[positions[0]].name]._layer_lifetime = lifetime
 
     def forget(self, positions: Positions) -> None:
         """Makes some rows of one wave ones that no host answered for."""

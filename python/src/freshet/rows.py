@@ -1,6 +1,9 @@
 """The answer to a lookup."""
 
-from dataclasses import dataclass
+import math
+import time
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +12,17 @@ from freshet.arrays import Ids
 from freshet.errors import FreshetError
 from freshet.formats import decode
 from freshet.table import Table
+
+
+class Lifetime(NamedTuple):
+    """For how long a host's answer stays within the staleness bound, counted from when it was asked for."""
+
+    good_for: float = math.inf
+    sent: float = 0
+    sent_by_wall: float = 0  # The monotonic clock stops while a machine is suspended.
+
+    def left(self) -> float:
+        return self.good_for - max(time.monotonic() - self.sent, time.time() - self.sent_by_wall)
 
 
 @dataclass(eq=False)
@@ -24,6 +38,8 @@ class Rows:
     found: NDArray[np.bool_]
     #: False for a row that no host answered for, which only an UnansweredError has.
     answered: NDArray[np.bool_]
+    #: Only for a dense layer, since a Ranker keeps that from one request to the next.
+    _layer_lifetime: Lifetime = field(default=Lifetime(), repr=False)
 
     def weights(self) -> NDArray[np.float32]:
         """A row of weights for each id, or zeros if it was not found. A dense layer that was not found is empty."""

@@ -138,11 +138,11 @@ def test_only_the_first_call_of_an_ordinary_model_is_traced(reader, publish, tra
     with contextlib.ExitStack() as stack:
         stack.callback(gc.enable)
         gc.disable()
-        stack.enter_context(torch.inference_mode() if how == "inference" else torch.set_grad_enabled(how == "grad"))
         for _ in range(3):
             trained = publish(make())
             ranker.refresh()
-            with torch.autocast("cpu", enabled=how == "autocast"):
+            mode = torch.inference_mode() if how == "inference" else torch.set_grad_enabled(how == "grad")
+            with mode, torch.autocast("cpu", enabled=how == "autocast"):
                 for _ in range(2):
                     assert torch.equal(called(X), trained(X))
                 model(X)

@@ -24,6 +24,7 @@ from torch import nn
 
 from freshet.errors import FreshetError
 from freshet.reader import Reader
+from freshet.rows import Lifetime
 from freshet.torch import calls
 from freshet.torch.admission import check_copies_stand_alone, check_no_cache, check_tensors_travel, tower_tensors
 from freshet.torch.exports import restore_ties
@@ -38,7 +39,10 @@ from freshet.torch.stand_ins import ConnectedModule
 from freshet.torch.tracing import Trace
 
 #: For how long after a refresh was due requests go on with the layers that they have, if refreshes fail.
+#: It ends sooner if the layers may have passed the staleness bound.
 _GRACE = 10.0
+#: The least pause between two refreshes that come early, because the layers are near the bound.
+_LEAST_PAUSE = 0.1
 _THREAD_NAME = "freshet-ranker"
 
 _log = logging.getLogger("freshet")
@@ -216,6 +220,7 @@ class Ranker(ConnectedModule):
         # A host that is a little behind may have answered the second time.
         if moves or all(version >= self.versions[table] for table, version in loaded.items()):
             self._serve(template, reader, self.versions | loaded)
+            self._refresher.lifetimes |= {name: tower.lifetime for name, tower in towers.items()}
 
     def _told_of_load(self, template: ModelCopy) -> ModelCopy:
         """A module around a tower may keep results of it too. But its own loading may need the embeddings' weights."""
@@ -271,6 +276,8 @@ class Ranker(ConnectedModule):
             # The first load of a copy is no sign of trouble, and takes several lookups, each within the timeout.
             timeout = self.reader.timeout if refresher.serving else None
             refresher.share_attempt(self._refresh_if_overdue, timeout)
+            if refresher.time_to_the_bound() <= 0:
+                raise FreshetError("the dense layers may have passed the staleness bound: try again, or in another region")
         refresher.start(self)
         # A first call is where a model fills its caches. One that is compiled is left alone, so that it warms up.
         is_first = not refresher.has_answered and not is_compiled and refresher.call is _call
@@ -290,11 +297,17 @@ class Ranker(ConnectedModule):
                 self.refresh()
 
     def _is_overdue(self) -> bool:
-        return time.monotonic() > self._refresher.refreshed_at + self._every + _GRACE
+        is_late = time.monotonic() > self._refresher.refreshed_at + self._every + _GRACE
+        return is_late or self._refresher.time_to_the_bound() <= 0
 
     def _has_changed(self, reader: Reader, table: str) -> bool:
+        """If not, the layer that serves is at least as new as the host's, and so is good for as long."""
         layer = reader.lookup(table, [0])
-        return not layer.found[0] or int(layer.versions[0]) > self.versions.get(table, -1)
+        if not layer.found[0] or int(layer.versions[0]) > self.versions.get(table, -1):
+            return True
+        lifetimes = self._refresher.lifetimes
+        lifetimes[table] = max(lifetimes[table], layer._layer_lifetime, key=Lifetime.left)
+        return False
 
 
 class _Refresher:
@@ -307,6 +320,8 @@ class _Refresher:
         self.has_answered = False  # whether a traced call has
         self.retired = Retired()
         self.versions: dict[str, int] = {}
+        #: For each table. An entry is set only once weights that it is true of serve.
+        self.lifetimes: dict[str, Lifetime] = {}
         self.release: str | None = None
         self.warned_of: str | None = None  # the last release that could not be moved to
         self.refreshed_at = -math.inf
@@ -319,9 +334,17 @@ class _Refresher:
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return _Refresher, ()
 
+    def time_to_the_bound(self) -> float:
+        return min(map(Lifetime.left, list(self.lifetimes.values())), default=math.inf)
+
+    def pause(self, every: float) -> float:
+        """The next refresh comes before the layers expire, so that no call need wait for it."""
+        left = self.time_to_the_bound()
+        return min(every, max(left / 2, _LEAST_PAUSE)) if left > 0 else every
+
     def start(self, ranker: Ranker) -> None:
         if self._started.acquire(blocking=False):
-            arguments = weakref.WeakMethod(ranker.refresh), ranker._every
+            arguments = weakref.ref(ranker), self.pause(ranker._every)
             threading.Thread(target=_keep_fresh, args=arguments, name=_THREAD_NAME, daemon=True).start()
 
     def share_attempt(self, refresh: Callable[[], None], timeout: float | None) -> None:
@@ -347,21 +370,22 @@ def _settle(attempt: "futures.Future[None]", refresh: Callable[[], None]) -> Non
         attempt.set_exception(error)
 
 
-def _keep_fresh(method: "weakref.WeakMethod[Callable[[], None]]", every: float) -> None:
+def _keep_fresh(reference: "weakref.ref[Ranker]", pause: float) -> None:
     """Ends once nothing else refers to the ranker. Of failures in a row, it logs the first."""
     is_failing = False
-    while not _exiting.wait(every):
-        refresh = method()
-        if refresh is None:
+    while not _exiting.wait(pause):
+        ranker = reference()
+        if ranker is None:
             return
         try:
-            refresh()
+            ranker.refresh()
             is_failing = False
         except Exception as error:
             if not is_failing:
                 _log.warning("dense layers were not refreshed, and calls will raise if that lasts: %s", error)
             is_failing = True
-        del refresh
+        pause = ranker._refresher.pause(ranker._every)
+        del ranker
 
 
 @atexit.register

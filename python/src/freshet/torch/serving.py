@@ -12,6 +12,7 @@ from torch import nn
 from freshet.errors import FreshetError
 from freshet.reader import Reader
 from freshet.releases import name_in
+from freshet.rows import Lifetime
 from freshet.torch import loaded_towers, record
 from freshet.torch.layout import LAYOUT_ID, Layout, eval_tag, tags_id, tags_in
 from freshet.torch.modes import as_the_trainer_was, redo_eval, undo_eval
@@ -28,6 +29,7 @@ _UNTAGGED = (
 class LoadedTower(NamedTuple):
     version: int
     trained_with: record.Record
+    lifetime: Lifetime
 
 
 def load_dense(reader: Reader, table: str, module: nn.Module) -> int:
@@ -81,7 +83,7 @@ def load_tower(reader: Reader, table: str, module: nn.Module, model: nn.Module) 
         _copy_all_or_none(tensors, torch.split(weights, sizes))
         torch.clear_autocast_cache()  # It keeps this thread's casts of the old weights until its outermost block ends.
         announce_load(module)
-    return LoadedTower(int(rows.versions[0]), record.split(tags)[0])
+    return LoadedTower(int(rows.versions[0]), record.split(tags)[0], rows._layer_lifetime)
 
 
 def announce_load(module: nn.Module) -> None:
