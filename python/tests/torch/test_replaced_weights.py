@@ -102,7 +102,7 @@ def test_a_compiled_call_that_reads_a_replaced_weight_raises(reader, publish, ho
 
 
 class Ordinary(nn.Module):
-    """It has statistics, attention, a recurrent layer, tied weights, and a cycle."""
+    """It has statistics, attention, a buffer that is a view, a recurrent layer, tied weights, and a cycle."""
 
     def __init__(self):
         super().__init__()
@@ -110,6 +110,7 @@ class Ordinary(nn.Module):
         self.attention = nn.TransformerEncoderLayer(4, 2, 8, batch_first=True)
         self.first, self.last = nn.Linear(4, 4), nn.Linear(4, 4)
         self.last.weight = self.first.weight
+        self.register_buffer("positions", torch.rand(5, 4).unsqueeze(0))
         self.register_buffer("mask", torch.full((5, 5), -torch.inf).triu(1), persistent=False)
         self.last.register_forward_hook(self.double_it)
 
@@ -117,7 +118,7 @@ class Ordinary(nn.Module):
         return 2 * output
 
     def forward(self, x):
-        return self.last(self.recurrent(self.attention(self.norm(self.first(x)), self.mask))[0])
+        return self.last(self.recurrent(self.attention(self.norm(self.first(x + self.positions)), self.mask))[0])
 
 
 def plain():
@@ -156,7 +157,12 @@ def test_calls_are_traced_for_just_as_long_as_something_holds_a_replaced_weight(
     trained, model = publish(Ordinary()), Ordinary()
     ranker = ranker_of(reader, model)
     ranker(X)
-    for hold in lambda: torch.optim.SGD(model.parameters()), model.state_dict, lambda: model.double().first.bias:
+    for hold in (
+        lambda: torch.optim.SGD(model.parameters()),
+        model.state_dict,
+        lambda: model.positions._base,
+        lambda: model.double().first.bias,
+    ):
         traced.clear()
         holder = hold()
         for _ in range(2):
@@ -262,3 +268,21 @@ def test_a_plain_tensor_is_served_if_it_is_fixed(reader, publish):
         freshet.torch.Ranker(reader, model, {"tower": model[0]})
     for fixed in model[0].scale, model[0], model:
         freshet.torch.Ranker(reader, model, {"tower": model[0]}, fixed=[fixed])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a traced call shows what it computes")
+def test_a_result_that_a_later_call_caches_outside_the_model_raises(reader, publish):
+    class Late(nn.Linear):
+        def forward(self, kept):
+            if kept == []:
+                kept.append(self.weight.detach().T.clone())
+            return X @ (kept[0] if kept else self.weight.T)
+
+    publish(nn.Linear(4, 1))
+    ranker, kept = ranker_of(reader, Late(4, 1)), []
+    ranker(None)
+    ranker(kept)
+    publish(nn.Linear(4, 1))
+    ranker.refresh()
+    with pytest.raises(ValueError, match=REPLACED):
+        ranker(kept)

@@ -124,6 +124,9 @@ class OldWeights:
                 self._guards.append(weakref.ref(guard))
         self._note(weights.values())  # A cast gives a layer new memory, which is just as old.
         self._note_outdated_results()
+        # A weight may be a view, as after unsqueeze. PyTorch then has one reference to its base, for all its views.
+        weights |= _bases_of(weights.values())
+        references.update(_bases_of(weights.values()).keys())
 
         known_views = collections.Counter(map(_storage_key, (weights | self._serving).values()))
         taken = {
@@ -161,6 +164,10 @@ def layers_with(weights: Collection[torch.Tensor], modules: Iterable[nn.Module])
 
 def _memories(tensors: Iterable[torch.Tensor]) -> Iterator[Memory]:
     return map(Memory.of, filter(has_memory, tensors))
+
+
+def _bases_of(tensors: Iterable[torch.Tensor]) -> dict[int, torch.Tensor]:
+    return {id(base): base for tensor in tensors if (base := tensor._base) is not None}
 
 
 def _references_to(tensors: dict[int, torch.Tensor], key: int) -> int:
@@ -218,7 +225,7 @@ class _Guard(dict[str, Any]):
         tensors = [tensor for name in self.weights if (tensor := dict.get(self, name)) is not None]
         yield from tensors
         if isinstance(layer := self._layer(), nn.RNNBase):
-            yield from (each for each in layer._flat_weights if any(each is tensor for tensor in tensors))
+            yield from (tensor for tensor in tensors for each in layer._flat_weights if each is tensor)
 
     def _give(self, taken: Any) -> Any:
         """The taker has its reference by now, so a count that this causes will see it."""

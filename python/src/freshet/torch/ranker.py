@@ -140,7 +140,9 @@ class Ranker(ConnectedModule):
         return self._call_in_scope(serving, scope, trace, args, kwargs)
 
     @torch.compiler.disable(recursive=False)  # type: ignore[no-untyped-call, untyped-decorator]
-    def _call_in_scope(self, serving: ModelCopy, scope: calls.Scope, trace: Trace | None, args: Any, kwargs: Any) -> Any:
+    def _call_in_scope(
+        self, serving: ModelCopy, scope: calls.Scope, trace: Trace | None, args: Any, kwargs: Any
+    ) -> Any:
         outer = calls.this_thread.scope
         try:
             calls.this_thread.scope = scope
@@ -243,7 +245,7 @@ class Ranker(ConnectedModule):
         wait_for_gpus(fresh.on_gpus())  # Calls may come on other streams than the one that has loaded it.
         scope, weights = calls.Scope(reader, refresher.old_weights), tower_tensors(fresh.model, self._paths.values())
         # Once this copy has been replaced, and its last call has ended, no call has a right to its layers.
-        weakref.finalize(scope, refresher.old_weights.guard, layers_with(weights, fresh.modules)).atexit = False  # type: ignore[misc]
+        weakref.finalize(scope, refresher.old_weights.guard, layers_with(weights, fresh.modules)).atexit = False
         if refresher.serving:
             refresher.retired.add(refresher.serving[0])
         with refresher.old_weights.lock:
@@ -260,7 +262,9 @@ class Ranker(ConnectedModule):
 
     def _guard(self, unused: ModelCopy) -> None:
         """A copy that has a cycle lives until the garbage collector finds it. Unguarded, it would hold its weights."""
-        self._refresher.old_weights.guard(layers_with(tower_tensors(unused.model, self._paths.values()), unused.modules))
+        self._refresher.old_weights.guard(
+            layers_with(tower_tensors(unused.model, self._paths.values()), unused.modules)
+        )
 
     @untraced
     def _current(self, *, is_compiled: bool) -> tuple[ModelCopy, calls.Scope, Trace | None]:
@@ -277,7 +281,9 @@ class Ranker(ConnectedModule):
             timeout = self.reader.timeout if refresher.serving else None
             refresher.share_attempt(self._refresh_if_overdue, timeout)
             if refresher.time_to_the_bound() <= 0:
-                raise FreshetError("the dense layers may have passed the staleness bound: try again, or in another region")
+                raise FreshetError(
+                    "the dense layers may have passed the staleness bound: try again, or in another region"
+                )
         refresher.start(self)
         # A first call is where a model fills its caches. One that is compiled is left alone, so that it warms up.
         is_first = not refresher.has_answered and not is_compiled and refresher.call is _call

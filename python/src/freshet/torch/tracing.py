@@ -121,7 +121,7 @@ def _as_if_untraced(operator: Any) -> Any:
     """
     if not isinstance(operator, torch._ops.OpOverload):  # such as torch.cond
         return contextlib.nullcontext()
-    with torch._C._RestorePythonTLSSnapshot():
+    with torch._C._RestorePythonTLSSnapshot():  # type: ignore[attr-defined]
         off_for_the_caller = torch._C._dispatch_tls_local_exclude_set()
     wanted = _AUTOCAST_AND_VIEWS if torch.is_inference_mode_enabled() and not _tracks_views(operator) else _AUTOCAST
     off = torch._C._dispatch_tls_local_exclude_set() - (wanted - off_for_the_caller)

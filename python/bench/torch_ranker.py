@@ -1,6 +1,6 @@
 """Times one call of a Ranker that has no stand-ins, to show what its checks for replaced weights cost.
 
-    python python/bench/ranker_call.py
+python python/bench/torch_ranker.py
 """
 
 import functools
