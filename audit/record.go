@@ -49,7 +49,7 @@ type Record struct {
 	Paces   []Budget // Times in which a link loses no packet, so that its senders' pace shows on the wire.
 
 	Losses    []Span   // Publishes that overlap one may be lost: the scenario destroyed every copy.
-	Overrides []moment // When each `freshet override` returned.
+	Overrides []moment // When each `freshet override` returned, or each `freshet resume` that may have raised the versions.
 	Calms     []Calm
 	Waits     []Wait
 	Crashes   []string

@@ -17,6 +17,7 @@ func TestStatusWarnsUntilEveryRelayAndHostHasFollowedAnOverride(t *testing.T) {
 		warns               bool
 	}{
 		"with no override":        {before, before, before, false},
+		"behind a resume":         {before.Resumed(time.Now()), before, before, false},
 		"the relay is behind":     {after, before, after, true},
 		"a host is behind":        {after, after, before, true},
 		"behind an empty relay":   {after, 0, before, true},
@@ -25,6 +26,9 @@ func TestStatusWarnsUntilEveryRelayAndHostHasFollowedAnOverride(t *testing.T) {
 	} {
 		s := newScene(2)
 		s.origins[1].Groups[0].Version = uint64(each.origin)
+		if each.origin == after {
+			s.origins[1].Groups[0].Overridden = uint64(after)
+		}
 		ofHost := s.state().Copies
 		ofHost[0].Ceiling = each.host
 		s.hosts["h0"].Eras = erasOf(ofHost)
