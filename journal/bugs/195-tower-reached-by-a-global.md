@@ -8,10 +8,11 @@
 
 A forward hook came first: it missed plain reads, and broke `torch.jit.script`. Giving the original's tensors a subclass with `__torch_function__` was built next. Compiling the original then failed inside AOTAutograd, and so did `nn.Parameter(weight)`. A `TorchFunctionMode` would slow every call.
 
-**Test.** `test_a_call_that_reaches_the_original_raises`, `test_a_weight_that_a_later_global_holds_raises`, `test_a_weight_that_a_global_gets_after_a_call_raises`, `test_a_refresh_finds_a_list_of_old_weights_that_a_global_gets`.
+**Test.** `test_a_call_that_reaches_the_original_raises`, `test_a_weight_that_a_later_global_holds_raises`, `test_a_weight_that_a_global_gets_after_a_call_raises`, `test_a_list_of_old_weights_that_a_global_gets_raises`.
 
 **Cost.** The first call searches the model once more. While the program keeps the original, each call counts references: 3 µs for 10 tensors and 18 µs for 100, by `timeit` on a busy machine.
 
-**What remains.** What changes no count, such as an existing list that a global is given, serves until a refresh has searched. And a call may cache a weight of the serving copy in a global: `test_a_weight_that_a_call_has_cached_in_a_global_raises_once_it_is_replaced` is expected to fail.
+**Then.** Searching for the memory of replaced copies too was built, and found a weight that a call had cached in a global. But it refused a sound model that only keeps a list of the weights that it has used, so it was not kept.
+[Tracing calls while a replaced weight is held](../replaced-weights.md) tells the two apart, and has replaced the repeated searches. `test_a_weight_that_a_call_has_cached_in_a_global_raises_once_it_is_replaced` passes.
 
-Searching for the memory of replaced copies too was built, and found that cache. But it refused a sound model that only keeps a list of the weights that it has used, in `test_replaced_weights_are_freed_only_after_a_wait_for_their_device`. Nor could it see a cache of anything computed. So it was not kept.
+**What remains.** A result of weights that an untraced call puts in a global: `test_a_result_that_a_later_call_caches_outside_the_model_raises` is expected to fail.

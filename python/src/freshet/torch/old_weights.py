@@ -222,10 +222,11 @@ class _Guard(dict[str, Any]):
 
     def _own_references(self) -> Iterator[torch.Tensor]:
         """A recurrent layer has a list of its parameters too. It reads that only after it has come here."""
-        tensors = [tensor for name in self.weights if (tensor := dict.get(self, name)) is not None]
+        tensors: list[torch.Tensor] = [each for name in self.weights if (each := dict.get(self, name)) is not None]
         yield from tensors
         if isinstance(layer := self._layer(), nn.RNNBase):
-            yield from (tensor for tensor in tensors for each in layer._flat_weights if each is tensor)
+            listed = set(map(id, layer._flat_weights))
+            yield from (tensor for tensor in tensors if id(tensor) in listed)
 
     def _give(self, taken: Any) -> Any:
         """The taker has its reference by now, so a count that this causes will see it."""
