@@ -46,7 +46,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
 			Terms: request.Terms, Highest: request.Highest, Doubtful: request.Doubtful, DryRun: request.DryRun,
 			SalvageId: request.SalvageId, Guessed: request.Guessed, Restamped: request.Restamped, DeleteUnknown: request.DeleteUnknown,
-			Frontier: request.Frontier, OtherCluster: request.OtherCluster,
+			Frontier: request.Frontier, OtherCluster: request.OtherCluster, TakeUnproven: request.TakeUnproven,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])
@@ -69,10 +69,25 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		total.Superseded += counts.Superseded
 		total.Doubtful += counts.Doubtful
 		total.Conflicting += counts.Conflicting
+		total.Unproven += counts.Unproven
 		total.Unknown += counts.Unknown
 		total.WithholdsRows = total.WithholdsRows || counts.WithholdsRows
 	}
 	return total, nil
+}
+
+// NoteComparison is for a writer that reads the origin's rows, and leaves alone those that it finds right.
+// A later salvage then replaces no row of these tables merely because its version is old. It is safe to repeat.
+func (o *Origin) NoteComparison(ctx context.Context, tables []string) error {
+	var calls errgroup.Group
+	for group := range o.shape.Groups {
+		calls.Go(func() error {
+			request := &freshetv1.NoteComparisonRequest{Group: uint32(group), Tables: tables}
+			_, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.NoteComparison, request)
+			return err
+		})
+	}
+	return calls.Wait()
 }
 
 // Reopen ends a rescue: the groups that an override has closed open writers and feed the regions again.

@@ -9,6 +9,7 @@ import (
 // doubtfulFlag is the operator's choice for salvaged rows that the origin cannot prove newer than its own.
 type doubtfulFlag struct {
 	Doubtful string `enum:"ask,keep,merge,rebase,take" default:"ask" help:"For a salvage, if the origin has been used since it lost those rows: keep the origin's, take the salvaged ones, merge, which takes only those that the origin has not changed, or rebase, which takes all but those that a trainer has written since. Ask keeps them, and fails."`
+	Unproven string `enum:"ask,keep,take" default:"ask" help:"For the rows of which a merge or a rebase has no proof: keep the origin's, or take the salvaged ones. Ask keeps them, and fails."`
 }
 
 func (f doubtfulFlag) choice() freshetv1.RescueRequest_Doubtful {
@@ -23,8 +24,15 @@ func (f doubtfulFlag) choice() freshetv1.RescueRequest_Doubtful {
 	return freshetv1.RescueRequest_DOUBTFUL_UNSPECIFIED
 }
 
-// demandChoice fails if rows are in doubt and the operator has not chosen. conflicting counts those that a merge would leave.
-func (f doubtfulFlag) demandChoice(doubtful, conflicting int) error {
+// demandChoice fails if rows are in doubt and the operator has not chosen. conflicting counts those that
+// a merge would leave, and unproven those that the chosen merge or rebase could not decide.
+func (f doubtfulFlag) demandChoice(doubtful, conflicting, unproven int) error {
+	if unproven > 0 && f.Unproven == "ask" {
+		return fmt.Errorf("%d rows were left as the origin has them, because a %s has no proof of which state is right. Since the origin lost them, "+
+			"an import, a mirror or a rollback may have found them right as they were, or a trainer may have deleted them and the tombstones are gone. "+
+			"The salvage still has them. Run this again with --unproven keep to leave them, which is right after an import, a mirror or a rollback "+
+			"that should stand, or with --unproven take to publish them, which may bring deleted rows back", unproven, f.Doubtful)
+	}
 	if doubtful == 0 || f.Doubtful != "ask" {
 		return nil
 	}

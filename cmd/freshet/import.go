@@ -87,7 +87,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	progress, stop := showProgress()
 	job := snapshot.Import{
 		Origin: origin, Release: c.Release, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
-		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), Progress: progress,
+		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), TakeUnproven: c.Unproven == "take", Progress: progress,
 		Open: c.openWriter, DryRun: c.DryRun, Name: c.Writer, Unpaced: c.Unpaced,
 		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout, IgnoreTimes: c.IgnoreTimes, NewLayout: c.NewLayout,
 		RoundTowers: c.RoundTowers, AnyColumnOrder: c.AnyColumnOrder,
@@ -167,24 +167,25 @@ func isInRetiredRelease(table string, releases []*freshetv1.Release) bool {
 
 // reportSalvage fails if rows were left in doubt, unless the operator has chosen that.
 func (c *importCommand) reportSalvage(outcomes []snapshot.Outcome) error {
-	var doubtful, conflicting, deleted int
+	var doubtful, conflicting, unproven, deleted int
 	columns := newColumns()
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tNEWER AT THE ORIGIN\tIN DOUBT")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Superseded, o.Doubtful)
 		doubtful += o.Doubtful
 		conflicting += o.Conflicting
+		unproven += o.Unproven
 		deleted += o.Deleted + o.DoubtfulDeletes
 	}
 	if deleted > 0 {
 		fmt.Fprintf(columns, "The origin has %d rows that the salvaged copies had deleted. An import deletes nothing: run `freshet redelete %s` next.\n", deleted, c.Paths[0])
-	} else if c.demandChoice(doubtful, conflicting) == nil && !c.DryRun {
+	} else if c.demandChoice(doubtful, conflicting, unproven) == nil && !c.DryRun {
 		fmt.Fprintf(columns, "Run `freshet redelete %s` next.\n", c.Paths[0])
 	}
 	if c.DryRun {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")
 	}
-	return errors.Join(columns.Flush(), c.demandChoice(doubtful, conflicting))
+	return errors.Join(columns.Flush(), c.demandChoice(doubtful, conflicting, unproven))
 }
 
 func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, error) {

@@ -33,7 +33,7 @@ func (c *redeleteCommand) Run(ctx context.Context) error {
 	progress, stop := showProgress()
 	outcomes, err := snapshot.Import{
 		Origin: origin, Paths: []string{string(c.Folder)}, Tables: c.Table, Others: snapshot.Keep,
-		Redelete: true, DryRun: c.DryRun, Doubtful: c.choice(), DeleteUnknown: c.Unknown == "delete", Progress: progress,
+		Redelete: true, DryRun: c.DryRun, Doubtful: c.choice(), TakeUnproven: c.Unproven == "take", DeleteUnknown: c.Unknown == "delete", Progress: progress,
 	}.Run(ctx)
 	stop()
 	if err != nil {
@@ -44,16 +44,17 @@ func (c *redeleteCommand) Run(ctx context.Context) error {
 }
 
 func (c *redeleteCommand) report(outcomes []snapshot.Outcome) error {
-	var doubtful, conflicting, unknown int
+	var doubtful, conflicting, unproven, unknown int
 	columns := newColumns()
 	fmt.Fprintln(columns, "TABLE\tDELETED\tIN DOUBT\tUNKNOWN TO THE SALVAGE")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\n", o.Table, o.Deleted, o.DoubtfulDeletes, o.Kept)
 		doubtful += o.DoubtfulDeletes
 		conflicting += o.Conflicting
+		unproven += o.Unproven
 		unknown += o.Kept
 	}
-	undecided := c.demandChoice(doubtful, conflicting)
+	undecided := c.demandChoice(doubtful, conflicting, unproven)
 	if unknown > 0 && c.Unknown == "ask" && c.Doubtful != "keep" {
 		undecided = errors.Join(undecided, fmt.Errorf("%d rows were kept that the salvage lacks. They may have been deleted, or added at the origin since: "+
 			"run this again with --unknown keep, or with --unknown delete if the salvage is newer than all that the origin has", unknown))

@@ -76,7 +76,7 @@ func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
 func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type ListTablesRequest struct {
@@ -483,12 +483,7 @@ type ListResponse struct {
 	// As in LookupResponse, with four words in place of good_for: the request's partition and from, then next and as_of.
 	Checksum uint64 `protobuf:"fixed64,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The last terms up to as_of, oldest first. They tell this history from one that a restore has lost.
-	Terms []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
-	// A row at or below this version has not been published since the group's last cold start or override, so a salvage may replace
-	// it. A writer that finds such a row right, and wants it to stand, must publish it all the same.
-	RestartedAt uint64 `protobuf:"fixed64,8,opt,name=restarted_at,json=restartedAt,proto3" json:"restarted_at,omitempty"`
-	// The same, but it passes over a cold start after which every relay has been heard, and nothing was ahead.
-	DoubtedAt     uint64 `protobuf:"fixed64,9,opt,name=doubted_at,json=doubtedAt,proto3" json:"doubted_at,omitempty"`
+	Terms         []*RescueRequest_Term `protobuf:"bytes,7,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,18 +567,92 @@ func (x *ListResponse) GetTerms() []*RescueRequest_Term {
 	return nil
 }
 
-func (x *ListResponse) GetRestartedAt() uint64 {
+type NoteComparisonRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Tables        []string               `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteComparisonRequest) Reset() {
+	*x = NoteComparisonRequest{}
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteComparisonRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteComparisonRequest) ProtoMessage() {}
+
+func (x *NoteComparisonRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	if x != nil {
-		return x.RestartedAt
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteComparisonRequest.ProtoReflect.Descriptor instead.
+func (*NoteComparisonRequest) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NoteComparisonRequest) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
 	}
 	return 0
 }
 
-func (x *ListResponse) GetDoubtedAt() uint64 {
+func (x *NoteComparisonRequest) GetTables() []string {
 	if x != nil {
-		return x.DoubtedAt
+		return x.Tables
 	}
-	return 0
+	return nil
+}
+
+type NoteComparisonResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteComparisonResponse) Reset() {
+	*x = NoteComparisonResponse{}
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteComparisonResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteComparisonResponse) ProtoMessage() {}
+
+func (x *NoteComparisonResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteComparisonResponse.ProtoReflect.Descriptor instead.
+func (*NoteComparisonResponse) Descriptor() ([]byte, []int) {
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 type DropRequest struct {
@@ -598,7 +667,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +679,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +692,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -656,7 +725,7 @@ type DropResponse struct {
 
 func (x *DropResponse) Reset() {
 	*x = DropResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +737,7 @@ func (x *DropResponse) String() string {
 func (*DropResponse) ProtoMessage() {}
 
 func (x *DropResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +750,7 @@ func (x *DropResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropResponse.ProtoReflect.Descriptor instead.
 func (*DropResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DropResponse) GetVersion() uint64 {
@@ -703,7 +772,7 @@ type ExpireRequest struct {
 
 func (x *ExpireRequest) Reset() {
 	*x = ExpireRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +784,7 @@ func (x *ExpireRequest) String() string {
 func (*ExpireRequest) ProtoMessage() {}
 
 func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +797,7 @@ func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpireRequest) GetTable() string {
@@ -762,7 +831,7 @@ type ExpireResponse struct {
 
 func (x *ExpireResponse) Reset() {
 	*x = ExpireResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +843,7 @@ func (x *ExpireResponse) String() string {
 func (*ExpireResponse) ProtoMessage() {}
 
 func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +856,7 @@ func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireResponse.ProtoReflect.Descriptor instead.
 func (*ExpireResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExpireResponse) GetRows() uint64 {
@@ -819,6 +888,8 @@ type RescueRequest struct {
 	// The version that the last override of that history gave to all rows, or 0.
 	Restamped uint64                 `protobuf:"fixed64,17,opt,name=restamped,proto3" json:"restamped,omitempty"`
 	Doubtful  RescueRequest_Doubtful `protobuf:"varint,20,opt,name=doubtful,proto3,enum=freshet.v1.RescueRequest_Doubtful" json:"doubtful,omitempty"`
+	// Publish the rows that would be counted in RescueResponse.unproven.
+	TakeUnproven bool `protobuf:"varint,24,opt,name=take_unproven,json=takeUnproven,proto3" json:"take_unproven,omitempty"`
 	// Delete the rows that would be counted in RescueResponse.unknown.
 	DeleteUnknown bool `protobuf:"varint,21,opt,name=delete_unknown,json=deleteUnknown,proto3" json:"delete_unknown,omitempty"`
 	// Only count.
@@ -828,7 +899,7 @@ type RescueRequest struct {
 	// The salvage is another cluster's, so its versions can be compared only with other salvages'.
 	OtherCluster bool `protobuf:"varint,23,opt,name=other_cluster,json=otherCluster,proto3" json:"other_cluster,omitempty"`
 	// Guards the request, or is 0 for none. It is the XXH3 of these little-endian words: what Rows.checksum would be, the XXH3 of
-	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown, then any frontier, and then 1 if other_cluster.
+	// versions, that of each term's id and after, highest, restamped, salvage_id, doubtful, and 0 or 1 for each of guessed, dry_run and delete_unknown, then any frontier, 1 if other_cluster, and 2 if take_unproven.
 	// A request that does not match fails with DATA_LOSS, and changes nothing.
 	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -837,7 +908,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +920,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +933,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -949,6 +1020,13 @@ func (x *RescueRequest) GetDoubtful() RescueRequest_Doubtful {
 	return RescueRequest_DOUBTFUL_UNSPECIFIED
 }
 
+func (x *RescueRequest) GetTakeUnproven() bool {
+	if x != nil {
+		return x.TakeUnproven
+	}
+	return false
+}
+
 func (x *RescueRequest) GetDeleteUnknown() bool {
 	if x != nil {
 		return x.DeleteUnknown
@@ -999,6 +1077,8 @@ type RescueResponse struct {
 	Doubtful uint64 `protobuf:"varint,5,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Those of doubtful that both may have changed. DOUBTFUL_MERGE publishes the others.
 	Conflicting uint64 `protobuf:"varint,8,opt,name=conflicting,proto3" json:"conflicting,omitempty"`
+	// Those of doubtful for which DOUBTFUL_MERGE or DOUBTFUL_REBASE has no proof either way.
+	Unproven uint64 `protobuf:"varint,11,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// Deletes that were left out. The group has written those rows since, and has loaded another
 	// salvage, so they may be rows that the salvaged history knew to be deleted again.
 	Unknown uint64 `protobuf:"varint,9,opt,name=unknown,proto3" json:"unknown,omitempty"`
@@ -1010,7 +1090,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1102,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1115,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -1087,6 +1167,13 @@ func (x *RescueResponse) GetConflicting() uint64 {
 	return 0
 }
 
+func (x *RescueResponse) GetUnproven() uint64 {
+	if x != nil {
+		return x.Unproven
+	}
+	return 0
+}
+
 func (x *RescueResponse) GetUnknown() uint64 {
 	if x != nil {
 		return x.Unknown
@@ -1114,7 +1201,7 @@ type ReopenRequest struct {
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1213,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1226,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReopenRequest) GetGroup() uint32 {
@@ -1174,7 +1261,7 @@ type ReopenResponse struct {
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1273,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1286,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReopenResponse) GetWasClosed() bool {
@@ -1226,7 +1313,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1325,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1338,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -1280,7 +1367,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1379,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1392,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -1342,7 +1429,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1441,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1454,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Holding) GetNode() string {
@@ -1411,7 +1498,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[18]
+	mi := &file_freshet_v1_table_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1510,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[18]
+	mi := &file_freshet_v1_table_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1523,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{18}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -1493,7 +1580,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[20]
+	mi := &file_freshet_v1_table_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1592,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[20]
+	mi := &file_freshet_v1_table_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1605,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -1571,7 +1658,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x06R\x04from\x12%\n" +
 	"\x0ewithout_values\x18\x04 \x01(\bR\rwithoutValues\x12\x1d\n" +
 	"\n" +
-	"for_rescue\x18\x05 \x01(\bR\tforRescue\"\x91\x02\n" +
+	"for_rescue\x18\x05 \x01(\bR\tforRescue\"\xdb\x01\n" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x06R\bversions\x12\x16\n" +
@@ -1579,10 +1666,12 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\x06R\x04next\x12\x13\n" +
 	"\x05as_of\x18\x05 \x01(\x06R\x04asOf\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\x06R\bchecksum\x124\n" +
-	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12!\n" +
-	"\frestarted_at\x18\b \x01(\x06R\vrestartedAt\x12\x1d\n" +
-	"\n" +
-	"doubted_at\x18\t \x01(\x06R\tdoubtedAt\"S\n" +
+	"\x05terms\x18\a \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05termsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"E\n" +
+	"\x15NoteComparisonRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06tables\x18\x02 \x03(\tR\x06tables\"\x18\n" +
+	"\x16NoteComparisonResponse\"S\n" +
 	"\vDropRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x18\n" +
@@ -1594,7 +1683,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"$\n" +
 	"\x0eExpireResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\xe5\x05\n" +
+	"\x04rows\x18\x01 \x01(\x04R\x04rows\"\x8a\x06\n" +
 	"\rRescueRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x10\n" +
@@ -1609,7 +1698,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05terms\x18\x06 \x03(\v2\x1e.freshet.v1.RescueRequest.TermR\x05terms\x12\x18\n" +
 	"\ahighest\x18\a \x01(\x06R\ahighest\x12\x1c\n" +
 	"\trestamped\x18\x11 \x01(\x06R\trestamped\x12>\n" +
-	"\bdoubtful\x18\x14 \x01(\x0e2\".freshet.v1.RescueRequest.DoubtfulR\bdoubtful\x12%\n" +
+	"\bdoubtful\x18\x14 \x01(\x0e2\".freshet.v1.RescueRequest.DoubtfulR\bdoubtful\x12#\n" +
+	"\rtake_unproven\x18\x18 \x01(\bR\ftakeUnproven\x12%\n" +
 	"\x0edelete_unknown\x18\x15 \x01(\bR\rdeleteUnknown\x12\x17\n" +
 	"\adry_run\x18\t \x01(\bR\x06dryRun\x12\x1f\n" +
 	"\bfrontier\x18\x16 \x01(\x06H\x00R\bfrontier\x88\x01\x01\x12#\n" +
@@ -1623,7 +1713,7 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x0eDOUBTFUL_MERGE\x10\x01\x12\x11\n" +
 	"\rDOUBTFUL_TAKE\x10\x02\x12\x13\n" +
 	"\x0fDOUBTFUL_REBASE\x10\x03B\v\n" +
-	"\t_frontierJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\x9d\x02\n" +
+	"\t_frontierJ\x04\b\b\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0fJ\x04\b\x10\x10\x11J\x04\b\x12\x10\x13\"\xb9\x02\n" +
 	"\x0eRescueResponse\x12\x1c\n" +
 	"\tunchanged\x18\x01 \x01(\x04R\tunchanged\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\x04R\achanged\x12\x14\n" +
@@ -1633,7 +1723,8 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"superseded\x18\x04 \x01(\x04R\n" +
 	"superseded\x12\x1a\n" +
 	"\bdoubtful\x18\x05 \x01(\x04R\bdoubtful\x12 \n" +
-	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x18\n" +
+	"\vconflicting\x18\b \x01(\x04R\vconflicting\x12\x1a\n" +
+	"\bunproven\x18\v \x01(\x04R\bunproven\x12\x18\n" +
 	"\aunknown\x18\t \x01(\x04R\aunknown\x12%\n" +
 	"\x0ewithholds_rows\x18\n" +
 	" \x01(\bR\rwithholdsRowsJ\x04\b\a\x10\b\"`\n" +
@@ -1662,14 +1753,15 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\bR\acurrent\x12\x1b\n" +
 	"\tqueued_at\x18\x05 \x01(\tR\bqueuedAt\x120\n" +
-	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\xd8\x03\n" +
+	"\x06due_in\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05dueIn2\xb1\x04\n" +
 	"\fTableService\x12K\n" +
 	"\n" +
 	"ListTables\x12\x1d.freshet.v1.ListTablesRequest\x1a\x1e.freshet.v1.ListTablesResponse\x129\n" +
 	"\x04List\x12\x17.freshet.v1.ListRequest\x1a\x18.freshet.v1.ListResponse\x129\n" +
 	"\x04Drop\x12\x17.freshet.v1.DropRequest\x1a\x18.freshet.v1.DropResponse\x12?\n" +
 	"\x06Expire\x12\x19.freshet.v1.ExpireRequest\x1a\x1a.freshet.v1.ExpireResponse\x12?\n" +
-	"\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12?\n" +
+	"\x06Rescue\x12\x19.freshet.v1.RescueRequest\x1a\x1a.freshet.v1.RescueResponse\x12W\n" +
+	"\x0eNoteComparison\x12!.freshet.v1.NoteComparisonRequest\x1a\".freshet.v1.NoteComparisonResponse\x12?\n" +
 	"\x06Reopen\x12\x19.freshet.v1.ReopenRequest\x1a\x1a.freshet.v1.ReopenResponse\x12B\n" +
 	"\aExplain\x12\x1a.freshet.v1.ExplainRequest\x1a\x1b.freshet.v1.ExplainResponseB6Z4github.com/larkfeed/freshet/api/freshet/v1;freshetv1b\x06proto3"
 
@@ -1686,62 +1778,66 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_freshet_v1_table_proto_goTypes = []any{
-	(RescueRequest_Doubtful)(0), // 0: freshet.v1.RescueRequest.Doubtful
-	(*ListTablesRequest)(nil),   // 1: freshet.v1.ListTablesRequest
-	(*ListTablesResponse)(nil),  // 2: freshet.v1.ListTablesResponse
-	(*Guards)(nil),              // 3: freshet.v1.Guards
-	(*Completion)(nil),          // 4: freshet.v1.Completion
-	(*Filling)(nil),             // 5: freshet.v1.Filling
-	(*ListRequest)(nil),         // 6: freshet.v1.ListRequest
-	(*ListResponse)(nil),        // 7: freshet.v1.ListResponse
-	(*DropRequest)(nil),         // 8: freshet.v1.DropRequest
-	(*DropResponse)(nil),        // 9: freshet.v1.DropResponse
-	(*ExpireRequest)(nil),       // 10: freshet.v1.ExpireRequest
-	(*ExpireResponse)(nil),      // 11: freshet.v1.ExpireResponse
-	(*RescueRequest)(nil),       // 12: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),      // 13: freshet.v1.RescueResponse
-	(*ReopenRequest)(nil),       // 14: freshet.v1.ReopenRequest
-	(*ReopenResponse)(nil),      // 15: freshet.v1.ReopenResponse
-	(*ExplainRequest)(nil),      // 16: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),     // 17: freshet.v1.ExplainResponse
-	(*Holding)(nil),             // 18: freshet.v1.Holding
-	(*RegionHolding)(nil),       // 19: freshet.v1.RegionHolding
-	nil,                         // 20: freshet.v1.ListTablesResponse.GuardsEntry
-	(*RescueRequest_Term)(nil),  // 21: freshet.v1.RescueRequest.Term
-	(*Table)(nil),               // 22: freshet.v1.Table
-	(*durationpb.Duration)(nil), // 23: google.protobuf.Duration
+	(RescueRequest_Doubtful)(0),    // 0: freshet.v1.RescueRequest.Doubtful
+	(*ListTablesRequest)(nil),      // 1: freshet.v1.ListTablesRequest
+	(*ListTablesResponse)(nil),     // 2: freshet.v1.ListTablesResponse
+	(*Guards)(nil),                 // 3: freshet.v1.Guards
+	(*Completion)(nil),             // 4: freshet.v1.Completion
+	(*Filling)(nil),                // 5: freshet.v1.Filling
+	(*ListRequest)(nil),            // 6: freshet.v1.ListRequest
+	(*ListResponse)(nil),           // 7: freshet.v1.ListResponse
+	(*NoteComparisonRequest)(nil),  // 8: freshet.v1.NoteComparisonRequest
+	(*NoteComparisonResponse)(nil), // 9: freshet.v1.NoteComparisonResponse
+	(*DropRequest)(nil),            // 10: freshet.v1.DropRequest
+	(*DropResponse)(nil),           // 11: freshet.v1.DropResponse
+	(*ExpireRequest)(nil),          // 12: freshet.v1.ExpireRequest
+	(*ExpireResponse)(nil),         // 13: freshet.v1.ExpireResponse
+	(*RescueRequest)(nil),          // 14: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),         // 15: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),          // 16: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),         // 17: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),         // 18: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),        // 19: freshet.v1.ExplainResponse
+	(*Holding)(nil),                // 20: freshet.v1.Holding
+	(*RegionHolding)(nil),          // 21: freshet.v1.RegionHolding
+	nil,                            // 22: freshet.v1.ListTablesResponse.GuardsEntry
+	(*RescueRequest_Term)(nil),     // 23: freshet.v1.RescueRequest.Term
+	(*Table)(nil),                  // 24: freshet.v1.Table
+	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	22, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	24, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
 	4,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
-	20, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
+	22, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
 	5,  // 3: freshet.v1.Completion.fillings:type_name -> freshet.v1.Filling
-	21, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	21, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	23, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	23, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
 	0,  // 6: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	18, // 7: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	19, // 8: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	18, // 9: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	23, // 10: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	20, // 7: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	21, // 8: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	20, // 9: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	25, // 10: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
 	3,  // 11: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
 	1,  // 12: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
 	6,  // 13: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	8,  // 14: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	10, // 15: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
-	12, // 16: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	14, // 17: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	16, // 18: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 19: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	7,  // 20: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	9,  // 21: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	11, // 22: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
-	13, // 23: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	15, // 24: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	17, // 25: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
+	10, // 14: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	12, // 15: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	14, // 16: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	8,  // 17: freshet.v1.TableService.NoteComparison:input_type -> freshet.v1.NoteComparisonRequest
+	16, // 18: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	18, // 19: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 20: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	7,  // 21: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	11, // 22: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	13, // 23: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	15, // 24: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	9,  // 25: freshet.v1.TableService.NoteComparison:output_type -> freshet.v1.NoteComparisonResponse
+	17, // 26: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	19, // 27: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -1753,14 +1849,14 @@ func file_freshet_v1_table_proto_init() {
 		return
 	}
 	file_freshet_v1_directory_proto_init()
-	file_freshet_v1_table_proto_msgTypes[11].OneofWrappers = []any{}
+	file_freshet_v1_table_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	TableService_ListTables_FullMethodName = "/freshet.v1.TableService/ListTables"
-	TableService_List_FullMethodName       = "/freshet.v1.TableService/List"
-	TableService_Drop_FullMethodName       = "/freshet.v1.TableService/Drop"
-	TableService_Expire_FullMethodName     = "/freshet.v1.TableService/Expire"
-	TableService_Rescue_FullMethodName     = "/freshet.v1.TableService/Rescue"
-	TableService_Reopen_FullMethodName     = "/freshet.v1.TableService/Reopen"
-	TableService_Explain_FullMethodName    = "/freshet.v1.TableService/Explain"
+	TableService_ListTables_FullMethodName     = "/freshet.v1.TableService/ListTables"
+	TableService_List_FullMethodName           = "/freshet.v1.TableService/List"
+	TableService_Drop_FullMethodName           = "/freshet.v1.TableService/Drop"
+	TableService_Expire_FullMethodName         = "/freshet.v1.TableService/Expire"
+	TableService_Rescue_FullMethodName         = "/freshet.v1.TableService/Rescue"
+	TableService_NoteComparison_FullMethodName = "/freshet.v1.TableService/NoteComparison"
+	TableService_Reopen_FullMethodName         = "/freshet.v1.TableService/Reopen"
+	TableService_Explain_FullMethodName        = "/freshet.v1.TableService/Explain"
 )
 
 // TableServiceClient is the client API for TableService service.
@@ -52,6 +53,10 @@ type TableServiceClient interface {
 	// that it has lost, if nobody has used it since it lost them. Otherwise they are in doubt, and
 	// it publishes only those that the request chooses. It is safe to send again.
 	Rescue(ctx context.Context, in *RescueRequest, opts ...grpc.CallOption) (*RescueResponse, error)
+	// NoteComparison tells one group that a writer has compared some tables' rows with its own, and leaves alone
+	// those that it found right. No Rescue then takes such a row's old version for a sign that nobody wants it.
+	// Call it after reading. It is safe to send again.
+	NoteComparison(ctx context.Context, in *NoteComparisonRequest, opts ...grpc.CallOption) (*NoteComparisonResponse, error)
 	// Reopen has a group that an override has closed open writers and feed the regions again.
 	Reopen(ctx context.Context, in *ReopenRequest, opts ...grpc.CallOption) (*ReopenResponse, error)
 	// Explain asks each region's relays what they hold of one row. The questions
@@ -117,6 +122,16 @@ func (c *tableServiceClient) Rescue(ctx context.Context, in *RescueRequest, opts
 	return out, nil
 }
 
+func (c *tableServiceClient) NoteComparison(ctx context.Context, in *NoteComparisonRequest, opts ...grpc.CallOption) (*NoteComparisonResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NoteComparisonResponse)
+	err := c.cc.Invoke(ctx, TableService_NoteComparison_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tableServiceClient) Reopen(ctx context.Context, in *ReopenRequest, opts ...grpc.CallOption) (*ReopenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReopenResponse)
@@ -161,6 +176,10 @@ type TableServiceServer interface {
 	// that it has lost, if nobody has used it since it lost them. Otherwise they are in doubt, and
 	// it publishes only those that the request chooses. It is safe to send again.
 	Rescue(context.Context, *RescueRequest) (*RescueResponse, error)
+	// NoteComparison tells one group that a writer has compared some tables' rows with its own, and leaves alone
+	// those that it found right. No Rescue then takes such a row's old version for a sign that nobody wants it.
+	// Call it after reading. It is safe to send again.
+	NoteComparison(context.Context, *NoteComparisonRequest) (*NoteComparisonResponse, error)
 	// Reopen has a group that an override has closed open writers and feed the regions again.
 	Reopen(context.Context, *ReopenRequest) (*ReopenResponse, error)
 	// Explain asks each region's relays what they hold of one row. The questions
@@ -190,6 +209,9 @@ func (UnimplementedTableServiceServer) Expire(context.Context, *ExpireRequest) (
 }
 func (UnimplementedTableServiceServer) Rescue(context.Context, *RescueRequest) (*RescueResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rescue not implemented")
+}
+func (UnimplementedTableServiceServer) NoteComparison(context.Context, *NoteComparisonRequest) (*NoteComparisonResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteComparison not implemented")
 }
 func (UnimplementedTableServiceServer) Reopen(context.Context, *ReopenRequest) (*ReopenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reopen not implemented")
@@ -308,6 +330,24 @@ func _TableService_Rescue_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TableService_NoteComparison_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NoteComparisonRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TableServiceServer).NoteComparison(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TableService_NoteComparison_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TableServiceServer).NoteComparison(ctx, req.(*NoteComparisonRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TableService_Reopen_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReopenRequest)
 	if err := dec(in); err != nil {
@@ -370,6 +410,10 @@ var TableService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Rescue",
 			Handler:    _TableService_Rescue_Handler,
+		},
+		{
+			MethodName: "NoteComparison",
+			Handler:    _TableService_NoteComparison_Handler,
 		},
 		{
 			MethodName: "Reopen",

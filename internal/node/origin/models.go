@@ -78,6 +78,11 @@ func checkWithinModel(known *catalog.Catalog, model string, request any) (refusa
 			refusal = cmp.Or(refusal, checkTableOfModel(known, model, table))
 		}
 		return refusal
+	case *freshetv1.NoteComparisonRequest:
+		for _, table := range part.Tables {
+			refusal = cmp.Or(refusal, checkTableOfModel(known, model, table))
+		}
+		return refusal
 	case interface{ GetWriter() string }:
 		return checkWriterOfModel(model, part.GetWriter())
 	}

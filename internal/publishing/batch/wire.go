@@ -58,6 +58,9 @@ func RescueChecksum(r *freshetv1.RescueRequest) uint64 {
 	if r.OtherCluster {
 		words = append(words, 1)
 	}
+	if r.TakeUnproven {
+		words = append(words, 2)
+	}
 	return hashWords(words)
 }
 

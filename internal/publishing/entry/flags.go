@@ -20,6 +20,9 @@ const (
 	ExactAfter
 )
 
+// Provisional has the next write of each row so far take a version, even if its bytes stay. Every new rescue has it.
+const Provisional Flags = 1 << 7
+
 // WithFlags adds flags to an entry that EncodePublish made, and may reuse its memory.
 func WithFlags(entry []byte, flags Flags) []byte {
 	entry[0] = KindFlaggedPublish
@@ -33,5 +36,5 @@ const afterAt = 1 + 3*8
 // only if the group has written no row after the version judgedAt. It may reuse the entry's memory.
 func AsRescue(entry []byte, judgedAt row.Version) []byte {
 	binary.LittleEndian.PutUint64(entry[afterAt:], uint64(judgedAt))
-	return WithFlags(entry, Bulk|Rescue)
+	return WithFlags(entry, Bulk|Rescue|Provisional)
 }

@@ -78,6 +78,8 @@ const (
 	KindReopen = 71
 	// KindForeignSalvage is the longer form of KindSalvage for another cluster's salvage, whose frontier proves no release of this one whole.
 	KindForeignSalvage = 73
+	// KindComparison is followed by 8 bytes each: the wall clock in seconds, and the tables whose rows a writer has compared with its own.
+	KindComparison = 110
 )
 
 // Rollbacks and imports.

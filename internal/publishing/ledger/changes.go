@@ -86,6 +86,9 @@ func (c changes) afterPublish(version row.Version, p publish) changes {
 	if hasRows && p.Has(entry.Rescue) {
 		c.Salvages = c.Salvages.afterRescue(c.Written, version)
 	}
+	if p.Has(entry.Provisional) {
+		c.Salvages.Provisional = version
+	}
 	if p.Deletes > 0 && !p.Has(entry.Rescue) {
 		c.Salvages.DeletedByOthers = version
 	}

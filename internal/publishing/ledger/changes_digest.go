@@ -6,6 +6,8 @@ package ledger
 
 import (
 	"encoding/json"
+	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -39,6 +41,12 @@ func (c changes) digest() uint64 {
 	add(c.Use.BySalvage, c.Use.SalvageID)
 	for _, span := range c.Salvages.Spans {
 		add(span.Last, 0) // where it begins may depend on a span that only some members have
+	}
+	if c.Salvages.Provisional != 0 {
+		add(c.Salvages.Provisional, 0)
+	}
+	for _, table := range slices.Sorted(maps.Keys(c.Salvages.Compared)) {
+		add(c.Salvages.Compared[table], uint64(table))
 	}
 	return uint64(sum)
 }

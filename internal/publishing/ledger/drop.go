@@ -17,22 +17,28 @@ func DropEntry(wall time.Time, tables ...row.Table) ([]byte, error) {
 }
 
 func parseDrop(data []byte) (second int64, tables []row.Table, _ error) {
-	if body := data[1:]; data[0] == entry.KindDrop {
-		p, err := entry.Parse(data)
-		if err != nil {
-			return 0, nil, err
-		}
-		second, tables = p.Second, []row.Table{p.Table}
-	} else if len(body) > 8 && len(body)%8 == 0 {
-		second = int64(binary.LittleEndian.Uint64(body))
-		for word := range slices.Chunk(body[8:], 8) {
-			tables = append(tables, row.Table(binary.LittleEndian.Uint64(word)))
-		}
+	if data[0] != entry.KindDrop {
+		return parseTables(data[1:])
 	}
-	if len(tables) == 0 || slices.ContainsFunc(tables, func(table row.Table) bool { return !table.Valid() }) {
+	p, err := entry.Parse(data)
+	if err == nil && !p.Table.Valid() {
+		err = entry.ErrMalformed
+	}
+	return p.Second, []row.Table{p.Table}, err
+}
+
+// parseTables reads a body that has the wall clock in seconds, and then one or more tables.
+func parseTables(body []byte) (second int64, tables []row.Table, _ error) {
+	if len(body) <= 8 || len(body)%8 != 0 {
 		return 0, nil, entry.ErrMalformed
 	}
-	return second, tables, nil
+	for word := range slices.Chunk(body[8:], 8) {
+		tables = append(tables, row.Table(binary.LittleEndian.Uint64(word)))
+	}
+	if slices.ContainsFunc(tables, func(table row.Table) bool { return !table.Valid() }) {
+		return 0, nil, entry.ErrMalformed
+	}
+	return int64(binary.LittleEndian.Uint64(body)), tables, nil
 }
 
 func (l *Ledger) applyDrop(now time.Duration, data []byte) (uint64, error) {
@@ -48,7 +54,9 @@ func (l *Ledger) applyDrop(now time.Duration, data []byte) (uint64, error) {
 	if !l.issue(l.version.Next(time.Unix(second, 0))) {
 		return 0, group.ErrNotLeader
 	}
-	l.setChanges(l.changes.afterDrop(l.version))
+	c := l.changes.afterDrop(l.version)
+	c.Salvages = c.Salvages.afterDrop(tables)
+	l.setChanges(c)
 	l.catchUpDigest()
 	for _, held := range l.copies {
 		held.CommitDrop(now, l.version, tables...)

@@ -23,7 +23,7 @@ func TestAGuessKnowsEveryKindOfEntry(t *testing.T) {
 	harmless := []string{
 		"KindMerged", "KindRetryQuery", "KindExpiryClock", "KindGrids", "KindRollback", "KindTerm", "KindOverride", "KindWitness", "KindRegister",
 		"KindKey", "KindSalvage", "KindReopen", "KindRetiredSources", "KindRetiredForgotten", "KindNotes", "KindBeginDigest", "KindStepDigest",
-		"KindForeignSalvage", "KindImport",
+		"KindForeignSalvage", "KindComparison", "KindImport",
 	}
 	known := slices.Concat(kindsIn(t, "orphan.go", "take"), harmless)
 	for _, kind := range kindsIn(t, "ledger.go", "Apply") {

@@ -13,6 +13,9 @@ package ledger
 // Otherwise every difference is the operator's to decide. It is not enough that the group has not changed the row itself:
 // a rollback skips the rows that it finds right, a restarted trainer has been promised that nothing of its predecessor's
 // will appear, and another salvage may have known that the row was deleted.
+//
+// The operator may have the group decide row by row, by a merge or a rebase. Those decide a row only on proof, which is the row's own
+// version or tombstone, in a table that nobody has compared since the fork (comparisons.go). Any other row is Unproven.
 
 import (
 	"bytes"
@@ -67,6 +70,27 @@ type Judgement struct {
 	// Stands says of a Conflicting row that the group's state is likely the newer. A writer may have changed it
 	// since the group was restarted or overridden, or another salvage has had the salvaged state and gone on.
 	Stands bool
+	// Merge and Rebase are what each of those makes of the row, if it is Mergeable or Conflicting.
+	Merge, Rebase Verdict
+}
+
+// Verdict says which of two states of a row is right.
+type Verdict int
+
+const (
+	// Unproven: the group has kept no proof either way.
+	Unproven Verdict = iota
+	// Keep: the group's state is right.
+	Keep
+	// Take: the salvaged state is right.
+	Take
+)
+
+func (v Verdict) onlyIf(proved bool) Verdict {
+	if !proved {
+		return Unproven
+	}
+	return v
 }
 
 // errOvertaken has the caller judge again.
@@ -140,7 +164,9 @@ func (v View) Judge(table row.Table, salvaged []row.Row, from Salvage) ([]Judgem
 		rows := held.Partition.Rows
 		c := l.currentChanges()
 		if _, known := partings[i]; !known {
-			partings[i] = c.partingFrom(from, rows.History.At(rows.Frontier), table)
+			parted := c.partingFrom(from, rows.History.At(rows.Frontier), table)
+			parted.compared = l.lastComparison(table) > parted.fork
+			partings[i] = parted
 		}
 		judgements[n] = c.judge(c.lastChange(rows, rows.Existing(table), r.Key), r, partings[i])
 		held.RUnlock()
@@ -160,6 +186,8 @@ type parting struct {
 	interrupted row.Version
 	// covered is from salvages.coveredByOthers.
 	covered row.Version
+	// compared says that an import, a mirror or a rollback may have found some of the table's rows right since the fork.
+	compared bool
 }
 
 func (c changes) partingFrom(from Salvage, ours history.Position, table row.Table) parting {
@@ -198,13 +226,23 @@ func (c changes) judge(ours lastChange, salvaged row.Row, p parting) Judgement {
 		judgement.Relation = Same
 	case beforeFork && salvaged.Deleted() && fromOtherSalvage && !whollyShared:
 		judgement.Relation = Unknown
+	case !salvaged.Deleted() && ours.atMost <= salvaged.Version && salvaged.Version <= fork:
+		// The group has neither had this state nor gone beyond it, so the term has had two futures, as on machines that were rolled back.
+		judgement.Relation = Conflicting
 	case beforeFork:
 		judgement.Relation = Superseded
 	case changed, outdated:
 		judgement.Relation = Conflicting
 		judgement.Stands = outdated || ours.byWriter > p.interrupted
+		judgement.Merge = Keep.onlyIf(outdated || ours.atLeast > fork || salvaged.Deleted())
+		judgement.Rebase = Take.onlyIf(!p.compared)
+		if judgement.Stands {
+			judgement.Rebase = Keep.onlyIf(outdated || ours.atLeast > max(p.interrupted, c.Salvages.UnknownUpTo))
+		}
 	case from.Guessed, c.Use.lastOtherThan(from.ID) > fork:
 		judgement.Relation = Mergeable
+		judgement.Merge = Take.onlyIf(!p.compared)
+		judgement.Rebase = judgement.Merge
 	default:
 		judgement.Relation = Lost
 	}
@@ -227,7 +265,9 @@ type lastChange struct {
 	// atMost is a version after which the row has been neither written nor deleted. It is the row's own, unless its
 	// tombstone is gone, or an older image has kept only an override's version. Then it is the last of any row's that it could be.
 	atMost row.Version
-	// byWriter is the same for changes that were no salvage's. It is zero if a salvage made the last.
+	// atLeast is a version that did write or delete the row, or zero if none is known.
+	atLeast row.Version
+	// byWriter is atMost for changes that were no salvage's. It is zero if a salvage made the last.
 	byWriter row.Version
 }
 
@@ -236,22 +276,24 @@ func (c changes) lastChange(rows *rowset.Set, table *rowset.Table, key row.Key) 
 	if fromOlderImage := rows.Purged == rows.Restamped; fromOlderImage {
 		forgotten = min(rows.Purged, c.DeletedBeforeOverride)
 	}
+	var dropped row.Version
 	if table != nil {
 		if slot, present := table.Find(key); present {
 			return c.lastChangeOf(rows.Read(table, slot), table.Written(slot), rows.Restamped)
 		}
 		rows.Get(table, key) // which notices a row that a flipped bit has hidden
-		forgotten = max(forgotten, table.Dropped)
+		dropped = table.Dropped
 	}
-	return lastChange{atMost: forgotten, byWriter: min(forgotten, c.Salvages.DeletedByOthers)}
+	forgotten = max(forgotten, dropped)
+	return lastChange{atMost: forgotten, atLeast: dropped, byWriter: min(forgotten, c.Salvages.DeletedByOthers)}
 }
 
 func (c changes) lastChangeOf(stored row.Row, written, restamped row.Version) lastChange {
 	switch {
 	case !stored.Deleted() && written == restamped:
-		return lastChange{stored.Value, c.WrittenBeforeOverride, c.WrittenBeforeOverride}
+		return lastChange{value: stored.Value, atMost: c.WrittenBeforeOverride, byWriter: c.WrittenBeforeOverride}
 	case c.Salvages.took(written):
-		return lastChange{value: stored.Value, atMost: written}
+		return lastChange{value: stored.Value, atMost: written, atLeast: written}
 	}
-	return lastChange{stored.Value, written, written}
+	return lastChange{value: stored.Value, atMost: written, atLeast: written, byWriter: written}
 }

@@ -28,6 +28,10 @@ type salvages struct {
 	// DeletedByOthers is the last version that deleted a row, and was no salvage's.
 	DeletedByOthers row.Version `json:",omitempty"`
 	Imported        []imported  `json:",omitempty"`
+	// Provisional is the last version at which a salvage wrote rows that their next write must renew; see unchanged.go.
+	Provisional row.Version `json:",omitempty"`
+	// Compared has the version of each table's last comparison; see comparisons.go.
+	Compared map[row.Table]row.Version `json:",omitempty"`
 }
 
 type versionSpan struct{ First, Last row.Version }

@@ -125,18 +125,76 @@ func TestATrainersNewRowIsNotTakenForAnotherSalvages(t *testing.T) {
 	}
 }
 
-func TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother(t *testing.T) {
-	if knownbug.StillFails(t, "row 3 is judged") {
-		return
+func (f forked) expectVerdicts(salvaged row.Row, from Salvage, merge, rebase Verdict) {
+	f.t.Helper()
+	f.reload()
+	got, ok := f.View().Judge(table, []row.Row{salvaged}, from)
+	if !ok || got[0].Relation != Mergeable && got[0].Relation != Conflicting || got[0].Merge != merge || got[0].Rebase != rebase {
+		f.t.Errorf("row %d is judged %+v, want %v for a merge and %v for a rebase", table.ID(salvaged.Key), got, merge, rebase)
 	}
+}
+
+// Row 1 was deleted, and row 3 never was there. Once the tombstone is gone, the group is the same as if it were the other way round.
+func TestNoRowThatTheGroupLacksIsDecidedOnceItHasForgottenADelete(t *testing.T) {
 	f := newForked(t)
 	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
 	f.mustApply(changeOfRow(afterTheLoss, 1, 0))
+	f.expectVerdicts(f.writtenAt(1, 1), f.salvageUpTo(1), Keep, Keep)
+	f.expectVerdicts(f.writtenAt(3, 1), f.salvageUpTo(1), Take, Take)
 	for _, held := range f.copies {
 		held.Partition.DropTombstones(held.Partition.Rows.Table(table), row.Range{}, f.version)
 		held.Partition.Rows.RaiseHorizon(f.version) // as deletes in the other partitions would
 	}
-	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
+	f.expectVerdicts(f.writtenAt(1, 1), f.salvageUpTo(1), Unproven, Unproven)
+	f.expectVerdicts(f.writtenAt(3, 1), f.salvageUpTo(1), Unproven, Unproven)
+	f.expectVerdicts(f.writtenAt(2, 1), f.salvageUpTo(1), Take, Take)
+}
+
+func TestOnlyAWritersOwnVersionDecidesARowOfATableThatWasComparedSinceTheFork(t *testing.T) {
+	const untouched, salvaged, trained, absent = 1, 2, 3, 4
+	f := newForked(t)
+	f.fork = f.mustApply(ComparisonEntry(noon, []row.Table{table}), nil) // which the lost history had too
+	f.lost = f.history.Begin(history.Term{ID: 5, After: f.fork})
+	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
+	f.rescue(f.salvageUpTo(1), salvaged, 2)
+	f.mustApply(changeOfRow(afterTheLoss, trained, 2))
+	expect := func(unlessCompared Verdict) {
+		t.Helper()
+		f.expectVerdicts(f.writtenAt(untouched, 2), f.salvageUpTo(2), unlessCompared, unlessCompared)
+		f.expectVerdicts(f.writtenAt(absent, 2), f.salvageUpTo(2), unlessCompared, unlessCompared)
+		f.expectVerdicts(f.writtenAt(salvaged, 2), f.salvageUpTo(2), Keep, unlessCompared)
+		f.expectVerdicts(f.writtenAt(trained, 2), f.salvageUpTo(2), Keep, Keep)
+	}
+	expect(Take)
+	f.mustApply(ComparisonEntry(afterTheLoss, []row.Table{table}), nil)
+	expect(Unproven)
+}
+
+func TestAFencedWritersComparisonPutsNoSalvageInDoubt(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	if _, err := f.Apply(0, ComparisonEntry(afterTheLoss, []row.Table{table})); !errors.Is(err, ErrClosed) {
+		t.Errorf("the closed group answered %v", err)
+	}
+	f.expectJudged(f.writtenAt(1, 1), f.salvageUpTo(1), Lost, false)
+}
+
+func TestARebaseSparesASalvagedRowThatATrainerGaveItsOwnBytes(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
+	f.rescue(f.salvageUpTo(1), 1, 2)
+	f.reload()
+	same, err := changeOfRow(afterTheLoss, 1, 2)
+	f.mustApply(entry.WithFlags(same, entry.SkipUnchanged), err)
+	f.expectVerdicts(f.writtenAt(1, 2), f.salvageUpTo(2), Keep, Keep)
+}
+
+func TestARowOfATermsOtherFutureIsNotTakenForAnOldOne(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(changeOfRow(afterTheLoss, 2, 2))
+	otherFuture := Salvage{ID: 1, Position: f.history.At(f.lostAt(1))}
+	f.expectVerdicts(f.writtenAt(1, 1), otherFuture, Unproven, Unproven)
+	f.expectJudged(f.writtenAt(2, 1), otherFuture, Superseded, false)
 }
 
 func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // with. If not, the write loses to the row's version, whatever the comparison would have said.
 //
 // Two writes are never left alone. One is a row's first after an expiry.Marker, or the row would expire while it is trained.
-// The other is a row's first after an override, or after a restart, which may have been on a backup. The rows that the group went on without
+// The other is a row's first after an override, a salvage, or a restart, which may have been on a backup. The rows that the group went on without
 // may yet come back, and only its version can show them that the row has been published since.
 
 // Unchanged lists the writes of a publish that left their rows as they were.
@@ -40,7 +40,7 @@ func (l *Ledger) removeUnchanged(at int, version, renewUpTo row.Version) {
 
 // renewUpTo returns the version up to which a publish writes rows even if they have its bytes.
 func (l *Ledger) renewUpTo(p publish) row.Version {
-	return max(l.changes.Rewritten, l.changes.BeforeRestart, l.ExpiryClock(p.Table).RenewUpTo())
+	return max(l.changes.Rewritten, l.changes.BeforeRestart, l.changes.Salvages.Provisional, l.ExpiryClock(p.Table).RenewUpTo())
 }
 
 // answerRetry finds the rows that the original left alone, without any record of what it did: a row that is older than
@@ -55,10 +55,4 @@ func (l *Ledger) answerRetry(version row.Version) (err error) {
 		}
 	}
 	return err
-}
-
-// Interruptions returns the versions up to which rows are from before the last restart, and the last override. It may be called at any time.
-func (l *Ledger) Interruptions() (restart, override row.Version) {
-	c := l.currentChanges()
-	return c.BeforeRestart, c.Rewritten
 }

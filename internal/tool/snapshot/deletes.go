@@ -215,6 +215,7 @@ func (r redeleter) run(ctx context.Context) error {
 			o.Kept += int(counts.Unknown)
 			if r.Redelete {
 				o.Conflicting += int(counts.Conflicting)
+				o.Unproven += int(counts.Unproven)
 			}
 		})
 	}
@@ -287,7 +288,7 @@ func (r redeleter) offerAbsent(ctx context.Context, pick func() (earliest, lates
 		boldest = r.Doubtful // a trainer's rows stand
 	}
 	counting := r.request(latest, boldest)
-	counting.DryRun = true
+	counting.DryRun, counting.TakeUnproven = true, true
 	batch.SumRescue(counting)
 	atMost, err := r.send(ctx, counting, latest)
 	if err != nil {
@@ -314,6 +315,9 @@ func (r redeleter) offerAbsent(ctx context.Context, pick func() (earliest, lates
 	r.count(r.slice.table, func(o *Outcome) {
 		o.Deleted += deleted
 		o.DoubtfulDeletes += doubtful
+		if r.Redelete {
+			o.Unproven += int(counts.Unproven)
+		}
 		o.Kept += max(0, int(atMost.Deleted+atMost.Unknown)-deleted-doubtful)
 	})
 	return nil
@@ -323,6 +327,7 @@ func (r redeleter) offerAbsent(ctx context.Context, pick func() (earliest, lates
 func (r redeleter) request(deletes []Tombstone, doubtful freshetv1.RescueRequest_Doubtful) *freshetv1.RescueRequest {
 	request := r.newRescue(r.salvage, r.slice)
 	request.Doubtful = doubtful
+	request.TakeUnproven = r.TakeUnproven || r.Doubtful == freshetv1.RescueRequest_DOUBTFUL_TAKE // which offers some rows as a merge
 	request.DeleteUnknown = r.DeleteUnknown
 	request.DryRun = request.DryRun || !r.Redelete
 	for _, deleted := range deletes {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -66,6 +65,8 @@ type Import struct {
 	Exact bool
 	// Doubtful says which of a salvage's rows to publish, of those that the origin cannot prove newer than its own.
 	Doubtful freshetv1.RescueRequest_Doubtful
+	// TakeUnproven has a merge or a rebase publish the rows that it would otherwise count as Unproven.
+	TakeUnproven bool
 	// DeleteUnknown has Redelete delete the rows that it would otherwise count as kept.
 	DeleteUnknown bool
 	// Name is what the cluster's status calls the import.
@@ -96,6 +97,8 @@ type Outcome struct {
 	Superseded, Doubtful int
 	// Conflicting counts those of Doubtful, or in a redelete of DoubtfulDeletes, that the origin may have changed too.
 	Conflicting int
+	// Unproven counts those of the same for which a merge or a rebase has no proof either way.
+	Unproven int
 	// Of a salvage, Deleted counts the deletes that the origin has lost, whether or not they were made again. DoubtfulDeletes
 	// counts those that the origin may have written over, and Kept the rows of which it cannot tell whether the salvaged copies ever had them.
 	DoubtfulDeletes int
@@ -122,8 +125,6 @@ type importer struct {
 
 	mu       sync.Mutex
 	outcomes []Outcome
-	// oldestUnchanged has, for each partition, the lowest version of a row that was left as it was.
-	oldestUnchanged []uint64
 	// free is when the bytes published so far will have been paid for.
 	free time.Time
 }
@@ -221,7 +222,9 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		}
 		return m.rescueDeletes(ctx, files)
 	}
-	m.oldestUnchanged = slices.Repeat([]uint64{math.MaxUint64}, m.ids.partitions)
+	if err := m.noteComparison(ctx, files); err != nil {
+		return err
+	}
 	if err := m.findEmptyTables(ctx, files); err != nil {
 		return err
 	}
@@ -237,7 +240,7 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	}); err != nil {
 		return err
 	}
-	return m.renewSinceRestart(ctx, files)
+	return m.noteComparison(ctx, files)
 }
 
 func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {

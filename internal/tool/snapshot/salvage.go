@@ -180,13 +180,13 @@ func (m *importer) announceSalvage(ctx context.Context, files *contents) error {
 }
 
 // reportFrontiers follows a salvage's rows. It tells each group how far they went, so that `freshet reopen` can tell whether a release is whole,
-// and an older salvage is known for one. A table whose rows are left in doubt, with no choice made, has not been imported.
+// and an older salvage is known for one. A table whose rows are left in doubt, with no choice made or with no proof, has not been imported.
 func (m *importer) reportFrontiers(ctx context.Context, files *contents) error {
 	if m.DryRun || !m.hasSameGroups(files.salvage) {
 		return nil
 	}
 	for i, table := range files.tables {
-		undecided := m.outcomes[i].Doubtful > 0 && m.Doubtful == freshetv1.RescueRequest_DOUBTFUL_UNSPECIFIED
+		undecided := m.outcomes[i].Unproven > 0 || m.outcomes[i].Doubtful > 0 && m.Doubtful == freshetv1.RescueRequest_DOUBTFUL_UNSPECIFIED
 		if table.Retired || undecided {
 			continue
 		}
@@ -247,7 +247,7 @@ func (m *importer) newRescue(salvage *Salvage, s slice) *freshetv1.RescueRequest
 	position := salvage.partitionOf(s).Position
 	request := &freshetv1.RescueRequest{
 		Table: s.table.Name, SalvageId: m.salvageID, Guessed: salvage.partitionOf(s).Guessed,
-		Doubtful: m.Doubtful, DryRun: m.DryRun || s.table.Retired,
+		Doubtful: m.Doubtful, TakeUnproven: m.TakeUnproven, DryRun: m.DryRun || s.table.Retired,
 		Highest: uint64(position.Highest), Restamped: uint64(position.Restamped), OtherCluster: m.isForeign(salvage),
 	}
 	for _, term := range position.Terms {
@@ -312,6 +312,7 @@ func (m *importer) rescuePart(ctx context.Context, rows fileRows, request *fresh
 		o.Superseded += int(counts.Superseded)
 		o.Doubtful += int(counts.Doubtful)
 		o.Conflicting += int(counts.Conflicting)
+		o.Unproven += int(counts.Unproven)
 	})
 	return m.payForRescue(ctx, request, counts)
 }

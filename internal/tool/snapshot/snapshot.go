@@ -38,7 +38,6 @@ type Progress struct {
 const (
 	importing = "importing"
 	sweeping  = "looking for other rows"
-	renewing  = "renewing unchanged rows"
 )
 
 // Stage is one pass over a snapshot.
@@ -73,7 +72,7 @@ func (p *Progress) follow(load *client.Load) {
 // imported returns the share of an import's rows that it has dealt with.
 func (p *Progress) imported() float64 {
 	switch stage := p.Stage(); stage.Name {
-	case importing, renewing:
+	case importing:
 		return stage.Done
 	case sweeping:
 		return 1

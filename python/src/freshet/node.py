@@ -24,7 +24,7 @@ from freshet.v1.publish_pb2 import (
     WatchLeadersRequest,
     WatchLeadersResponse,
 )
-from freshet.v1.table_pb2 import ListRequest, ListResponse
+from freshet.v1.table_pb2 import ListRequest, ListResponse, NoteComparisonRequest, NoteComparisonResponse
 from freshet.v1.writers_pb2 import ReportMirrorRequest, ReportMirrorResponse
 
 NodeRole: TypeAlias = Literal["origin", "relay", "host"]
@@ -159,6 +159,11 @@ class Node:
     def read(self, request: ReadRequest, timeout: float) -> "grpc.Future[ReadResponse]":
         with self._beginning_call():
             call = self._channel.unary_unary(*_method("PublishService/Read", ReadResponse))
+            return call.future(request, timeout, self._pin.header())
+
+    def note_comparison(self, request: NoteComparisonRequest, timeout: float) -> "grpc.Future[NoteComparisonResponse]":
+        with self._beginning_call():
+            call = self._channel.unary_unary(*_method("TableService/NoteComparison", NoteComparisonResponse))
             return call.future(request, timeout, self._pin.header())
 
     def list_rows(self, request: ListRequest, timeout: float) -> "grpc.Future[ListResponse]":

@@ -17,7 +17,7 @@ from freshet.shelter import sheltered
 from freshet.table import Table
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.publish_pb2 import ReadRequest
-from freshet.v1.table_pb2 import ListRequest
+from freshet.v1.table_pb2 import ListRequest, NoteComparisonRequest
 
 _TIMEOUT = 5.0
 _PAUSE = 0.05
@@ -39,12 +39,11 @@ class OriginReader:
         self._groups = groups
         self._wanted = wanted
         self._deadline = deadline
-        self._doubted_at: dict[int, int] = {}  # by group
 
-    def read(self, table: Table, ids: Ids, *, only_settled: bool = False) -> list[bytes]:
+    def read(self, table: Table, ids: Ids, *, to_compare: bool = False) -> list[bytes]:
         """Returns each row's bytes, which are empty if the origin does not have it.
 
-        With only_settled they are also empty if a salvage may yet replace the row, unless it is published again.
+        With to_compare the caller will leave alone the rows that it finds right. The origin then lets no salvage replace them unasked.
         """
         values = [b""] * len(ids)
         most = max(_READ_BYTES // (table.width + 16), 1)
@@ -53,18 +52,12 @@ class OriginReader:
                 some = positions[start : start + most]
                 request = ReadRequest(table=table.name, ids=ids[some].tolist())
                 answer = self._ask(group, Node.read, request, read_intact)
-                doubted_at = self._find_doubted_at(table, group) if only_settled else 0
-                for position, value, version in zip(some.tolist(), answer.values, answer.versions, strict=True):
-                    if version > doubted_at:
-                        values[position] = value
+                for position, value in zip(some.tolist(), answer.values, strict=True):
+                    values[position] = value
+            if to_compare:
+                note = NoteComparisonRequest(group=group, tables=[table.name])
+                self._ask(group, Node.note_comparison, note, lambda asked, answer: True)
         return values
-
-    def _find_doubted_at(self, table: Table, group: int) -> int:
-        if group not in self._doubted_at:
-            last_page = ListRequest(table=table.name, partition=group, without_values=True)
-            setattr(last_page, "from", 2**64 - 1)
-            self._doubted_at[group] = self._ask(group, Node.list_rows, last_page, listing_intact).doubted_at
-        return self._doubted_at[group]
 
     def list_ids(self, table: Table) -> Iterator[Ids]:
         """Yields the ids of all the table's rows, a page at a time."""

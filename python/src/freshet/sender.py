@@ -581,7 +581,7 @@ class Sender:
             if changes in self._resumed and len(first := changes.never_seen(copy.rows)):
                 # A table may grow back over rows whose deletes still wait. Those may then count as published.
                 self._waiting.drop(changes.table, changes.ids(copy.rows[first]))
-                held = self._origin.read(changes.table, changes.ids(copy.rows[first]), only_settled=True)
+                held = self._origin.read(changes.table, changes.ids(copy.rows[first]), to_compare=True)
                 start = time.monotonic()
                 changes.note_held(copy.rows[first], copy.weights[first], held, grid, missing_wait=as_attached)
             batches = changes.batches(copy.rows, copy.weights, grid, flushing=flushing)

@@ -82,7 +82,7 @@ class ListRequest(_message.Message):
     def __init__(self, table: _Optional[str] = ..., partition: _Optional[int] = ..., without_values: bool = ..., for_rescue: bool = ..., **kwargs) -> None: ...
 
 class ListResponse(_message.Message):
-    __slots__ = ("ids", "versions", "values", "next", "as_of", "checksum", "terms", "restarted_at", "doubted_at")
+    __slots__ = ("ids", "versions", "values", "next", "as_of", "checksum", "terms")
     IDS_FIELD_NUMBER: _ClassVar[int]
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
@@ -90,8 +90,6 @@ class ListResponse(_message.Message):
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     CHECKSUM_FIELD_NUMBER: _ClassVar[int]
     TERMS_FIELD_NUMBER: _ClassVar[int]
-    RESTARTED_AT_FIELD_NUMBER: _ClassVar[int]
-    DOUBTED_AT_FIELD_NUMBER: _ClassVar[int]
     ids: _containers.RepeatedScalarFieldContainer[int]
     versions: _containers.RepeatedScalarFieldContainer[int]
     values: bytes
@@ -99,9 +97,19 @@ class ListResponse(_message.Message):
     as_of: int
     checksum: int
     terms: _containers.RepeatedCompositeFieldContainer[RescueRequest.Term]
-    restarted_at: int
-    doubted_at: int
-    def __init__(self, ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., next: _Optional[int] = ..., as_of: _Optional[int] = ..., checksum: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., restarted_at: _Optional[int] = ..., doubted_at: _Optional[int] = ...) -> None: ...
+    def __init__(self, ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., next: _Optional[int] = ..., as_of: _Optional[int] = ..., checksum: _Optional[int] = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ...) -> None: ...
+
+class NoteComparisonRequest(_message.Message):
+    __slots__ = ("group", "tables")
+    GROUP_FIELD_NUMBER: _ClassVar[int]
+    TABLES_FIELD_NUMBER: _ClassVar[int]
+    group: int
+    tables: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, group: _Optional[int] = ..., tables: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class NoteComparisonResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
 
 class DropRequest(_message.Message):
     __slots__ = ("table", "group", "release")
@@ -136,7 +144,7 @@ class ExpireResponse(_message.Message):
     def __init__(self, rows: _Optional[int] = ...) -> None: ...
 
 class RescueRequest(_message.Message):
-    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "delete_unknown", "dry_run", "frontier", "other_cluster", "checksum")
+    __slots__ = ("table", "group", "ids", "versions", "values", "deletes", "salvage_id", "guessed", "terms", "highest", "restamped", "doubtful", "take_unproven", "delete_unknown", "dry_run", "frontier", "other_cluster", "checksum")
     class Doubtful(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         DOUBTFUL_UNSPECIFIED: _ClassVar[RescueRequest.Doubtful]
@@ -166,6 +174,7 @@ class RescueRequest(_message.Message):
     HIGHEST_FIELD_NUMBER: _ClassVar[int]
     RESTAMPED_FIELD_NUMBER: _ClassVar[int]
     DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
+    TAKE_UNPROVEN_FIELD_NUMBER: _ClassVar[int]
     DELETE_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     DRY_RUN_FIELD_NUMBER: _ClassVar[int]
     FRONTIER_FIELD_NUMBER: _ClassVar[int]
@@ -183,15 +192,16 @@ class RescueRequest(_message.Message):
     highest: int
     restamped: int
     doubtful: RescueRequest.Doubtful
+    take_unproven: bool
     delete_unknown: bool
     dry_run: bool
     frontier: int
     other_cluster: bool
     checksum: int
-    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., delete_unknown: bool = ..., dry_run: bool = ..., frontier: _Optional[int] = ..., other_cluster: bool = ..., checksum: _Optional[int] = ...) -> None: ...
+    def __init__(self, table: _Optional[str] = ..., group: _Optional[int] = ..., ids: _Optional[_Iterable[int]] = ..., versions: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., salvage_id: _Optional[int] = ..., guessed: bool = ..., terms: _Optional[_Iterable[_Union[RescueRequest.Term, _Mapping]]] = ..., highest: _Optional[int] = ..., restamped: _Optional[int] = ..., doubtful: _Optional[_Union[RescueRequest.Doubtful, str]] = ..., take_unproven: bool = ..., delete_unknown: bool = ..., dry_run: bool = ..., frontier: _Optional[int] = ..., other_cluster: bool = ..., checksum: _Optional[int] = ...) -> None: ...
 
 class RescueResponse(_message.Message):
-    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting", "unknown", "withholds_rows")
+    __slots__ = ("unchanged", "changed", "added", "deleted", "superseded", "doubtful", "conflicting", "unproven", "unknown", "withholds_rows")
     UNCHANGED_FIELD_NUMBER: _ClassVar[int]
     CHANGED_FIELD_NUMBER: _ClassVar[int]
     ADDED_FIELD_NUMBER: _ClassVar[int]
@@ -199,6 +209,7 @@ class RescueResponse(_message.Message):
     SUPERSEDED_FIELD_NUMBER: _ClassVar[int]
     DOUBTFUL_FIELD_NUMBER: _ClassVar[int]
     CONFLICTING_FIELD_NUMBER: _ClassVar[int]
+    UNPROVEN_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     WITHHOLDS_ROWS_FIELD_NUMBER: _ClassVar[int]
     unchanged: int
@@ -208,9 +219,10 @@ class RescueResponse(_message.Message):
     superseded: int
     doubtful: int
     conflicting: int
+    unproven: int
     unknown: int
     withholds_rows: bool
-    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ..., unknown: _Optional[int] = ..., withholds_rows: bool = ...) -> None: ...
+    def __init__(self, unchanged: _Optional[int] = ..., changed: _Optional[int] = ..., added: _Optional[int] = ..., deleted: _Optional[int] = ..., superseded: _Optional[int] = ..., doubtful: _Optional[int] = ..., conflicting: _Optional[int] = ..., unproven: _Optional[int] = ..., unknown: _Optional[int] = ..., withholds_rows: bool = ...) -> None: ...
 
 class ReopenRequest(_message.Message):
     __slots__ = ("group", "force", "void_releases")
