@@ -361,23 +361,6 @@ func TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked(t *testing.T
 }
 
 // Only a new version shows a later salvage that the row was written since the restore.
-func TestAnImportAfterAColdStartRenewsTheRowsThatItFindsRight(t *testing.T) {
-	c := startForRankers(t)
-	checkpoint, name := c.checkpointOf(1, 100, 4), rowName{"items", 1}
-	c.mustCommand("import", checkpoint)
-	c.awaitRegionRows(100 + 3)
-	before := c.model()
-	c.backUpOrigin()
-	c.awaitCommand("import", checkpoint)
-	renewed := c.model()[name].version
-	if renewed == before[name].version {
-		t.Error("the row has kept its version")
-	}
-	if c.mustCommand("import", checkpoint); c.model()[name].version != renewed {
-		t.Error("the row was renewed twice")
-	}
-}
-
 func TestAPartialFirstReleaseIsNotWholeForBeingImportedBeforeTheOthersExist(t *testing.T) {
 	if knownbug.StillFails(t, `promote base\]: want a refusal`) {
 		return

@@ -1,6 +1,6 @@
 # Some salvages have no right `--doubtful`, and two can be imported in the wrong order
 
-**Fixed in part.** What is left is a row that the origin lacks, once it has dropped the tombstone of a trainer's later delete.
+**Fixed.** The last case, a row that the origin lacks once it has dropped a tombstone, is now [refused](../salvage-only-on-proof.md).
 
 **Found by.** A model that read the documents and the journal.
 
@@ -38,4 +38,4 @@ What an earlier version saved or imported is judged as coarsely as before.
 
 **Keeping tombstones.** That [no record of bounded size](late-salvage.md) holds every delete is no reason to give up at the first. After an override, an origin node now keeps a partition's tombstones until they are a sixteenth of its rows, and takes that much more memory. `TestALateSalvageIsJudgedExactlyWhileFewRowsHaveBeenDeleted` shows it in the ledger's rig only.
 
-**What is left.** More deletes than that, or one on a resumed backup two bounds before the loss is seen. A log of deleted ids on the origin's disks would cover far more. It would have to travel with snapshots and moves, and there was no time for it. `TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother` is expected to fail.
+**What that left.** More deletes than that, or one on a resumed backup two bounds before the loss is seen. A log of deleted ids on the origin's disks would cover far more. It would have to travel with snapshots and moves, and there was no time for it. `TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother` was expected to fail. `TestNoRowThatTheGroupLacksIsDecidedOnceItHasForgottenADelete` replaces it.

@@ -1,7 +1,10 @@
-"""Only a new version shows a later salvage that a trainer has published a row since the origin was restored."""
+"""A mirror publishes no row that it finds right. A later salvage must not take such rows for ones that nobody wants."""
 
+import shutil
+import signal
 import subprocess
 
+import numpy as np
 import torch
 from torch import nn
 
@@ -10,9 +13,12 @@ from freshet import Publisher
 from freshet.local import Cluster
 
 
-def test_unchanged_rows_are_published_again_only_while_a_relay_may_be_ahead(eventually):
-    users = nn.Embedding.from_pretrained(torch.ones(50, 4))
-    with Cluster([{"name": "users", "format": "fp32", "dimension": 4}]) as cluster:
+def test_a_merge_replaces_no_row_that_a_mirror_found_right_on_a_backup(eventually, tmp_path):
+    users, ids = nn.Embedding.from_pretrained(torch.ones(50, 4)), np.arange(50, dtype=np.uint64)
+    with Cluster([{"name": "users", "format": "fp32", "dimension": 4}], copies=1) as cluster:
+
+        def run(*arguments):
+            return subprocess.run(["freshet", *arguments, "--config", cluster.config], capture_output=True, text=True)
 
         def attach():
             with (
@@ -22,16 +28,38 @@ def test_unchanged_rows_are_published_again_only_while_a_relay_may_be_ahead(even
                 mirror.flush()
                 return mirror.published
 
-        def restart_origin():
-            for origin in cluster.origins:
-                origin.kill()
-            for origin in cluster.origins:
-                origin.start()
+        def weights_at_the_origin():
+            with Publisher(cluster.origin_addresses, "checker", timeout=60) as publisher:
+                held = publisher._origin(lambda: True).read(publisher.table("users"), ids)
+            return set(np.frombuffer(b"".join(held), np.float32))
+
+        def restart(nodes, source, target):
+            for node in nodes:
+                node.kill()
+            for node in nodes:
+                shutil.rmtree(target / node.name, ignore_errors=True)
+                shutil.copytree(source / node.name, target / node.name)
+            for node in nodes:
+                node.start()
 
         assert attach() == 50
-        restart_origin()
+        (host,), restored = cluster.hosts, cluster.origins + cluster.relays
+        restart(restored, cluster.folder, tmp_path)
+        with Publisher(cluster.origin_addresses, "lost", timeout=60) as publisher:
+            publisher.publish("users", ids, np.full((50, 4), 2, np.float32))
+        with freshet.Reader(cluster.relay_addresses) as reader:
+            eventually(lambda: reader.lookup("users", ids).weights().min() == 2)
+        eventually(lambda: run("verify").returncode == 0)
+        host.running.send_signal(signal.SIGTERM)
+        host.running.wait()
+        assert run("salvage", tmp_path / "saved", "--partial", "--data", cluster.folder / host.name).returncode == 0
+
+        # Only the host is ahead, and it is away, so nothing shows that this is a backup.
+        restart(restored, tmp_path, cluster.folder)
+        eventually(lambda: run("resume").returncode == 0)
         assert attach() == 0
-        cluster.relays[0].kill()
-        restart_origin()
-        eventually(lambda: subprocess.run(["freshet", "resume", "--config", cluster.config]).returncode == 0)
-        assert (attach(), attach()) == (50, 0)
+        merge = run("import", tmp_path / "saved", "--doubtful=merge")
+        assert weights_at_the_origin() == {1}
+        assert merge.returncode != 0 and "50 rows were left as the origin has them" in merge.stderr
+        assert run("import", tmp_path / "saved", "--doubtful=merge", "--unproven=take").returncode == 0
+        assert weights_at_the_origin() == {2}
