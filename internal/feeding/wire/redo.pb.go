@@ -321,7 +321,8 @@ type RedoHistory struct {
 	Afters    []uint64 `protobuf:"varint,2,rep,packed,name=afters,proto3" json:"afters,omitempty"`
 	Restamped uint64   `protobuf:"varint,3,opt,name=restamped,proto3" json:"restamped,omitempty"`
 	// The copy's ceiling at the time.
-	Ceiling       uint64 `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Ceiling       uint64   `protobuf:"varint,4,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Resumes       []uint64 `protobuf:"fixed64,5,rep,packed,name=resumes,proto3" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +385,13 @@ func (x *RedoHistory) GetCeiling() uint64 {
 	return 0
 }
 
+func (x *RedoHistory) GetResumes() []uint64 {
+	if x != nil {
+		return x.Resumes
+	}
+	return nil
+}
+
 var File_redo_proto protoreflect.FileDescriptor
 
 const file_redo_proto_rawDesc = "" +
@@ -412,12 +420,13 @@ const file_redo_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\x06R\x04keys\x12\x12\n" +
-	"\x04sums\x18\x04 \x03(\aR\x04sums\"o\n" +
+	"\x04sums\x18\x04 \x03(\aR\x04sums\"\x89\x01\n" +
 	"\vRedoHistory\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06afters\x18\x02 \x03(\x04R\x06afters\x12\x1c\n" +
 	"\trestamped\x18\x03 \x01(\x04R\trestamped\x12\x18\n" +
-	"\aceiling\x18\x04 \x01(\x04R\aceilingB3Z1github.com/larkfeed/freshet/internal/feeding/wireb\x06proto3"
+	"\aceiling\x18\x04 \x01(\x04R\aceiling\x12\x18\n" +
+	"\aresumes\x18\x05 \x03(\x06R\aresumesB3Z1github.com/larkfeed/freshet/internal/feeding/wireb\x06proto3"
 
 var (
 	file_redo_proto_rawDescOnce sync.Once
