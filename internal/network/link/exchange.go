@@ -108,7 +108,7 @@ type Exchange struct {
 // both SetBudgets and SetShare have been called.
 func NewExchange(node *replica.Node, self replica.Identity, shape partition.Shape, log *slog.Logger) *Exchange {
 	return &Exchange{
-		Dial:      new(dialer).dial,
+		Dial:      dialFeed,
 		hello:     hello{Protocol: Protocol, Shape: shape, Node: self},
 		log:       log,
 		connect:   func(remote replica.Identity, wake func()) peer { return node.Connect(clock.Now(), remote, wake) },
@@ -146,6 +146,11 @@ func (x *Exchange) SetBudgets(links map[string]float64, egress float64) (lowered
 // SetReverseBudgets sets the bits a second of the link back from each site, which carries the acknowledgements.
 func (x *Exchange) SetReverseBudgets(bySite map[string]float64) {
 	x.throttle.with(func(_ time.Duration, limiter *budget.Limiter) { limiter.SetReverseBudgets(bySite) })
+}
+
+// SetTunnel says how many bytes the network adds to each packet between sites.
+func (x *Exchange) SetTunnel(tunnel budget.Tunnel) {
+	x.throttle.with(func(now time.Duration, limiter *budget.Limiter) { limiter.SetTunnel(now, tunnel) })
 }
 
 // SetCallers says how many nodes of each other site keep this one dialled.
