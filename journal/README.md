@@ -196,6 +196,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One restart is no cold start](one-restart-is-no-cold-start.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
 - [No clock and no guess chooses between two histories](no-guess-between-histories.md)
+- [A salvage decides a row only on proof](salvage-only-on-proof.md)
 - [Tries against cold starts and rescues](tries-against-cold-starts-and-rescues.md)
 - [Tries against rankers, raw ids and releases](tries-against-rankers-and-releases.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
