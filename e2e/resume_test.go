@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -58,6 +59,35 @@ func TestNoHostGoesBackwardThoughOneBackupIsResumedTwice(t *testing.T) {
 		c.awaitEqual(trainer)
 		served = c.awaitUsers(host, ids).Versions
 	}
+}
+
+// The host has shown the backup's rows under the resume's version, which is above all that the newer folders have.
+func TestTheNewerFoldersComeBackAfterAFalseResume(t *testing.T) {
+	c := start(t, smallest())
+	trainer, host, ids := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(0)
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, ids, nil)
+	newer := c.moveAway(c.Origins...)
+	c.restartOn(backups, c.Processes()...)
+	c.resume()
+	served := c.awaitUsers(host, ids).Versions
+
+	c.restartOn(newer, c.Origins...)
+	c.awaitStatus("holds publishes that the origin has lost")
+	c.overrideOnceRegionsAreSafe()
+	c.await(func() error {
+		rows := c.awaitUsers(host, ids)
+		if count := goneBack(rows, served); count > 0 {
+			t.Fatalf("the host serves %d rows at lower versions", count)
+		}
+		for i, id := range ids {
+			if !bytes.Equal(rows.Value(i), trainer.latest(rowName{"users", id}).value) {
+				return fmt.Errorf("the host has the backup's row %d", id)
+			}
+		}
+		return nil
+	})
 }
 
 func TestAfterAResumeLookupsScansAndReadsAgreeAndTrainersGoOn(t *testing.T) {

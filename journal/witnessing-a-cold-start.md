@@ -1,5 +1,7 @@
 # Witnessing a cold start, and doing without a dead relay
 
+A cold start [no longer does without a dead relay](a-resume-begins-an-era.md#every-relay-is-awaited). The rest stands.
+
 **Problem.** A group whose members restart together may be on a backup. Four open bugs came from guessing whether it was:
 [disks that were rolled back](bugs/only-witness-out-of-reach.md), [a restore that nobody knows of](bugs/restore-that-nobody-knows-of.md),
 [rows served before they were noted](bugs/served-before-it-is-noted.md) and [a drill on live folders](bugs/drill-on-a-regions-folders.md). Each had a failing test. A review added three:

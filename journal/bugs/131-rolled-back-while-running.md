@@ -1,6 +1,6 @@
 # A running machine that is rolled back loses publishes unseen
 
-**Fixed in part.** Found by a model that read the journal and the documents. [The last try](rolled-back-while-running.md) has the three cases. None has been run on real machines.
+**Fixed,** last by [keeping tags around a relay's silence](../tags-around-a-silence.md), which says what is left. This file has the two earlier fixes. Found by a model that read the journal and the documents. [The last try](rolled-back-while-running.md) has the three cases. None has been run on real machines.
 
 **Cause.** Both futures of the term have one id, and with clocks that go back they use the same versions.
 
@@ -29,7 +29,7 @@ The hash begins anew with each term, and is unknown after a load of an older ima
 
 **Cost.** About 650 KB for each busy group, and one append for each version. A forged seal has to hit 40 bits, where it was 48. No message or file changes, but an origin node with older software takes the new seals for a relay's bare word.
 
-**Open.** A loss that ends in that second is still missed if its relay returns after the fine tag is forgotten: `TestALossInTheSecondOfTheSnapshotIsSeenThoughItsRelayReturnsLate`. Fine tags agree by chance once in 255, and runs' tags once in 65,536. If the lost future went on to an election, the loss is seen by its term, and no term is renamed: a salvage then takes the lost rows from before that election for superseded.
+**What that left.** A loss that ends in that second was still missed if its relay returns after the fine tag is forgotten: `TestALossInTheSecondOfTheSnapshotIsSeenThoughItsRelayReturnsLate`. Fine tags agree by chance once in 255, and runs' tags once in 65,536. If the lost future went on to an election, the loss is seen by its term, and no term is renamed: a salvage then takes the lost rows from before that election for superseded.
 
 **Untried, for lack of time.**
 

@@ -1,6 +1,6 @@
 # Under the chart, a pod could read its neighbours' keys
 
-**Fixed in part.** The chart is fixed. Two relays' keys can still halt a group whose leader has published nothing since its start.
+**Fixed.**
 
 **Found by** a model that read the journal.
 
@@ -10,7 +10,9 @@
 
 **Fix.** Each listed node has [a ReplicaSet, a claim and a Secret of its own](../a-set-for-each-node.md). A group that has a key, is past its cold start and has published again halts only for a good seal.
 
-**What remains.** Until that publish the word of two relays still counts. Their folders may be from before there were seals, and the origin on a backup: see `TestStoredMarksWithoutSealsHaltARestoredGroup`. Thieves send the same bytes, so we chose to keep the rows and lose the time. `TestNoNumberOfRelaysHaltsAnIdleGroupWithoutASeal` is expected to fail. Its relays show good seals first, so it does not contradict that test. But remembering that they did would be no fix, since thieves can lie from their first message.
+**The idle group.** At first the word of two relays still counted until that publish, for the sake of folders from before there were seals. But any restore is a cold start, and those folders' word holds that up.
+So now only a seal halts a group that is witnessed, and a log with no key gets one as soon as it is: `TestNoNumberOfRelaysHaltsAnIdleGroupWithoutASeal`, `TestAGroupFromBeforeSealsGetsAKeyOnceItIsWitnessed`.
+Thieves can still hold up a cold start, or have it end in a halt.
 
 **Cost.** Two honest relays that have lost their seals, and come back after an operator has resumed a backup, now stop only their regions.
 

@@ -433,6 +433,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 612: [An import keeps raw ids that have lost their slots](612-import-keeps-ids-without-slots.md)
 - 613: [Two overlapping saves in S3 pass for one](613-overlapping-saves-in-s3.md)
 - 620: [The log writes over a backup that was made with hard links](620-log-writes-over-a-linked-backup.md)
+- 630: [A backup passed for current while a suspended relay was away](630-backup-passes-beside-a-suspended-relay.md)
 - 660: [An empty `egress:` or `max_norm:` removed that budget or guard](660-empty-setting.md)
 - [A stolen relay can hold a linked region with a trickle](a-trickle-from-a-stolen-relay.md) (open)
 - [A newer disk that returned after a restore needed a second override, which then cost rows](accepted-loss-begins-no-era.md)

@@ -89,6 +89,7 @@ func (c *Copy) Subscribe(now time.Duration, peer *Peer, prepare func(*Inbound, *
 	c.Inbound = append(c.Inbound, in)
 	peer.subscribed.Store(true)
 	position := c.positionBy(c.soundHistory())
+	position.Resumes = nil // a sender has no use for them
 	message := &wire.Message{Body: &wire.Message_Subscribe{Subscribe: request}, Position: encodePosition(position.Since(position.Highest))}
 	message.PositionChecksum = feed.SumOfPosition(message)
 	in.Post(message)

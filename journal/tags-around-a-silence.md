@@ -1,0 +1,33 @@
+# Keeping tags around a relay's silence
+
+**Problem.** Origin machines that are rolled back while they run issue the lost versions again. If the loss ends in the second of the snapshot, only a hash for each version shows it.
+Members kept 8 bits of that for their newest 32,768 versions, in memory, and took those bits from the seal's MAC, which was left with 40 ([bug 131](bugs/131-rolled-back-while-running.md)).
+
+To judge any seal exactly, a log needs some bits for every version that it has issued. So the question is which versions a relay can still show.
+
+| option | outcome |
+|---|---|
+| Keep every tag for the 18 hours that runs are kept | 1.3 GB a group at 5,000 versions a second and 4 bytes each. Not built. |
+| Close each second with an empty version, so that a lost future always reaches another run | A backup that lacks only that version would count as behind. It also misses a cut in that second. Not built. |
+| Log the tags themselves when a relay falls silent | The leader needs a window of recent tags for that anyway, and it must outlast a restart. Once every member has the window in its image, the entry need only say "keep it". |
+| **Keep a window, and have a suspension keep it for good** | Chosen. The register already logs a relay's absence. |
+
+**Rule.** A relay's lost seal is of a version whose own tag the log still has, or of a run that began after the snapshot.
+
+- A relay that was connected at the snapshot falls silent in the restored future. It is suspended within 20 s, and the window of 48 runs is then kept until it is back.
+- A new leader begins that wait again. So nothing leaves the window until the present term has 48 runs.
+- A relay that was suspended at the snapshot gets no seal until it is recalled, and a recall begins a new run. That closes a case which the plan had missed: a relay that is back only within the second of the snapshot.
+
+A seal has a field of its own for the tag: 32 bits for its run, and 32 for its version. The MAC covers it with all 64 bits. The old tags of 16 and 8 bits are parts of the new ones, so stored seals and images are judged as they were.
+
+**Short seals.** If every group took seals with 40 bits of MAC, a forger would simply use that format. A new key would end them, but a backup from before the upgrade could then check no later seal.
+So a group takes them only if its key is from the old software, and gives each relay 32 wrong guesses for each kind of claim. A thief who can make a member load again gets 32 more.
+
+**Costs.** 16 bytes of memory and about 7 in the image for each tag. That is 0.5 to 0.7 MB of memory for a group with under 680 versions a second, as before, and about 4 MB at 5,000. Each silence at another time keeps one more window, up to 16 MiB in all.
+A relay that has been away for 15 s waits for one log entry before it is fed, also in a cluster of two relays, which never suspended one before. The feed protocol is raised.
+
+**What is left.**
+
+- Nothing shows the loss until a relay or host that is ahead reaches the origin. That is in the fault model.
+- A seal is not judged by its tag if its run is forgotten, after 65,536 seconds with publishes, and its version is outside the windows. Nor is its own tag kept if other silences have filled the 16 MiB.
+- A host's seal is judged by its own tag only within its relay's window, or the newest 32,768 versions. Beyond that it takes the loss of the relays' folders too, which is in the fault model.
