@@ -201,6 +201,26 @@ func TestALossIsSeenThoughItsRelayWasBackOnlyInTheSecondOfTheSnapshot(t *testing
 	kept.expectHalted(2*time.Hour, true)
 }
 
+// The lost future went on for an hour, and the relay returns after a day, when the group has forgotten that hour's runs.
+func TestARelayIsNotFedOnASealThatTheGroupCanNoLongerJudge(t *testing.T) {
+	lost := newSealingLeader(t)
+	kept, snapshot := lost.restored(lost.backUp()), lost.version.Time()
+	sound := kept.seal(wire.Claim_KIND_SEALED)
+	lost.applyAll(SalvageEntry(snapshot.Add(time.Hour), 1))
+	kept.applyAll(registerEntry(lineage.Transition{Relay: "relay", To: lineage.Suspended}))
+	for elapsed := time.Second; elapsed < 24*time.Hour; elapsed += time.Second {
+		kept.applyAll(SalvageEntry(snapshot.Add(elapsed), 2))
+	}
+	for seal, isLost := range map[*wire.Claim]bool{sound: false, lost.seal(wire.Claim_KIND_SEALED): true} {
+		f := kept.restored(kept.backUp())
+		f.hearOfSeals(time.Hour, "relay", seal)
+		if ahead, forked := f.Refusals().Ahead(time.Hour), f.Refusals().ForkedTerm(); (len(ahead) > 0) != isLost || (forked != 0) != isLost {
+			t.Errorf("the seal is lost: %v, %v are ahead, and an override would rename term %d", isLost, ahead, forked)
+		}
+		f.expectHalted(2*time.Hour, false) // a thief could show another relay's seal as its own
+	}
+}
+
 func loseAPublishOfTheSnapshotsSecond(t *testing.T, versionsBeforeTheRelayReturns int) {
 	lost := newSealingLeader(t)
 	kept := lost.restored(lost.backUp())

@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/feeding/wire"
 	"github.com/larkfeed/freshet/internal/model/row"
 )
 
@@ -70,7 +71,18 @@ func (l *Refusals) Contradicts(version row.Version, tag Tag) bool {
 
 // showsFork reports whether a witness is ahead of the log, though it would not be by terms and versions alone.
 func (l *Refusals) showsFork(w Witness) bool {
-	return w.Proved && w.Claim.Version >= l.past.position.Restamped && l.past.position.Covers(w.Claim)
+	return (w.Proved || w.PastSilence) && w.Claim.Version >= l.past.position.Restamped && l.past.position.Covers(w.Claim)
+}
+
+// isPastSilence reports whether a suspended relay shows, as its own, a seal that is too old to judge and that this log cannot have given it.
+// That stops its region. It halts nobody else, since a thief could show another relay's good seal so.
+func (l *Refusals) isPastSilence(t exporter.Testimony) bool {
+	entry := l.register[t.Relay]
+	isOwn := t.Kind == wire.Claim_KIND_SEALED && t.Tag != 0
+	if !isOwn || entry.State != Suspended || entry.SilentTo == 0 || t.Version <= entry.SilentTo || t.Version < l.past.position.Restamped {
+		return false
+	}
+	return len(l.past.runs) > 0 && t.Version < l.past.run(0).first
 }
 
 // isOfOtherFuture reports whether a relay's rows are of a term in which it has shown a fork.

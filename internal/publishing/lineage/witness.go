@@ -43,6 +43,8 @@ type Witness struct {
 	Claim         history.Claim
 	// Proved says that it has shown a good seal, and Hearsay that it may have no more than a relay's word, where a seal is needed.
 	Proved, Hearsay bool `json:",omitempty"`
+	// PastSilence says that its seal is too old to prove anything; see isPastSilence.
+	PastSilence bool `json:",omitempty"`
 }
 
 // weight counts towards exporter.WitnessesToHalt.
@@ -100,7 +102,7 @@ type witnessing struct {
 func (l *Refusals) lacks(t exporter.Testimony) bool {
 	if isSeal(t) {
 		// A liar may show a seal that is too old to judge, or pass on one that is none.
-		return !l.covers(t) && !l.past.forgotten(t.Version) && (t.Kind == wire.Claim_KIND_SEALED || l.isSealed(t))
+		return l.isPastSilence(t) || !l.covers(t) && !l.past.forgotten(t.Version) && (t.Kind == wire.Claim_KIND_SEALED || l.isSealed(t))
 	}
 	if t.Kind == wire.Claim_KIND_KNOWN || t.Kind == wire.Claim_KIND_HOSTS {
 		return !l.covers(t)
@@ -129,8 +131,9 @@ func (l *Refusals) witnessOf(t exporter.Testimony) Witness {
 	if t.Kind == wire.Claim_KIND_HOSTS {
 		t.Relay = HostOf + t.Relay
 	}
-	proved, needsSeal := l.isSealed(t), len(l.keys) > 0 && (t.Hearsay || l.start.state == Witnessed)
-	return Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim, Proved: proved, Hearsay: needsSeal && !proved}
+	pastSilence := l.isPastSilence(t)
+	proved, needsSeal := !pastSilence && l.isSealed(t), len(l.keys) > 0 && (t.Hearsay || l.start.state == Witnessed)
+	return Witness{Relay: t.Relay, Region: t.Region, Claim: t.Claim, Proved: proved, Hearsay: needsSeal && !proved, PastSilence: pastSilence}
 }
 
 // witnesses returns a list of its own.
