@@ -137,7 +137,7 @@ func (v *findings) explain(a Answer, s Seen) {
 	if overridden && w.acked {
 		// An override may bring back an older value only in place of ones that were lost.
 		for _, f := range v.facts[s.Row] {
-			if f.Version > w.version && f.Version/era < s.Version/era && f.Hash != s.Hash && !f.unsure && !v.rewritten(s, f) {
+			if f.Version > w.version && f.Version/era < s.Version/era && f.Hash != s.Hash && !f.unsure && !v.rewritten(s, f) && !v.resumedWithout(w, f) {
 				v.breach("durable", "after an override %s answered %v for %s, which was published as %d, though %v was safe by %s",
 					v.Hosts[a.Host].Name, s, v.name(s.Row), w.version, f.Seen, seconds(f.known))
 			}
@@ -167,6 +167,15 @@ func (v *findings) explain(a Answer, s Seen) {
 		sent = max(sent, v.lastSafe(s))
 	}
 	v.facts[s.Row] = slices.Insert(v.facts[s.Row], i, fact{s, sent, a.Got, unsure})
+}
+
+// resumedWithout says whether a fact is only an older value under the version of a resume that had lost a write. A salvage may bring that write back.
+func (v *findings) resumedWithout(lost *write, f fact) bool {
+	resumed := v.mayBeLost(lost.Sent, lost.Done) && slices.ContainsFunc(v.Resumes, func(end moment) bool { return lost.Sent < end })
+	written := slices.ContainsFunc(v.writes[f.Row], func(w write) bool { return w.acked && w.version == f.Version })
+	return resumed && !written && slices.ContainsFunc(v.facts[f.Row], func(older fact) bool {
+		return older.Hash == f.Hash && older.Version < lost.version && older.Version/era < f.Version/era
+	})
 }
 
 // eraHadBegun says whether, by some moment, an earlier override had given a row the era of a version. No later one can then have raised it to that version.

@@ -50,6 +50,7 @@ type Record struct {
 
 	Losses    []Span   // Publishes that overlap one may be lost: the scenario destroyed every copy.
 	Overrides []moment // When each `freshet override` returned, or each `freshet resume` that may have raised the versions.
+	Resumes   []moment // Those of them that were a resume.
 	Calms     []Calm
 	Waits     []Wait
 	Crashes   []string

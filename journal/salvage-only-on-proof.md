@@ -55,3 +55,8 @@ They replace `TestAnImportAfterAColdStartRenewsTheRowsThatItFindsRight` and `tes
 - Some merges that succeeded now ask once more. A comparison counts for its whole table, even if the import had few of its rows.
 - `rollback --resume-writers` logs a stop too, so after it a merge asks although no row was compared.
 - Two entries in each group for an import, and about 40 bytes of each image for every compared table.
+
+## The audit
+
+Since a resume began to raise versions, `restore-host` and `restore-relays` reported 1,567 and 746 breaches of `durable`. The checker took a backup's row under the resume's version for a write that was newer than the lost one which the merge brought back.
+It now passes over such a fact, but only if no write has that version, the value is from before the lost write, and a resume came after that write. Both scenarios then held, on seed 1.
