@@ -37,8 +37,8 @@ func (f filter) attach(listener *net.TCPListener) (failure error) {
 	return failure
 }
 
-func detachFilter(listener *net.TCPListener) {
-	if raw, err := listener.SyscallConn(); err == nil {
+func detachFilter(socket syscall.Conn) {
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) // it fails if there is none
 		})

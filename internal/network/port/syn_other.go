@@ -13,4 +13,4 @@ func limitAnswersToSYNs(_, _ string, _ syscall.RawConn) error { return nil }
 
 func (filter) attach(*net.TCPListener) error { return nil }
 
-func detachFilter(*net.TCPListener) {}
+func detachFilter(syscall.Conn) {}
