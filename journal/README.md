@@ -39,6 +39,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Import and export keep no record of their progress](snapshots-keep-no-record.md)
 - [An import does what its files say, or publishes nothing](importing-what-the-files-say.md)
 - [A ranker scores as its trainer does, or something raises](scoring-as-the-trainer.md)
+- [A call that reads a replaced weight raises](replaced-weights.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Relays log coded blocks, and plain hosts write nothing](a-tenth-of-the-disk-writes.md)
@@ -195,6 +196,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One restart is no cold start](one-restart-is-no-cold-start.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
 - [No clock and no guess chooses between two histories](no-guess-between-histories.md)
+- [A salvage decides a row only on proof](salvage-only-on-proof.md)
 - [Tries against cold starts and rescues](tries-against-cold-starts-and-rescues.md)
 - [Tries against rankers, raw ids and releases](tries-against-rankers-and-releases.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)
