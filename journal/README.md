@@ -39,6 +39,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Import and export keep no record of their progress](snapshots-keep-no-record.md)
 - [An import does what its files say, or publishes nothing](importing-what-the-files-say.md)
 - [A ranker scores as its trainer does, or something raises](scoring-as-the-trainer.md)
+- [A call that reads a replaced weight raises](replaced-weights.md)
 - [Tries at breaking the mirror, the import and the ranker](tries-against-the-adapters.md)
 - [Relays and hosts keep checkpoints, and no log](relay-and-host-disks.md)
 - [Relays log coded blocks, and plain hosts write nothing](a-tenth-of-the-disk-writes.md)
@@ -153,6 +154,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [The lab's network](the-labs-network.md)
 - [Judging every answer as it arrives](judging-answers.md)
 - [Checking a window with a sampler that stalls](budget-windows.md)
+- [A client of another site gets no answer](no-answer-for-other-sites.md)
 - [A workload that starves rows](starvation.md)
 - [Separate machines](separate-machines.md)
 - [Three million rows a second](three-million-rows.md)
@@ -186,6 +188,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Planted bugs, and what survived](planted-bugs.md)
 - [Half a checksum, and a frozen clock](half-checksums-and-frozen-clocks.md)
 - [A node that was frozen with its clock](frozen-clocks.md)
+- [Marks are dated by each receiver's clock](marks-by-the-receivers-clock.md)
 - [One try at breaking restarts, expiries, budgets, frozen clocks and rates](tries-against-restarts-clocks-and-budgets.md)
 - [Two suspected bugs that break no promise](leads-in-clients-and-tools.md)
 - [Flipping bits at random](random-flips.md)
@@ -195,6 +198,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [One restart is no cold start](one-restart-is-no-cold-start.md)
 - [Rescues: no restore, override or salvage destroys a row that still exists](rescues.md)
 - [No clock and no guess chooses between two histories](no-guess-between-histories.md)
+- [A salvage decides a row only on proof](salvage-only-on-proof.md)
 - [Tries against cold starts and rescues](tries-against-cold-starts-and-rescues.md)
 - [Tries against rankers, raw ids and releases](tries-against-rankers-and-releases.md)
 - [Second tries against rankers and releases](second-tries-against-rankers-and-releases.md)

@@ -12,7 +12,7 @@ from typing import Any, Literal, Protocol, TypeAlias, TypeVar, cast
 import grpc
 
 from freshet import forks
-from freshet.errors import FreshetError, distrust, explain, other_site, transient
+from freshet.errors import SILENCE_ADVICE, FreshetError, distrust, explain, other_site, timed_out, transient
 from freshet.v1.bulk_pb2 import ReserveRequest, ReserveResponse
 from freshet.v1.directory_pb2 import DescribeRequest, DescribeResponse, Role
 from freshet.v1.lookup_pb2 import LookupManyRequest, LookupManyResponse
@@ -24,7 +24,7 @@ from freshet.v1.publish_pb2 import (
     WatchLeadersRequest,
     WatchLeadersResponse,
 )
-from freshet.v1.table_pb2 import ListRequest, ListResponse
+from freshet.v1.table_pb2 import ListRequest, ListResponse, NoteComparisonRequest, NoteComparisonResponse
 from freshet.v1.writers_pb2 import ReportMirrorRequest, ReportMirrorResponse
 
 NodeRole: TypeAlias = Literal["origin", "relay", "host"]
@@ -161,6 +161,11 @@ class Node:
             call = self._channel.unary_unary(*_method("PublishService/Read", ReadResponse))
             return call.future(request, timeout, self._pin.header())
 
+    def note_comparison(self, request: NoteComparisonRequest, timeout: float) -> "grpc.Future[NoteComparisonResponse]":
+        with self._beginning_call():
+            call = self._channel.unary_unary(*_method("TableService/NoteComparison", NoteComparisonResponse))
+            return call.future(request, timeout, self._pin.header())
+
     def list_rows(self, request: ListRequest, timeout: float) -> "grpc.Future[ListResponse]":
         with self._beginning_call():
             call = self._channel.unary_unary(*_method("TableService/List", ListResponse))
@@ -222,7 +227,7 @@ def describe(
     finished: queue.SimpleQueue[grpc.Future[DescribeResponse]] = queue.SimpleQueue()
     calls: dict[grpc.Future[DescribeResponse], Node] = {}
     answers: list[DescribeResponse] = []
-    failures, silent = [], False
+    failures, silent, ignored = [], False, False
 
     def next_finished() -> "grpc.Future[DescribeResponse]":
         for node in nodes[len(calls) :]:
@@ -244,6 +249,7 @@ def describe(
             answer = call.result()
         except grpc.RpcError as error:
             failures.append(f"{node.address}: {explain(error)}")
+            ignored |= timed_out(error)
             node.refused |= other_site(error)
             silent |= transient(error) and not distrust(error)
             continue
@@ -259,5 +265,6 @@ def describe(
     for call in calls:
         call.cancel()
     if not answers:
-        raise (SilentError if silent else FreshetError)(f"no {nodes[0].role} node answers: {'; '.join(failures)}")
+        message = f"no {nodes[0].role} node answers: {'; '.join(failures)}"
+        raise (SilentError if silent else FreshetError)(f"{message}. {SILENCE_ADVICE}" if ignored else message)
     return answers
