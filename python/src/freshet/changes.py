@@ -137,6 +137,14 @@ class Changes:
     def ids(self, rows: Positions) -> Ids:
         return as_ids(rows + self._first_id)
 
+    def spread_rows(self, rows: int, count: int) -> Positions:
+        """At most count of the rows that have ids, evenly spread."""
+        return np.arange(0, rows, max(-(-rows // count), 1))
+
+    def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:
+        """Which of the ids are this shard's to publish."""
+        return (ids >= self._first_id) & (ids < self._first_id + rows)
+
     @property
     def looks_for_extra_rows(self) -> bool:
         return self._end is not None
@@ -256,6 +264,13 @@ class SlotChanges(Changes):
 
     def ids(self, rows: Positions) -> Ids:
         return self._ids[rows]
+
+    def spread_rows(self, rows: int, count: int) -> Positions:
+        taken = np.flatnonzero(self._ids != EMPTY)
+        return taken[super().spread_rows(len(taken), count)]
+
+    def answers_for(self, ids: Ids, rows: int) -> NDArray[np.bool_]:
+        return np.asarray(self._space.keepers(ids) == self._shard)
 
     @property
     def looks_for_extra_rows(self) -> bool:

@@ -28,6 +28,7 @@ from typing import Protocol, Self
 from freshet.arrays import Positions
 from freshet.changes import CHUNK, Changes, Copy, SlotChanges, Snapshot, size_of_copy
 from freshet.errors import FreshetError
+from freshet.excerpts import RowsExcerpt, TowerExcerpt
 from freshet.exit_status import failing_the_program_if_ignored
 from freshet.interrupts import in_signal_handler
 from freshet.lag import earliest
@@ -37,6 +38,7 @@ from freshet.publisher import Publisher
 from freshet.releases import name_in
 from freshet.sender import LAYER, Description, Options, RowQueue, Sender, TowerQueue
 from freshet.slots import SlotMap
+from freshet.succession import EXCERPT, Part
 from freshet.table import Table, find_table
 
 #: The seconds in which the sweep goes through all rows, unless that would take more weights a second than _SWEEP_RATE.
@@ -71,6 +73,8 @@ class RowSource(Protocol):
     is_last_shard: bool
     #: Which raw id each row has, or None if its number is its id.
     slots: SlotMap | None
+    #: Whether load_state_dict had set its weights before attach.
+    is_loaded: bool
 
     def look(self) -> None:
         """Finds the weights in the model. Raises ValueError if they have changed in a way that cannot be followed."""
@@ -84,6 +88,9 @@ class RowSource(Protocol):
 
     def mark_next(self, rows: int) -> None:
         """Marks some more rows, going round the table from call to call."""
+
+    def copy_some(self, rows: Positions) -> Copy:
+        """Copies those rows, and changes no mark."""
 
     def copy_whole(self, room: int) -> list[Copy]:
         """Copies the table if all its rows are marked and it is small, and otherwise nothing."""
@@ -109,6 +116,9 @@ class TowerSource(Protocol):
 
     def snapshot(self) -> Snapshot:
         """Raises ValueError if the module has changed in a way that cannot be followed."""
+
+    def unloaded_parts(self) -> list[Part]:
+        """The parameters that load_state_dict has not set."""
 
 
 class Device(Protocol):
@@ -241,6 +251,7 @@ class Mirror:
             source.mark_all()
         if self._sender.closed.is_set():
             return
+        self._declare_edits(table)
         if self._is_mid_update() or in_signal_handler():
             self._note_change()
             self._note_training()
@@ -297,11 +308,17 @@ class Mirror:
     def _install_hooks(self) -> None:
         """Each hook goes on self._hooks, which takes them off again."""
 
+    def _assemble(self) -> None:
+        """Comes before every row is read, for sources whose rows must first be fetched from other ranks."""
+
     def _begin_block(self) -> None:
         pass
 
     def _end_block(self) -> None:
         """Marks the rows that the block may have changed."""
+
+    def _declare_edits(self, table: str) -> None:
+        """The trainer has marked a table."""
 
     def _sources_with_news(self) -> list[RowSource]:
         """Those that a safe moment must visit. The others are visited once in `every` seconds."""
@@ -340,7 +357,8 @@ class Mirror:
         try:
             self._install_hooks()
             sender.note_change()
-            sender.thread.start()
+            self._assemble()
+            sender.start(self._take_excerpts())
             self._lag_reporter.add(sender.behind)
             copied = self._copy_everything(self._until_stalled())
             compared = sender.ask_for_round()
@@ -353,6 +371,18 @@ class Mirror:
                 raise
         sender.end_attach()
         self._swept = dict.fromkeys(self._embeddings, time.monotonic())
+
+    def _take_excerpts(self) -> list[RowsExcerpt | TowerExcerpt]:
+        excerpts: list[RowsExcerpt | TowerExcerpt] = []
+        with self._reading(list(self._embeddings)):
+            for source, queue in self._embeddings.items():
+                if source.rows and not source.is_loaded:
+                    rows = queue.changes.spread_rows(source.rows, max(EXCERPT // source.table.dimension, 2))
+                    excerpts.append(RowsExcerpt(queue.changes, source.rows, source.copy_some(rows)))
+            for tower in self._towers:
+                if parts := tower.unloaded_parts():
+                    excerpts.append(TowerExcerpt(tower.table, tower.size, tower.snapshot(), parts))
+        return excerpts
 
     def _stop(self, linger: float) -> None:
         self._hooks.close()
@@ -403,6 +433,8 @@ class Mirror:
         with self._sender.flushing():
             if whole and not interrupted and self._options.expired_rows == "publish":
                 self._sender.ask_for_expired_rows()
+            if whole and not interrupted:
+                self._assemble()
             copied = interrupted or not whole or self._copy_everything(seconds_left)
             if not copied or not self._sender.wait(self._sender.ask_for_round(confirm=True), seconds_left):
                 raise TimeoutError("some rows are still unpublished: `freshet status` may say why")

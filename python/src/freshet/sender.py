@@ -13,7 +13,7 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, Protocol, TypeAlias, get_args
 
@@ -24,11 +24,13 @@ from freshet.arrays import Ids
 from freshet.batch import Batch
 from freshet.changes import CHUNK, Cancellation, Changes, Copy, HostCopy, SlotChanges, Snapshot, newest_rows
 from freshet.errors import FreshetError
+from freshet.excerpts import RowsExcerpt, TowerExcerpt
 from freshet.interrupts import Condition
 from freshet.lag import earliest
 from freshet.load import Load
 from freshet.publisher import Publisher
 from freshet.slots import Reassignment, are_shared
+from freshet.succession import check_same_run
 from freshet.table import Table
 from freshet.waiting_rows import WaitingRows
 
@@ -37,8 +39,6 @@ THREAD_NAME = "freshet-mirror"
 CAPACITY = 64 << 20
 #: After how many seconds without a safe moment the user is told that changes are waiting for one.
 _WARN_AFTER = 60.0
-#: The most seconds for which a round waits until the trainer has confirmed its copies. It may have gone idle.
-_DOUBT_LASTS = 10.0
 #: The one row of a dense table.
 LAYER = np.zeros(1, np.intp)
 
@@ -48,6 +48,10 @@ OnPublished: TypeAlias = Callable[[Batch, NDArray[np.uint64]], None]
 ExtraRows: TypeAlias = Literal["refuse", "delete", "keep"]
 #: What a flush does about the model's rows that are gone from a table with a ttl. It cannot tell who deleted them.
 ExpiredRows: TypeAlias = Literal["refuse", "publish", "leave"]
+#: What becomes of an edit of weights between two updates that no block, mark or flush has declared.
+UndeclaredEdits: TypeAlias = Literal["refuse", "publish"]
+#: What attach does if the origin has weights, and nothing shows that the model's are from the same run.
+OtherRun: TypeAlias = Literal["refuse", "replace"]
 
 _log = logging.getLogger("freshet")
 
@@ -62,12 +66,17 @@ class Options:
     extra_rows: ExtraRows
     on_published: OnPublished | None
     expired_rows: ExpiredRows
+    edits: UndeclaredEdits
+    other_run: OtherRun
+    unpublished: Collection[str]
 
     def __post_init__(self) -> None:
-        if self.extra_rows not in get_args(ExtraRows):
-            raise ValueError(f"extra_rows is {self.extra_rows!r}: give one of {get_args(ExtraRows)}")
-        if self.expired_rows not in get_args(ExpiredRows):
-            raise ValueError(f"expired_rows is {self.expired_rows!r}: give one of {get_args(ExpiredRows)}")
+        if isinstance(self.unpublished, str):
+            raise TypeError(f"unpublished is the string {self.unpublished!r}: give a list of names")
+        kinds = {"extra_rows": ExtraRows, "expired_rows": ExpiredRows, "edits": UndeclaredEdits, "other_run": OtherRun}
+        for name, kind in kinds.items():
+            if getattr(self, name) not in get_args(kind):
+                raise ValueError(f"{name} is {getattr(self, name)!r}: give one of {get_args(kind)}")
 
 
 class Description(Protocol):
@@ -155,6 +164,7 @@ class Sender:
         self._towers = towers
         self._tower_sizes = {tower.changes.table: tower.size for tower in towers}
         self._options = options
+        self._excerpts: list[RowsExcerpt | TowerExcerpt] = []
         self._warned_of: float | None = None  # the last uncopied_since that the user was told of
         # The tables whose rows are compared with the origin's when they are first seen.
         self._resumed = {queue.changes for queue in embeddings if not options.initial}
@@ -170,13 +180,16 @@ class Sender:
         self._oldest_queued: float | None = None
         self._oldest_in_round: float | None = None
         self._rows_due = self._towers_due = math.inf  # when the next round for each is
-        self._are_doubted = False  # The newest copies may be of weights that the trainer will not keep.
-        self._doubt_ends = math.inf  # when a round that is due goes ahead all the same
         # An asked round is done only once no row waits.
         self._rounds_asked = self._rounds_begun = self._rounds_done = 0
         self._had_all_rows = False  # The last round left no row out because the origin lacks it.
         self._must_find_expired = False
         self._confirm_in = 0  # the number of the asked round that ends a flush
+
+    def start(self, excerpts: list[RowsExcerpt | TowerExcerpt]) -> None:
+        """The excerpts are of the weights that load_state_dict has not set."""
+        self._excerpts = excerpts
+        self.thread.start()
 
     def behind(self) -> float:
         with self._changed:
@@ -197,16 +210,6 @@ class Sender:
         with self._changed:
             self._oldest_queued = earliest(self._oldest_queued, made_at)
             self._note_queued()
-
-    def doubt_copies(self) -> None:
-        """Rounds that nobody has asked for wait for confirm_copies."""
-        with self._changed:
-            self._are_doubted = True
-
-    def confirm_copies(self) -> None:
-        with self._changed:
-            self._are_doubted = False
-            self._changed.notify_all()
 
     def room(self) -> int:
         with self._changed:
@@ -339,6 +342,7 @@ class Sender:
 
     def _run(self) -> None:
         try:
+            self._check_same_run()
             if self._embeddings:
                 self.load.begin()
             for queue in self._embeddings:
@@ -354,6 +358,14 @@ class Sender:
                 self._wait_for_work()()
         except BaseException as error:
             self.fail(_as_failure(error))
+
+    def _check_same_run(self) -> None:
+        excerpts, self._excerpts = self._excerpts, []
+        comparisons = []
+        for excerpt in excerpts if self._options.other_run == "refuse" else []:
+            comparisons += excerpt.compare(self._origin, self._publisher.grid(excerpt.table.name), is_as_first=False)
+            self.progress_at = time.monotonic()
+        check_same_run(comparisons)
 
     def _survey(self, changes: Changes) -> None:
         """Finds out whether the origin has rows of a table, and settles those that the model lacks."""
@@ -401,8 +413,6 @@ class Sender:
                     due = self._rows_due
                 if any(tower.snapshot for tower in self._towers):
                     due = min(due, max(self._towers_due, self._rows_due))
-                if self._are_doubted and time.monotonic() >= due:
-                    due = self._doubt_ends = min(self._doubt_ends, time.monotonic() + _DOUBT_LASTS)
                 if self._rounds_asked > self._rounds_begun or time.monotonic() >= due:
                     return self._round
                 if self._needs_merging():
@@ -465,7 +475,7 @@ class Sender:
             finds_expired, self._must_find_expired = self._must_find_expired, False
             trained = self._take_trained()
             as_attached, flushing = self._as_attached, self._flushing
-            self._rows_due, self._doubt_ends = now + self._options.every, math.inf
+            self._rows_due = now + self._options.every
             embeddings = [(queue.changes, self._take(queue), queue.rows) for queue in self._embeddings]
             reassigned = {queue.changes: queue.reassignments for queue in self._embeddings if queue.reassignments}
             for queue in self._embeddings:

@@ -3,7 +3,8 @@
 NumPy sees only these, since a tensor that it has seen can never be resized.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -38,34 +39,44 @@ def copy_range(matrix: torch.Tensor, first: int, count: int) -> RowsCopy:
     return RowsCopy(first, rows_like(matrix, count).copy_(matrix[first : first + count]))
 
 
-class LayersSnapshot:
-    """It is a changes.Snapshot. Integer buffers are compared when it is read, since that waits for the device."""
+class Constant(NamedTuple):
+    """A buffer that does not travel, and so must not change."""
 
-    def __init__(
-        self,
-        what: str,
-        weights: Sequence[torch.Tensor],
-        integers: Mapping[str, torch.Tensor],
-        expected: Mapping[str, torch.Tensor],
-        *,
-        in_eval: bool,
-    ) -> None:
+    tensor: torch.Tensor
+    #: As it was at attach, on the host. None if there was no such buffer.
+    expected: torch.Tensor | None
+    refusal: ValueError
+
+
+class LayersSnapshot:
+    """It is a changes.Snapshot. Constants are compared when it is read, since that waits for the device."""
+
+    def __init__(self, weights: Sequence[torch.Tensor], constants: Sequence[Constant], *, in_eval: bool) -> None:
         self.in_eval = in_eval
-        self._what = what
-        self._expected = [(name, expected.get(name)) for name in integers]
-        self._transfer = Transfer([tensor.detach().clone() for tensor in (*integers.values(), *weights)])
+        self._expected = [(each.expected, each.refusal) for each in constants]
+        tensors = *(each.tensor for each in constants), *weights
+        self._transfer = Transfer([tensor.detach().clone() for tensor in tensors])
 
     def read(self) -> Weights:
         copies = self._transfer.to_host()
-        for (name, expected), copy in zip(self._expected, copies, strict=False):
-            if expected is None or not torch.equal(copy, expected):
-                raise reshaped(self._what, [name])
+        for (expected, refusal), copy in zip(self._expected, copies, strict=False):
+            if expected is None or not same_bits(copy, expected.to(copy.dtype)):  # The module may have been cast.
+                raise refusal
         return np.concatenate([as_numpy(copy).ravel() for copy in copies[len(self._expected) :]])[np.newaxis]
+
+
+def same_bits(some: torch.Tensor, others: torch.Tensor) -> bool:
+    """Of two tensors of one type. A NaN equals itself, and whole words are compared faster than weights."""
+    if some.shape != others.shape:
+        return False
+    both = [each.contiguous().view(-1).view(torch.uint8) for each in (some, others)]
+    in_words = all(len(each) % 8 == each.storage_offset() % 8 == 0 for each in both)
+    return torch.equal(*(each.view(torch.int64) if in_words else each for each in both))
 
 
 def reshaped(what: str, names: list[str]) -> ValueError:
     return ValueError(
         f"{what} has gained, lost, tied or reshaped a tensor, or changed an integer buffer, which a layer cannot carry "
-        f"({', '.join(names) or 'a tie'}): attach a new mirror, and register with persistent=False any buffer that "
-        "rankers do not need"
+        f"({', '.join(names) or 'a tie'}): attach a new mirror. Register with persistent=False any buffer that "
+        "rankers do not need, and list it in unpublished"
     )

@@ -2,20 +2,24 @@
 
 import contextlib
 import functools
+import gc
+import itertools
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any
 
 import torch
 from torch import nn
+from torch.optim import Optimizer
 
 _listening: list["Holders"] = []
 
 
 class Holders:
-    """The models that have been seen to hold mirrored modules. Nothing leads from a module to its parent.
+    """The models that hold mirrored modules. Nothing leads from a module to its parent.
 
-    But PyTorch can tell when any module is about to lose a child, which is just in time to learn what that one holds.
+    Those that exist at attach are found on the heap. Later ones, and those that gc.freeze hides, are learnt when they
+    are called or are about to lose a child.
     """
 
     def __init__(self, tables: dict[nn.Module, str]) -> None:
@@ -30,6 +34,8 @@ class Holders:
     @contextlib.contextmanager
     def listening(self) -> Iterator[None]:
         _install_hooks()
+        for model in _modules_around(self.tables):
+            self.learn(model)
         _listening.append(self)
         try:
             yield
@@ -68,6 +74,73 @@ class Holders:
         return None
 
 
+class IdleModules:
+    """The mirrored modules that a listed optimizer has, and that have had no gradient since attach.
+
+    No parent tells when a module is replaced in a plain dict or variable. But the optimizer then gains its successor.
+    """
+
+    def __init__(self, tables: dict[nn.Module, str], optimizers: Collection[Optimizer]) -> None:
+        self._tables = tables
+        self._known = {weight for optimizer in optimizers for weight in _parameters_of(optimizer)}
+        self._listed = optimizers
+        self._idle = [
+            module
+            for module in tables
+            if any(each.requires_grad and each in self._known for each in module.parameters())
+        ]
+
+    def note_gradients(self) -> None:
+        self._idle = [module for module in self._idle if all(each.grad is None for each in module.parameters())]
+        if not self._idle:
+            self._known.clear()
+
+    def check(self, optimizer: Optimizer) -> None:
+        """Call it after a step. Raises if that has trained new parameters which could stand for an idle module's."""
+        self.note_gradients()
+        if not self._idle or optimizer not in self._listed:
+            return
+        gained = set(_parameters_of(optimizer)).difference(self._known, *(each.parameters() for each in self._tables))
+        for module in self._idle:
+            if {each.shape[1:] for each in module.parameters()} <= {each.shape[1:] for each in gained}:
+                raise ValueError(
+                    f"the optimizer has gained parameters like those of table {self._tables[module]!r}, whose module "
+                    "has never had a gradient, and so seems to have been replaced: attach a new mirror"
+                )
+
+
+def _parameters_of(optimizer: Optimizer) -> list[torch.Tensor]:
+    return [weight for group in optimizer.param_groups for weight in group["params"]]
+
+
+def _modules_around(modules: Collection[nn.Module]) -> set[nn.Module]:
+    """All that hold any of them, at any depth."""
+    parents: dict[int, list[nn.Module]] = {}
+    for parent in _all_modules() if modules else []:
+        children = vars(parent).get("_modules")
+        for child in list(children.values()) if isinstance(children, dict) else []:
+            parents.setdefault(id(child), []).append(parent)
+    found, unvisited = set(), list(modules)
+    while unvisited:
+        for parent in parents.pop(id(unvisited.pop()), []):
+            found.add(parent)
+            unvisited.append(parent)
+    return found
+
+
+def _all_modules() -> list[nn.Module]:
+    """A tuple that another thread is making fails if anything else refers to it.
+
+    So the heap's objects are found and let go within one call of list, in which no Python code runs.
+    """
+    kinds: list[type] = [nn.Module]
+    for kind in kinds:
+        kinds += type.__subclasses__(kind)
+    objects, again = itertools.tee(itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()])))
+    are_modules = map(set(map(id, kinds)).__contains__, map(id, map(type, again)))
+    return list(itertools.compress(objects, are_modules))
+
+
 @functools.cache
 def _install_hooks() -> None:
     """They stay for good. PyTorch has a hook for assigning a module, and none for deleting one."""
@@ -85,6 +158,15 @@ def _install_hooks() -> None:
 
         return heard_delete
 
+    clear = nn.ModuleDict.clear
+
+    @functools.wraps(clear)
+    def heard_clear(parent: nn.ModuleDict) -> None:
+        for name in parent:
+            before_change(parent, name)
+        clear(parent)
+
+    nn.ModuleDict.clear = heard_clear  # type: ignore[method-assign, assignment]
     nn.modules.module.register_module_module_registration_hook(before_change)
     nn.Module.__delattr__ = heard(nn.Module.__delattr__)  # type: ignore[method-assign]
     nn.ModuleDict.__delitem__ = heard(nn.ModuleDict.__delitem__)  # type: ignore[method-assign]

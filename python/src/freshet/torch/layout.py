@@ -40,7 +40,7 @@ _FEWEST_TAGS, _MOST_TAGS = 16, 1024
 _WRITER = "freshet-layouts"
 #: What torch.compile, DistributedDataParallel and checkpoint_wrapper add to names. A ranker need not be wrapped as its
 #: trainer is.
-_WRAPPERS = ("_orig_mod", "module", "_checkpoint_wrapped_module")
+WRAPPERS = ("_orig_mod", "module", "_checkpoint_wrapped_module")
 
 
 class Layout:
@@ -130,7 +130,7 @@ class Layout:
         Integer buffers, such as masks, flags and permutations, do not travel, so they must be equal too. Only
         BatchNorm's count of batches may differ, since no output depends on it.
         """
-        paths = {name: [part for part in name.split(".") if part not in _WRAPPERS] for name in self._named}
+        paths = {name: [part for part in name.split(".") if part not in WRAPPERS] for name in self._named}
         # A tower may be given alone, or inside its model, so what all names begin with does not count.
         levels = zip(*paths.values(), strict=False)
         shared = len(list(itertools.takewhile(lambda parts: len(set(parts)) == 1, levels)))

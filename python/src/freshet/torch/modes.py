@@ -57,6 +57,18 @@ def is_in_eval(tower: nn.Module) -> bool:
     return not tower.training or any(not part.training for part in _with_own_modes(tower))
 
 
+def check_one_mode(tower: nn.Module, what: str) -> None:
+    """A tag has one mode for a whole tower, and a layer that is loaded in another than its own may merge twice."""
+    in_eval = is_in_eval(tower)
+    for part in _with_own_modes(tower) if in_eval else []:
+        if part.training and next(part.parameters(), None) is not None:
+            raise ValueError(
+                f"{what} is partly in eval mode, while its {type(part).__name__}, whose train method may merge "
+                "weights, is in training mode. A ranker loads a tower in one mode: put all of it in one, or give its "
+                "parts a dense table each"
+            )
+
+
 def _train(part: nn.Module) -> None:
     """Some modules' methods need the mode, and some take none."""
     if inspect.signature(part.train).parameters:

@@ -17,12 +17,16 @@ from freshet.changes import CHUNK, Copy, size_of_copy
 from freshet.lag import Laps, earliest
 from freshet.sender import Description
 from freshet.slots import SlotMap
+from freshet.succession import Part
 from freshet.table import MAX_LAYER_BYTES, Table
-from freshet.torch.copies import LayersSnapshot, copy_range, copy_rows, reshaped
+from freshet.torch.checkpoints import is_loaded, loaded_parameters
+from freshet.torch.copies import Constant, LayersSnapshot, copy_range, copy_rows, reshaped
 from freshet.torch.layout import Layout, LayoutRow, check_not_gathered, check_plain
-from freshet.torch.modes import is_in_eval
+from freshet.torch.modes import check_one_mode, is_in_eval
 from freshet.torch.record import Facts, Record, options_of
 from freshet.torch.rounding import check_exact
+from freshet.torch.unsaved import UnsavedBuffers
+from freshet.torch.writes import address_of, writes_to
 
 #: Parametrizations that draw random numbers, or change their own state when they are read.
 _UNSTEADY = (nn.modules.dropout._DropoutNd, parametrizations._SpectralNorm)
@@ -62,6 +66,7 @@ class Matrix:
         self.is_last_shard = is_last_shard
         self.rows = len(weight)
         self.slots: SlotMap | None = None
+        self.is_loaded = False
         self._weight = weight.detach()
         self._revision = self._current_revision()
         self._recent: list[torch.Tensor] = []
@@ -90,7 +95,7 @@ class Matrix:
 
     def _current_revision(self) -> Revision:
         tensors = self.tensors()
-        return Revision(tuple(_address(tensor) for tensor in tensors), sum(map(_edits, tensors)))
+        return Revision(tuple(map(address_of, tensors)), sum(map(writes_to, tensors)))
 
     def mark(self, ids: torch.Tensor) -> None:
         """Keeps a copy of the ids, on their device."""
@@ -98,9 +103,6 @@ class Matrix:
             self._recent.append(ids.to(torch.long, copy=True))
         if len(self._recent) > _MOST_RECENT:
             self._defer_recent()
-
-    def recent_marks(self) -> list[torch.Tensor]:
-        return list(self._recent)
 
     def mark_slots(self, slots: Positions) -> None:
         self.mark(torch.from_numpy(slots).to(self._weight.device))
@@ -128,9 +130,14 @@ class Matrix:
     def has_backlog(self) -> bool:
         return self._unread > 0 or self._deferred is not None
 
+    def copy_some(self, rows: Positions) -> Copy:
+        return self._copy_rows(torch.from_numpy(rows).to(self._weight.device))
+
+    def is_small(self) -> bool:
+        return self._weight.numel() <= (_SMALL_ON_CPU if self._weight.is_cpu else _SMALL_ON_GPU)
+
     def copy_whole(self, room: int) -> list[Copy]:
-        small = self._weight.numel() <= (_SMALL_ON_CPU if self._weight.is_cpu else _SMALL_ON_GPU)
-        if not small or not 0 < self.rows == self._unread or self._rows_in(room) < self.rows:
+        if not self.is_small() or not 0 < self.rows == self._unread or self._rows_in(room) < self.rows:
             return []
         copy = copy_range(self._weight, 0, self.rows)
         self._recent, self._unread, self._deferred = [], 0, None
@@ -218,6 +225,7 @@ class EmbeddingRows(Matrix):
         self._checked: list[torch.Tensor] = []  # the module's tensors at the last look
         super().__init__(table, self._find_weight())
         self.options = options_of(module)
+        self.is_loaded = is_loaded(module)
         self._rows_at_attach = self.rows
 
     def facts(self) -> Facts:
@@ -280,14 +288,24 @@ class Layers:
         self._digest = layout.digest
         self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in _integer_buffers(layout).items()}
         layout.check_format(table)
+        self.unsaved = UnsavedBuffers(table.name, module, mirrored)
         self.description: Description = LayoutRow(table, layout, trained_with)
 
     def tensors(self) -> list[torch.Tensor]:
         return Layout(self.module, self._mirrored).tensors
 
+    def unloaded_parts(self) -> list[Part]:
+        loaded, parts, end = loaded_parameters(self.module), [], 0
+        for name, tensor in Layout(self.module, self._mirrored).by_name().items():
+            start, end = end, end + tensor.numel()
+            if isinstance(tensor, nn.Parameter) and id(tensor) not in loaded and start < end:
+                parts.append(Part(name, slice(start, end)))
+        return parts
+
     def snapshot(self) -> LayersSnapshot:
         layout = Layout(self.module, self._mirrored)
         check_not_gathered(self.module, self._what)
+        check_one_mode(self.module, self._what)
         for name, tensor in zip(layout.names(), layout.state(), strict=True):
             check_plain(tensor, f"{name} of {self._what}")
         shapes, integers = _shapes(layout), _integer_buffers(layout)
@@ -297,7 +315,11 @@ class Layers:
             # Only a wrapper has changed the names, as when a part is compiled.
             self._shapes = shapes
             self._integers = {name: tensor.to("cpu", copy=True) for name, tensor in integers.items()}
-        return LayersSnapshot(self._what, layout.tensors, integers, self._integers, in_eval=is_in_eval(self.module))
+        constants = [
+            Constant(tensor, self._integers.get(name), reshaped(self._what, [name]))
+            for name, tensor in integers.items()
+        ]
+        return LayersSnapshot(layout.tensors, constants + self.unsaved.constants(), in_eval=is_in_eval(self.module))
 
 
 def track_layers(
@@ -365,12 +387,6 @@ def _integer_buffers(layout: Layout) -> dict[str, torch.Tensor]:
     }
 
 
-def _address(tensor: torch.Tensor) -> int:
-    """A tensor that has become sharded or sparse has none. The next look refuses it."""
-    is_plain = type(tensor) in (torch.Tensor, nn.Parameter) and tensor.layout == torch.strided
-    return tensor.data_ptr() if is_plain else id(tensor)
-
-
 def _weight_of(module: nn.Embedding | nn.EmbeddingBag) -> torch.Tensor:
     """module.weight would go through parametrize.cached(), whose cache all threads share, and leave a stale entry."""
     if not parametrize.is_parametrized(module, "weight"):
@@ -425,8 +441,3 @@ def _types_that_refer_to(objects: list[object]) -> list[type]:
     So the referrers are found and let go within one call of list, in which no Python code, and no other thread, runs.
     """
     return list(map(type, itertools.chain.from_iterable(itertools.starmap(gc.get_referrers, [objects]))))
-
-
-def _edits(tensor: torch.Tensor) -> int:
-    """Autograd counts edits in place, apart from those of fused kernels and those through .data."""
-    return 0 if tensor.is_inference() else tensor._version

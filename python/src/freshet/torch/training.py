@@ -1,10 +1,12 @@
 """Follows a model that PyTorch's optimizers train: which rows each step moves, and where each update ends."""
 
+import contextlib
 import functools
+import math
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
@@ -16,16 +18,18 @@ from torch.utils.hooks import RemovableHandle, unserializable_hook
 from freshet.interrupts import in_signal_handler
 from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
-from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options
+from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRun, UndeclaredEdits
 from freshet.torch import moments
-from freshet.torch.holders import Holders
-from freshet.torch.samples import FirstEdits, Sample, Watched
+from freshet.torch.edits import Edits, Watched
+from freshet.torch.holders import Holders, IdleModules
 from freshet.torch.sources import EmbeddingRows, Layers, are_the_same, tensors_of, track_embedding, track_towers
 from freshet.torch.streams import Streams
+from freshet.torch.unsaved import leave_out
 from freshet.torch.watchdog import Watchdog
 
 #: For how many seconds weights must have stood as a step left them, before an evaluation shows that the update is over.
 _SETTLED_AFTER = 2.0
+_NO_ROWS = torch.empty(0, dtype=torch.long, device="cpu")
 
 
 def attach(
@@ -42,6 +46,13 @@ def attach(
     # on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
     round_towers: bool = False,
     expired_rows: ExpiredRows = "refuse",
+    # "publish" spares a loop that clamps or averages its weights the blocks. It is off because noise for a pass makes
+    # the same writes, and would be served. Turn it on if every edit is meant to stay. See journal/undeclared-edits.md.
+    edits: UndeclaredEdits = "refuse",
+    # "replace" starts a table over with new weights. It is off because a trainer that has lost its checkpoint would
+    # then have random ones served. Turn it on for one start only. See journal/restarts-without-a-checkpoint.md.
+    other_run: OtherRun = "refuse",
+    unpublished: Collection[str] = (),
 ) -> "OptimizerMirror":
     """Publishes modules in the background, each to the table that it is listed under, until the mirror is closed.
 
@@ -50,10 +61,14 @@ def attach(
     embeddings that are listed too. A module that cannot be followed is a ValueError, and leaves the model as it was.
 
     A step is copied when the next training forward pass begins. So flush before the trainer waits for long.
+    Weights that were edited before that pass raise a ValueError, unless a block, a mark or a flush has declared the
+    edit, or edits is "publish".
 
     At the start, the rows that the origin lacks, or has with other weights, are published. With initial=False those
     that it lacks wait until they change, or for a flush. If the origin has rows beyond the end of an embedding,
     extra_rows says whether to "refuse" with a ValueError, to "delete" them or to "keep" them.
+    Weights that nothing shows to be from the same run as the origin's are a ValueError, unless other_run is "replace".
+    So is a later change of a tower's buffer that is not persistent, unless unpublished lists it, as "tower.steps".
 
     Rows are rounded to their table's grid from the module's own weights. on_published is called, on the mirror's
     thread, with each batch that was acknowledged and its versions. The batch has the ids, the bytes and the grid.
@@ -61,7 +76,9 @@ def attach(
     If a table with a ttl lacks rows of the model, expired_rows says whether a flush is to "refuse" with a FreshetError,
     to "publish" them again, even if another writer has deleted them, or to "leave" them out.
     """
-    options = Options(every, dense_every, initial, extra_rows, on_published, expired_rows)
+    options = Options(
+        every, dense_every, initial, extra_rows, on_published, expired_rows, edits, other_run, unpublished
+    )
     listed = list(optimizers) if isinstance(optimizers, Iterable) else [optimizers]
     for optimizer in listed:
         if not hasattr(optimizer, "param_groups"):
@@ -83,10 +100,8 @@ class OptimizerMirror(Mirror):
     the start of the next training forward pass. If no hook hears that, as in a compiled function, it is the first
     gradient of the backward pass that follows: the weights are then still those of the forward pass.
 
-    An edit between the step and that pass may be the rest of the update, as a clamp is, or noise for that one pass.
-    The next step tells which, since the trainer takes noise off before it. So the copy of edited weights is held back
-    until then, and if they have moved back toward those that the last step left, the mirror raises.
-    It also raises if a table's second edit takes its first back, as when noise comes off only after the step.
+    Invariant: such a moment copies only weights that a step has left, or that the trainer has declared. An edit before
+    the pass may be the rest of the update, as a clamp is, or noise for that pass, so it raises before anything is copied.
     """
 
     def __init__(
@@ -104,11 +119,13 @@ class OptimizerMirror(Mirror):
         self._has_no_optimizer = not optimizers
         self._rows = embeddings
         self._layers = towers
+        leave_out(options.unpublished, [tower.unsaved for tower in towers])
         self._modules: list[nn.Module] = [source.module for source in embeddings]
         self._modules += [tower.module for tower in towers]
         self._related: weakref.WeakKeyDictionary[nn.Module, list[nn.Module] | None] = weakref.WeakKeyDictionary()
         self._holders = Holders({source.module: source.table.name for source in embeddings})
         self._holders.tables |= {tower.module: tower.table.name for tower in towers}
+        self._idle = IdleModules(self._holders.tables, optimizers)
         self._trainer = threading.get_ident()  # the thread that stepped last
         self._gradient_hooks: dict[torch.Tensor, RemovableHandle] = {}
         self._gradient_hooks_due = 0.0  # when to look again for parameters that have none
@@ -124,14 +141,9 @@ class OptimizerMirror(Mirror):
         self._stepped_in_training_mode: list[nn.Module] = []
         self._called_since_step: set[nn.Module] = set()  # in a training forward pass
         self._stepped_in_backward = False
-        self._as_stepped: Sample | None = None
-        self._rest_as_stepped = Sample({})  # the tensors that a training pass changes too, such as buffers
-        #: From a pass on edited weights until the next step: the weights as they were stepped, and at that pass.
-        self._edit: tuple[Sample, Sample] | None = None
-        self._as_attached: Sample | None = None  # or as flushed, until the first step or safe moment
-        self._has_stepped = False
-        self._first_edits = FirstEdits()
-        self._evaluation_due = 0.0  # from when an evaluation may be a safe moment
+        self._edits = Edits()  # of the trained weights, until the next training pass
+        self._buffer_edits = Edits()  # Passes change buffers too, so these only keep an evaluation from being copied.
+        self._evaluation_due = math.inf  # from when an evaluation may be a safe moment
         self._in_step = False  # A step has begun and not ended. One that raises calls no hook.
 
     def before_step(self, optimizer: Optimizer, has_closure: bool) -> None:
@@ -145,51 +157,22 @@ class OptimizerMirror(Mirror):
                 self._note_training()
             return
         self._check()
-        self._check_edits_have_lasted()
-        self._note_edits_since_attach()
-        if has_closure and self._as_stepped:  # The pass is yet to come. Edits so far have lasted until this step.
-            self._as_stepped = self._sample_if_edited(self._as_stepped) or self._as_stepped
         self._note_training()
         self._in_step = True
+        self._idle.note_gradients()
         self._had_gradient = {source for source in self._rows if has_closure or _has_gradient(source)}
-
-    def _check_edits_have_lasted(self) -> None:
-        if not self._edit or self._owner.is_elsewhere():
-            return
-        (stepped, passed), self._edit = self._edit, None
-        if undone := passed.undone_by(self._sample(passed.again), stepped):
-            self._refuse_noise(undone[0])
-        self._sender.confirm_copies()
-
-    def _note_edits_since_attach(self) -> None:
-        attached, self._as_attached, self._has_stepped = self._as_attached, None, True
-        if attached and not self._open_blocks:
-            now = self._sample(attached.again)
-            self._note_edits(now.edited_since(attached), attached, now)
-
-    def _note_edits(self, tables: list[str], earlier: Sample, later: Sample) -> None:
-        for table in tables:
-            if self._first_edits.is_first_undone(table, earlier, later):
-                self._refuse_noise(table)
-
-    def _refuse_noise(self, table: str) -> None:
-        self._sender.fail(
-            ValueError(
-                f"the weights of table {table!r} were changed for a forward pass and then changed back, so the "
-                "mirror cannot tell which to publish: put each update inside `with mirror.step():`"
-            )
-        )
-        self._check()
 
     def after_step(self, optimizer: Optimizer) -> None:
         """Only marks rows. The update may go on."""
         if self._device.is_recording() or not self._trains_the_model(optimizer):
             return
-        self._check_edits_have_lasted()  # those of a closure
         self._has_no_optimizer = False
-        self._mark_rows(optimizer)
+        with self._failing_on_refusal():
+            self._idle.check(optimizer)
+        moved = self._mark_rows(optimizer)
         self._note_change()
         if self._steppers or not self._open_blocks:  # A block that holds an update's first step holds them all.
+            self._watch_from_step(optimizer, moved)
             if optimizer in self._steppers:  # A safe moment was missed, perhaps for lack of a hook on a new parameter.
                 self._hook_gradients()
             if optimizer in self._steppers[:-1]:  # The others must step again too.
@@ -197,10 +180,6 @@ class OptimizerMirror(Mirror):
             _add(self._steppers, optimizer)
             _add(self._steppers_since_backward, optimizer)
             self._stepped_tensors = self._tensors()
-            weights = self._watched()
-            self._as_stepped = self._sample(lambda: Sample(weights))
-            rest = set(self._stepped_tensors).difference(*(each.tensors for each in weights.values()))
-            self._rest_as_stepped = Sample({"": Watched(list(rest), [])} if rest else {})
             self._evaluation_due = time.monotonic() + _SETTLED_AFTER
             self._stepped_in_training_mode = [module for module in self._modules if module.training]
             self._called_since_step.clear()
@@ -210,66 +189,95 @@ class OptimizerMirror(Mirror):
             moments.wait_for_forward(self)
         self._in_step = False
 
+    def _watch_from_step(self, optimizer: Optimizer, moved: list[EmbeddingRows]) -> None:
+        """Its copies are no larger than the towers and the embeddings' gradients."""
+        stepped = _parameters([optimizer]) if self._steppers else None
+        weights, buffers = self._watched(moved)
+        with self._in_order():
+            self._edits.watch_from_step(weights, stepped)
+            self._buffer_edits.watch_from_step(buffers, None)
+
     def before_forward(self, module: nn.Module, is_training: bool) -> None:
         if threading.get_ident() != self._trainer:
             return
-        if self._steppers and is_training:
-            self._before_training_forward(module)
-        elif self._as_stepped:
-            self._before_evaluation(module, self._as_stepped)
-        elif self._has_no_optimizer and module in self._modules and not self._device.is_recording():
+        if self._has_no_optimizer and module in self._modules and not self._device.is_recording():
             self._note_training()
+        if is_training and (self._steppers or self._edits.is_watching):
+            self._before_training_forward(module)
+        elif time.monotonic() >= self._evaluation_due:
+            self._before_evaluation(module)
+        if _renorms(module) and self._edits.is_watching and self._can_use_the_device():
+            with self._in_order():
+                self._edits.allow_renorm(module.get_parameter("weight"))
 
     def _before_training_forward(self, module: nn.Module) -> None:
         called = self._mirrored_in(module)
         if called is None:
             return
+        if not self._steppers:
+            self._begin_first_pass()
+            return
         self._called_since_step.update(called)
         if any(self._is_partly_stepped(other) for other in self._modules if other not in self._called_since_step):
             return
         if self._open_blocks:
+            self._edits.forget()
             self._close_update()
         elif self._can_read():
             self._copy_at_pass()
 
+    def _begin_first_pass(self) -> None:
+        """The last step has been copied already. An edit since then is refused by the next pass that would copy it."""
+        if self._edits.is_watching and self._can_use_the_device():
+            with self._in_order():
+                self._edits.end_watch()
+            self._close_update()
+
     def _copy_at_pass(self) -> None:
-        stepped = self._as_stepped
-        if stepped and (passed := self._sample_if_edited(stepped)):
-            self._edit = stepped, passed
-            self._sender.doubt_copies()
-        self._safe_moment()
-
-    def _before_evaluation(self, module: nn.Module, stepped: Sample) -> None:
-        """An evaluation may run on other weights, such as a moving average. Only those of the step are copied."""
-        if time.monotonic() < self._evaluation_due or self._mirrored_in(module) is None:
-            return
-        self._evaluation_due = time.monotonic() + min(self._options.every, _SETTLED_AFTER)
-        if self._owner.is_elsewhere() or self._device.is_recording() or self._is_mid_update() or in_signal_handler():
-            return
-        if not self._has_stepped_tensors() or self._holders.replaced_table():
-            return
-        if any(self._sample(each.again).edited_since(each) for each in (stepped, self._rest_as_stepped)):
-            return
-        self._safe_moment()
-        if self._sender.uncopied_since:  # A large table takes many safe moments.
-            self._as_stepped, self._stepped_tensors = stepped, self._tensors()
-            moments.wait_for_forward(self)
-
-    def _sample_if_edited(self, stepped: Sample) -> Sample | None:
-        now = self._sample(stepped.again)
-        edited = now.edited_since(stepped)
-        if not self._open_blocks:
-            self._note_edits(edited, stepped, now)
+        with self._in_order():
+            edited = self._edits.end_watch()
+        if edited and self._options.edits == "refuse":
+            self._refuse(
+                f"the weights of table {edited[0]!r} were edited between two updates, and the mirror cannot tell "
+                "whether that is meant to stay, as a clamp is, or is noise for one pass: put each update inside "
+                "`with mirror.step():`, or call mirror.mark(table) after an edit that stays. If all of them do, "
+                'attach with edits="publish"'
+            )
         for source in self._rows:
             if source.table.name in edited:
                 source.mark_all()
-        return now if edited else None
+        self._edits.forget()
+        self._safe_moment()
 
-    def _sample(self, take: Callable[[], Sample]) -> Sample:
+    def _before_evaluation(self, module: nn.Module) -> None:
+        """An evaluation may run on other weights, such as a moving average. Only those of the step are copied."""
+        if self._mirrored_in(module) is None:
+            return
+        self._evaluation_due = due = time.monotonic() + min(self._options.every, _SETTLED_AFTER)
+        if not self._can_use_the_device() or self._is_mid_update() or in_signal_handler():
+            return
+        if not self._has_stepped_tensors() or self._holders.replaced_table():
+            return
+        with self._in_order():
+            if self._edits.edited_tables() or self._buffer_edits.edited_tables():
+                return
+        self._safe_moment()
+        if self._sender.uncopied_since:  # A large table takes many safe moments.
+            self._evaluation_due, self._stepped_tensors = due, self._tensors()
+
+    def _refuse(self, reason: str) -> None:
+        self._sender.fail(ValueError(reason))
+        self._check()
+
+    @contextlib.contextmanager
+    def _in_order(self) -> Iterator[None]:
+        """For reading weights outside a safe moment."""
         with self._device.in_order():
-            sample = take()
+            yield
         self._device.note_work()
-        return sample
+
+    def _can_use_the_device(self) -> bool:
+        return not self._owner.is_elsewhere() and not self._device.is_recording()
 
     def _has_stepped_tensors(self) -> bool:
         """functional_call puts others in their place."""
@@ -299,6 +307,8 @@ class OptimizerMirror(Mirror):
         if self._stepped_in_backward and moments.in_nested_backward_pass():
             self._note_training()
             return
+        if not self._steppers:
+            self._begin_first_pass()
         # A backward pass between two optimizers may belong to a forward pass from before the first.
         steppers, self._steppers_since_backward = self._steppers_since_backward, []
         if steppers and self._are_all_optimizers(steppers) and self._can_read():
@@ -312,29 +322,27 @@ class OptimizerMirror(Mirror):
 
     def _can_read(self) -> bool:
         """Whether a pass that the trainer is making shows the weights that the open update has ended with."""
-        if self._owner.is_elsewhere() or self._device.is_recording():
+        if not self._can_use_the_device() or not self._has_stepped_tensors():
             return False
-        if not self._has_stepped_tensors():
-            return False
-        optimizer = moments.running_optimizer(self._trainer)
-        if optimizer:
-            self._sender.fail(
-                ValueError(
-                    f"{optimizer} runs the model inside its step, so the mirror cannot tell where an update of "
-                    f"{sorted(self._tables)} ends: put each update inside `with mirror.step():`"
-                )
+        if optimizer := moments.running_optimizer(self._trainer):
+            self._refuse(
+                f"{optimizer} runs the model inside its step, so the mirror cannot tell where an update of "
+                f"{sorted(self._tables)} ends: put each update inside `with mirror.step():`"
             )
-            self._check()
         return True
 
-    def _mark_rows(self, optimizer: Optimizer) -> None:
-        """Gradients, unlike a module's inputs, also show rows used by tied weights and by other data-parallel ranks."""
+    def _mark_rows(self, optimizer: Optimizer) -> list[EmbeddingRows]:
+        """Returns the embeddings that the step has moved.
+
+        Gradients, unlike a module's inputs, also show rows used by tied weights and by other data-parallel ranks.
+        """
+        moved = []
         groups = {id(weight): group for group in optimizer.param_groups for weight in group["params"]}
         for source in self._rows:
             trained = [tensor for tensor in source.tensors() if id(tensor) in groups]
             if not trained or not (source in self._had_gradient or _has_gradient(source)):
                 continue
-            self._stepped_in_block.add(source)
+            moved.append(source)
             gradient, group = trained[0].grad, groups[id(trained[0])]
             is_plain = not parametrize.is_parametrized(source.module)
             if is_plain and gradient is not None and _moves_only_its_rows(gradient, optimizer, group):
@@ -342,12 +350,16 @@ class OptimizerMirror(Mirror):
                 source.accept_one_edit()
             else:
                 source.mark_all()
+        self._stepped_in_block.update(moved)
+        return moved
 
     def _install_hooks(self) -> None:
         self._hooks.enter_context(self._holders.listening())
         moments.listen(self)
         self._hooks.callback(moments.stop_listening, self)
         self._hooks.callback(self._unhook_gradients, keep=set())
+        self._hooks.callback(self._edits.close)
+        self._hooks.callback(self._buffer_edits.close)
         self._hook_gradients()
         if self._has_no_optimizer:
             moments.wait_for_forward(self)
@@ -368,25 +380,36 @@ class OptimizerMirror(Mirror):
 
     def _begin_block(self) -> None:
         self._stepped_in_block.clear()
+        if not self._steppers:  # The block's end will declare all edits.
+            self._edits.forget()
+            self._close_update()
 
     def _end_block(self) -> None:
         self._in_step = False
         for source in self._rows:
             if source not in self._stepped_in_block:  # An update by hand, or a CUDA graph, may have moved any row.
                 source.mark_all()
+        if self._is_mid_update():
+            with self._in_order():
+                self._edits.declare(self._tables)
+        else:
+            self._edits.forget()
+
+    def _declare_edits(self, table: str) -> None:
+        if self._can_use_the_device():
+            with self._in_order():
+                self._edits.declare([table])
 
     def _copy_everything(self, seconds_left: Callable[[], float]) -> bool:
         self._in_step = False  # A flush is the trainer's word that the model is whole, even after a step has raised.
         copied = super()._copy_everything(seconds_left)
-        if not self._has_stepped:
-            self._as_attached = self._sample(lambda: Sample(self._watched()))
-        self._edit = None
-        self._sender.confirm_copies()
+        with self._in_order():
+            self._edits.watch_from_flush(self._watched([])[0])
+        moments.wait_for_forward(self)
         return copied
 
     def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
         self._holders.check()
-        self._as_attached = None
         super()._copy_changes(embeddings, towers)
 
     def _end_update(self) -> None:
@@ -394,10 +417,10 @@ class OptimizerMirror(Mirror):
         self._close_update()
 
     def _close_update(self) -> None:
-        if not self._has_no_optimizer:
+        if not self._has_no_optimizer and not self._edits.is_watching:
             moments.stop_waiting(self)
         self._steppers, self._steppers_since_backward, self._stepped_tensors = [], [], []
-        self._as_stepped = None
+        self._evaluation_due = math.inf
 
     def _is_mid_update(self) -> bool:
         awaits_an_optimizer = bool(self._steppers) and not self._are_all_optimizers(self._steppers)
@@ -440,19 +463,24 @@ class OptimizerMirror(Mirror):
     def _tensors(self) -> list[torch.Tensor]:
         return [tensor for module in self._modules for tensor in tensors_of(module)]
 
-    def _watched(self) -> dict[str, Watched]:
-        marks = {
-            source.table.name: source.recent_marks() for source in self._rows if "weight" in source.module._parameters
-        }
-        return {table: Watched(tensors, marks.get(table, [])) for table, tensors in self._trained_weights().items()}
+    def _watched(self, moved: list[EmbeddingRows]) -> tuple[list[Watched], list[Watched]]:
+        """The weights, and the towers' buffers. Of an embedding, only the rows that the step has moved are compared."""
+        weights = [
+            Watched(source.table.name, tensor, _rows_of_gradient(source, tensor) if source in moved else _NO_ROWS)
+            for source in self._rows
+            for tensor in source.tensors()
+        ]
+        buffers: list[Watched] = []
+        for tower in self._layers:
+            for tensor in tower.tensors():
+                (weights if _is_trained(tensor) else buffers).append(Watched(tower.table.name, tensor))
+        return weights, buffers
 
     def _trained_weights(self) -> dict[str, list[torch.Tensor]]:
         """Not those that a forward pass changes, with no update: buffers, and an embedding's under max_norm."""
         weights = {source.table.name: source.tensors() for source in self._rows if source.module.max_norm is None}
         for tower in self._layers:
-            weights[tower.table.name] = [
-                tensor for tensor in tower.tensors() if isinstance(tensor, nn.Parameter) or tensor.requires_grad
-            ]
+            weights[tower.table.name] = list(filter(_is_trained, tower.tensors()))
         return weights
 
 
@@ -470,6 +498,24 @@ def _called_parts(module: nn.Module) -> set[nn.Module]:
 
 def _parameters(optimizers: Iterable[Optimizer]) -> set[int]:
     return {id(weight) for optimizer in optimizers for group in optimizer.param_groups for weight in group["params"]}
+
+
+def _is_trained(tensor: torch.Tensor) -> bool:
+    return isinstance(tensor, nn.Parameter) or tensor.requires_grad
+
+
+def _renorms(module: nn.Module) -> bool:
+    """Whether a call of it writes to its weight."""
+    is_embedding = isinstance(module, nn.Embedding | nn.EmbeddingBag)
+    return is_embedding and module.max_norm is not None and isinstance(module._parameters.get("weight"), nn.Parameter)
+
+
+def _rows_of_gradient(source: EmbeddingRows, tensor: torch.Tensor) -> torch.Tensor | None:
+    """None stands for all. If a hook has cleared the gradient, nothing says that a large table's would fit."""
+    gradient = tensor.grad if tensor.is_leaf else None
+    if gradient is None or (gradient.is_sparse and not gradient._nnz()):
+        return None if source.is_small() else _NO_ROWS
+    return gradient._indices()[0].clone() if gradient.is_sparse else None
 
 
 def _has_gradient(source: EmbeddingRows) -> bool:

@@ -41,7 +41,7 @@ class Watchdog:
             return
         before = self._checksums
         self.reset()
-        self._checksums = {table: list(map(_checksum, tensors)) for table, tensors in self._weights().items()}
+        self._checksums = {table: list(map(checksum, tensors)) for table, tensors in self._weights().items()}
         changed = [table for table in before if before[table] != self._checksums[table]]
         if changed:
             raise ValueError(
@@ -50,7 +50,7 @@ class Watchdog:
             )
 
 
-def _checksum(tensor: torch.Tensor) -> int:
+def checksum(tensor: torch.Tensor) -> int:
     """The sum of the weights' bits. It goes piece by piece, since a sum in another type may first copy all to that."""
     bits = tensor.detach().reshape(-1).view(_INTEGERS[tensor.element_size()])
     return sum(int(piece.sum(dtype=torch.int64)) for piece in bits.chunk(bits.numel() // CHUNK + 1))

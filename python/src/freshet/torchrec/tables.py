@@ -13,6 +13,7 @@ from torchrec.distributed.mc_embedding_modules import BaseShardedManagedCollisio
 from torchrec.distributed.types import ShardedModule
 
 from freshet.table import Table
+from freshet.torch.checkpoints import is_loaded
 from freshet.torch.record import Facts, order_in
 from freshet.torchrec.collisions import ManagedSlots
 from freshet.torchrec.kernels import Kernel, Shard, kernels_of, moved
@@ -64,6 +65,15 @@ class ShardedTable:
             raise ValueError(f"table {name!r} is {plan.sharding_type}: constrain it to one of {allowed}")
         if plan.compute_kernel not in _KERNELS:
             raise ValueError(f"table {name!r} has the kernel {plan.compute_kernel}: constrain it to one of {_KERNELS}")
+        if any(_defers_decay(kernel) for kernel in self._kernels if self._name in _names_in(kernel)):
+            raise ValueError(
+                f"table {name!r} has WeightDecayMode.DECOUPLE_GLOBAL, whose pending decay is in no row, so rankers "
+                "would score with other weights than the trainer: use WeightDecayMode.DECOUPLE or L2"
+            )
+        is_pooled = isinstance(self.collection, ShardedEmbeddingBagCollection)
+        modules = self.collection.embedding_bags if is_pooled else self.collection.embeddings
+        #: Whether load_state_dict has set its weights since it was sharded.
+        self.is_loaded = is_loaded(modules[self._name])
 
     def facts(self, *, any_column_order: bool = False) -> Facts:
         managers = self._managed._managed_collision_collection._managed_collision_modules if self._managed else None
@@ -87,6 +97,8 @@ class ShardedTable:
             for index, config in enumerate(kernel.config.embedding_tables)
             if config.name == self._name and config.local_rows
         ]
+        for shard in shards:
+            shard.is_loaded = self.is_loaded
         for shard in shards if self._managed else []:
             shard.slots = ManagedSlots(self._managed._managed_collision_collection, self._name, is_sharded=True)
             shard.evictions_are_edits = not self._managed._allow_in_place_embed_weight_update
@@ -110,6 +122,15 @@ def facts_of(config: Any, input_hash_size: int | None) -> Facts:
 
 def _is_sparse(kernel: Any) -> bool:
     return kernel.emb_module.optimizer.name in _SPARSE_OPTIMIZERS
+
+
+def _names_in(kernel: Any) -> list[str]:
+    return [config.name for config in kernel.config.embedding_tables]
+
+
+def _defers_decay(kernel: Any) -> bool:
+    mode = getattr(kernel.emb_module, "weight_decay_mode", None)
+    return getattr(mode, "name", "") == "DECOUPLE_GLOBAL" and kernel.emb_module.optimizer_args.weight_decay != 0
 
 
 def has_raw_ids(model: nn.Module, collection: Any) -> bool:

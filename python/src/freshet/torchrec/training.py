@@ -5,7 +5,7 @@ models, and it reports a lookup when it is made. Nor is state_dict, which writes
 """
 
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import torch
@@ -18,13 +18,14 @@ from torchrec.distributed.types import ShardedModule, ShardingEnv2D
 from freshet.mirror import Mirror, RowSource, TowerSource
 from freshet.publisher import Publisher
 from freshet.releases import name_in
-from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options
+from freshet.sender import ExpiredRows, ExtraRows, OnPublished, Options, OtherRun, UndeclaredEdits
 from freshet.table import Table
 from freshet.torch.holders import Holders
 from freshet.torch.moments import untraced
 from freshet.torch.record import Facts
 from freshet.torch.sources import Layers, tensors_of, track_layers
 from freshet.torch.streams import Streams
+from freshet.torch.unsaved import leave_out
 from freshet.torch.watchdog import Watchdog
 from freshet.torchrec.by_column import ColumnTable, Occasion, exchange_all, host_group
 from freshet.torchrec.collisions import ManagedSlots
@@ -49,6 +50,13 @@ def attach(
     # on if all the tower's inputs are normalised. See journal/bugs/193-lossy-tower-scores-far-off.md.
     round_towers: bool = False,
     expired_rows: ExpiredRows = "refuse",
+    # "publish" spares a loop that clamps or averages its weights the blocks. It is off because noise for a pass makes
+    # the same writes, and would be served. Turn it on if every edit is meant to stay. See journal/undeclared-edits.md.
+    edits: UndeclaredEdits = "refuse",
+    # "replace" starts a table over with new weights. It is off because a trainer that has lost its checkpoint would
+    # then have random ones served. Turn it on for one start only. See journal/restarts-without-a-checkpoint.md.
+    other_run: OtherRun = "refuse",
+    unpublished: Collection[str] = (),
     # It lets a planner order the tables freely. It is off because a model that reads .values() would then be served
     # wrongly. Turn it on if the model reads pooled embeddings only by key. See journal/scoring-as-the-trainer.md.
     any_column_order: bool = False,
@@ -61,7 +69,9 @@ def attach(
     If a table is sharded by column, all ranks must attach, end blocks, flush and close together.
     A collection whose columns sharding has reordered is refused, unless any_column_order says that it is read by key.
     """
-    options = Options(every, dense_every, initial, extra_rows, on_published, expired_rows)
+    options = Options(
+        every, dense_every, initial, extra_rows, on_published, expired_rows, edits, other_run, unpublished
+    )
     if not isinstance(tables, Mapping):
         raise TypeError(f"tables is a {type(tables).__name__}: give a dict whose keys are the cluster's tables")
     sources = {publisher.table(name): source for name, source in tables.items()}
@@ -112,6 +122,7 @@ def _mirror_sharded(
             own = tables[-1].shards(table, model._env.rank, kernel_for)
             if tables[-1].is_by_column:
                 by_column.append(ColumnTable(table, own, host_group(model._env.process_group)))
+                by_column[-1].joined.is_loaded = tables[-1].is_loaded
             else:
                 shards += own
         elif _has_sharded_parts(source):
@@ -120,6 +131,8 @@ def _mirror_sharded(
             )
         elif model._env.rank == 0:
             towers.append(track_layers(table, source, (), trained_with.copy, may_round=round_towers))
+    if model._env.rank == 0:
+        leave_out(options.unpublished, [tower.unsaved for tower in towers])
     has_tower = any(table.dense for table in sources)  # It may read any collection.
     for _, collection in sharded_collections(model.module):
         if has_tower or any(each.collection is collection for each in tables):
@@ -217,9 +230,8 @@ class ShardedMirror(Mirror):
             shard.mark_all()
         self._join_columns(Occasion.BLOCK)
 
-    def _copy_everything(self, seconds_left: Callable[[], float]) -> bool:
+    def _assemble(self) -> None:
         self._join_columns(Occasion.FLUSH)
-        return super()._copy_everything(seconds_left)
 
     def _copy_changes(self, embeddings: list[RowSource], towers: list[TowerSource]) -> None:
         self._holders.check(whole_model_too=True)

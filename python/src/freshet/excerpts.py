@@ -1,0 +1,93 @@
+"""Some weights of a model as it was attached. The mirror's thread sets them beside the origin's for succession.py."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from freshet.arrays import Ids
+from freshet.changes import Changes, Copy, Snapshot, Weights
+from freshet.formats import decode
+from freshet.grid import Grid
+from freshet.origin import OriginReader
+from freshet.succession import EXCERPT, Comparison, Part
+from freshet.table import Table
+
+
+@dataclass(frozen=True)
+class RowsExcerpt:
+    """Evenly spread rows of an embedding, or of a shard."""
+
+    changes: Changes
+    rows: int
+    copy: Copy
+
+    @property
+    def table(self) -> Table:
+        return self.changes.table
+
+    @property
+    def size(self) -> int:
+        return self.rows * self.table.dimension
+
+    def weights(self) -> Weights:
+        return self.copy.read()[1]
+
+    def compare(self, origin: OriginReader, grid: Grid, *, is_as_first: bool) -> Iterator[Comparison]:
+        """Yields nothing if the origin has no rows of this shard."""
+        rows, weights = self.copy.read()
+        ids = self.changes.ids(rows)
+        held = origin.read(self.table, ids)
+        found = np.fromiter(map(bool, held), np.bool_, len(held))
+        if found.any():
+            rounded, theirs = _rounded(self.table, grid, ids[found], weights[found]), _decoded(self.table, held)
+            yield Comparison(f"table {self.table.name!r}", self.size, weights[found], rounded, theirs, is_as_first)
+        elif self._has_other_rows(origin):
+            yield Comparison(f"table {self.table.name!r}", self.size, *[weights[:0]] * 3, is_as_first)
+
+    def _has_other_rows(self, origin: OriginReader) -> bool:
+        """Ids are listed in the order of their hashes, so the first pages of a large table speak for the rest."""
+        listed = 0
+        for ids in origin.list_ids(self.table):
+            if self.changes.answers_for(ids, self.rows).any():
+                return True
+            listed += len(ids)
+            if listed >= EXCERPT:
+                break
+        return False
+
+
+@dataclass(frozen=True)
+class TowerExcerpt:
+    table: Table
+    size: int
+    snapshot: Snapshot
+    #: Those to compare.
+    parts: list[Part]
+
+    def weights(self) -> Weights:
+        return self.snapshot.read()
+
+    def compare(self, origin: OriginReader, grid: Grid, *, is_as_first: bool) -> Iterator[Comparison]:
+        """Yields nothing if the origin's tower has another size: no restart changes that by accident."""
+        ids = np.zeros(1, np.uint64)
+        held = origin.read(self.table, ids)
+        if len(held[0]) != self.table.format.width(self.size):
+            return
+        weights = self.weights()
+        rows = weights, _rounded(self.table, grid, ids, weights), _decoded(self.table, held)
+        for name, columns in self.parts:
+            ours, rounded, theirs = (row[:, columns].T for row in rows)
+            yield Comparison(f"{name} of table {self.table.name!r}", len(ours), ours, rounded, theirs, is_as_first)
+
+
+def _rounded(table: Table, grid: Grid, ids: Ids, weights: Weights) -> Weights:
+    try:
+        return decode(table.format, grid.encode(table.format, ids, weights))
+    except ValueError as error:
+        raise ValueError(f"table {table.name!r}: {error}") from None
+
+
+def _decoded(table: Table, held: list[bytes]) -> Weights:
+    rows = [row for row in held if row]
+    return decode(table.format, np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), -1))

@@ -1,0 +1,82 @@
+"""Keeps a trainer that has restarted without its checkpoint from replacing a trained model with random weights.
+
+Weights may replace others at the origin only on evidence that they are from the same run:
+
+  - load_state_dict has set them; or
+  - they resemble the origin's more than chance allows, and are not the very weights with which the run began.
+
+The test of resemblance needs no scale, so rounding and the size of the changes do not matter. Take two rows, and ask
+of each column which row has the larger weight. Freshly drawn weights agree with any others as often as a tossed coin.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from freshet.changes import Weights
+
+#: About how many weights of an embedding are compared. That shows a correlation of 0.03.
+EXCERPT = 1 << 17
+#: A coin's heads exceed its tails by so many standard deviations once in three million tries.
+_DEVIATIONS = 5
+#: A part with fewer weights, such as a bias, may be too small to show a resemblance. A larger one can speak for it.
+_SMALL = 1024
+
+
+class Part(NamedTuple):
+    """A tower's parameter, as a range of its row."""
+
+    name: str
+    columns: slice
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """An embedding's shard or a tower's parameter that load_state_dict has not set, and of which the origin has rows."""
+
+    what: str
+    #: How many weights it has in all.
+    size: int
+    #: Those of the excerpt's rows that the origin has: in the model, as they would be published, and at the origin.
+    ours: Weights
+    rounded: Weights
+    theirs: Weights
+    #: Whether the run began with these very weights, as a trainer with a fixed seed does again.
+    is_as_first: bool
+
+    def changes_nothing(self) -> bool:
+        their_error, our_error = (np.abs(each - self.ours).max(initial=0) for each in (self.theirs, self.rounded))
+        return len(self.ours) > 0 and bool(their_error <= our_error)
+
+    def resembles(self) -> bool:
+        half = len(self.ours) // 2
+        ours, theirs = (np.sign(each[:half] - each[half : 2 * half]) for each in (self.ours, self.theirs))
+        votes = ours * theirs  # A tie has none.
+        return bool(votes.sum(dtype=np.float64) > _DEVIATIONS * np.sqrt(np.count_nonzero(votes)))
+
+
+def check_same_run(comparisons: Sequence[Comparison]) -> None:
+    """Raises ValueError unless all of a mirror's weights may replace the origin's."""
+    changing = [each for each in comparisons if not each.changes_nothing()]
+    for each in changing:
+        if each.is_as_first:
+            raise _refusal(f"{each.what} has the very weights with which its training began")
+    unproven = [each for each in changing if not each.resembles()]
+    for each in sorted(unproven, key=lambda each: -each.size):
+        if each.size >= _SMALL or len(unproven) == len(changing):
+            raise _refusal(f"nothing shows that the weights of {each.what} are from the same run as the cluster's")
+
+
+def _refusal(reason: str) -> ValueError:
+    return ValueError(
+        f"{reason}, as when a trainer restarts without its checkpoint. Load one with load_state_dict before you "
+        'attach, or train a new release. To replace the model that the cluster has, attach with other_run="replace"'
+    )
+
+
+def hash_of(weights: Weights) -> int:
+    """It has 32 bits, and is never zero."""
+    return xxhash.xxh32_intdigest(np.ascontiguousarray(weights).data) or 1
