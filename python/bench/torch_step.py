@@ -56,10 +56,11 @@ class Trainer(nn.Module):
 
     def attach(self, publisher: freshet.Publisher, table: str) -> Any:
         if self.kind != "torchrec":
-            return freshet.torch.attach(publisher, self.optimizer, {table: self.table, "tower": self.tower})
+            modules = {table: self.table, "tower": self.tower}
+            return freshet.torch.attach(publisher, self.optimizer, modules, other_run="replace")
         from freshet.torchrec import attach
 
-        return attach(publisher, self.table, {table: "t", "tower": self.tower})
+        return attach(publisher, self.table, {table: "t", "tower": self.tower}, other_run="replace")
 
     def milliseconds(self, seconds: float, block: Any = contextlib.nullcontext) -> tuple[float, float]:
         """A step's mean time, and its longest."""

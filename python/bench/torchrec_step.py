@@ -107,7 +107,9 @@ def train(
         towers = {f"bottom{number}": trainer.model.dense_arch, f"top{number}": trainer.model.over_arch}
         with (
             freshet.Publisher(cluster.origins, f"bench-{number}", tls=cluster.tls) as publisher,
-            freshet.torchrec.attach(publisher, trainer.sharded, {name: name for name in names} | towers) as mirror,
+            freshet.torchrec.attach(
+                publisher, trainer.sharded, {name: name for name in names} | towers, other_run="replace"
+            ) as mirror,
         ):
             mirror.flush(None)
             turns = take_turns(mirror)

@@ -43,7 +43,8 @@ class RowsExcerpt:
             rounded, theirs = _rounded(self.table, grid, ids[found], weights[found]), _decoded(self.table, held)
             yield Comparison(f"table {self.table.name!r}", self.size, weights[found], rounded, theirs, is_as_first)
         elif self._has_other_rows(origin):
-            yield Comparison(f"table {self.table.name!r}", self.size, *[weights[:0]] * 3, is_as_first)
+            none = weights[:0]
+            yield Comparison(f"table {self.table.name!r}", self.size, none, none, none, is_as_first)
 
     def _has_other_rows(self, origin: OriginReader) -> bool:
         """Ids are listed in the order of their hashes, so the first pages of a large table speak for the rest."""
@@ -78,7 +79,8 @@ class TowerExcerpt:
         rows = weights, _rounded(self.table, grid, ids, weights), _decoded(self.table, held)
         for name, columns in self.parts:
             ours, rounded, theirs = (row[:, columns].T for row in rows)
-            yield Comparison(f"{name} of table {self.table.name!r}", len(ours), ours, rounded, theirs, is_as_first)
+            what = f"the parameter {name!r} of table {self.table.name!r}"
+            yield Comparison(what, len(ours), ours, rounded, theirs, is_as_first)
 
 
 def _rounded(table: Table, grid: Grid, ids: Ids, weights: Weights) -> Weights:

@@ -30,7 +30,7 @@ from freshet.lag import earliest
 from freshet.load import Load
 from freshet.publisher import Publisher
 from freshet.slots import Reassignment, are_shared
-from freshet.succession import check_same_run
+from freshet.succession import Comparison, check_same_run
 from freshet.table import Table
 from freshet.waiting_rows import WaitingRows
 
@@ -361,7 +361,7 @@ class Sender:
 
     def _check_same_run(self) -> None:
         excerpts, self._excerpts = self._excerpts, []
-        comparisons = []
+        comparisons: list[Comparison] = []
         for excerpt in excerpts if self._options.other_run == "refuse" else []:
             comparisons += excerpt.compare(self._origin, self._publisher.grid(excerpt.table.name), is_as_first=False)
             self.progress_at = time.monotonic()

@@ -35,7 +35,7 @@ class Part(NamedTuple):
 
 @dataclass(frozen=True)
 class Comparison:
-    """An embedding's shard or a tower's parameter that load_state_dict has not set, and of which the origin has rows."""
+    """An embedding's shard, or a tower's parameter, that load_state_dict has not set and the origin has rows of."""
 
     what: str
     #: How many weights it has in all.
@@ -67,7 +67,7 @@ def check_same_run(comparisons: Sequence[Comparison]) -> None:
     unproven = [each for each in changing if not each.resembles()]
     for each in sorted(unproven, key=lambda each: -each.size):
         if each.size >= _SMALL or len(unproven) == len(changing):
-            raise _refusal(f"nothing shows that the weights of {each.what} are from the same run as the cluster's")
+            raise _refusal(f"nothing shows that {each.what} is from the same run as the cluster's weights")
 
 
 def _refusal(reason: str) -> ValueError:

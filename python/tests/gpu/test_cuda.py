@@ -55,12 +55,13 @@ class Trainer(nn.Module):
             self.update()
         return graph
 
-    def attach(self, publisher):
+    def attach(self, publisher, edits="publish"):
         def note(batch, _):
             self.seen[batch.table.name].append(set(freshet.decode(batch.table.format, batch.values).flat))
 
         modules = {"users": self.users, "tower": self.tower}
-        return freshet.torch.attach(publisher, self.optimizer, modules, every=0.01, dense_every=0.01, on_published=note)
+        options = {"every": 0.01, "dense_every": 0.01, "on_published": note, "other_run": "replace"}
+        return freshet.torch.attach(publisher, self.optimizer, modules, edits=edits, **options)
 
     def has_published(self, updates):
         for batches in self.seen.values():
@@ -94,6 +95,23 @@ def test_a_step_in_a_block_does_not_wait_for_the_gpu(publisher, sparse):
                 trainer.update()
         assert not busy.query()
     assert trainer.has_published(23)
+
+
+@pytest.mark.parametrize("sparse", [False, True])
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_only_an_edit_raises_though_it_is_still_queued_on_a_side_stream(publisher, sparse, is_edited):
+    """The edit is through an alias from before attach, so only its values show it."""
+    trainer = Trainer(sparse=sparse)
+    trainer.optimizer.param_groups[0]["lr"], alias = 1, trainer.users.weight.data
+    refusal = pytest.raises(ValueError, match="edited between") if is_edited else contextlib.nullcontext()
+    with refusal, trainer.attach(publisher, edits="refuse"), torch.cuda.stream(torch.cuda.Stream()):
+        for _ in range(20):
+            trainer.optimizer.zero_grad()
+            trainer.loss().backward()
+            trainer.optimizer.step()
+            torch.cuda._sleep(10_000_000)
+            alias[7, 3] += 0.5 * is_edited
+    assert trainer.has_published(20) != is_edited
 
 
 @pytest.mark.parametrize("mode", ["default", "reduce-overhead"])

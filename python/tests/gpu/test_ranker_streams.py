@@ -23,7 +23,7 @@ class Tower(nn.Module):
 @pytest.mark.parametrize("chosen_by", ["caller", "model"])
 def test_weights_outlive_the_kernels_that_read_them(publisher, reader, eventually, chosen_by, moved):
     def publish(value):
-        freshet.torch.attach(publisher, [], {"tower": Tower(value)}).close()
+        freshet.torch.attach(publisher, [], {"tower": Tower(value)}, other_run="replace").close()
         eventually(lambda: all(value in reader.lookup("tower", [0]).weights()[0] for _ in range(20)))
 
     def make_features():
@@ -50,10 +50,10 @@ def test_a_call_that_spans_refreshes_keeps_its_weights_and_then_frees_them(publi
             return super().forward(2_000_000_000)
 
     def replace(value):
-        freshet.torch.attach(publisher, [], {"tower": Tower(value)}).close()
+        freshet.torch.attach(publisher, [], {"tower": Tower(value)}, other_run="replace").close()
         eventually(lambda: ranker.refresh() or bool(ranker.model.weights[0][0, 0] == value))
 
-    freshet.torch.attach(publisher, [], {"tower": Tower()}).close()
+    freshet.torch.attach(publisher, [], {"tower": Tower()}, other_run="replace").close()
     model, stream, made, allocated = Pausing().cuda(), torch.cuda.Stream(), [], []
     eventually(lambda: made.append(freshet.torch.Ranker(reader, model, {"tower": model}, every=3600)))
     [ranker] = made

@@ -1,6 +1,10 @@
-import pytest
+import contextlib
+import os
+import subprocess
+import sys
+from pathlib import Path
 
-import freshet.torch
+import pytest
 
 
 @pytest.fixture
@@ -9,9 +13,29 @@ def publisher(publisher, monkeypatch):
 
     test_restarts.py has a publisher of its own, and so the real default for other_run.
     """
-    monkeypatch.setitem(freshet.torch.attach.__kwdefaults__, "other_run", "replace")
+    for adapter in filter(None, map(sys.modules.get, ["freshet.torch", "freshet.torchrec"])):
+        monkeypatch.setitem(adapter.attach.__kwdefaults__, "other_run", "replace")
     for table in publisher._tables.values():
         if not table.dense:
             for ids in publisher._origin(lambda: True).list_ids(table):
                 publisher.delete(table.name, ids)
     return publisher
+
+
+@pytest.fixture
+def run_two_ranks():
+    def run_two_ranks(script, *arguments):
+        loopback = {
+            **os.environ,
+            "OMP_NUM_THREADS": "1",
+            "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo",
+        }
+        with contextlib.ExitStack() as stack:
+            ranks = []
+            for rank in "01":
+                command = [sys.executable, Path(__file__).with_name(script), rank, *arguments]
+                ranks.append(stack.enter_context(subprocess.Popen(command, env=loopback)))
+                stack.callback(ranks[-1].kill)
+            assert [rank.wait() for rank in ranks] == [0, 0]
+
+    return run_two_ranks

@@ -61,7 +61,9 @@ def test_rows_are_deleted_from_every_page_of_a_listing():
     ):
         freshet.torch.attach(publisher, [], {"users": nn.Embedding(60_000, 8)}).close()
         assert len(held(publisher, "users")) == 60_000
-        freshet.torch.attach(publisher, [], {"users": nn.Embedding(5, 8)}, extra_rows="delete").close()
+        freshet.torch.attach(
+            publisher, [], {"users": nn.Embedding(5, 8)}, extra_rows="delete", other_run="replace"
+        ).close()
         assert sorted(held(publisher, "users")) == [0, 1, 2, 3, 4]
 
 

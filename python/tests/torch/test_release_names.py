@@ -14,7 +14,9 @@ from freshet.local import Cluster
 
 def attach(publisher):
     items = nn.Embedding(5, 4)
-    return items, freshet.torch.attach(publisher, torch.optim.SGD(items.parameters(), lr=0.1), {"items": items})
+    return items, freshet.torch.attach(
+        publisher, torch.optim.SGD(items.parameters(), lr=0.1), {"items": items}, other_run="replace"
+    )
 
 
 def test_after_a_switch_a_new_trainer_must_name_its_release(eventually):

@@ -30,7 +30,9 @@ def train(cluster, release):
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
     with (
         Publisher(cluster.origin_addresses, f"trainer-{release}", release=release) as publisher,
-        freshet.torch.attach(publisher, optimizer, {"items": model.items, "tower": model.tower}) as mirror,
+        freshet.torch.attach(
+            publisher, optimizer, {"items": model.items, "tower": model.tower}, other_run="replace"
+        ) as mirror,
     ):
         mirror.flush()
         model(IDS).sum().backward()

@@ -72,7 +72,7 @@ def test_a_rollback_stops_the_mirror_and_restores_a_tower_and_rows_of_an_earlier
         with pytest.raises(RolledBackError, match="--resume-writers"):
             mirror.close()  # It has nothing new to publish, and must still not say that the cluster has its weights.
         with Publisher(cluster.origin_addresses, "restarted") as restarted, pytest.raises(RolledBackError):
-            freshet.torch.attach(restarted, [], modules).close()
+            freshet.torch.attach(restarted, [], modules, other_run="replace").close()
 
         assert rollback(cluster, "--resume-writers")
         with pytest.raises(RolledBackError, match="start the trainer again"):

@@ -63,7 +63,10 @@ def leave(cluster, monkeypatch, hold_requests):
         monkeypatch.setattr(freshet.mirror, "_LINGER", 3 if cut_off else 60)
         if cut_off:
             cut.set()
-        with contextlib.suppress(ArithmeticError), freshet.torch.attach(publisher, [], {"users": nn.Embedding(1, 8)}):
+        with (
+            contextlib.suppress(ArithmeticError),
+            freshet.torch.attach(publisher, [], {"users": nn.Embedding(1, 8)}, other_run="replace"),
+        ):
             assert holding.wait(60)
             raise ArithmeticError
         if not cut_off:  # so that only the cancellation can keep it out
@@ -129,6 +132,6 @@ def test_a_row_that_is_refused_as_expired_goes_again(cluster, monkeypatch, hold_
     with Publisher(cluster.origin_addresses, "troubled") as publisher:
         for lane in publisher._lanes:
             lane._reading.clock ^= trouble != "a slow path"
-        mirror = freshet.torch.attach(publisher, [], {"users": nn.Embedding(1, 8)})
+        mirror = freshet.torch.attach(publisher, [], {"users": nn.Embedding(1, 8)}, other_run="replace")
         mirror.close()
     assert mirror.published == 1

@@ -50,7 +50,7 @@ class Model(nn.Module):
         time.sleep(0.15)
 
 
-def attach(publisher, optimizers, model):
+def attach(publisher, optimizers, model, **options):
     """Also returns, for each table, the set of all weights that have been published."""
     seen = {"users": set(), "tower": set()}
 
@@ -58,7 +58,9 @@ def attach(publisher, optimizers, model):
         seen[batch.table.name].update(freshet.decode(batch.table.format, batch.values).flat)
 
     modules = {"users": model.users, "tower": model.tower}
-    mirror = freshet.torch.attach(publisher, optimizers, modules, every=0.01, dense_every=0.01, on_published=note)
+    mirror = freshet.torch.attach(
+        publisher, optimizers, modules, every=0.01, dense_every=0.01, on_published=note, **options
+    )
     mirror.flush()
     return mirror, seen
 
@@ -131,7 +133,7 @@ def test_an_unchanged_loop_is_published_after_each_update_and_never_within_one(p
     torch.compiler.reset()
     model, compiles = Model(), CompileCounter()
     forward, optimizer = FORWARDS[how](model, compiles), optim.SGD(model.parameters(), lr=0.5)
-    mirror, seen = attach(publisher, optimizer, model)
+    mirror, seen = attach(publisher, optimizer, model, edits="publish")
     with mirror:
         for update in range(5):
             optimizer.zero_grad()
@@ -148,7 +150,7 @@ def test_an_unchanged_loop_is_published_after_each_update_and_never_within_one(p
 def test_weights_that_are_swapped_in_for_an_evaluation_are_not_published(publisher, eventually, mode):
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=1)
-    mirror, seen = attach(publisher, optimizer, model)
+    mirror, seen = attach(publisher, optimizer, model, edits="publish")
     with mirror:
         model(IDS).backward()
         optimizer.step()
@@ -166,7 +168,7 @@ def test_an_evaluation_that_takes_gradients_is_no_safe_moment(publisher, eventua
     """As when attributions are computed with a moving average swapped in."""
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=1)
-    mirror, seen = attach(publisher, optimizer, model)
+    mirror, seen = attach(publisher, optimizer, model, edits="publish")
     with mirror:
         model(IDS).backward()
         optimizer.step()

@@ -1,11 +1,5 @@
 """The adapter, against real TorchRec in two processes and a real cluster."""
 
-import contextlib
-import os
-import subprocess
-import sys
-from pathlib import Path
-
 import numpy as np
 import pytest
 import torch
@@ -31,38 +25,27 @@ def cluster():
         yield cluster
 
 
-def run_two_ranks(script, *arguments):
-    loopback = {**os.environ, "OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo0" if sys.platform == "darwin" else "lo"}
-    with contextlib.ExitStack() as stack:
-        ranks = []
-        for rank in "01":
-            command = [sys.executable, Path(__file__).with_name(script), rank, *arguments]
-            ranks.append(stack.enter_context(subprocess.Popen(command, env=loopback)))
-            stack.callback(ranks[-1].kill)
-        assert [rank.wait() for rank in ranks] == [0, 0]
-
-
-def test_tables_that_are_sharded_by_column_are_published_as_whole_rows_of_one_step(cluster, tmp_path):
+def test_tables_that_are_sharded_by_column_are_published_as_whole_rows_of_one_step(cluster, run_two_ranks, tmp_path):
     run_two_ranks("torchrec_by_column.py", tmp_path, *cluster.origin_addresses)
 
 
 @pytest.mark.parametrize("topic", ["order", "means", "weights", "optimizers"])
-def test_a_sharded_collection_is_served_as_it_was_trained_or_is_refused(cluster, tmp_path, topic):
+def test_a_sharded_collection_is_served_as_it_was_trained_or_is_refused(cluster, run_two_ranks, tmp_path, topic):
     run_two_ranks("torchrec_accepted.py", topic, tmp_path, cluster.relay_addresses[0], *cluster.origin_addresses)
 
 
-def test_a_flush_of_columns_on_only_one_rank_ends_with_its_timeout(cluster, tmp_path):
+def test_a_flush_of_columns_on_only_one_rank_ends_with_its_timeout(cluster, run_two_ranks, tmp_path):
     run_two_ranks("torchrec_accepted.py", "alone", tmp_path, cluster.relay_addresses[0], *cluster.origin_addresses)
 
 
-def test_a_mirror_on_one_replica_lets_the_trainer_make_more_groups(cluster, tmp_path):
+def test_a_mirror_on_one_replica_lets_the_trainer_make_more_groups(cluster, run_two_ranks, tmp_path):
     run_two_ranks("torchrec_accepted.py", "replicas", tmp_path, cluster.relay_addresses[0])
 
 
 @pytest.mark.parametrize(
     ("kind", "tables"), [("pooled", NAMES), ("sequence", ["by_row", "by_table", "first_sharer", "by_column"])]
 )
-def test_hosts_serve_the_newest_rows_of_every_shard(cluster, reader, eventually, tmp_path, kind, tables):
+def test_hosts_serve_the_newest_rows_of_every_shard(cluster, run_two_ranks, reader, eventually, tmp_path, kind, tables):
     run_two_ranks("torchrec_rank.py", kind, tmp_path, *cluster.origin_addresses)
     trained, tower = torch.load(tmp_path / "0.pt"), nn.Linear(8, 1)
 

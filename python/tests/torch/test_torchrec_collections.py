@@ -193,8 +193,10 @@ def test_raw_ids_get_rows_and_lose_them_as_they_are_evicted(publisher, reader, e
     eventually(lambda: torch.equal(served(shops(ids))[0].values(), trained.eval()(shops(ids))[0].values()))
 
     with pytest.raises(ValueError, match=r"no slot in the model.*extra_rows"):
-        freshet.torchrec.attach(publisher, managed_bags("cpu"), {"shops": "shops"})
-    freshet.torchrec.attach(publisher, managed_bags("cpu"), {"shops": "shops"}, extra_rows="delete").close()
+        freshet.torchrec.attach(publisher, managed_bags("cpu"), {"shops": "shops"}, other_run="replace")
+    freshet.torchrec.attach(
+        publisher, managed_bags("cpu"), {"shops": "shops"}, extra_rows="delete", other_run="replace"
+    ).close()
     assert ids_at_origin(publisher) == {2**63 - 1}
 
 

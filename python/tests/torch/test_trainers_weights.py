@@ -13,7 +13,6 @@ from torch.utils.checkpoint import checkpoint
 import freshet.torch
 from freshet.local import Cluster
 from freshet.torch.layout import Layout
-from freshet.torch.samples import FirstEdits, Sample, Watched
 from freshet.torch.sources import Layers
 
 IDS = torch.arange(20)
@@ -130,7 +129,7 @@ def test_perturbed_weights_are_not_published(publisher, name, in_a_closure):
             for _ in range(2):
                 optimizer.step(noisy_pass if in_a_closure else noisy_pass())
 
-    with pytest.raises(ValueError, match=f"'{name}' were changed for a forward pass"):
+    with pytest.raises(ValueError, match=f"'{name}' were edited between two updates"):
         train()
     assert max(largest) < 50
 
@@ -157,20 +156,15 @@ NOISES = torch.randn(3, 8, 8, generator=torch.Generator().manual_seed(0))
 
 
 def test_noise_that_stays_on_through_a_step_is_not_published(publisher, copied):
-    assert "'tower' were changed for a forward pass" in train_with_noise_through_each_step(publisher, copied, NOISES)
+    assert "'tower' were edited between two updates" in train_with_noise_through_each_step(publisher, copied, NOISES)
 
 
-def test_noise_that_comes_off_before_a_clean_step_is_seen():
-    weight, edits = NOISES[1].clone(), FirstEdits()
-    for noise, is_seen in (NOISES[0], False), (-NOISES[0], True):
-        before = Sample({"tower": Watched([weight], [])})
-        weight += noise
-        assert edits.is_first_undone("tower", before, before.again()) == is_seen
+def test_noise_that_comes_off_before_a_clean_step_is_seen(publisher, copied):
+    assert "'tower' were edited" in train_with_noise_through_each_step(publisher, copied, [0, NOISES[0], 0])
 
 
-@pytest.mark.xfail(strict=True, raises=WrongWeightsError, reason="it looks like one edit that is meant to stay")
 def test_the_same_noise_through_each_step_is_not_published(publisher, copied):
-    train_with_noise_through_each_step(publisher, copied, [NOISES[0]] * 3)
+    assert "'tower' were edited" in train_with_noise_through_each_step(publisher, copied, [NOISES[0]] * 3)
 
 
 @pytest.mark.parametrize("name", ["items", "tower"])
@@ -185,26 +179,28 @@ def test_noise_through_the_step_that_begins_later_raises(publisher, name):
                 step(model, optimizer, IDS[index:])
                 weight.data[:8] -= noise
 
-    with pytest.raises(ValueError, match=f"'{name}' were changed for a forward pass"):
+    with pytest.raises(ValueError, match=f"'{name}' were edited between two updates"):
         train()
 
 
-@pytest.mark.parametrize("values", [(1.1, 1.0, 1.0), (1 + 2**-23, 1.0, 1 + 2**-23)], ids=["rescaled", "rounded"])
-def test_normalisations_that_cancel_out_are_no_noise(values):
-    weight, edits = torch.ones(200), FirstEdits()
-    for halves in (values[0], 1.0), values[1:]:
-        before = Sample({"tower": Watched([weight], [])})
-        weight[:100], weight[100:] = halves
-        assert not edits.is_first_undone("tower", before, before.again())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two shifts that cancel out look like noise")
-def test_centrings_that_cancel_out_are_no_noise():
-    weight, edits = NOISES[0].clone(), FirstEdits()
-    for shift in 0.1, -0.1:
-        before = Sample({"tower": Watched([weight], [])})
-        weight += shift
-        assert not edits.is_first_undone("tower", before, before.again())
+@pytest.mark.parametrize(
+    "edits",
+    [
+        [lambda weight: weight[:4].mul_(1.1), lambda weight: weight[:4].div_(1.1)],
+        [lambda weight: weight[:4].mul_(1 + 2**-23), lambda weight: weight[4:].mul_(1 + 2**-23)],
+        [lambda weight: weight.add_(0.1), lambda weight: weight.sub_(0.1)],
+    ],
+    ids=["rescaled", "rounded", "centred"],
+)
+def test_declared_edits_that_cancel_out_are_no_noise(publisher, copied, edits):
+    model = Model()
+    optimizer = optim.SGD(model.parameters(), lr=0)
+    with freshet.torch.attach(publisher, optimizer, dict(model.named_children()), edits="publish"):
+        step(model, optimizer)
+        for edit in edits * 2:
+            edit(model.tower[0].weight.data)
+            step(model, optimizer)
+            assert bytes_of(model.tower) in copied
 
 
 LASTING_EDITS = {
@@ -218,7 +214,7 @@ LASTING_EDITS = {
 def test_an_edit_before_each_pass_that_lasts_needs_no_block(publisher, copied, edit):
     model = Model()
     optimizer, weight = optim.Adam(model.tower.parameters()), model.tower[0].weight
-    with freshet.torch.attach(publisher, optimizer, {"tower": model.tower}):
+    with freshet.torch.attach(publisher, optimizer, {"tower": model.tower}, edits="publish"):
         for noise in NOISES:
             weight.data.copy_(LASTING_EDITS[edit](weight.data, noise))
             edited = bytes_of(model.tower)
@@ -226,7 +222,6 @@ def test_an_edit_before_each_pass_that_lasts_needs_no_block(publisher, copied, e
     assert edited in copied
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing has led the mirror to the parent yet")
 def test_a_module_that_is_replaced_in_the_private_dict_before_any_call_raises(publisher):
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=0.1)
@@ -245,7 +240,7 @@ def test_a_module_that_is_replaced_in_the_private_dict_before_any_call_raises(pu
 def test_two_edits_that_both_last_raise_nothing(publisher):
     model = Model()
     optimizer = optim.SGD(model.parameters())
-    with freshet.torch.attach(publisher, optimizer, dict(model.named_children())):
+    with freshet.torch.attach(publisher, optimizer, dict(model.named_children()), edits="publish"):
         for _ in range(100):
             model(IDS).backward()
             model.items.weight.data *= 0.9999
@@ -295,7 +290,7 @@ def test_the_last_step_is_published_while_the_trainer_evaluates(publisher, reade
             expect_served(reader, model.items, lambda: model.eval()(IDS))
 
 
-@pytest.mark.parametrize("found_by", ["sweep", "sample"])
+@pytest.mark.parametrize("found_by", ["sweep", "count"])
 def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period(
     publisher, reader, monkeypatch, found_by
 ):
@@ -304,10 +299,10 @@ def test_an_unrecorded_edit_of_a_large_table_is_published_within_a_sweeps_period
     monkeypatch.setattr("freshet.mirror._LONGEST_SWEEP", 1 if found_by == "sweep" else 3600, raising=False)
     model = Model()
     optimizer = optim.SGD(model.parameters(), lr=0)
-    with freshet.torch.attach(publisher, optimizer, dict(model.named_children()), every=0.1):
-        if found_by == "sample":
-            step(model, optimizer, IDS[:1])
-        model.items.weight.data[10] += 1
+    with freshet.torch.attach(publisher, optimizer, dict(model.named_children()), every=0.1, edits="publish"):
+        step(model, optimizer, IDS[:1])
+        weights = model.items.weight.data
+        (weights if found_by == "count" else weights.numpy())[10] += 1
         expect_served(reader, model.items, lambda: step(model, optimizer, IDS[:1]))
 
 

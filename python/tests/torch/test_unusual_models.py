@@ -88,6 +88,7 @@ def test_the_sweep_publishes_them_without_a_flush(publisher, eventually, monkeyp
     mirror, acknowledged = attach(publisher, optimizer, {"users": users}, every=0.01)
     with mirror:
         mirror.flush()
+        users(torch.arange(2))  # No edit is looked for within an update.
         users.weight.data.add_(1)
         eventually(lambda: train(users, optimizer) or acknowledged["users"] == rows_of(users))
 

@@ -80,7 +80,9 @@ def test_an_edit_by_hand_waits_until_the_trainer_says_that_it_is_whole(
     monkeypatch.setattr(freshet.sender, "_WARN_AFTER", 0)
     tower = Tower()
     optimizer = optim.SGD(tower.parameters())
-    mirror, seen = attach(publisher, optimizer, {"tower": tower}, **QUICKLY)
+    mirror, seen = attach(
+        publisher, optimizer, {"tower": tower}, edits="publish" if finish == "forward" else "refuse", **QUICKLY
+    )
     with mirror:
         optimizer.step()
         tower.matrix.data += 1
@@ -108,7 +110,7 @@ def test_an_idle_trainers_last_update_is_published_though_statistics_have_moved_
 def test_weights_that_are_clipped_after_each_step_are_published_clipped(publisher):
     tower = Tower()
     optimizer = optim.SGD(tower.parameters(), lr=1.5)
-    mirror, seen = attach(publisher, optimizer, {"tower": tower}, **QUICKLY)
+    mirror, seen = attach(publisher, optimizer, {"tower": tower}, edits="publish", **QUICKLY)
     with mirror:
         while len(seen) < 5:
             backward(tower)
@@ -342,7 +344,7 @@ import atexit, sys, torch, freshet, freshet.torch
 
 tower = torch.nn.ParameterList([torch.zeros(4, 4), torch.zeros(4)])
 publisher = freshet.Publisher(sys.argv[1:], "leaver")
-mirror = freshet.torch.attach(publisher, [], {"at_exit": tower}, every=3600)
+mirror = freshet.torch.attach(publisher, [], {"at_exit": tower}, every=3600, other_run="replace")
 atexit.register(mirror.close)
 with mirror.step():
     for weight in tower:
@@ -963,7 +965,7 @@ import atexit, signal, sys, torch, freshet, freshet.torch
 
 tower = torch.nn.ParameterList([torch.zeros(4, 4), torch.zeros(4)])
 publisher = freshet.Publisher(sys.argv[2:], "leaver")
-mirror = freshet.torch.attach(publisher, [], {"at_exit": tower}, every=3600)
+mirror = freshet.torch.attach(publisher, [], {"at_exit": tower}, every=3600, other_run="replace")
 atexit.register(mirror.close)
 signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(0))
 with mirror.step():
@@ -1018,7 +1020,7 @@ class ThroughACopy(optim.SGD):
 def test_optimizers_that_train_copies_publish_no_half_update(publisher, eventually, copies):
     tower = Tower()
     first, second = ThroughACopy(tower.matrix) if copies == 2 else split(tower)[0], ThroughACopy(tower.vector)
-    mirror, seen = attach(publisher, [first, second], {"tower": tower}, **QUICKLY)
+    mirror, seen = attach(publisher, [first, second], {"tower": tower}, edits="publish", **QUICKLY)
     with mirror:
         for _ in range(2):
             backward(tower)
@@ -1068,7 +1070,7 @@ def test_a_skipped_step_freezes_no_moving_average(publisher, eventually):
 def test_a_moving_average_is_published_at_its_models_next_forward_pass(publisher):
     live, average = Tower(), Tower().requires_grad_(False)
     optimizer = optim.SGD(live.parameters())
-    mirror, seen = attach(publisher, optimizer, {"tower": average}, **QUICKLY)
+    mirror, seen = attach(publisher, optimizer, {"tower": average}, edits="publish", **QUICKLY)
     with mirror:
         for _ in range(3):
             backward(live)

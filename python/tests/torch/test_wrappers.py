@@ -75,11 +75,13 @@ def let_a_round_pass(mirror):
     assert mirror._sender.wait(mirror._sender.ask_for_round(), lambda: 60)
 
 
-def attach(publisher, optimizers, table, module):
+def attach(publisher, optimizers, table, module, **options):
     """Also returns the set of weights in each batch that has been published."""
     seen = []
     note = lambda batch, _: seen.append(set(freshet.decode(batch.table.format, batch.values).flat))  # noqa: E731
-    mirror = freshet.torch.attach(publisher, optimizers, {table: module}, every=0, dense_every=0, on_published=note)
+    mirror = freshet.torch.attach(
+        publisher, optimizers, {table: module}, every=0, dense_every=0, on_published=note, **options
+    )
     mirror.flush()
     return mirror, seen
 
@@ -102,7 +104,7 @@ def test_edits_before_between_and_after_the_inner_steps_are_published_together(p
         attach(publisher, wrapper, table, module)[0].close()
     if scheduler in ("before_attach", "between_two_mirrors"):
         optim.lr_scheduler.ConstantLR(wrapper, factor=1)
-    mirror, seen = attach(publisher, wrapper, table, module)
+    mirror, seen = attach(publisher, wrapper, table, module, edits="publish")
     if scheduler == "after_attach":
         optim.lr_scheduler.ConstantLR(wrapper, factor=1)
     with mirror:
@@ -218,8 +220,8 @@ def test_a_wrapper_does_not_hide_which_rows_a_sparse_gradient_has_moved(publishe
     wrapper = keyed(users.weight)
     mirror, seen = attach(publisher, wrapper, "users", users)
     with mirror:
-        users.weight.data[0] = 7  # Only a comparison of all rows would find this.
         users(torch.tensor([1])).sum().backward()
+        users.weight.data[0] = 7  # Only a comparison of all rows would find this.
         wrapper.step()
         forward(users)
         eventually(lambda: seen[1:] == [{-1}])
@@ -232,7 +234,7 @@ def test_a_wrappers_step_may_be_compiled(publisher):
     wrapper = wrap(inner, lambda: (add_a_half(), inner.step(), add_a_half()))
     step = torch.compile(lambda: wrapper.step(), backend="eager")
     for start in (0, 2):
-        mirror, seen = attach(publisher, wrapper, "users", users)
+        mirror, seen = attach(publisher, wrapper, "users", users, edits="publish")
         with mirror:
             step()
             forward(users)

@@ -96,8 +96,8 @@ def collection_of(case):
     return ManagedCollisionEmbeddingBagCollection(bags, mc_modules.ManagedCollisionCollection(slots, configs))
 
 
-def shard(case):
-    options = {"optimizer": EmbOptimType[case.optimizer], "learning_rate": 0.1}
+def shard(case, **more_options):
+    options = {"optimizer": EmbOptimType[case.optimizer], "learning_rate": 0.1, **more_options}
     if case.optimizer.startswith("EMA"):
         options["emainplace_mode"] = EmainplaceModeDefinition(2, 0, 0.6)
     sharder = (EmbeddingBagCollectionSharder if case.poolings else EmbeddingCollectionSharder)(options)
@@ -131,7 +131,9 @@ def compare(case, publisher, reader):
     assert dict(getattr(served, "collection", served)._facts()) == {
         name: ShardedTable(trained, name).facts() for name in NAMES
     }
-    with freshet.torchrec.attach(publisher, trained, tables, every=0.05, extra_rows="delete") as mirror:
+    with freshet.torchrec.attach(
+        publisher, trained, tables, every=0.05, extra_rows="delete", other_run="replace"
+    ) as mirror:
         for step in range(1, 6):
             with mirror.step():
                 output_of(trained, case, 2 * step + dist.get_rank()).sin().mean().backward()
@@ -156,7 +158,7 @@ def flush_alone(origins):
     trained, tables = shard(Case(("column", "column"))), {name: name for name in NAMES}
     with (
         freshet.Publisher(origins, f"rank-{dist.get_rank()}") as publisher,
-        freshet.torchrec.attach(publisher, trained, tables, extra_rows="delete") as mirror,
+        freshet.torchrec.attach(publisher, trained, tables, extra_rows="delete", other_run="replace") as mirror,
     ):
         for _ in range(2 if dist.get_rank() == 0 else 0):
             with pytest.raises(TimeoutError, match="flush on all"):

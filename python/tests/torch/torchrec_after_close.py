@@ -35,7 +35,7 @@ def check(publisher, others):
     if others:
         sharded.init_torchrec_delta_tracker(DeltaTrackerConfig(consumers=[*others, "freshet"], auto_compact=True))
     for _ in range(2):
-        with freshet.torchrec.attach(publisher, sharded, {"one": "one"}, every=0.05) as mirror:
+        with freshet.torchrec.attach(publisher, sharded, {"one": "one"}, every=0.05, other_run="replace") as mirror:
             mirror.flush()
             with mirror.step():
                 train(sharded)

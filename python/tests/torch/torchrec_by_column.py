@@ -36,7 +36,9 @@ class Trainer:
     def attach(self, publisher):
         self.rows()
         tables = {name: name for name in RANKS}
-        return freshet.torchrec.attach(publisher, self.sharded, tables, every=0, on_published=self.note)
+        return freshet.torchrec.attach(
+            publisher, self.sharded, tables, every=0, on_published=self.note, other_run="replace"
+        )
 
     def note(self, batch, _):
         ids = batch.ids.tolist()

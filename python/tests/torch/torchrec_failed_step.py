@@ -14,7 +14,9 @@ import freshet.torchrec
 def check(publisher, sharded, then):
     tower, seen = torch.nn.ParameterList([torch.zeros(4), torch.zeros(4)]), []
     note = lambda batch, _: seen.append(set(freshet.decode(batch.table.format, batch.values).flat))  # noqa: E731
-    mirror = freshet.torchrec.attach(publisher, sharded, {"halved": tower}, every=3600, on_published=note)
+    mirror = freshet.torchrec.attach(
+        publisher, sharded, {"halved": tower}, every=3600, on_published=note, other_run="replace"
+    )
     mirror.flush()
     with contextlib.suppress(ConnectionError), mirror.step():
         tower[0].data += 1
@@ -33,7 +35,9 @@ def check(publisher, sharded, then):
 
 def check_the_end_of_an_epoch(publisher, sharded):
     tower = torch.nn.ParameterList([torch.zeros(4), torch.zeros(4)])
-    with freshet.torchrec.attach(publisher, sharded, {"halved": tower}, every=0.01, dense_every=0.01) as mirror:
+    with freshet.torchrec.attach(
+        publisher, sharded, {"halved": tower}, every=0.01, dense_every=0.01, other_run="replace"
+    ) as mirror:
         with contextlib.suppress(StopIteration), mirror.step():
             raise StopIteration
         for weight in tower:

@@ -92,7 +92,9 @@ def main(rank, kind, folder, origins):
     tables = {name: name for name in model.tables} | {"tower": model.tower}
     with (
         freshet.Publisher(origins, f"rank-{rank}") as publisher,
-        freshet.torchrec.attach(publisher, sharded, tables, every=0, any_column_order=True) as mirror,
+        freshet.torchrec.attach(
+            publisher, sharded, tables, every=0, any_column_order=True, other_run="replace"
+        ) as mirror,
     ):
         mirror.flush()
         sharded.load_state_dict(doubled(sharded.state_dict()))

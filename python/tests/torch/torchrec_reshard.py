@@ -47,7 +47,7 @@ def main(rank, folder, relay, origins):
     model, plan = Model(managed=False), ShardingPlan({"sparse": place(one=0, two=0)})
     sharded = DistributedModelParallel(model, device=torch.device("cpu"), plan=plan, sharders=[SHARDER])
     with freshet.Publisher(origins, f"rank-{rank}") as publisher, freshet.Reader(relay, timeout=60) as reader:
-        mirror = freshet.torchrec.attach(publisher, sharded, TABLES, every=0.05)
+        mirror = freshet.torchrec.attach(publisher, sharded, TABLES, every=0.05, other_run="replace")
         train(mirror, sharded)
         mirror.mark("one")
         with pytest.raises(ValueError, match="unknown table"):

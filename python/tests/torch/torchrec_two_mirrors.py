@@ -18,8 +18,8 @@ def main(folder, origins):
     sharded = shard(Model(managed=False))
     with (
         freshet.Publisher(origins, "rank-0") as publisher,
-        freshet.torchrec.attach(publisher, sharded, {"one": "one"}, every=0.05) as one,
-        freshet.torchrec.attach(publisher, sharded, {"two": "two"}, every=0.05) as two,
+        freshet.torchrec.attach(publisher, sharded, {"one": "one"}, every=0.05, other_run="replace") as one,
+        freshet.torchrec.attach(publisher, sharded, {"two": "two"}, every=0.05, other_run="replace") as two,
     ):
         one.flush()
         two.flush()

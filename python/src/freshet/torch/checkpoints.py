@@ -32,7 +32,7 @@ def _listen() -> None:
 
     @functools.wraps(load)
     def heard_load(module: nn.Module, state_dict: Mapping[str, Any], prefix: str, *args: Any, **kwargs: Any) -> None:
-        load(module, state_dict, prefix, *args, **kwargs)  # type: ignore[no-untyped-call]
+        load(module, state_dict, prefix, *args, **kwargs)
         if all(_fits(state_dict.get(prefix + name), weight) for name, weight in module._parameters.items()):
             _loaded[id(module)] = module
 

@@ -12,6 +12,8 @@ import torch
 from torch import nn
 from torch.optim import Optimizer
 
+from freshet.torch.moments import collecting_no_garbage
+
 _listening: list["Holders"] = []
 
 
@@ -136,9 +138,10 @@ def _all_modules() -> list[nn.Module]:
     kinds: list[type] = [nn.Module]
     for kind in kinds:
         kinds += type.__subclasses__(kind)
-    objects, again = itertools.tee(itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()])))
-    are_modules = map(set(map(id, kinds)).__contains__, map(id, map(type, again)))
-    return list(itertools.compress(objects, are_modules))
+    copies = list(itertools.tee(itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()]))))
+    is_module = set(map(id, kinds)).__contains__
+    with collecting_no_garbage():  # No variable may keep either copy, which holds its last objects.
+        return list(itertools.compress(copies.pop(), map(is_module, map(id, map(type, copies.pop())))))
 
 
 @functools.cache

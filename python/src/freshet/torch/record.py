@@ -20,6 +20,8 @@ Record: TypeAlias = Mapping[str, Facts]
 
 _MAGIC = b"trained\x01"
 _PIECE = len(_MAGIC)
+#: The most bytes that a table's receipt carries for its readers.
+_MOST_PACKED = 256
 
 
 def options_of(embedding: Any) -> Facts:
@@ -71,6 +73,20 @@ def following(earlier: Record, record: Record) -> Record:
 
 def _is_growing(facts: Facts) -> bool:
     return facts.get("num_embeddings", 0) is None
+
+
+def pack(facts: Facts) -> bytes:
+    """For a table's receipt, which is how they reach a ranker that has no tower. Only features' names may not fit."""
+    packed = zlib.compress(json.dumps(facts).encode())
+    if len(packed) > _MOST_PACKED and "feature_names" in facts:
+        return pack({name: value for name, value in facts.items() if name != "feature_names"})
+    return packed
+
+
+def unpack(options: bytes) -> Facts:
+    """Undoes pack. A table that no mirror has filled has no facts."""
+    facts: Facts = json.loads(zlib.decompress(options)) if options else {}
+    return facts
 
 
 def join(record: Record, tags: list[bytes]) -> list[bytes]:

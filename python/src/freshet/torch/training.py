@@ -47,7 +47,7 @@ def attach(
     round_towers: bool = False,
     expired_rows: ExpiredRows = "refuse",
     # "publish" spares a loop that clamps or averages its weights the blocks. It is off because noise for a pass makes
-    # the same writes, and would be served. Turn it on if every edit is meant to stay. See journal/undeclared-edits.md.
+    # the same writes, and would be served. Turn it on if no pass runs on such noise. See journal/undeclared-edits.md.
     edits: UndeclaredEdits = "refuse",
     # "replace" starts a table over with new weights. It is off because a trainer that has lost its checkpoint would
     # then have random ones served. Turn it on for one start only. See journal/restarts-without-a-checkpoint.md.
@@ -101,7 +101,7 @@ class OptimizerMirror(Mirror):
     gradient of the backward pass that follows: the weights are then still those of the forward pass.
 
     Invariant: such a moment copies only weights that a step has left, or that the trainer has declared. An edit before
-    the pass may be the rest of the update, as a clamp is, or noise for that pass, so it raises before anything is copied.
+    the pass may be the rest of the update, as a clamp is, or noise for that pass, so the pass raises first.
     """
 
     def __init__(
@@ -240,8 +240,8 @@ class OptimizerMirror(Mirror):
             self._refuse(
                 f"the weights of table {edited[0]!r} were edited between two updates, and the mirror cannot tell "
                 "whether that is meant to stay, as a clamp is, or is noise for one pass: put each update inside "
-                "`with mirror.step():`, or call mirror.mark(table) after an edit that stays. If all of them do, "
-                'attach with edits="publish"'
+                "`with mirror.step():`, or call mirror.mark(table) after an edit that stays. If no training pass "
+                'ever runs on weights that must not be served, attach with edits="publish"'
             )
         for source in self._rows:
             if source.table.name in edited:

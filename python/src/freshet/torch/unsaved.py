@@ -51,5 +51,6 @@ def leave_out(names: Collection[str], towers: Sequence[UnsavedBuffers]) -> None:
 def _changed(name: str) -> ValueError:
     return ValueError(
         f"the buffer {name} has changed, and is not persistent, so no ranker would get its new value: register it "
-        f"with persistent=True. If rankers do not need it, as with a counter or a cache, attach with unpublished=[{name!r}]"
+        "with persistent=True. If rankers do not need it, as with a counter or a cache, attach with "
+        f"unpublished=[{name!r}]"
     )

@@ -5,7 +5,7 @@ models, and it reports a lookup when it is made. Nor is state_dict, which writes
 """
 
 import functools
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import torch
@@ -51,7 +51,7 @@ def attach(
     round_towers: bool = False,
     expired_rows: ExpiredRows = "refuse",
     # "publish" spares a loop that clamps or averages its weights the blocks. It is off because noise for a pass makes
-    # the same writes, and would be served. Turn it on if every edit is meant to stay. See journal/undeclared-edits.md.
+    # the same writes, and would be served. Turn it on if no pass runs on such noise. See journal/undeclared-edits.md.
     edits: UndeclaredEdits = "refuse",
     # "replace" starts a table over with new weights. It is off because a trainer that has lost its checkpoint would
     # then have random ones served. Turn it on for one start only. See journal/restarts-without-a-checkpoint.md.

@@ -1,0 +1,126 @@
+"""A trainer that restarts without its checkpoint must not replace the live model. One that has an older one may."""
+
+import copy
+
+import numpy as np
+import pytest
+import torch
+from torch import nn, optim
+
+import freshet.torch
+from freshet import Publisher
+from freshet.local import Cluster
+from freshet.succession import Comparison
+
+KINDS = {
+    "exact": {"format": "fp32"},
+    "auto": {"format": "fp16", "precision": "auto"},
+    "coarse": {"format": "fp16", "precision": 0.5},
+    "int8": {"format": "int8"},
+}
+REFUSAL = "restarts without its checkpoint"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    tables = [{"name": name, "dimension": 8, **kind} for name, kind in KINDS.items()]
+    tables += [{"name": name, "format": "fp32", "dimension": 8} for name in ("first", "second")]
+    with Cluster([*tables, {"name": "tower", "format": "fp32", "dense": True}], budget="1Gbps") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def publisher(cluster):
+    with Publisher(cluster.origin_addresses, "trainer") as publisher:
+        yield publisher
+
+
+class Trainer(nn.Module):
+    def __init__(self, publisher, seed, table="exact"):
+        super().__init__()
+        torch.manual_seed(seed)
+        self.users = nn.Embedding(500, 8, sparse=True)
+        self.tower = nn.Sequential(nn.Linear(8, 200), nn.LayerNorm(200), nn.Linear(200, 1))
+        self.optimizer = optim.SGD(self.parameters(), lr=0.01)
+        self.publisher, self.modules_by_table = publisher, {table: self.users, "tower": self.tower}
+
+    def run(self, steps=0, **options):
+        with freshet.torch.attach(self.publisher, self.optimizer, self.modules_by_table, **options):
+            for _ in range(steps):
+                ids = torch.randint(500, (100,))
+                self.optimizer.zero_grad()
+                (self.tower(self.users(ids))[:, 0] - ids % 2).square().mean().backward()
+                self.optimizer.step()
+        return copy.deepcopy(self.state_dict())
+
+    def at_the_origin(self):
+        origin = self.publisher._origin(lambda: True)
+        tables = map(self.publisher.table, self.modules_by_table)
+        return [origin.read(table, np.arange(1 if table.dense else 500, dtype=np.uint64)) for table in tables]
+
+    def load_unheard(self, checkpoint):
+        for name, tensor in self.state_dict().items():
+            tensor.copy_(checkpoint[name])
+
+    def expect_refusal(self, reason=REFUSAL, **options):
+        before = self.at_the_origin()
+        with pytest.raises(ValueError, match=reason):
+            freshet.torch.attach(self.publisher, self.optimizer, self.modules_by_table, **options)
+        assert self.at_the_origin() == before
+
+
+@pytest.mark.parametrize("table", KINDS)
+def test_other_random_weights_are_refused_and_an_older_checkpoint_is_not(publisher, table):
+    first = Trainer(publisher, 1, table)
+    checkpoint = first.run(20, other_run="replace")
+    as_saved = first.at_the_origin()
+    for load in Trainer.load_unheard, Trainer.load_state_dict:
+        first.run(50)
+        assert first.at_the_origin() != as_saved
+        Trainer(publisher, 2, table).expect_refusal()
+        restarted = Trainer(publisher, 2, table)
+        load(restarted, checkpoint)
+        restarted.run()
+        assert restarted.at_the_origin()[1] == as_saved[1]
+
+
+@pytest.mark.parametrize("left_out", ["users.weight", "tower.0.weight"])
+def test_a_checkpoint_that_lacks_a_part_of_the_model_is_refused(publisher, left_out):
+    checkpoint = Trainer(publisher, 1).run(5, other_run="replace")
+    del checkpoint[left_out]
+    restarted = Trainer(publisher, 2)
+    restarted.load_state_dict(checkpoint, strict=False)
+    restarted.expect_refusal("table 'exact'" if left_out == "users.weight" else "'0.weight' of table 'tower'")
+
+
+def test_weights_that_begin_as_zeros_are_refused_and_nothing_is_deleted_first(publisher):
+    trainer = Trainer(publisher, 1)
+    trainer.run(5, other_run="replace")
+    trainer.modules_by_table = {"exact": nn.Embedding.from_pretrained(torch.zeros(400, 8))}
+    trainer.expect_refusal(extra_rows="delete", initial=False)
+
+
+def test_a_table_is_refused_though_the_origin_lacks_the_rows_of_its_excerpt(publisher, monkeypatch):
+    monkeypatch.setattr("freshet.mirror.EXCERPT", 16)
+    publisher.publish("first", [1], np.ones((1, 8), np.float32))
+    with pytest.raises(ValueError, match=REFUSAL):
+        freshet.torch.attach(publisher, [], {"first": nn.Embedding(100, 8)})
+    publisher.delete("first", [1])
+
+
+def test_replace_publishes_the_new_weights(publisher):
+    Trainer(publisher, 1).run(other_run="replace")
+    other = Trainer(publisher, 2)
+    other.run(other_run="replace")
+    assert b"".join(other.at_the_origin()[0]) == other.users.weight.detach().numpy().tobytes()
+
+
+def test_fresh_weights_resemble_no_others_though_their_columns_begin_alike():
+    random = np.random.default_rng(0)
+    for _ in range(1000):
+        ours, theirs = (random.standard_normal((2, 200, 8)) + 10 * np.arange(8)).astype(np.float32)
+        assert not Comparison("", 0, ours, ours, theirs, is_as_first=False).resembles()
+
+
+def test_every_rank_of_a_sharded_model_tells_a_checkpoint_from_none(cluster, run_two_ranks, tmp_path):
+    run_two_ranks("torchrec_restarts.py", tmp_path, *cluster.origin_addresses)

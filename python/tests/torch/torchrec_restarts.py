@@ -1,0 +1,82 @@
+"""One of two ranks that restart with and without a checkpoint. test_restarts.py runs it."""
+
+import sys
+
+import pytest
+import torch
+import torch.distributed as dist
+from fbgemm_gpu.split_table_batched_embeddings_ops_training import GlobalWeightDecayDefinition, WeightDecayMode
+from torchrec_accepted import BY_ROW, NAMES, Case, output_of, shard
+
+import freshet.torchrec
+from freshet.torchrec.tables import ShardedTable
+
+TABLES = {name: name for name in NAMES}
+CASES = [Case(("rank 0", "row")), Case(("column", "copied")), Case(BY_ROW, raw_ids=True)]
+
+
+def new_model(case, seed):
+    torch.manual_seed(2 * seed + dist.get_rank())
+    return shard(case)
+
+
+def train(publisher, model, case, steps, **options):
+    dist.barrier()
+    with freshet.torchrec.attach(publisher, model, TABLES, extra_rows="delete", **options) as mirror:
+        for step in steps:
+            with mirror.step():
+                output_of(model, case, step).square().mean().backward()
+    dist.barrier()
+
+
+def local_tensors(model):
+    state = model.state_dict().values()
+    return [
+        each
+        for one in state
+        for each in ([part.tensor for part in one.local_shards()] if hasattr(one, "local_shards") else [one])
+    ]
+
+
+def restart(publisher, case):
+    trained = new_model(case, 1)
+    train(publisher, trained, case, range(6), other_run="replace")
+    saved = new_model(case, 2)
+    saved.load_state_dict(trained.state_dict())
+    assert all(ShardedTable(saved, name).is_loaded for name in NAMES)
+    unheard = new_model(case, 2)
+    for ours, theirs in zip(local_tensors(unheard), local_tensors(trained), strict=True):
+        ours.copy_(theirs)
+    for restarted in saved, unheard:
+        train(publisher, trained, case, range(6, 12))
+        for seed in SEEDS:
+            with pytest.raises(ValueError, match="restarts without its checkpoint"):
+                freshet.torchrec.attach(publisher, new_model(case, seed), TABLES, extra_rows="delete")
+        train(publisher, restarted, case, [])
+
+
+SEEDS = [3]
+
+
+def refuse_pending_decay(publisher):
+    model = shard(
+        Case(BY_ROW, optimizer="EXACT_ROWWISE_ADAGRAD"),
+        weight_decay_mode=WeightDecayMode.DECOUPLE_GLOBAL,
+        weight_decay=0.1,
+        global_weight_decay=GlobalWeightDecayDefinition(),
+    )
+    with pytest.raises(ValueError, match="DECOUPLE_GLOBAL"):
+        freshet.torchrec.attach(publisher, model, TABLES)
+
+
+def main(rank, folder, *origins):
+    dist.init_process_group("gloo", init_method=f"file://{folder}/store", rank=int(rank), world_size=2)
+    with freshet.Publisher(origins, f"rank-{rank}") as publisher:
+        for case in CASES:
+            restart(publisher, case)
+        refuse_pending_decay(publisher)
+    dist.destroy_process_group()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
