@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// era is what each override adds to the versions, or a multiple of it.
+// era is what each override or resume adds to the versions, or a multiple of it.
 const era = 10_000_000_000_000_000
 
 // handOver is the time allowed between a Reader accepting an answer and the audit noting it.

@@ -29,7 +29,7 @@ type importCommand struct {
 	Ranks      int                 `placeholder:"N" help:"How many ranks wrote the files of a distributed checkpoint that was not consolidated."`
 	Int8Layout snapshot.Int8Layout `name:"int8-layout" enum:",fbgemm,torchrec" default:"" placeholder:"LAYOUT" help:"Whose int8 rows the U8 tensors have: fbgemm or torchrec."`
 	Layout     map[string]string   `placeholder:"TABLE=FILE" help:"For a dense table's weights that have no layout: a safetensors file of the same model, or none."`
-	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder."`
+	Others     snapshot.Others     `enum:"auto,keep,delete" default:"auto" help:"Whether to keep or delete rows that the files lack. Auto deletes them only for an export's folder, and for ids that have lost their slots."`
 	// IgnoreTimes lets in a copy whose files were written in another order than a save's. It is off by default because those times are the
 	// only sign of a save that stopped halfway. Turn it on for a copy of a finished save. See journal/bugs/211-import-mixes-two-saves.md.
 	IgnoreTimes bool `help:"Take the files for one save, though their times suggest two, as a copy's may."`
@@ -87,7 +87,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	progress, stop := showProgress()
 	job := snapshot.Import{
 		Origin: origin, Release: c.Release, Tables: c.Table, Renames: c.Rename, Others: c.Others, Exact: c.Exact,
-		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), Progress: progress,
+		BytesPerSecond: float64(rate) / 8, Doubtful: c.choice(), TakeUnproven: c.Unproven == "take", Progress: progress,
 		Open: c.openWriter, DryRun: c.DryRun, Name: c.Writer, Unpaced: c.Unpaced,
 		Ignore: c.Ignore, Ranks: c.Ranks, Int8Layout: c.Int8Layout, Layouts: c.Layout, IgnoreTimes: c.IgnoreTimes, NewLayout: c.NewLayout,
 		RoundTowers: c.RoundTowers, AnyColumnOrder: c.AnyColumnOrder,
@@ -128,12 +128,14 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	return columns.Flush()
 }
 
-// warnOfUnservedReleases is for a snapshot, which has each release's rows, but does not say which was live.
+// warnOfUnservedReleases is for a snapshot that has rows of releases which nobody serves, unless the import has restored the old cluster's choice.
 func warnOfUnservedReleases(releases []*freshetv1.Release, outcomes []snapshot.Outcome) {
 	for _, release := range releases {
-		imported := slices.ContainsFunc(outcomes, func(o snapshot.Outcome) bool { return !o.Retired && catalog.ReleaseOf(o.Table) == release.Name })
+		imported := slices.ContainsFunc(outcomes, func(o snapshot.Outcome) bool {
+			return !o.Retired && !o.Switched && catalog.ReleaseOf(o.Table) == release.Name
+		})
 		if imported && len(release.LiveIn) == 0 {
-			fmt.Fprintf(os.Stderr, "freshet: warning: release %s is live in no region, and an import switches none: "+
+			fmt.Fprintf(os.Stderr, "freshet: warning: release %s is live in no region, and this import has switched none: "+
 				"if rankers should read it, run `freshet release complete %[1]s` and `freshet release promote %[1]s`\n", release.Name)
 		}
 	}
@@ -167,24 +169,25 @@ func isInRetiredRelease(table string, releases []*freshetv1.Release) bool {
 
 // reportSalvage fails if rows were left in doubt, unless the operator has chosen that.
 func (c *importCommand) reportSalvage(outcomes []snapshot.Outcome) error {
-	var doubtful, conflicting, deleted int
+	var doubtful, conflicting, unproven, deleted int
 	columns := newColumns()
 	fmt.Fprintln(columns, "TABLE\tUNCHANGED\tCHANGED\tADDED\tNEWER AT THE ORIGIN\tIN DOUBT")
 	for _, o := range outcomes {
 		fmt.Fprintf(columns, "%s\t%d\t%d\t%d\t%d\t%d\n", o.Table, o.Unchanged, o.Changed, o.Added, o.Superseded, o.Doubtful)
 		doubtful += o.Doubtful
 		conflicting += o.Conflicting
+		unproven += o.Unproven
 		deleted += o.Deleted + o.DoubtfulDeletes
 	}
 	if deleted > 0 {
 		fmt.Fprintf(columns, "The origin has %d rows that the salvaged copies had deleted. An import deletes nothing: run `freshet redelete %s` next.\n", deleted, c.Paths[0])
-	} else if c.demandChoice(doubtful, conflicting) == nil && !c.DryRun {
+	} else if c.demandChoice(doubtful, conflicting, unproven) == nil && !c.DryRun {
 		fmt.Fprintf(columns, "Run `freshet redelete %s` next.\n", c.Paths[0])
 	}
 	if c.DryRun {
 		fmt.Fprintln(columns, "This was a dry run: nothing was published.")
 	}
-	return errors.Join(columns.Flush(), c.demandChoice(doubtful, conflicting))
+	return errors.Join(columns.Flush(), c.demandChoice(doubtful, conflicting, unproven))
 }
 
 func (c *importCommand) openWriter(ctx context.Context) (*client.Publisher, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/larkfeed/freshet/internal/machine/clock"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/network/answer"
 	"github.com/larkfeed/freshet/internal/node/config"
 	"github.com/larkfeed/freshet/internal/publishing/undo"
 )
@@ -30,7 +30,15 @@ const (
 )
 
 // ReadHistory is part of the RollbackService.
-func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.ReadHistoryRequest) (*freshetv1.ReadHistoryResponse, error) {
+func (s *rollbackService) ReadHistory(request *freshetv1.ReadHistoryRequest, stream grpc.ServerStreamingServer[freshetv1.ReadHistoryResponse]) error {
+	page, err := s.readPage(stream.Context(), request)
+	if err != nil {
+		return err
+	}
+	return answer.SendHistory(stream, page)
+}
+
+func (s *rollbackService) readPage(ctx context.Context, request *freshetv1.ReadHistoryRequest) (*freshetv1.ReadHistoryResponse, error) {
 	o := s.origin
 	if err := o.checkGroup(request.Group); err != nil {
 		return nil, invalid(err)
@@ -39,8 +47,7 @@ func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.Re
 		return nil, invalid(fmt.Errorf("release: %q is no release's name", request.Release))
 	}
 	number, through := int(request.Group), row.Version(request.Through)
-	query := undo.Query{Point: undo.PointAt(request.To.AsTime(), through), Through: through}
-	query.After = max(row.Version(request.After), query.Point-1)
+	query := undo.Query{Point: row.Version(request.Point), Through: through}
 	for _, id := range request.Tables {
 		query.Tables = append(query.Tables, row.Table(id))
 	}
@@ -56,6 +63,7 @@ func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.Re
 		if err := o.time.checkRestorePoint(request.To.AsTime()); err != nil {
 			return nil, err
 		}
+		query.Point = o.ledgers[number].PointAt(request.To.AsTime(), through)
 		whole, err := view.Query(query.Point, through, query.Tables)
 		if err != nil {
 			return nil, asStatus(err)
@@ -63,11 +71,12 @@ func (s *rollbackService) ReadHistory(ctx context.Context, request *freshetv1.Re
 		query.Terms = whole.Terms
 		source = s.source(ctx, number, undo.Pin{}, request.TrustOneCopy)
 	}
+	query.After = max(row.Version(request.After), query.Point-1)
 	if query.After >= through {
-		return &freshetv1.ReadHistoryResponse{Through: request.Through}, nil
+		return &freshetv1.ReadHistoryResponse{Through: request.Through, Point: uint64(query.Point)}, nil
 	}
 	page, err := source(query)
-	return &freshetv1.ReadHistoryResponse{Runs: page.Runs, Through: uint64(page.Through)}, asStatus(err)
+	return &freshetv1.ReadHistoryResponse{Runs: page.Runs, Through: uint64(page.Through), Point: uint64(query.Point)}, asStatus(err)
 }
 
 // ownSource reads this node's log of a group. A pin with no ID is none.
@@ -125,19 +134,19 @@ func (s *rollbackService) source(ctx context.Context, number int, pin undo.Pin, 
 // readFromOthers passes the other nodes' pages to found until it returns false, and returns the nodes that did not answer.
 // It first asks all at once whether they have the query's first version, so that one which is down costs no time unless it is needed.
 func (s *rollbackService) readFromOthers(ctx context.Context, number int, pin undo.Pin, query undo.Query, found func(undo.Page) bool) (silent []string) {
-	type answer struct {
+	type probed struct {
 		node config.Node
 		err  error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	nodes := s.origin.watcher.Current().Origin.Nodes
-	answers := make(chan answer, len(nodes))
+	answers := make(chan probed, len(nodes))
 	probe := undo.Query{Point: query.Point, After: query.After, Through: query.After + 1, Terms: query.Terms}
 	for _, node := range nodes {
 		go func() {
 			_, err := s.readFrom(ctx, node, number, pin, probe, probeTimeout)
-			answers <- answer{node, err}
+			answers <- probed{node, err}
 		}()
 	}
 	for range nodes {
@@ -162,7 +171,7 @@ func (s *rollbackService) readFrom(ctx context.Context, node config.Node, number
 	}
 	request := &freshetv1.ReadHistoryRequest{
 		Group: uint32(number), To: timestamppb.New(query.Point.Time()), After: uint64(query.After), Through: uint64(query.Through), LocalOnly: true,
-		Release: pin.Release, RollbackId: pin.ID,
+		Point: uint64(query.Point), Release: pin.Release, RollbackId: pin.ID,
 	}
 	for _, table := range query.Tables {
 		request.Tables = append(request.Tables, uint64(table))
@@ -176,7 +185,7 @@ func (s *rollbackService) readFrom(ctx context.Context, node config.Node, number
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := freshetv1.NewRollbackServiceClient(connection).ReadHistory(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	response, err := answer.ReceiveHistory(freshetv1.NewRollbackServiceClient(connection).ReadHistory(ctx, request))
 	return undo.Page{Runs: response.GetRuns(), Through: row.Version(response.GetThrough())}, err
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +19,7 @@ import (
 type Others string
 
 // Auto deletes them if the files are a whole snapshot, for then they were created since.
+// It does the same under a map of slots, which lists every id that has a row of its own.
 const (
 	Auto   Others = "auto"
 	Keep   Others = "keep"
@@ -66,6 +66,8 @@ type Import struct {
 	Exact bool
 	// Doubtful says which of a salvage's rows to publish, of those that the origin cannot prove newer than its own.
 	Doubtful freshetv1.RescueRequest_Doubtful
+	// TakeUnproven has a merge or a rebase publish the rows that it would otherwise count as Unproven.
+	TakeUnproven bool
 	// DeleteUnknown has Redelete delete the rows that it would otherwise count as kept.
 	DeleteUnknown bool
 	// Name is what the cluster's status calls the import.
@@ -96,6 +98,8 @@ type Outcome struct {
 	Superseded, Doubtful int
 	// Conflicting counts those of Doubtful, or in a redelete of DoubtfulDeletes, that the origin may have changed too.
 	Conflicting int
+	// Unproven counts those of the same for which a merge or a rebase has no proof either way.
+	Unproven int
 	// Of a salvage, Deleted counts the deletes that the origin has lost, whether or not they were made again. DoubtfulDeletes
 	// counts those that the origin may have written over, and Kept the rows of which it cannot tell whether the salvaged copies ever had them.
 	DoubtfulDeletes int
@@ -103,6 +107,8 @@ type Outcome struct {
 	Retired bool
 	// Unchecked says that the origin awaits an override, so that a salvaged module's layout and tag could not be fitted to its weights.
 	Unchecked bool
+	// Switched says that the import has made a release of the table's model live; see restore.go.
+	Switched bool
 }
 
 // importer is one run of an Import.
@@ -122,8 +128,6 @@ type importer struct {
 
 	mu       sync.Mutex
 	outcomes []Outcome
-	// oldestUnchanged has, for each partition, the lowest version of a row that was left as it was.
-	oldestUnchanged []uint64
 	// free is when the bytes published so far will have been paid for.
 	free time.Time
 }
@@ -191,6 +195,10 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err := run.recordLoad(ctx, files, true); err != nil {
 		return nil, fmt.Errorf("%w; all rows were published: run the command again to record that", err)
 	}
+	run.endPacing()
+	if err := run.restoreSwitches(ctx, files); err != nil {
+		return nil, fmt.Errorf("all rows were published, but the release that the export was serving is not live: %w", err)
+	}
 	return run.outcomes, nil
 }
 
@@ -221,7 +229,9 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		}
 		return m.rescueDeletes(ctx, files)
 	}
-	m.oldestUnchanged = slices.Repeat([]uint64{math.MaxUint64}, m.ids.partitions)
+	if err := m.noteComparison(ctx, files); err != nil {
+		return err
+	}
 	if err := m.findEmptyTables(ctx, files); err != nil {
 		return err
 	}
@@ -232,12 +242,13 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	deleting := m.Others == Delete || m.Others == Auto && files.whole
 	hasSlots := files.tablesOfSlots()
 	if err := eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
-		stays := func(id uint64) bool { return !deleting && (!hasSlots[s.table] || !isSharedRow(id)) }
+		// An id that has lost its slot must lose its row too, or rankers would not give it the shared row.
+		stays := func(id uint64) bool { return !deleting && (!hasSlots[s.table] || m.Others == Keep && !isSharedRow(id)) }
 		return m.sweep(ctx, s, stays, 1/float64(len(files.tables)*m.ids.partitions))
 	}); err != nil {
 		return err
 	}
-	return m.renewSinceRestart(ctx, files)
+	return m.noteComparison(ctx, files)
 }
 
 func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
@@ -310,6 +321,7 @@ func (m *importer) beginPacing(ctx context.Context) (err error) {
 func (m *importer) endPacing() {
 	if m.pace != nil {
 		m.pace.End()
+		m.pace = nil
 	}
 }
 
