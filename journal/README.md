@@ -145,6 +145,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Mirroring tables that are keyed by raw id](raw-ids.md)
 - [Rankers that can be saved, compiled and exported](rankers-in-graphs.md)
 - [Finding the rows that a training step moved](mirroring-a-model.md)
+- [An edit between two updates raises](undeclared-edits.md)
+- [A trainer that restarts without its checkpoint](restarts-without-a-checkpoint.md)
 - [What freshness is worth to a small recommender](an-online-recommender.md)
 - [Rounding real gradients](rounding-real-gradients.md)
 

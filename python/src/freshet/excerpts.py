@@ -11,7 +11,7 @@ from freshet.formats import decode
 from freshet.grid import Grid
 from freshet.origin import OriginReader
 from freshet.succession import EXCERPT, Comparison, Part
-from freshet.table import Table
+from freshet.table import Precision, Table
 
 
 @dataclass(frozen=True)
@@ -39,12 +39,12 @@ class RowsExcerpt:
         ids = self.changes.ids(rows)
         held = origin.read(self.table, ids)
         found = np.fromiter(map(bool, held), np.bool_, len(held))
+        ours = rounded = theirs = weights[found]
         if found.any():
-            rounded, theirs = _rounded(self.table, grid, ids[found], weights[found]), _decoded(self.table, held)
-            yield Comparison(f"table {self.table.name!r}", self.size, weights[found], rounded, theirs, is_as_first)
-        elif self._has_other_rows(origin):
-            none = weights[:0]
-            yield Comparison(f"table {self.table.name!r}", self.size, none, none, none, is_as_first)
+            rounded, theirs = _rounded(self.table, grid, ids[found], ours), _decoded(self.table, held)
+        if found.any() or self._has_other_rows(origin):
+            has_grid = self.table.precision is not Precision.EXACT
+            yield Comparison(f"table {self.table.name!r}", self.size, ours, rounded, theirs, is_as_first, has_grid)
 
     def _has_other_rows(self, origin: OriginReader) -> bool:
         """Ids are listed in the order of their hashes, so the first pages of a large table speak for the rest."""

@@ -43,7 +43,8 @@ class OriginReader:
     def read(self, table: Table, ids: Ids, *, to_compare: bool = False) -> list[bytes]:
         """Returns each row's bytes, which are empty if the origin does not have it.
 
-        With to_compare the caller will leave alone the rows that it finds right. The origin then lets no salvage replace them unasked.
+        With to_compare the caller will leave alone the rows that it finds right.
+        The origin then lets no salvage replace them unasked.
         """
         values = [b""] * len(ids)
         most = max(_READ_BYTES // (table.width + 16), 1)

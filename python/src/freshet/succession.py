@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from freshet.changes import Weights
 
@@ -46,16 +47,30 @@ class Comparison:
     theirs: Weights
     #: Whether the run began with these very weights, as a trainer with a fixed seed does again.
     is_as_first: bool
+    #: Whether the table has a grid, which may have been coarser when the origin got its rows.
+    has_grid: bool = False
 
     def changes_nothing(self) -> bool:
-        their_error, our_error = (np.abs(each - self.ours).max(initial=0) for each in (self.theirs, self.rounded))
-        return len(self.ours) > 0 and bool(their_error <= our_error)
+        """Whether the origin has these weights, apart from rounding."""
+        their_error, our_error = (np.abs(each - self.ours).max(axis=1) for each in (self.theirs, self.rounded))
+        allowed = our_error + _coarsest_steps(self.theirs) / 2 if self.has_grid else our_error
+        return len(self.ours) > 0 and bool((their_error <= allowed).all())
 
     def resembles(self) -> bool:
         half = len(self.ours) // 2
         ours, theirs = (np.sign(each[:half] - each[half : 2 * half]) for each in (self.ours, self.theirs))
         votes = ours * theirs  # A tie has none.
         return bool(votes.sum(dtype=np.float64) > _DEVIATIONS * np.sqrt(np.count_nonzero(votes)))
+
+
+def _coarsest_steps(rows: Weights) -> NDArray[np.float64]:
+    """For each row, the largest power of two of which all its weights are multiples, or zero if they are all zero."""
+    fractions, exponents = np.frexp(rows)
+    mantissas = (fractions * 2**24).astype(np.int64)
+    steps = np.where(rows == 0, np.inf, np.ldexp((mantissas & -mantissas).astype(np.float64), exponents - 24)).min(
+        axis=1
+    )
+    return np.where(np.isfinite(steps), steps, 0)
 
 
 def check_same_run(comparisons: Sequence[Comparison]) -> None:

@@ -58,7 +58,7 @@ def train(cluster, reader, eventually):
         if release == "v2":
             run("create", release, *creating)
         with Publisher(cluster.origin_addresses, "ads/trainer" if release == "ads" else release, release=release) as to:
-            freshet.torch.attach(to, [], {**model.tables, "tower": model.tower}).close()
+            freshet.torch.attach(to, [], {**model.tables, "tower": model.tower}, other_run="replace").close()
         if release == "v2":
             run("complete", release)
             run("promote", release, "--when-ready")

@@ -122,5 +122,12 @@ def test_fresh_weights_resemble_no_others_though_their_columns_begin_alike():
         assert not Comparison("", 0, ours, ours, theirs, is_as_first=False).resembles()
 
 
+def test_weights_that_a_coarser_grid_has_rounded_are_not_taken_for_trained():
+    ours = np.random.default_rng(0).standard_normal((100, 8)).astype(np.float32)
+    fine, coarse = (np.round(ours / step) * step for step in (2**-8, 2**-3))
+    assert Comparison("", 0, ours, fine, coarse, is_as_first=True, has_grid=True).changes_nothing()
+    assert not Comparison("", 0, ours, fine, coarse + 2**-2, is_as_first=True, has_grid=True).changes_nothing()
+
+
 def test_every_rank_of_a_sharded_model_tells_a_checkpoint_from_none(cluster, run_two_ranks, tmp_path):
     run_two_ranks("torchrec_restarts.py", tmp_path, *cluster.origin_addresses)

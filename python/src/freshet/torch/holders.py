@@ -12,8 +12,6 @@ import torch
 from torch import nn
 from torch.optim import Optimizer
 
-from freshet.torch.moments import collecting_no_garbage
-
 _listening: list["Holders"] = []
 
 
@@ -138,10 +136,11 @@ def _all_modules() -> list[nn.Module]:
     kinds: list[type] = [nn.Module]
     for kind in kinds:
         kinds += type.__subclasses__(kind)
-    copies = list(itertools.tee(itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()]))))
-    is_module = set(map(id, kinds)).__contains__
-    with collecting_no_garbage():  # No variable may keep either copy, which holds its last objects.
-        return list(itertools.compress(copies.pop(), map(is_module, map(id, map(type, copies.pop())))))
+    heap: list[object] = []
+    fill = map(heap.extend, itertools.starmap(gc.get_objects, [()]))
+    modules = itertools.compress(heap, map(set(map(id, kinds)).__contains__, map(id, map(type, heap))))
+    empty = itertools.starmap(heap.clear, [()])
+    return [each for each in list(itertools.chain(fill, modules, empty)) if isinstance(each, nn.Module)]
 
 
 @functools.cache

@@ -6,14 +6,13 @@ weights. But once the trainer begins a training forward pass with them, outside 
 No hook is put on a module, where it would be pickled, copied and scripted with the model.
 """
 
-import contextlib
 import functools
 import gc
 import inspect
 import sys
 import threading
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from types import FrameType
 from typing import Any, Protocol, TypeVar, cast
 
@@ -110,16 +109,10 @@ def _innermost_frame(thread: int) -> FrameType | None:
     if thread == threading.get_ident():
         return sys._getframe(2)
     # Python 3.11 can crash if it collects garbage while it makes other threads' frame objects.
-    with collecting_no_garbage():
-        return sys._current_frames().get(thread)
-
-
-@contextlib.contextmanager
-def collecting_no_garbage() -> Iterator[None]:
     was_collecting = gc.isenabled()
     gc.disable()
     try:
-        yield
+        return sys._current_frames().get(thread)
     finally:
         if was_collecting:
             gc.enable()
