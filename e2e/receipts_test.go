@@ -218,3 +218,38 @@ func (c cluster) completeBase() {
 	c.t.Helper()
 	c.awaitCommand("release", "complete", "base")
 }
+
+func TestASalvageOfAnUnfinishedFirstImportIsNotWholeInANewCluster(t *testing.T) {
+	c := startForRankers(t)
+	c.killImport("items")
+	c.awaitRegionRows(uint64(len(c.model())))
+	c.stopAll(c.Hosts[0])
+	salvage := c.mustSalvage([]string{c.Hosts[0].Data})
+	c.restartOn(nil, c.Processes()...)
+	c.mustCommand("init")
+	c.awaitCommand("import", salvage)
+	c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
+	c.awaitStatus("hosts refuse table items")
+}
+
+func TestALoadThatAnOverrideHasInterruptedGivesNoReceipt(t *testing.T) {
+	c := startForRankers(t)
+	c.awaitReadyz(c.Hosts[0])
+	importing := &freshetv1.RecordLoadRequest{Name: "checkpoint", Tables: []string{"tower"}}
+	c.must(c.origin().RecordLoad(c.ctx, importing))
+	filling := c.beginFilling("trainer", 0, 1)
+	backups := c.backUpOrigin()
+	c.publishItems(0)
+	c.awaitRegionRows(100)
+	c.restoreAndOverride(backups)
+
+	importing.Finished = true
+	if err := c.origin().RecordLoad(c.ctx, importing); !strings.Contains(fmt.Sprint(err), "overridden during the load") {
+		t.Errorf("the end of the import got: %v", err)
+	}
+	c.must(filling.Finish(c.ctx))
+	c.expectTableState("items", freshetv1.Receipt_STATE_FIRST_LOAD)
+	c.mustCommand("reopen")
+	c.must(c.beginFilling("trainer", 0, 1).Finish(c.ctx))
+	c.expectTableState("items", freshetv1.Receipt_STATE_WHOLE)
+}

@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 - [Leads in restores and releases that were no loss](leads-in-restores.md)
 - [Origin nodes agree on the time](agreed-time.md)
 - [Releases](releases.md)
+- [A table is whole only on a receipt](receipts.md)
 - [A switch never rests on an old word](switches.md)
 - [Proving a release again after an override](proving-releases-after-an-override.md)
 - [What the fixes cost on the hot paths](what-correctness-costs.md)

@@ -1,6 +1,6 @@
 # An export of a moment in the first import counts as whole
 
-**Fixed in part.** Found by a model that tried to break the fixes of restores, with a script on the real programs.
+**Fixed.** Found by a model that tried to break the fixes of restores, with a script on the real programs.
 
 - **How it showed.** Its import deleted 65,536 of 120,000 rows. A rollback to such a moment did the same.
 - **Cause.** A cluster with one release kept no record of when its first import ran.
@@ -16,4 +16,6 @@
 - **Cost.** Two entries for each round of about 200 MB, each of which takes one of the 256 places. The span begins up to a second early.
 - **Not built.** An open record, as for an import, would refuse every rollback after a trainer was killed, as in [525](525-unfinished-filling-refuses-rollbacks.md). Going by the pacer's first load would cover only a mirror's first round, or else the whole life of a table that grows.
 
-**What is left.** A round that has not ended is not covered, nor is a rank that found another's rows there. A trainer with no mirror does not say when its model is whole: `TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked` is expected to fail.
+**What was left.** A round that has not ended is not covered, nor is a rank that found another's rows there. A trainer with no mirror does not say when its model is whole: `TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked` was expected to fail.
+
+**Since then.** Every table now has [receipts](../receipts.md). A rollback or import asks before it deletes rows back to a moment with none, whoever filled the table, and trainers open their tables before the first row. `TestAnExportOfAMomentInATrainersFirstLoadDeletesNothingUnasked` passes.

@@ -428,6 +428,7 @@ One file each. Those with a number were found by reviews of the promises, and th
 - 573: [A region that is put back waits for a release whose import is running](573-put-back-beside-an-import.md)
 - 574: [A trainer that centres a layer is refused as noisy](574-centring-trainer-is-refused.md)
 - 575: [A mirror's copies exceed their room by a few hundred weights](575-copies-exceed-their-room.md)
+- 600: [Hosts answer from a part of a table's first load](600-hosts-serve-a-first-load.md)
 - 610: [An export that is restored into a new cluster answers "not found"](610-restore-serves-an-empty-release.md)
 - 611: [The documented routing is wrong for `users@base`](611-routing-of-base.md)
 - 612: [An import keeps raw ids that have lost their slots](612-import-keeps-ids-without-slots.md)

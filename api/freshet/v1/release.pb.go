@@ -806,8 +806,10 @@ func (x *FindTermRequest) GetVersion() uint64 {
 }
 
 type FindTermResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
+	// The version of the group's last override, or zero.
+	Override      uint64 `protobuf:"fixed64,2,opt,name=override,proto3" json:"override,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +847,13 @@ func (*FindTermResponse) Descriptor() ([]byte, []int) {
 func (x *FindTermResponse) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *FindTermResponse) GetOverride() uint64 {
+	if x != nil {
+		return x.Override
 	}
 	return 0
 }
@@ -1549,9 +1558,10 @@ const file_freshet_v1_release_proto_rawDesc = "" +
 	"\vSTATE_WHOLE\x10\x03\"A\n" +
 	"\x0fFindTermRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x06R\aversion\"&\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\"B\n" +
 	"\x10FindTermResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x06R\x04term\"\xad\x01\n" +
+	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1a\n" +
+	"\boverride\x18\x02 \x01(\x06R\boverride\"\xad\x01\n" +
 	"\x13RecordRescueRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06broken\x18\x02 \x03(\tR\x06broken\x12\x1e\n" +

@@ -38,6 +38,8 @@ type Load struct {
 	IDs    uint64 `json:",omitzero"`
 	// Began is the revision at which it last opened a table.
 	Began uint64 `json:",omitzero"`
+	// Overrides changes with each override of any group, and is as it was when the load began. An override may lose acknowledged rows.
+	Overrides uint64 `json:",omitzero"`
 	// Tables is in order.
 	Tables []row.Table
 }
@@ -76,7 +78,7 @@ func (l Load) Reason(release string) string {
 	case Rollback:
 		return "a rollback has not finished: wait for it, or run it again"
 	case HalfLoaded:
-		return fmt.Sprintf("the export %q was made during a load: import one that is whole, or run %s if it has all the rows", l.Name, force)
+		return fmt.Sprintf("the export or salvage %q was made during a load: import one that is whole, or run %s if it has all the rows", l.Name, force)
 	case Lost:
 		return "the origin was restored after it was filled: import all of it again or start its trainer, or run " + force + " if it has all the rows by now"
 	}
@@ -136,6 +138,16 @@ func (r *Receipts) open(load Load) {
 	r.Loads = append(r.Loads, load)
 }
 
+// loseAll puts a Lost load in the place of each of some kind.
+func (r *Receipts) loseAll(kind LoadKind, revision uint64) {
+	for _, load := range slices.Clone(r.Loads) {
+		if load.Kind == kind {
+			r.open(Load{Kind: Lost, Began: revision, Tables: load.Tables})
+		}
+	}
+	r.strike(func(load Load, _ row.Table) bool { return load.Kind == kind })
+}
+
 // strike takes tables out of the loads on record.
 func (r *Receipts) strike(isOver func(Load, row.Table) bool) {
 	for i, load := range r.Loads {
@@ -155,7 +167,7 @@ func (e Edit) BeginLoad(load Load, tables []string, startsEmpty func(name string
 	opened := map[string]bool{}
 	for _, name := range tables {
 		table := c.Tables[name]
-		if load.Kind == Trainer && c.HasLoad(Trainer, table) {
+		if load.Kind == Trainer && c.IsRunning(load, table) {
 			continue // so that a thousand ranks make one catalog
 		}
 		receipt := c.ReceiptOf(table)
@@ -170,6 +182,9 @@ func (e Edit) BeginLoad(load Load, tables []string, startsEmpty func(name string
 		load.Tables, opened[ReleaseOf(name)] = append(load.Tables, table), true
 	}
 	if len(load.Tables) > 0 {
+		if load.Kind == Trainer && c.IsOverridden(load) {
+			c.Receipts.loseAll(Trainer, e.revision)
+		}
 		c.Receipts.open(load)
 	}
 	for name := range opened {
@@ -194,6 +209,16 @@ func (c *Catalog) CheckFillable(tables []string) error {
 // HasLoad reports whether a load of some kind keeps a table open.
 func (c *Catalog) HasLoad(kind LoadKind, table row.Table) bool {
 	return slices.ContainsFunc(c.Receipts.Loads, func(load Load) bool { return load.Kind == kind && load.has(table) })
+}
+
+// IsRunning reports whether a load has a table open, and no override has come since it began.
+func (c *Catalog) IsRunning(load Load, table row.Table) bool {
+	return slices.ContainsFunc(c.Receipts.Loads, func(own Load) bool { return own.isRunOf(load) && own.Overrides == load.Overrides && own.has(table) })
+}
+
+// IsOverridden reports whether a load is on record from before an override.
+func (c *Catalog) IsOverridden(load Load) bool {
+	return slices.ContainsFunc(c.Receipts.Loads, func(own Load) bool { return own.isRunOf(load) && own.Overrides != load.Overrides })
 }
 
 // Outcome says what a finished load has made of a table. Those that imports report equal the API's enum.

@@ -44,12 +44,8 @@ type Rescue struct {
 func (e Edit) RecordRescue(rescue Rescue) {
 	c := e.draft
 	// The override has fenced every writer, and may have lost rows that it had acknowledged to them.
-	for _, load := range slices.Clone(c.Receipts.Loads) {
-		if load.Kind == Trainer || load.Kind == Rollback {
-			c.Receipts.strike(func(other Load, _ row.Table) bool { return other.Kind == load.Kind })
-			c.Receipts.open(Load{Kind: Lost, Began: e.revision, Tables: load.Tables})
-		}
-	}
+	c.Receipts.loseAll(Trainer, e.revision)
+	c.Receipts.loseAll(Rollback, e.revision)
 	// Another group may have reported the same.
 	broken := slices.DeleteFunc(slices.Clone(rescue.Broken), func(name string) bool { return c.ReceiptOf(c.Tables[name]).Last == 0 })
 	unservable := slices.DeleteFunc(slices.Clone(rescue.Unservable), func(name string) bool { return c.ReceiptOf(c.Tables[name]).Needed == 0 })

@@ -111,10 +111,18 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 	if known == nil {
 		return 0, errNoCatalog
 	}
+	// A beginning takes a point too. Its versions date the opening in each group's log.
+	point, err := s.takePoint(ctx)
+	if err != nil {
+		return 0, err
+	}
+	overrides, err := o.sumOverrides(ctx)
+	if err != nil {
+		return 0, err
+	}
 	steps = slices.DeleteFunc(slices.Clone(steps), func(step *loadStep) bool {
-		if err := known.CheckFillable(step.tables); err != nil && !step.finished {
-			step.err = refusal("nothing was changed: %v", err)
-		}
+		step.load.Overrides = overrides
+		step.err = step.check(known)
 		return step.err != nil
 	})
 	held, err := s.tablesHeldBefore(ctx, known, steps)
@@ -125,11 +133,6 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 		if _, err := o.proposeAndWait(ctx, 0, ledger.TrainersEntry(trainers)); err != nil {
 			return 0, asStatus(err)
 		}
-	}
-	// A beginning takes a point too. Its versions date the opening in each group's log.
-	point, err := s.takePoint(ctx)
-	if err != nil {
-		return 0, err
 	}
 	recorded, err := s.record(ctx, func(known *catalog.Catalog, edit catalog.Edit) error {
 		for _, step := range steps {
@@ -145,6 +148,17 @@ func (s *releaseService) takeTurn(ctx context.Context, steps []*loadStep) (revis
 		return 0, err
 	}
 	return recorded.Revision, nil
+}
+
+// check refuses a beginning in a table that cannot be filled, and the end of an import whose rows an override may have lost.
+func (step *loadStep) check(known *catalog.Catalog) error {
+	if err := known.CheckFillable(step.tables); err != nil && !step.finished {
+		return refusal("nothing was changed: %v", err)
+	}
+	if step.finished && step.load.Kind == catalog.Import && known.IsOverridden(step.load) {
+		return refusal("the origin was overridden during the load, and may have lost some of its rows: run it again")
+	}
+	return nil
 }
 
 // tablesHeldBefore returns the tables that have rows, if some step opens one that has no receipt.
@@ -179,7 +193,7 @@ func trainerSteps(known *catalog.Catalog, steps []*loadStep) (all []ledger.Train
 				next.Writer = xxh3.HashString(step.writer)
 			}
 			switch {
-			case step.finished, begun[table], known.HasLoad(catalog.Trainer, table):
+			case step.finished, begun[table], known.IsRunning(step.load, table):
 			case known.TableState(table) == catalog.Whole:
 				next.Forget = ledger.ForgetUnfinished
 			default:
@@ -198,9 +212,12 @@ func (step *loadStep) endings(known *catalog.Catalog, groupZero *ledger.Ledger) 
 	for _, name := range step.tables {
 		given, table := step.details[name], known.Tables[name]
 		ending := catalog.Ending{Outcome: catalog.Outcome(given.GetOutcome()), Options: given.GetOptions()}
+		if step.load.Kind == catalog.Import && !known.IsRunning(step.load, table) && known.TableState(table) != catalog.Whole {
+			continue // it has been struck out, and is no witness to whatever has opened the table since
+		}
 		if step.load.Kind == catalog.Trainer {
-			// One that is not on record has been overtaken, as by a rescue or a rollback, or this is a repeat of its end.
-			if !known.HasLoad(catalog.Trainer, table) || !groupZero.TrainersHaveFinished(table, int(given.GetParts())) {
+			// One that is not on record has been overtaken, as by an override or a rollback, or this is a repeat of its end.
+			if !known.IsRunning(step.load, table) || !groupZero.TrainersHaveFinished(table, int(given.GetParts())) {
 				continue
 			}
 			ending.Outcome = catalog.Added

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode"
 
 	"golang.org/x/sync/errgroup"
@@ -91,13 +92,28 @@ func (o *origin) takeMoment(ctx context.Context, number int) (catalog.Moment, er
 	return catalog.Moment{Version: row.Version(taken.Version), Term: found.GetTerm()}, err
 }
 
+// sumOverrides returns a number that changes whenever any group is overridden.
+func (o *origin) sumOverrides(ctx context.Context) (uint64, error) {
+	var sum atomic.Uint64
+	calls, ctx := errgroup.WithContext(ctx)
+	for number := range o.shape.Groups {
+		calls.Go(func() error {
+			found, err := leader.AskReleases(ctx, o.leaders, number, freshetv1.ReleaseServiceClient.FindTerm, &freshetv1.FindTermRequest{Group: uint32(number)})
+			sum.Add(found.GetOverride())
+			return err
+		})
+	}
+	err := calls.Wait()
+	return sum.Load(), asStatus(err)
+}
+
 // FindTerm is part of the ReleaseService.
 func (s *releaseService) FindTerm(ctx context.Context, request *freshetv1.FindTermRequest) (*freshetv1.FindTermResponse, error) {
 	l, err := s.origin.confirmedLedger(ctx, request.Group)
 	if err != nil {
 		return nil, err
 	}
-	return &freshetv1.FindTermResponse{Term: l.TermOf(row.Version(request.Version))}, nil
+	return &freshetv1.FindTermResponse{Term: l.TermOf(row.Version(request.Version)), Override: uint64(l.Refusals().History().Restamped)}, nil
 }
 
 // confirmedLedger returns a group's, once it has applied all that was acknowledged before the call.
@@ -158,4 +174,22 @@ func (s *releaseService) forgetTable(ctx context.Context, name string) error {
 		return nil
 	})
 	return err
+}
+
+// receiptTrouble tells of live tables that hosts will refuse until an operator acts. A load that may be running is no trouble.
+func (o *origin) receiptTrouble() error {
+	known := o.replica.Catalog()
+	if _, leads := (*o.terms.Load())[0]; !leads || known == nil || len(known.Receipts.Loads) == 0 {
+		return nil
+	}
+	mayBeRunning := func(load catalog.Load) bool { return load.Kind != catalog.Lost && load.Kind != catalog.HalfLoaded }
+	for _, name := range known.Names() {
+		if _, served := known.Serving(name); served || !known.IsLive(catalog.ReleaseOf(name)) {
+			continue
+		}
+		if loads := known.LoadsOf(known.Tables[name]); len(loads) > 0 && !slices.ContainsFunc(loads, mayBeRunning) {
+			return fmt.Errorf("hosts refuse table %s, since %s", name, loads[0].Reason(catalog.ReleaseOf(name)))
+		}
+	}
+	return nil
 }

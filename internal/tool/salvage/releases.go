@@ -34,7 +34,13 @@ func (f *Folders) readCatalog(folder disk.FS) {
 	f.noteCatalog(node.Catalog())
 }
 
+// Catalog returns the latest that the folders have, or nil. By its receipts a snapshot says which tables were not whole.
+func (f *Folders) Catalog() *catalog.Catalog { return f.newest }
+
 func (f *Folders) noteCatalog(known *catalog.Catalog) {
+	if f.newest == nil || known != nil && known.Revision > f.newest.Revision {
+		f.newest = known
+	}
 	for _, name := range known.Names() {
 		if catalog.ReleaseOf(name) != catalog.BaseRelease && !slices.Contains(f.releaseTables, name) {
 			f.releaseTables = append(f.releaseTables, name)

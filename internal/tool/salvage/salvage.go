@@ -16,6 +16,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/feeding/exporter"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/clusterid"
 	"github.com/larkfeed/freshet/internal/model/history"
 	"github.com/larkfeed/freshet/internal/model/partition"
@@ -45,6 +46,8 @@ type Folders struct {
 	id      clusterid.ID
 	log     *slog.Logger
 	locks   []io.Closer
+	// newest is the latest of the folders' catalogs.
+	newest *catalog.Catalog
 	// releaseTables has the names that tables outside the configuration may have.
 	releaseTables []string
 	// recorded has the tables of created releases in the folders' catalogs, and releaseModels each release's model, as far as that is known.

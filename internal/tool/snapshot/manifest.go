@@ -56,7 +56,7 @@ type Piece struct {
 	Table   string `json:"table"`
 	Rows    int    `json:"rows"`
 	Bytes   int64  `json:"bytes"`
-	// Model is the table's, and Release the state of the table's release when the rows were read. Salvages, and earlier versions of Freshet, record neither.
+	// Model is the table's, and Release the state of the table's release when the rows were read. Salvages and older exports may lack them.
 	Model   string       `json:"model,omitempty"`
 	Release releaseState `json:"release,omitempty"`
 	// Receipt is the revision of the table's receipt when the rows were read, and Options what that carried, in base64.

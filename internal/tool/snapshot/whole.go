@@ -15,10 +15,11 @@ import (
 
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/partition"
 )
 
-// releaseState is empty in a salvage, and in an export of 172943cd or before.
+// releaseState is empty in a salvage of a table that was not open, and in an export of 172943cd or before.
 type releaseState string
 
 const (
@@ -83,6 +84,10 @@ func (e Export) isOfAnotherReceipt(piece Piece) bool {
 
 // describeWholeness completes a piece whose rows have been read.
 func (e Export) describeWholeness(piece *Piece, s slice) {
+	if folders, isSalvage := e.Origin.(salvagedSource); isSalvage {
+		piece.Release = salvagedState(folders.Catalog(), s, piece.First)
+		return
+	}
 	receipt := e.receipts[s.table.Name]
 	if e.At.IsZero() {
 		piece.Receipt, piece.Options = receipt.GetRevision(), base64.StdEncoding.EncodeToString(receipt.GetOptions())
@@ -107,6 +112,25 @@ func (e Export) describeWholeness(piece *Piece, s slice) {
 	default:
 		piece.Release = wasComplete
 	}
+}
+
+// salvagedSource is a Source that has data folders behind it.
+type salvagedSource interface{ Catalog() *catalog.Catalog }
+
+// salvagedState is empty unless the folders' table was open, or their rows had not reached its receipt.
+func salvagedState(known *catalog.Catalog, s slice, frontier uint64) releaseState {
+	table, _ := known.Table(s.table.Name)
+	lacks := func(id catalog.PointID) bool {
+		versions := known.Point(id).Versions
+		return len(versions) > 0 && frontier < uint64(versions[partition.ID(s.partition).Group(len(versions))])
+	}
+	switch state, receipt := known.TableState(table), known.ReceiptOf(table); {
+	case state == catalog.FirstLoad, lacks(receipt.First):
+		return wasUnfinished
+	case state == catalog.Open, lacks(receipt.Last):
+		return wasImporting
+	}
+	return ""
 }
 
 // isBefore compares a partition's version with that of its group, if there are any.

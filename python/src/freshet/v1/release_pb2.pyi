@@ -160,10 +160,12 @@ class FindTermRequest(_message.Message):
     def __init__(self, group: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class FindTermResponse(_message.Message):
-    __slots__ = ("term",)
+    __slots__ = ("term", "override")
     TERM_FIELD_NUMBER: _ClassVar[int]
+    OVERRIDE_FIELD_NUMBER: _ClassVar[int]
     term: int
-    def __init__(self, term: _Optional[int] = ...) -> None: ...
+    override: int
+    def __init__(self, term: _Optional[int] = ..., override: _Optional[int] = ...) -> None: ...
 
 class RecordRescueRequest(_message.Message):
     __slots__ = ("group", "broken", "unservable", "salvaged", "version", "term")
