@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +41,42 @@ func TestASalvageReplacesNoRowThatAnImportFoundRight(t *testing.T) {
 	c.mustCommand("import", newer, "--doubtful", "rebase", "--unproven", "take")
 	c.mustCommand("redelete", newer, "--doubtful", "rebase", "--unproven", "take")
 	c.checkSameValues(trainer.model())
+}
+
+// A trainer deletes half of the rows after a rescue. The salvage comes only when their tombstones are gone.
+func TestASalvageAsksOfTheRowsThatTheOriginLacksOnceItHasDroppedTombstones(t *testing.T) {
+	plan := smallest()
+	plan.Binary = plainBinary
+	plan.Settings = "cluster: e2e\npartitions: 1\ngroups: 1\nstaleness: {target: 8s, bound: 18s}\ntables:\n  - {name: users, format: fp32, dimension: 4}"
+	c := start(t, plan)
+	trainer, ids, added := newTrainer(c.publisher("trainer")), hundredUsers(0), hundredUsers(1000)
+	c.publishUsers(trainer, 1, ids, nil)
+	backups := c.backUpOrigin()
+	c.publishUsers(trainer, 2, slices.Concat(ids, added), nil)
+	salvage := c.salvageEuropeOnceEqual(trainer)
+	c.restartOn(backups, c.Origins...)
+	c.awaitStatus(`holds publishes that the origin has lost`)
+	c.overrideOnceRegionsAreSafe()
+	trainer.publisher = c.publisher("restarted")
+	c.publishUsers(trainer, 3, nil, ids[:50])
+	for _, origin := range c.Origins {
+		c.await(func() error {
+			if c.metric(origin, "freshet_rows") != 50 || c.metric(origin, "freshet_tombstones") > 0 {
+				return fmt.Errorf("%s has yet to drop the deleted rows and their tombstones", origin.Name)
+			}
+			return nil
+		})
+	}
+
+	for _, choice := range []string{"merge", "rebase"} {
+		output, err := c.command("import", salvage, "--doubtful", choice)
+		if err == nil || !strings.Contains(output, "150 rows were left as the origin has them") {
+			t.Errorf("%s did not ask of the 100 lost rows and the 50 deleted ones: %v: %s", choice, err, output)
+		}
+		c.must(c.originHas(c.origin(), trainer, "users", ids)) // what it can prove, it has done
+	}
+	c.mustCommand("import", salvage, "--doubtful", "merge", "--unproven", "take")
+	c.must(c.originHas(c.origin(), trainer, "users", added))
 }
 
 func (c cluster) checkSameValues(wanted model) {

@@ -47,6 +47,7 @@ The expected failure asked for the right answer just after the tombstone had bee
 |---|---|
 | `TestASalvageReplacesNoRowThatAnImportFoundRight` | `rebase` replaced 40 of the import's rows, added 100, and exited with 0. |
 | `test_a_merge_replaces_no_row_that_a_mirror_found_right_on_a_backup` | `merge` replaced all 50 of the mirror's rows. |
+| `TestASalvageAsksOfTheRowsThatTheOriginLacksOnceItHasDroppedTombstones` | Both choices left out 100 lost rows, and exited with 0. |
 
 They replace `TestAnImportAfterAColdStartRenewsTheRowsThatItFindsRight` and `test_unchanged_rows_are_published_again_only_while_a_relay_may_be_ahead`, which tested the renewal itself. The ledger's `salvages_test.go` has the verdicts row by row.
 
