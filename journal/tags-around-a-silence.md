@@ -33,3 +33,9 @@ A relay that has been away for 15 s waits for one log entry before it is fed, al
   `TestARelayIsNotFedOnASealThatTheGroupCanNoLongerJudge` has it.
 - A relay's window is dropped if later silences fill the 16 MiB. That takes four at different times, all unended, in the busiest group. Its seal is then judged by its run alone.
 - A host's seal is judged by its own tag only within its relay's window, or the newest 32,768 versions. Beyond that it takes the loss of the relays' folders too, which is in the fault model.
+
+## If the lost future went on to an election
+
+The loss then shows by its term, no term is renamed, and a salvage's fork is too late. The plan was for relays to keep each term's last seal. That is not needed.
+If a salvaged state is from before that fork, and the group's row is older still and differs, the two cannot be of one history. The row counts as conflicting, whether it was written or deleted.
+`TestASalvagedDeleteIsLostOnlyIfItCameAfterTheFork` had such a delete as superseded. It now has a truly superseded one beside it.

@@ -226,7 +226,7 @@ func (c changes) judge(ours lastChange, salvaged row.Row, p parting) Judgement {
 		judgement.Relation = Same
 	case beforeFork && salvaged.Deleted() && fromOtherSalvage && !whollyShared:
 		judgement.Relation = Unknown
-	case !salvaged.Deleted() && ours.atMost <= salvaged.Version && salvaged.Version <= fork:
+	case ours.atMost <= salvaged.Version && salvaged.Version <= fork:
 		// The group has neither had this state nor gone beyond it, so the term has had two futures, as on machines that were rolled back.
 		judgement.Relation = Conflicting
 	case beforeFork:

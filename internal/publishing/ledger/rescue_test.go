@@ -239,9 +239,12 @@ func TestASalvagedDeleteIsLostOnlyIfItCameAfterTheFork(t *testing.T) {
 	f := newFixture(t)
 	f.mustApply(TermEntry(3), nil)
 	f.mustApply(changeOfRow(noon, 1, 1))
+	deleted := f.mustApply(changeOfRow(noon, 1, 0))
+	f.mustApply(changeOfRow(noon, 1, 1))
 	fork := f.mustApply(changeOfRow(noon, 2, 1))
 	lost := f.history.Begin(history.Term{ID: 5, After: fork}).At(fork + 9)
-	for version, want := range map[row.Version]Relation{fork: Superseded, fork + 1: Lost} {
+	// The group had the row at the fork. A salvage that lacked it then is from another future of the term, which went on to an election.
+	for version, want := range map[row.Version]Relation{deleted: Superseded, fork: Conflicting, fork + 1: Lost} {
 		if got, ok := f.View().Judge(table, []row.Row{{Key: table.Key(1), Version: version}}, Salvage{Position: lost}); !ok || got[0].Relation != want {
 			t.Errorf("%d after the fork: got %v, %v, want %v", version-fork, got, ok, want)
 		}
