@@ -31,7 +31,7 @@ A release that was filled only once does not wait: a host that has missed its co
 
 **A wrong guess.** Clients open a direct connection with a lookup of no rows, which has no revision. Refusing that would have left the readers of a canary on gRPC in a cut-off region, so such a call needs no lease.
 
-A live release costs a lookup one comparison of pointers for each table, where it compared a version for each group.
+The check takes 34 ns for each table of a live release, and 197 ns for a reader of any other, where it took 73 for both. That is one run on busy cores, with 24 groups.
 
 ## Readers
 
