@@ -120,6 +120,7 @@ func (c cluster) pausedExport() (export *exec.Cmd, folder string) {
 
 func TestImportingAnOlderSnapshotRollsBack(t *testing.T) {
 	c := start(t, smallest())
+	c.completeBase()
 	trainer, folder := newTrainer(c.publisher("trainer")), t.TempDir()
 	c.train(trainer)
 	c.mustCommand("export", folder)
@@ -147,6 +148,7 @@ func TestImportingAnOlderSnapshotRollsBack(t *testing.T) {
 
 func TestAnExportOutlivesItsOwnDeathAndALeaders(t *testing.T) {
 	c := start(t, smallest())
+	c.completeBase()
 	trainer := newTrainer(c.publisher("trainer"))
 	c.train(trainer)
 	c.publishPages(trainer)
@@ -181,6 +183,7 @@ func TestAnExportOutlivesItsOwnDeathAndALeaders(t *testing.T) {
 // The file that is written again ends at another row, so the next one no longer joins it.
 func TestAnExportLeavesNoGapWhereAFileWasRemoved(t *testing.T) {
 	c := start(t, smallest())
+	c.completeBase()
 	trainer, folder := newTrainer(c.publisher("trainer")), t.TempDir()
 	c.publishPages(trainer)
 	c.mustCommand("export", folder, "--file-size", "1")
@@ -204,6 +207,7 @@ func TestAnExportLeavesNoGapWhereAFileWasRemoved(t *testing.T) {
 
 func TestAnExportDuringTrainingHoldsPublishedRowsFromItsOwnTime(t *testing.T) {
 	c := start(t, smallest())
+	c.completeBase()
 	trainer := newTrainer(c.publisher("trainer"))
 	c.train(trainer)
 	c.publishPages(trainer)

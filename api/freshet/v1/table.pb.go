@@ -76,7 +76,7 @@ func (x RescueRequest_Doubtful) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RescueRequest_Doubtful.Descriptor instead.
 func (RescueRequest_Doubtful) EnumDescriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type ListTablesRequest struct {
@@ -239,7 +239,7 @@ func (x *Guards) GetMaxMove() float64 {
 	return 0
 }
 
-// Completion says whether the origin has all of a release's rows, and since when.
+// Completion says whether a release has been completed, and when. ReleaseService.ListReceipts says whether its tables are whole.
 type Completion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Release  string                 `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
@@ -247,14 +247,8 @@ type Completion struct {
 	Complete bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Each group's version when the release was completed. A model's first release has none.
 	Versions []uint64 `protobuf:"fixed64,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	// A rescue or an import is unfinished, so the origin may lack rows even if the release is complete.
-	Unproved bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
-	// Like versions, for the last time that it was completed again, or imported into while it was live nowhere.
-	Filled []uint64 `protobuf:"fixed64,6,rep,packed,name=filled,proto3" json:"filled,omitempty"`
-	// An import into it is unfinished, or the cluster's first load is running.
-	Importing bool `protobuf:"varint,7,opt,name=importing,proto3" json:"importing,omitempty"`
-	// The newest imports into tables that were empty, or live nowhere, and the newest first publishes and rollbacks.
-	Fillings      []*Filling `protobuf:"bytes,8,rep,name=fillings,proto3" json:"fillings,omitempty"`
+	// A rescue is unfinished, so the origin may lack rows even if the release is complete.
+	Unproved      bool `protobuf:"varint,5,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,82 +318,6 @@ func (x *Completion) GetUnproved() bool {
 	return false
 }
 
-func (x *Completion) GetFilled() []uint64 {
-	if x != nil {
-		return x.Filled
-	}
-	return nil
-}
-
-func (x *Completion) GetImporting() bool {
-	if x != nil {
-		return x.Importing
-	}
-	return false
-}
-
-func (x *Completion) GetFillings() []*Filling {
-	if x != nil {
-		return x.Fillings
-	}
-	return nil
-}
-
-// Filling says between which versions a release had only a part of an import.
-type Filling struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each group's version before the first row.
-	Began []uint64 `protobuf:"fixed64,1,rep,packed,name=began,proto3" json:"began,omitempty"`
-	// Each group's version after the last row. There are none until the import has finished.
-	Ended         []uint64 `protobuf:"fixed64,2,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Filling) Reset() {
-	*x = Filling{}
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Filling) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Filling) ProtoMessage() {}
-
-func (x *Filling) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Filling.ProtoReflect.Descriptor instead.
-func (*Filling) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Filling) GetBegan() []uint64 {
-	if x != nil {
-		return x.Began
-	}
-	return nil
-}
-
-func (x *Filling) GetEnded() []uint64 {
-	if x != nil {
-		return x.Ended
-	}
-	return nil
-}
-
 type ListRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -416,7 +334,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +346,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[5]
+	mi := &file_freshet_v1_table_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +359,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListRequest) GetTable() string {
@@ -499,7 +417,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +429,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[6]
+	mi := &file_freshet_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +442,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListResponse) GetIds() []uint64 {
@@ -586,7 +504,7 @@ type NoteComparisonRequest struct {
 
 func (x *NoteComparisonRequest) Reset() {
 	*x = NoteComparisonRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +516,7 @@ func (x *NoteComparisonRequest) String() string {
 func (*NoteComparisonRequest) ProtoMessage() {}
 
 func (x *NoteComparisonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[7]
+	mi := &file_freshet_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +529,7 @@ func (x *NoteComparisonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteComparisonRequest.ProtoReflect.Descriptor instead.
 func (*NoteComparisonRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NoteComparisonRequest) GetGroup() uint32 {
@@ -636,7 +554,7 @@ type NoteComparisonResponse struct {
 
 func (x *NoteComparisonResponse) Reset() {
 	*x = NoteComparisonResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +566,7 @@ func (x *NoteComparisonResponse) String() string {
 func (*NoteComparisonResponse) ProtoMessage() {}
 
 func (x *NoteComparisonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[8]
+	mi := &file_freshet_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +579,7 @@ func (x *NoteComparisonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteComparisonResponse.ProtoReflect.Descriptor instead.
 func (*NoteComparisonResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 type DropRequest struct {
@@ -676,7 +594,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +606,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[9]
+	mi := &file_freshet_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +619,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DropRequest) GetTable() string {
@@ -734,7 +652,7 @@ type DropResponse struct {
 
 func (x *DropResponse) Reset() {
 	*x = DropResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +664,7 @@ func (x *DropResponse) String() string {
 func (*DropResponse) ProtoMessage() {}
 
 func (x *DropResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[10]
+	mi := &file_freshet_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +677,7 @@ func (x *DropResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropResponse.ProtoReflect.Descriptor instead.
 func (*DropResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DropResponse) GetVersion() uint64 {
@@ -781,7 +699,7 @@ type ExpireRequest struct {
 
 func (x *ExpireRequest) Reset() {
 	*x = ExpireRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +711,7 @@ func (x *ExpireRequest) String() string {
 func (*ExpireRequest) ProtoMessage() {}
 
 func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[11]
+	mi := &file_freshet_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +724,7 @@ func (x *ExpireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExpireRequest) GetTable() string {
@@ -840,7 +758,7 @@ type ExpireResponse struct {
 
 func (x *ExpireResponse) Reset() {
 	*x = ExpireResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +770,7 @@ func (x *ExpireResponse) String() string {
 func (*ExpireResponse) ProtoMessage() {}
 
 func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[12]
+	mi := &file_freshet_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +783,7 @@ func (x *ExpireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireResponse.ProtoReflect.Descriptor instead.
 func (*ExpireResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpireResponse) GetRows() uint64 {
@@ -917,7 +835,7 @@ type RescueRequest struct {
 
 func (x *RescueRequest) Reset() {
 	*x = RescueRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +847,7 @@ func (x *RescueRequest) String() string {
 func (*RescueRequest) ProtoMessage() {}
 
 func (x *RescueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[13]
+	mi := &file_freshet_v1_table_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +860,7 @@ func (x *RescueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest.ProtoReflect.Descriptor instead.
 func (*RescueRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RescueRequest) GetTable() string {
@@ -1099,7 +1017,7 @@ type RescueResponse struct {
 
 func (x *RescueResponse) Reset() {
 	*x = RescueResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1029,7 @@ func (x *RescueResponse) String() string {
 func (*RescueResponse) ProtoMessage() {}
 
 func (x *RescueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[14]
+	mi := &file_freshet_v1_table_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1042,7 @@ func (x *RescueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueResponse.ProtoReflect.Descriptor instead.
 func (*RescueResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RescueResponse) GetUnchanged() uint64 {
@@ -1200,17 +1118,15 @@ func (x *RescueResponse) GetWithholdsRows() bool {
 type ReopenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	// List a release in ReopenResponse.unproved even if it is live, or if no salvage of it has been imported.
-	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
-	// Only for group 0: take these releases back to loading, and reopen nothing.
-	VoidReleases  []string `protobuf:"bytes,3,rep,name=void_releases,json=voidReleases,proto3" json:"void_releases,omitempty"`
+	// Go on even if hosts must then refuse a table that is live, or of which no salvage has been imported.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReopenRequest) Reset() {
 	*x = ReopenRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1138,7 @@ func (x *ReopenRequest) String() string {
 func (*ReopenRequest) ProtoMessage() {}
 
 func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[15]
+	mi := &file_freshet_v1_table_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1151,7 @@ func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
 func (*ReopenRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReopenRequest) GetGroup() uint32 {
@@ -1252,25 +1168,16 @@ func (x *ReopenRequest) GetForce() bool {
 	return false
 }
 
-func (x *ReopenRequest) GetVoidReleases() []string {
-	if x != nil {
-		return x.VoidReleases
-	}
-	return nil
-}
-
 type ReopenResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	WasClosed bool                   `protobuf:"varint,1,opt,name=was_closed,json=wasClosed,proto3" json:"was_closed,omitempty"`
-	// The complete releases of which the group may lack rows. It stays closed until they have been made void.
-	Unproved      []string `protobuf:"bytes,2,rep,name=unproved,proto3" json:"unproved,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WasClosed     bool                   `protobuf:"varint,1,opt,name=was_closed,json=wasClosed,proto3" json:"was_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReopenResponse) Reset() {
 	*x = ReopenResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1189,7 @@ func (x *ReopenResponse) String() string {
 func (*ReopenResponse) ProtoMessage() {}
 
 func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[16]
+	mi := &file_freshet_v1_table_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1202,7 @@ func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
 func (*ReopenResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReopenResponse) GetWasClosed() bool {
@@ -1303,13 +1210,6 @@ func (x *ReopenResponse) GetWasClosed() bool {
 		return x.WasClosed
 	}
 	return false
-}
-
-func (x *ReopenResponse) GetUnproved() []string {
-	if x != nil {
-		return x.Unproved
-	}
-	return nil
 }
 
 type ExplainRequest struct {
@@ -1322,7 +1222,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1234,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[17]
+	mi := &file_freshet_v1_table_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1247,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExplainRequest) GetTable() string {
@@ -1376,7 +1276,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_freshet_v1_table_proto_msgTypes[18]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1288,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[18]
+	mi := &file_freshet_v1_table_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1301,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{18}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExplainResponse) GetPartition() uint32 {
@@ -1438,7 +1338,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[19]
+	mi := &file_freshet_v1_table_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1350,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[19]
+	mi := &file_freshet_v1_table_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1363,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{19}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holding) GetNode() string {
@@ -1507,7 +1407,7 @@ type RegionHolding struct {
 
 func (x *RegionHolding) Reset() {
 	*x = RegionHolding{}
-	mi := &file_freshet_v1_table_proto_msgTypes[20]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1419,7 @@ func (x *RegionHolding) String() string {
 func (*RegionHolding) ProtoMessage() {}
 
 func (x *RegionHolding) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[20]
+	mi := &file_freshet_v1_table_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1432,7 @@ func (x *RegionHolding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionHolding.ProtoReflect.Descriptor instead.
 func (*RegionHolding) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{20}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegionHolding) GetRegion() string {
@@ -1589,7 +1489,7 @@ type RescueRequest_Term struct {
 
 func (x *RescueRequest_Term) Reset() {
 	*x = RescueRequest_Term{}
-	mi := &file_freshet_v1_table_proto_msgTypes[22]
+	mi := &file_freshet_v1_table_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1501,7 @@ func (x *RescueRequest_Term) String() string {
 func (*RescueRequest_Term) ProtoMessage() {}
 
 func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
-	mi := &file_freshet_v1_table_proto_msgTypes[22]
+	mi := &file_freshet_v1_table_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1514,7 @@ func (x *RescueRequest_Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RescueRequest_Term.ProtoReflect.Descriptor instead.
 func (*RescueRequest_Term) Descriptor() ([]byte, []int) {
-	return file_freshet_v1_table_proto_rawDescGZIP(), []int{13, 0}
+	return file_freshet_v1_table_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *RescueRequest_Term) GetId() uint64 {
@@ -1648,20 +1548,14 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.freshet.v1.GuardsR\x05value:\x028\x01\">\n" +
 	"\x06Guards\x12\x19\n" +
 	"\bmax_norm\x18\x01 \x01(\x01R\amaxNorm\x12\x19\n" +
-	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xf7\x01\n" +
+	"\bmax_move\x18\x02 \x01(\x01R\amaxMove\"\xa2\x01\n" +
 	"\n" +
 	"Completion\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x1a\n" +
 	"\bversions\x18\x04 \x03(\x06R\bversions\x12\x1a\n" +
-	"\bunproved\x18\x05 \x01(\bR\bunproved\x12\x16\n" +
-	"\x06filled\x18\x06 \x03(\x06R\x06filled\x12\x1c\n" +
-	"\timporting\x18\a \x01(\bR\timporting\x12/\n" +
-	"\bfillings\x18\b \x03(\v2\x13.freshet.v1.FillingR\bfillings\"5\n" +
-	"\aFilling\x12\x14\n" +
-	"\x05began\x18\x01 \x03(\x06R\x05began\x12\x14\n" +
-	"\x05ended\x18\x02 \x03(\x06R\x05ended\"\x9b\x01\n" +
+	"\bunproved\x18\x05 \x01(\bR\bunprovedJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x9b\x01\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -1737,15 +1631,13 @@ const file_freshet_v1_table_proto_rawDesc = "" +
 	"\bunproven\x18\v \x01(\x04R\bunproven\x12\x18\n" +
 	"\aunknown\x18\t \x01(\x04R\aunknown\x12%\n" +
 	"\x0ewithholds_rows\x18\n" +
-	" \x01(\bR\rwithholdsRowsJ\x04\b\a\x10\b\"`\n" +
+	" \x01(\bR\rwithholdsRowsJ\x04\b\a\x10\b\"A\n" +
 	"\rReopenRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\x12#\n" +
-	"\rvoid_releases\x18\x03 \x03(\tR\fvoidReleases\"K\n" +
+	"\x05force\x18\x02 \x01(\bR\x05forceJ\x04\b\x03\x10\x04\"5\n" +
 	"\x0eReopenResponse\x12\x1d\n" +
 	"\n" +
-	"was_closed\x18\x01 \x01(\bR\twasClosed\x12\x1a\n" +
-	"\bunproved\x18\x02 \x03(\tR\bunproved\"6\n" +
+	"was_closed\x18\x01 \x01(\bR\twasClosedJ\x04\b\x02\x10\x03\"6\n" +
 	"\x0eExplainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\x91\x01\n" +
@@ -1788,71 +1680,69 @@ func file_freshet_v1_table_proto_rawDescGZIP() []byte {
 }
 
 var file_freshet_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_freshet_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_freshet_v1_table_proto_goTypes = []any{
 	(RescueRequest_Doubtful)(0),    // 0: freshet.v1.RescueRequest.Doubtful
 	(*ListTablesRequest)(nil),      // 1: freshet.v1.ListTablesRequest
 	(*ListTablesResponse)(nil),     // 2: freshet.v1.ListTablesResponse
 	(*Guards)(nil),                 // 3: freshet.v1.Guards
 	(*Completion)(nil),             // 4: freshet.v1.Completion
-	(*Filling)(nil),                // 5: freshet.v1.Filling
-	(*ListRequest)(nil),            // 6: freshet.v1.ListRequest
-	(*ListResponse)(nil),           // 7: freshet.v1.ListResponse
-	(*NoteComparisonRequest)(nil),  // 8: freshet.v1.NoteComparisonRequest
-	(*NoteComparisonResponse)(nil), // 9: freshet.v1.NoteComparisonResponse
-	(*DropRequest)(nil),            // 10: freshet.v1.DropRequest
-	(*DropResponse)(nil),           // 11: freshet.v1.DropResponse
-	(*ExpireRequest)(nil),          // 12: freshet.v1.ExpireRequest
-	(*ExpireResponse)(nil),         // 13: freshet.v1.ExpireResponse
-	(*RescueRequest)(nil),          // 14: freshet.v1.RescueRequest
-	(*RescueResponse)(nil),         // 15: freshet.v1.RescueResponse
-	(*ReopenRequest)(nil),          // 16: freshet.v1.ReopenRequest
-	(*ReopenResponse)(nil),         // 17: freshet.v1.ReopenResponse
-	(*ExplainRequest)(nil),         // 18: freshet.v1.ExplainRequest
-	(*ExplainResponse)(nil),        // 19: freshet.v1.ExplainResponse
-	(*Holding)(nil),                // 20: freshet.v1.Holding
-	(*RegionHolding)(nil),          // 21: freshet.v1.RegionHolding
-	nil,                            // 22: freshet.v1.ListTablesResponse.GuardsEntry
-	(*RescueRequest_Term)(nil),     // 23: freshet.v1.RescueRequest.Term
-	(*Table)(nil),                  // 24: freshet.v1.Table
-	(*Release)(nil),                // 25: freshet.v1.Release
-	(*durationpb.Duration)(nil),    // 26: google.protobuf.Duration
+	(*ListRequest)(nil),            // 5: freshet.v1.ListRequest
+	(*ListResponse)(nil),           // 6: freshet.v1.ListResponse
+	(*NoteComparisonRequest)(nil),  // 7: freshet.v1.NoteComparisonRequest
+	(*NoteComparisonResponse)(nil), // 8: freshet.v1.NoteComparisonResponse
+	(*DropRequest)(nil),            // 9: freshet.v1.DropRequest
+	(*DropResponse)(nil),           // 10: freshet.v1.DropResponse
+	(*ExpireRequest)(nil),          // 11: freshet.v1.ExpireRequest
+	(*ExpireResponse)(nil),         // 12: freshet.v1.ExpireResponse
+	(*RescueRequest)(nil),          // 13: freshet.v1.RescueRequest
+	(*RescueResponse)(nil),         // 14: freshet.v1.RescueResponse
+	(*ReopenRequest)(nil),          // 15: freshet.v1.ReopenRequest
+	(*ReopenResponse)(nil),         // 16: freshet.v1.ReopenResponse
+	(*ExplainRequest)(nil),         // 17: freshet.v1.ExplainRequest
+	(*ExplainResponse)(nil),        // 18: freshet.v1.ExplainResponse
+	(*Holding)(nil),                // 19: freshet.v1.Holding
+	(*RegionHolding)(nil),          // 20: freshet.v1.RegionHolding
+	nil,                            // 21: freshet.v1.ListTablesResponse.GuardsEntry
+	(*RescueRequest_Term)(nil),     // 22: freshet.v1.RescueRequest.Term
+	(*Table)(nil),                  // 23: freshet.v1.Table
+	(*Release)(nil),                // 24: freshet.v1.Release
+	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
 }
 var file_freshet_v1_table_proto_depIdxs = []int32{
-	24, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
+	23, // 0: freshet.v1.ListTablesResponse.tables:type_name -> freshet.v1.Table
 	4,  // 1: freshet.v1.ListTablesResponse.completions:type_name -> freshet.v1.Completion
-	22, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
-	25, // 3: freshet.v1.ListTablesResponse.releases:type_name -> freshet.v1.Release
-	5,  // 4: freshet.v1.Completion.fillings:type_name -> freshet.v1.Filling
-	23, // 5: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
-	23, // 6: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
-	0,  // 7: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
-	20, // 8: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
-	21, // 9: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
-	20, // 10: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
-	26, // 11: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
-	3,  // 12: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
-	1,  // 13: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
-	6,  // 14: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
-	10, // 15: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
-	12, // 16: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
-	14, // 17: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
-	8,  // 18: freshet.v1.TableService.NoteComparison:input_type -> freshet.v1.NoteComparisonRequest
-	16, // 19: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
-	18, // 20: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
-	2,  // 21: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
-	7,  // 22: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
-	11, // 23: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
-	13, // 24: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
-	15, // 25: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
-	9,  // 26: freshet.v1.TableService.NoteComparison:output_type -> freshet.v1.NoteComparisonResponse
-	17, // 27: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
-	19, // 28: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	21, // 2: freshet.v1.ListTablesResponse.guards:type_name -> freshet.v1.ListTablesResponse.GuardsEntry
+	24, // 3: freshet.v1.ListTablesResponse.releases:type_name -> freshet.v1.Release
+	22, // 4: freshet.v1.ListResponse.terms:type_name -> freshet.v1.RescueRequest.Term
+	22, // 5: freshet.v1.RescueRequest.terms:type_name -> freshet.v1.RescueRequest.Term
+	0,  // 6: freshet.v1.RescueRequest.doubtful:type_name -> freshet.v1.RescueRequest.Doubtful
+	19, // 7: freshet.v1.ExplainResponse.origin:type_name -> freshet.v1.Holding
+	20, // 8: freshet.v1.ExplainResponse.regions:type_name -> freshet.v1.RegionHolding
+	19, // 9: freshet.v1.RegionHolding.relays:type_name -> freshet.v1.Holding
+	25, // 10: freshet.v1.RegionHolding.due_in:type_name -> google.protobuf.Duration
+	3,  // 11: freshet.v1.ListTablesResponse.GuardsEntry.value:type_name -> freshet.v1.Guards
+	1,  // 12: freshet.v1.TableService.ListTables:input_type -> freshet.v1.ListTablesRequest
+	5,  // 13: freshet.v1.TableService.List:input_type -> freshet.v1.ListRequest
+	9,  // 14: freshet.v1.TableService.Drop:input_type -> freshet.v1.DropRequest
+	11, // 15: freshet.v1.TableService.Expire:input_type -> freshet.v1.ExpireRequest
+	13, // 16: freshet.v1.TableService.Rescue:input_type -> freshet.v1.RescueRequest
+	7,  // 17: freshet.v1.TableService.NoteComparison:input_type -> freshet.v1.NoteComparisonRequest
+	15, // 18: freshet.v1.TableService.Reopen:input_type -> freshet.v1.ReopenRequest
+	17, // 19: freshet.v1.TableService.Explain:input_type -> freshet.v1.ExplainRequest
+	2,  // 20: freshet.v1.TableService.ListTables:output_type -> freshet.v1.ListTablesResponse
+	6,  // 21: freshet.v1.TableService.List:output_type -> freshet.v1.ListResponse
+	10, // 22: freshet.v1.TableService.Drop:output_type -> freshet.v1.DropResponse
+	12, // 23: freshet.v1.TableService.Expire:output_type -> freshet.v1.ExpireResponse
+	14, // 24: freshet.v1.TableService.Rescue:output_type -> freshet.v1.RescueResponse
+	8,  // 25: freshet.v1.TableService.NoteComparison:output_type -> freshet.v1.NoteComparisonResponse
+	16, // 26: freshet.v1.TableService.Reopen:output_type -> freshet.v1.ReopenResponse
+	18, // 27: freshet.v1.TableService.Explain:output_type -> freshet.v1.ExplainResponse
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_freshet_v1_table_proto_init() }
@@ -1861,14 +1751,14 @@ func file_freshet_v1_table_proto_init() {
 		return
 	}
 	file_freshet_v1_directory_proto_init()
-	file_freshet_v1_table_proto_msgTypes[13].OneofWrappers = []any{}
+	file_freshet_v1_table_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_freshet_v1_table_proto_rawDesc), len(file_freshet_v1_table_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
