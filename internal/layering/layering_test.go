@@ -92,6 +92,24 @@ func TestImportsRunOneWay(t *testing.T) {
 		module+"internal/node/origin", module+"internal/node/relay", module+"internal/node/host")
 }
 
+// The path of a row can be rebuilt by itself only while releases, rollbacks and rescues stay behind
+// intake.Node, the ledger and serving.Shard. The wiring in package origin is forbidden to all by TestImportsRunOneWay.
+func TestTheDataPathImportsNoReleasesRollbacksOrRescues(t *testing.T) {
+	var control []string
+	for _, name := range []string{"publishing/undo", "publishing/agreedtime", "publishing/lineage", "publishing/pacing", "model/history", "feeding/replica", "feeding/exporter"} {
+		control = append(control, module+"internal/"+name)
+	}
+	for _, folder := range []string{"node/intake", "node/runner", "node/lookup", "publishing/entry"} {
+		forbidImports(t, "internal/"+folder, "the data path must leave that to control code", control...)
+	}
+	for _, folder := range []string{"node/intake", "node/runner", "publishing/entry"} {
+		forbidImports(t, "internal/"+folder, "the catalog has the releases", module+"internal/model/catalog")
+	}
+	forbidImports(t, "internal/node/runner", "it runs any state machine", module+"internal/publishing/ledger")
+	forbidImports(t, "internal/publishing/entry", "a client must be able to encode an entry",
+		module+"internal/storage", module+"internal/feeding", module+"internal/publishing/group", module+"internal/publishing/ledger")
+}
+
 func TestProtocolHasNoSocketsFilesClocksOrGoroutines(t *testing.T) {
 	outside := []string{"os", "net", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/sync", "google.golang.org/grpc"}
 	for _, layer := range protocol {

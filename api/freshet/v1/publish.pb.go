@@ -331,7 +331,10 @@ type PublishRequest struct {
 	Stamp *Stamp `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Required. As in PublishToGroupRequest, but on the clock of the node that is called:
 	// take the last `now` that it gave, and add the milliseconds from then until you will give up.
-	Expires       *ClockReading `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	Expires *ClockReading `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	// As in PublishToGroupRequest: the milliseconds from sending this until you will give up. Set it, or a request
+	// can land over other writers' later rows until it expires, though you were killed. With it, ABORTED may come after some groups have published.
+	LifetimeMs    uint64 `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +388,13 @@ func (x *PublishRequest) GetExpires() *ClockReading {
 		return x.Expires
 	}
 	return nil
+}
+
+func (x *PublishRequest) GetLifetimeMs() uint64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
 }
 
 type PublishResponse struct {
@@ -468,8 +478,9 @@ type PublishToGroupRequest struct {
 	// Otherwise it fails with ABORTED, and the trailer freshet-clock has the clock's id, a space, and its milliseconds.
 	// So once the time has passed, the request can never land over a publish that begins afterwards.
 	Expires *ClockReading `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
-	// How long before `expires` the request was sent, or 0 if that is not known. The request can then also fail as expired if another
-	// writer has since been opened, or may have published one of its rows. That keeps a killed trainer's last requests off its successor's rows; see docs/api.md.
+	// How long before `expires` the request was sent, or 0 if that is not known. The request then also fails as expired if another
+	// writer has since published one of its rows, or has been opened and read its table. The message then begins with "overtaken:".
+	// Send it again at once. That keeps a killed trainer's last requests off its successor's rows; see docs/api.md.
 	LifetimeMs uint64 `protobuf:"varint,7,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// On a stream's first request: if the node does not lead the group but reaches
 	// its leader, it passes the whole stream on. See WatchLeadersResponse.reached.
@@ -846,9 +857,10 @@ type PublishToGroupResponse struct {
 	// The version of all the request's rows, apart from those in unchanged.
 	Version uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
 	// In a table whose precision is not exact, or that has a ttl, a write of the bytes that a row
-	// already has changes nothing. These are such rows' positions in ids.
+	// already has changes nothing. Nor does the change of a row that another writer has published since this request
+	// was refused as overtaken. These are such rows' positions in ids and then deletes.
 	Unchanged []uint32 `protobuf:"varint,2,rep,packed,name=unchanged,proto3" json:"unchanged,omitempty"`
-	// For each of unchanged, the older version that the row keeps.
+	// For each of unchanged, the older version that the row keeps, or one below that of the other writer's row.
 	UnchangedVersions []uint64 `protobuf:"fixed64,3,rep,packed,name=unchanged_versions,json=unchangedVersions,proto3" json:"unchanged_versions,omitempty"`
 	// The request's stamp.sequence.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1288,11 +1300,13 @@ const file_freshet_v1_publish_proto_rawDesc = "" +
 	"\x05paced\x18\b \x01(\bR\x05paced\x12\x1a\n" +
 	"\brollback\x18F \x01(\bR\brollback\x12(\n" +
 	"\rnames_release\x18P \x01(\bH\x00R\fnamesRelease\x88\x01\x01B\x10\n" +
-	"\x0e_names_release\"\x93\x01\n" +
+	"\x0e_names_release\"\xb4\x01\n" +
 	"\x0ePublishRequest\x12$\n" +
 	"\x04rows\x18\x01 \x01(\v2\x10.freshet.v1.RowsR\x04rows\x12'\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x11.freshet.v1.StampR\x05stamp\x122\n" +
-	"\aexpires\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\"u\n" +
+	"\aexpires\x18\x03 \x01(\v2\x18.freshet.v1.ClockReadingR\aexpires\x12\x1f\n" +
+	"\vlifetime_ms\x18\x04 \x01(\x04R\n" +
+	"lifetimeMs\"u\n" +
 	"\x0fPublishResponse\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x06R\bversions\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12*\n" +

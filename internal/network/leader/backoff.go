@@ -2,6 +2,7 @@ package leader
 
 import (
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -26,6 +27,9 @@ type backoff struct {
 
 // pause returns how long to wait after a call has failed.
 func (b *backoff) pause(now time.Duration, err error) time.Duration {
+	if refusal := status.Convert(err); refusal.Code() == codes.Aborted && strings.HasPrefix(refusal.Message(), OvertakenPrefix) {
+		return 0
+	}
 	if status.Code(err) == codes.ResourceExhausted {
 		return b.pauseUpTo(now, longestOverloadedPause)
 	}

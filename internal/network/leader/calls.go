@@ -20,6 +20,19 @@ import (
 // SequenceTrailer names the trailer in which a PublishToGroup stream that fails gives the refused request's sequence.
 const SequenceTrailer = "freshet-sequence"
 
+// OvertakenPrefix begins the message of the ABORTED with which a leader refuses a request that another writer has overtaken.
+// The leader has waited for its log before it answers so. The request should therefore go again without a pause.
+const OvertakenPrefix = "overtaken:"
+
+// ErrLate says that a leader has refused a request for the time at which its author sent it. Only a new copy from the author can land.
+var ErrLate = errors.New("the request was sent too long ago")
+
+// Life is when a request's author sent it, if that is known, and when it expires. Both are on [Now].
+type Life struct {
+	Sent     *time.Duration
+	Deadline time.Duration
+}
+
 // Publish sends one request to its group's leader, again if need be, and returns its answer.
 // A request with rows needs [Finder.PublishBefore].
 func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupRequest) (*freshetv1.PublishToGroupResponse, error) {
@@ -28,13 +41,13 @@ func (f *Finder) Publish(ctx context.Context, request *freshetv1.PublishToGroupR
 
 // PublishBefore is Publish for rows, which no leader takes after a deadline on [Now].
 func (f *Finder) PublishBefore(ctx context.Context, deadline time.Duration, request *freshetv1.PublishToGroupRequest) (*freshetv1.PublishToGroupResponse, error) {
-	return f.PublishIf(ctx, deadline, request, func(time.Duration) error { return nil })
+	return f.PublishIf(ctx, Life{Deadline: deadline}, request, func(time.Duration) error { return nil })
 }
 
 // PublishIf is PublishBefore for a caller that can check its own clock. Each try is sent only if
 // stillInTime returns nil, which is given [Clock.SurprisedAt] of the readings that its expiry rests on.
 func (f *Finder) PublishIf(
-	ctx context.Context, deadline time.Duration, request *freshetv1.PublishToGroupRequest, stillInTime func(surprisedAt time.Duration) error,
+	ctx context.Context, life Life, request *freshetv1.PublishToGroupRequest, stillInTime func(surprisedAt time.Duration) error,
 ) (*freshetv1.PublishToGroupResponse, error) {
 	leaderClock := f.Clock(int(request.Group))
 	request.PassOn = true
@@ -45,7 +58,7 @@ func (f *Finder) PublishIf(
 			return RetryIfBroken(err)
 		}
 		if request.Rows != nil {
-			request.Expires = leaderClock.Before(deadline)
+			request.Expires, request.LifetimeMs = leaderClock.span(life)
 		}
 		if err := stillInTime(leaderClock.SurprisedAt()); err != nil {
 			return err
@@ -55,7 +68,9 @@ func (f *Finder) PublishIf(
 		}
 		received, err := stream.Recv()
 		if err != nil {
-			leaderClock.HearRefusal(stream.Trailer())
+			if tooSlow := leaderClock.HearRefusal(stream.Trailer()); tooSlow && life.Sent != nil && request.Expires.GetClock() == leaderClock.Before(0).Clock {
+				return ErrLate
+			}
 			return RetryIfBroken(err)
 		}
 		if !batch.AcknowledgementIntact(received) {

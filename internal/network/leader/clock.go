@@ -83,13 +83,28 @@ func (c *Clock) HearRefusal(trailer metadata.MD) (tooSlow bool) {
 // Before returns an expiry that the leader's clock will have passed by a deadline on [Now].
 // Until a reading has been heard it is of no clock, and any leader refuses it.
 func (c *Clock) Before(deadline time.Duration) *freshetv1.ClockReading {
+	expires, _ := c.span(Life{Deadline: deadline})
+	return expires
+}
+
+// leastAt returns milliseconds that the leader's clock has reached by a time on [Now], which may be before the last reading.
+func (c *Clock) leastAt(t time.Duration) uint64 {
+	if t >= c.heardAt {
+		return c.reading.GetMilliseconds() + uint64(slowestClock*float64((t-c.heardAt).Milliseconds()))
+	}
+	before := uint64(float64((c.heardAt-t).Milliseconds()+1)/slowestClock) + 1
+	return c.reading.GetMilliseconds() - min(before, c.reading.GetMilliseconds())
+}
+
+// span returns the expires and the lifetime_ms of a request, both from one reading.
+func (c *Clock) span(life Life) (expires *freshetv1.ClockReading, lifetimeMs uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	elapsed := max(deadline-c.heardAt, 0)
-	return &freshetv1.ClockReading{
-		Clock:        c.reading.GetClock(),
-		Milliseconds: c.reading.GetMilliseconds() + uint64(slowestClock*float64(elapsed.Milliseconds())),
+	expires = &freshetv1.ClockReading{Clock: c.reading.GetClock(), Milliseconds: c.leastAt(max(life.Deadline, c.heardAt))}
+	if life.Sent != nil {
+		lifetimeMs = max(expires.Milliseconds-c.leastAt(min(*life.Sent, life.Deadline)), 1)
 	}
+	return expires, lifetimeMs
 }
 
 // Lifetime returns the lifetime_ms of a request whose expiry is from [Clock.Before], and which is sent so long before the deadline.

@@ -30,8 +30,8 @@ func VersionsChecksum(versions []uint64) uint64 { return hashWords(versions) }
 // PlaceVersions copies the versions in a leader's answer to p into those of the whole batch, and only then checks the answer.
 // After an error p's rows have no versions.
 func (p Part) PlaceVersions(versions []uint64, answer *freshetv1.PublishToGroupResponse) error {
-	isNoWrite := func(position uint32) bool { return uint64(position) >= uint64(len(p.IDs)) }
-	if len(answer.Unchanged) != len(answer.UnchangedVersions) || slices.ContainsFunc(answer.Unchanged, isNoWrite) {
+	isNoRow := func(position uint32) bool { return uint64(position) >= uint64(len(p.Rows)) }
+	if len(answer.Unchanged) != len(answer.UnchangedVersions) || slices.ContainsFunc(answer.Unchanged, isNoRow) {
 		return errors.New("the origin's answer does not fit the rows that were sent")
 	}
 	for _, place := range p.Rows {

@@ -15,6 +15,8 @@ type Publish struct {
 	Writer, Keys, Importance, Values []byte
 	// Rows is Keys, Importance and Values together, which is what the fingerprint covers.
 	Rows []byte
+	// YieldsAbove, unless zero, has the publish leave alone the rows that other writers have given a higher version.
+	YieldsAbove row.Version
 }
 
 // Has reports whether the publish has a flag.
@@ -35,6 +37,9 @@ func Parse(entry []byte) (p Publish, err error) {
 	if p.Kind == KindFlaggedPublish && len(body) > 0 {
 		p.Kind, p.Flags, body = KindPublish, Flags(body[len(body)-1]), body[:len(body)-1]
 	}
+	if p.Has(yields) && len(body) >= 8 {
+		p.YieldsAbove, body = row.Version(binary.LittleEndian.Uint64(body[len(body)-8:])), body[:len(body)-8]
+	}
 	p.Head, err = decodeHead(body)
 	if err != nil {
 		return p, err
@@ -49,7 +54,7 @@ func Parse(entry []byte) (p Publish, err error) {
 	p.Keys, p.Importance, p.Values = body[:keyBytes], body[keyBytes:][:importanceBytes], body[keyBytes+importanceBytes:]
 	isLayer := p.Table.Dense() && p.Writes == 1 && len(p.Values) > 0 && len(p.Values) <= row.MaxDenseBytes
 	areRows := (!p.Table.Dense() || p.Writes == 0) && len(p.Values) == int(p.Writes)*p.Table.Width()
-	if keyBytes > 0 && !p.Table.Valid() || !isLayer && !areRows {
+	if p.YieldsAbove != 0 && p.WriterBytes == 0 || keyBytes > 0 && !p.Table.Valid() || !isLayer && !areRows {
 		return p, ErrMalformed
 	}
 	return p, nil

@@ -22,6 +22,9 @@ func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version) (e
 	for at, held := range l.copies {
 		l.keepingDigest(at, func() {
 			damaged := l.withCopy(at, func() {
+				if p.YieldsAbove != 0 {
+					l.removeYielded(at, l.writers.byName[string(p.Writer)], p.YieldsAbove, version)
+				}
 				if p.Has(entry.SkipUnchanged) {
 					l.removeUnchanged(at, version, renewUpTo)
 				}
@@ -29,7 +32,7 @@ func (l *Ledger) writeRows(now time.Duration, p publish, version row.Version) (e
 				held.SetUndoLog(l.undo)
 				held.CommitLocked(now, version, l.writes[at])
 			})
-			if damaged && p.Has(entry.SkipUnchanged) {
+			if damaged && (p.Has(entry.SkipUnchanged) || p.YieldsAbove != 0) {
 				err = errAnswerInDoubt
 			}
 		})

@@ -91,7 +91,7 @@ func (l *Ledger) commit(now time.Duration, data []byte, by author) (version row.
 		return 0, err
 	}
 	if isRetry := version != next; isRetry {
-		return version, l.answerRetry(version)
+		return version, l.answerRetry(p, version)
 	}
 	if p.by == byExpiry {
 		l.removeUnexpired(p.Table)

@@ -18,11 +18,11 @@ import (
 // The other is a row's first after an override, or after a restart, which may have been on a backup. The rows that the group went on without
 // may yet come back, and only its version can show them that the row has been published since.
 
-// Unchanged lists the writes of a publish that left their rows as they were.
+// Unchanged lists the changes of a publish that left their rows as they were.
 type Unchanged struct {
-	// Positions are among the publish's writes, in no particular order.
+	// Positions are among the publish's writes and then its deletes, in no particular order.
 	Positions []uint32
-	// Versions has the version that each of those rows keeps.
+	// Versions has the version that each of those rows keeps, or the YieldsAbove of one that was yielded.
 	Versions []uint64
 }
 
@@ -48,9 +48,17 @@ func (l *Ledger) renewUpTo(p publish) row.Version {
 //
 // It does so whatever the retry's flags, since the table's precision may have changed.
 // And the original may have come before the last marker of expiry or the last restart, so a retry renews nothing.
-func (l *Ledger) answerRetry(version row.Version) (err error) {
+func (l *Ledger) answerRetry(p publish, version row.Version) (err error) {
+	by := l.writers.byName[string(p.Writer)]
+	yieldedAbove := by.yieldOf(p.Sequence)
 	for at := range l.copies {
-		if damaged := l.withCopy(at, func() { l.removeUnchanged(at, version, l.changes.Rewritten) }); damaged {
+		damaged := l.withCopy(at, func() {
+			if yieldedAbove != 0 {
+				l.removeYielded(at, by, yieldedAbove, version)
+			}
+			l.removeUnchanged(at, version, l.changes.Rewritten)
+		})
+		if damaged {
 			err = errAnswerInDoubt
 		}
 	}

@@ -45,6 +45,8 @@ type writer struct {
 	Active row.Version
 	// Recent holds its last publishes in this epoch, by rising sequence.
 	Recent []receipt
+	// Yields has those of them that yielded rows; see yield.go.
+	Yields []yield `json:",omitempty"`
 	// Overridden says that an override has ended this epoch.
 	Overridden bool `json:",omitempty"`
 
@@ -61,6 +63,9 @@ func (w *writer) checksum() uint64 {
 	record := make([]byte, 0, 64)
 	for _, word := range [...]uint64{w.Epoch, uint64(w.Active), xxh3.Hash(w.Name), xxh3.Hash(receipts)} {
 		record = binary.LittleEndian.AppendUint64(record, word)
+	}
+	for _, y := range w.Yields {
+		record = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(record, y.Sequence), uint64(y.Above))
 	}
 	return xxh3.Hash(strconv.AppendBool(record, w.Overridden))
 }
@@ -186,8 +191,11 @@ func (ws *writers) admit(p publish, version row.Version) (row.Version, error) {
 	case p.Has(entry.ExactAfter) && w.hasSkipped(p.After):
 		return 0, fmt.Errorf("after: %w: sequence %d was not published, and a later one was: send this one without `after`", ErrEarly, p.After)
 	}
+	if err := w.checkKnowsOwnRows(p); err != nil {
+		return 0, err
+	}
 	recent := append(w.Recent[max(0, len(w.Recent)+1-remembered):], receipt{p.Sequence, p.Fingerprint, version})
-	ws.remember(&writer{Name: w.Name, Epoch: w.Epoch, Active: version, Recent: recent})
+	ws.remember(&writer{Name: w.Name, Epoch: w.Epoch, Active: version, Recent: recent, Yields: w.yieldsAfter(p, recent)})
 	return version, nil
 }
 

@@ -302,7 +302,9 @@ class Lane:
             elif call and call.stream.stalled:  # Another lane found that, on a path that is slow for all.
                 self._stall_timeout = max(self._stall_timeout, 2 * (now - self._owed_since))
             overloaded = error is not None and error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
-            self._retry_at = now + self._backoff.pause(now, overloaded=overloaded)
+            # A leader has waited for its log before it says this, and expects the part again at once.
+            overtaken = error is not None and (error.details() or "").startswith("overtaken:")
+            self._retry_at = now if overtaken else now + self._backoff.pause(now, overloaded=overloaded)
             self.call = None
             self._sent = 0
             self._owed_since = math.inf

@@ -58,14 +58,16 @@ class Rows(_message.Message):
     def __init__(self, table: _Optional[str] = ..., ids: _Optional[_Iterable[int]] = ..., values: _Optional[bytes] = ..., deletes: _Optional[_Iterable[int]] = ..., importance: _Optional[_Iterable[float]] = ..., bulk: bool = ..., checksum: _Optional[int] = ..., paced: bool = ..., rollback: bool = ..., names_release: bool = ...) -> None: ...
 
 class PublishRequest(_message.Message):
-    __slots__ = ("rows", "stamp", "expires")
+    __slots__ = ("rows", "stamp", "expires", "lifetime_ms")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     STAMP_FIELD_NUMBER: _ClassVar[int]
     EXPIRES_FIELD_NUMBER: _ClassVar[int]
+    LIFETIME_MS_FIELD_NUMBER: _ClassVar[int]
     rows: Rows
     stamp: Stamp
     expires: ClockReading
-    def __init__(self, rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ...) -> None: ...
+    lifetime_ms: int
+    def __init__(self, rows: _Optional[_Union[Rows, _Mapping]] = ..., stamp: _Optional[_Union[Stamp, _Mapping]] = ..., expires: _Optional[_Union[ClockReading, _Mapping]] = ..., lifetime_ms: _Optional[int] = ...) -> None: ...
 
 class PublishResponse(_message.Message):
     __slots__ = ("versions", "checksum", "now")

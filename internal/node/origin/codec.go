@@ -1,4 +1,4 @@
-package intake
+package origin
 
 import (
 	"fmt"
@@ -26,7 +26,7 @@ var (
 // codec is Protocol Buffers, except that it counts the messages inside a large one before it decodes them.
 type codec struct{ encoding.CodecV2 }
 
-func WithCodec() grpc.ServerOption {
+func withCodec() grpc.ServerOption {
 	return grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(protocodec.Name)})
 }
 

@@ -1,0 +1,37 @@
+package intake
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/partition"
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/batch"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
+	"github.com/larkfeed/freshet/internal/publishing/group"
+)
+
+func TestARequestThatAnEarlierTermMayHaveOvertakenIsRefused(t *testing.T) {
+	shape := partition.Shape{Partitions: 1, Groups: 1}
+	s := New(nil, nil, nil, shape, nil)
+	rows := batch.Batch{Table: row.NewTable("items", row.FP32, 1), Deletes: []uint64{1}}
+	data, err := entry.EncodePublish(time.Now(), entry.Stamp{Writer: "slow", Epoch: 1, Sequence: 1}, rows, shape, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const sent = time.Hour
+	p := proposal{entry: group.WithChecksum(data), expires: readingAt(sent + time.Minute), lifetimeMs: 60_000}
+	s.FollowTerms(sent, map[uint32]uint64{0: 1})
+	if err := errors.Join(s.judge(sent, s.gates[0].tenure.Load(), &p), s.checkStillInTime(sent, p)); err != nil {
+		t.Fatal(err)
+	}
+	now := sent + time.Millisecond
+	s.FollowTerms(now, map[uint32]uint64{0: 2})
+	if s.checkStillInTime(now, p) == nil {
+		t.Error("it joins the log on the verdict of an earlier term")
+	}
+	if err := s.judge(now, s.gates[0].tenure.Load(), &p); !errors.Is(err, errExpired) {
+		t.Errorf("a request from before the leader's term got %v", err)
+	}
+}

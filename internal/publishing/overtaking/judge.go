@@ -1,0 +1,215 @@
+// Package overtaking keeps the last requests of a killed trainer off the rows that other writers have published since.
+//
+// A trainer that is killed cannot wait for its requests to expire, and only a successor with the same name fences it.
+// Nor can a leader know that it is dead. So the rule is the same for all: no request lands over a row that
+// another writer has published since the request was sent. Such a request has been *overtaken*.
+//
+// The leader knows only a time before which a request was not sent. A write just after that time may really have been acknowledged
+// before the request began, and must then be replaced. So the leader cannot simply leave the row out. It takes two steps:
+//
+//  1. It refuses the request, once the log has issued a version for that refusal.
+//  2. A trainer that is alive sends the request again. That copy lands, but *yields* each row that others have written
+//     above the refusal's version. The request had begun by then and was not acknowledged, so it may be ordered before those writes.
+//
+// So a slow trainer that shares a hot row with a fast one gets through with its second copy, and needs no excuse.
+// A row that another writer has deleted since the refusal causes another refusal, because members drop tombstones at different times.
+//
+// A writer that reads a table may leave alone the rows that it agrees with, as an import does. So an opening that is followed by a read
+// overtakes every earlier request for that table. Later readers wait for the second copy, so that they cannot starve it.
+//
+// All times are on the leader's clock. journal/late-writes.md has the designs that lost.
+package overtaking
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larkfeed/freshet/internal/model/row"
+	"github.com/larkfeed/freshet/internal/publishing/entry"
+)
+
+const (
+	// Undated is the time of sending of a request that does not give one. It overtakes others, and is never refused.
+	Undated time.Duration = -1
+
+	// keepWritesFor is the clients' usual expiry. A request that is slower is overtaken by any other writer of its table, which costs it one refusal.
+	keepWritesFor = 10 * time.Second
+	// keepDeletesFor is longer, since a forgotten delete would refuse the second copy too.
+	keepDeletesFor = 5 * time.Minute
+	// leastPatience is how long a second copy is expected, beside twice the time that the first one took.
+	leastPatience = 3 * time.Second
+)
+
+// Judge is what a group's leader knows of the requests of one term. Its calls must take turns, and requests must
+// join the log in the order in which it has admitted them. It must not be given a request that was sent before the term.
+type Judge struct {
+	writes, deletes recentRows
+	// openings is of all writers. openingsBeforeRead has what that was at each table's last read.
+	openings           lastWriters
+	openingsBeforeRead map[row.Table]lastWriters
+	refusals           map[requestName]*refusal
+	// rewriteUntil is, for each table, when the last second copy that may yield stops being expected.
+	rewriteUntil map[row.Table]time.Duration
+	// awaited has the requests that may land although they were sent before an opening.
+	awaited []Awaited
+}
+
+// NewJudge returns the judge for a term that has just begun.
+func NewJudge() *Judge {
+	return &Judge{
+		writes: recentRows{keepFor: keepWritesFor}, deletes: recentRows{keepFor: keepDeletesFor},
+		openingsBeforeRead: map[row.Table]lastWriters{}, refusals: map[requestName]*refusal{}, rewriteUntil: map[row.Table]time.Duration{},
+	}
+}
+
+type requestName struct {
+	writer                writerInEpoch
+	sequence, fingerprint uint64
+}
+
+// refusal is the last one of a request. It holds for the copies that are sent after at, and arrive before until.
+type refusal struct {
+	at, until time.Duration
+	// version is the one that the log has issued for it, or zero until then.
+	version atomic.Uint64
+	// forRows says that the second copy may yield rows.
+	forRows bool
+	// excuse, unless nil, lets one copy land behind an opening and a read. It is the Done of an Awaited.
+	excuse chan struct{}
+}
+
+// Awaited is a request that a read must not get ahead of.
+type Awaited struct {
+	// Done is closed once the request has been answered. If Until passes first, it can no longer land.
+	Done  <-chan struct{}
+	Until time.Duration
+
+	table row.Table
+	sent  time.Duration
+}
+
+// Verdict says what to do with a request. Its zero value lets it join the log as it is.
+type Verdict struct {
+	// Overtaken has an entry that only takes a version join the log in the request's place. The request is refused once that is answered.
+	Overtaken bool
+	// YieldAbove, unless zero, has the request leave alone the rows that other writers have given a higher version.
+	YieldAbove row.Version
+	// Rewrite has the request give new versions even to rows that have its bytes already. Otherwise a second copy could not see that they were written.
+	Rewrite bool
+	// Answered, unless nil, must be called once with the entry's version, or with zero if it failed. Any goroutine may call it, at any time.
+	Answered func(row.Version)
+}
+
+// request is a publish that is being judged.
+type request struct {
+	entry.Publish
+	writer writerInEpoch
+	// sent is the earliest time at which it may have been sent.
+	sent time.Duration
+}
+
+// Admit judges a publish or an opening.
+func (j *Judge) Admit(now time.Duration, p entry.Publish, sent time.Duration) (verdict Verdict) {
+	now = now.Truncate(time.Millisecond) // as in the readings from which clients count
+	r := request{Publish: p, writer: writerInEpoch{string(p.Writer), p.Epoch}, sent: min(sent, now)}
+	if p.Kind == entry.KindOpen && len(p.Writer) > 0 {
+		j.openings = j.openings.followedBy(r.writer, now)
+	}
+	if p.Len() == 0 {
+		return verdict
+	}
+	if sent != Undated {
+		if verdict = j.judge(now, r); verdict.Overtaken {
+			return verdict
+		}
+	}
+	verdict.Rewrite = p.Has(entry.SkipUnchanged) && now <= j.rewriteUntil[p.Table]
+	j.writes.add(now, r, 0, int(p.Writes))
+	j.deletes.add(now, r, int(p.Writes), p.Len())
+	return verdict
+}
+
+func (j *Judge) judge(now time.Duration, r request) (verdict Verdict) {
+	earlier := j.refusals[requestName{r.writer, r.Sequence, r.Fingerprint}]
+	isSecondCopy := earlier != nil && r.sent >= earlier.at && now < earlier.until && earlier.version.Load() != 0
+	byRead := j.openingsBeforeRead[r.Table].overtook(r) && (!isSecondCopy || earlier.excuse == nil)
+	byDeletes := j.deletes.overtook(r, int(r.Writes)) // two deletes of a row have one effect in either order
+	byWrites := j.writes.overtook(r, r.Len())
+	mayYield := isSecondCopy && earlier.forRows
+	if byRead || byDeletes || byWrites && !mayYield {
+		return j.refuse(now, r, earlier, byDeletes || byWrites)
+	}
+	if byWrites {
+		verdict.YieldAbove = row.Version(earlier.version.Load())
+	}
+	var answered chan struct{}
+	if isSecondCopy && earlier.excuse != nil {
+		answered, earlier.excuse = earlier.excuse, nil
+	} else if j.openings.overtook(r) {
+		answered = make(chan struct{})
+	} else {
+		return verdict
+	}
+	j.awaited = append(j.awaited, Awaited{Done: answered, Until: forever, table: r.Table, sent: r.sent})
+	verdict.Answered = func(row.Version) { close(answered) }
+	return verdict
+}
+
+const forever = time.Duration(1<<63 - 1)
+
+func (j *Judge) refuse(now time.Duration, r request, earlier *refusal, forRows bool) Verdict {
+	if earlier != nil && r.sent < earlier.at && now < earlier.until {
+		// It may have been sent after the refusal, since its time is only a lower bound. A new refusal could then do the same to every copy.
+		return Verdict{Overtaken: true, Answered: func(row.Version) {}}
+	}
+	took := now - r.sent
+	next := &refusal{at: now, forRows: forRows}
+	if earlier != nil {
+		took = max(took, now-earlier.at) // so a path or a log that is slower than we thought gets through in the end
+		next.forRows = forRows || earlier.forRows
+		if earlier.excuse != nil {
+			close(earlier.excuse)
+		}
+	}
+	next.until = now + leastPatience + 2*took
+	if next.forRows {
+		j.rewriteUntil[r.Table] = max(j.rewriteUntil[r.Table], next.until)
+	}
+	if j.openingsBeforeRead[r.Table].overtook(r) {
+		next.excuse = make(chan struct{})
+		j.awaited = append(j.awaited, Awaited{Done: next.excuse, Until: next.until, table: r.Table, sent: now})
+	}
+	j.refusals[requestName{r.writer, r.Sequence, r.Fingerprint}] = next
+	return Verdict{Overtaken: true, Answered: func(version row.Version) { next.version.Store(uint64(version)) }}
+}
+
+// BeginRead notes that a table's rows are about to be read. Once the result has been waited for,
+// every request from before the last opening has either been applied or will be refused.
+func (j *Judge) BeginRead(now time.Duration, table row.Table) (awaited []Awaited) {
+	j.openingsBeforeRead[table] = j.openings
+	for _, a := range j.awaited {
+		if a.table == table && a.sent <= j.openings.at && now <= a.Until {
+			awaited = append(awaited, a)
+		}
+	}
+	return awaited
+}
+
+// Forget lets go of what no request can need any more. Call it now and then.
+func (j *Judge) Forget(now time.Duration) {
+	j.writes.forget(now)
+	j.deletes.forget(now)
+	// A refusal outlives its time, so that the next one of its request can learn how long a copy really takes.
+	maps.DeleteFunc(j.refusals, func(_ requestName, r *refusal) bool { return now > r.until+2*(r.until-r.at) })
+	maps.DeleteFunc(j.rewriteUntil, func(_ row.Table, until time.Duration) bool { return now > until })
+	j.awaited = slices.DeleteFunc(j.awaited, func(a Awaited) bool {
+		select {
+		case <-a.Done:
+			return true
+		default:
+			return now > a.Until
+		}
+	})
+}
