@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +15,6 @@ import (
 	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/network/trust"
 	"github.com/larkfeed/freshet/internal/tool/local"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // resume is the operator's word that the origin is on its newest disks. Many tests give it falsely, to show what still holds then.
@@ -78,6 +80,7 @@ func TestRelaysOnEmptyFoldersAreNoWitnessesThoughTheLogHasNeverSeenThem(t *testi
 	c.startAll(c.Processes()...)
 	c.awaitStatus("empty or damaged folders of europe-relay-1, europe-relay-2")
 	c.resume()
+	c.followResume(trainer)
 	c.publishUsers(trainer, 2, hundredUsers(1000), nil)
 	c.awaitEqual(trainer)
 }
@@ -88,9 +91,9 @@ func TestABackupFromBeforeTheFirstPublishDoesNotPassForANewCluster(t *testing.T)
 	c := start(t, plan)
 	for _, relay := range c.Relays["europe"] {
 		c.await(func() error {
-			entry := fmt.Sprintf(`{"Relay":%q,"From":{"State":1},"To":1,"Sealed":true}`, relay.Name)
-			if holders := c.originsWithBytesOnDisk([]byte(entry)); len(holders) < len(c.Origins) {
-				return fmt.Errorf("only %v have logged that %s has a seal", holders, relay.Name)
+			seals, _ := os.ReadFile(filepath.Join(relay.Data, "seals"))
+			if saved := bytes.Count(seals, []byte(`"Direct"`)); saved < 3 {
+				return fmt.Errorf("%s has saved the seals of %d groups", relay.Name, saved)
 			}
 			return nil
 		})
@@ -123,9 +126,6 @@ func TestARunningHostThatIsAheadStopsPublishesAfterAResume(t *testing.T) {
 }
 
 func TestNoHostGoesBackwardAfterAResumeOnABackup(t *testing.T) {
-	if knownbug.StillFails(t, "rows at lower versions") {
-		return
-	}
 	c := start(t, smallest())
 	trainer, host, ids := newTrainer(c.publisher("trainer")), c.Hosts[0], hundredUsers(0)
 	c.publishUsers(trainer, 1, ids, nil)

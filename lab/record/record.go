@@ -42,6 +42,7 @@ type Record struct {
 	// A row is number row/len(stripes) of stripes[row%len(stripes)], which spreads the hot ones.
 	stripes []stripe
 	horizon atomic.Int64
+	resumes atomic.Uint64
 	// sample is nil if all rows are judged. Otherwise the stripes have only its rows, under its numbers.
 	sample *sample
 }
@@ -192,5 +193,5 @@ func (r *Record) Exists(row int) bool {
 // row. Absence has many true versions, so its version is left to Check.
 func (r *Record) IsLast(row int, version uint64, value []byte) bool {
 	lastVersion, lastHash := r.lastOf(row)
-	return lastHash == hash(value) && (value == nil || r.options.Unversioned || lastVersion == version)
+	return lastHash == hash(value) && (value == nil || r.options.Unversioned || lastVersion == version || r.isRaised(lastVersion, version))
 }
