@@ -17,12 +17,6 @@ func (o *Origin) CreateRelease(ctx context.Context, request *freshetv1.CreateRel
 	return callReleases(ctx, o, freshetv1.ReleaseServiceClient.CreateRelease, request)
 }
 
-// RecordLoad says that an import begins, or has finished. In between, its releases are neither completed nor promoted.
-func (o *Origin) RecordLoad(ctx context.Context, request *freshetv1.RecordLoadRequest) error {
-	_, err := callReleases(ctx, o, freshetv1.ReleaseServiceClient.RecordLoad, request)
-	return err
-}
-
 // CompleteRelease says that all of a release's rows have been published.
 func (o *Origin) CompleteRelease(ctx context.Context, request *freshetv1.CompleteReleaseRequest) error {
 	_, err := callReleases(ctx, o, freshetv1.ReleaseServiceClient.CompleteRelease, request)
@@ -62,10 +56,6 @@ func (o *Origin) ConfirmedReleases(ctx context.Context) ([]*freshetv1.Release, e
 func callReleases[Request, Response any](
 	ctx context.Context, o *Origin,
 	call func(freshetv1.ReleaseServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
-) (response *Response, err error) {
-	err = o.leaders.Do(ctx, 0, func(ctx context.Context, leader *grpc.ClientConn) (err error) {
-		response, err = call(freshetv1.NewReleaseServiceClient(leader), ctx, request)
-		return err
-	})
-	return response, err
+) (*Response, error) {
+	return leader.AskReleases(ctx, o.leaders, 0, call, request)
 }

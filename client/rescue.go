@@ -46,7 +46,7 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 			Table: request.Table, Group: uint32(part.Group), Ids: part.IDs, Values: part.Values, Deletes: part.Deletes,
 			Terms: request.Terms, Highest: request.Highest, Doubtful: request.Doubtful, DryRun: request.DryRun,
 			SalvageId: request.SalvageId, Guessed: request.Guessed, Restamped: request.Restamped, DeleteUnknown: request.DeleteUnknown,
-			Frontier: request.Frontier, OtherCluster: request.OtherCluster,
+			Frontier: request.Frontier, OtherCluster: request.OtherCluster, TakeUnproven: request.TakeUnproven,
 		}
 		for _, i := range part.Rows {
 			some.Versions = append(some.Versions, request.Versions[i])
@@ -69,22 +69,37 @@ func (o *Origin) Rescue(ctx context.Context, request *freshetv1.RescueRequest) (
 		total.Superseded += counts.Superseded
 		total.Doubtful += counts.Doubtful
 		total.Conflicting += counts.Conflicting
+		total.Unproven += counts.Unproven
 		total.Unknown += counts.Unknown
 		total.WithholdsRows = total.WithholdsRows || counts.WithholdsRows
 	}
 	return total, nil
 }
 
+// NoteComparison is for a writer that reads the origin's rows, and leaves alone those that it finds right.
+// A later salvage then replaces no row of these tables merely because its version is old. It is safe to repeat.
+func (o *Origin) NoteComparison(ctx context.Context, tables []string) error {
+	var calls errgroup.Group
+	for group := range o.shape.Groups {
+		calls.Go(func() error {
+			request := &freshetv1.NoteComparisonRequest{Group: uint32(group), Tables: tables}
+			_, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.NoteComparison, request)
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
 // Reopen ends a rescue: the groups that an override has closed open writers and feed the regions again.
 // It returns those groups, even with an error. Each group needs a leader and a second member. It is safe to repeat.
-// A complete release of which the origin may lack rows goes back to loading. Unless forced, Reopen refuses instead
-// if that release is live, or if no salvage of it has been imported.
+// A table of which the origin may lack rows loses its receipt. If hosts must then refuse it, Reopen fails unless it is forced,
+// or the table's release is live nowhere and a salvage of it has been imported.
 func (o *Origin) Reopen(ctx context.Context, force bool) (reopened []int, _ error) {
 	answers := make([]*freshetv1.ReopenResponse, o.shape.Groups)
 	var calls errgroup.Group
 	for group := range answers {
 		calls.Go(func() (err error) {
-			answers[group], err = o.reopenGroup(ctx, group, force)
+			answers[group], err = leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group), Force: force})
 			if status.Code(err) == codes.FailedPrecondition {
 				return fmt.Errorf("group %d is still closed: %w", group, err)
 			}
@@ -101,16 +116,4 @@ func (o *Origin) Reopen(ctx context.Context, force bool) (reopened []int, _ erro
 		}
 	}
 	return reopened, err
-}
-
-func (o *Origin) reopenGroup(ctx context.Context, group int, force bool) (*freshetv1.ReopenResponse, error) {
-	for {
-		answer, err := leader.Ask(ctx, o.leaders, group, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{Group: uint32(group), Force: force})
-		if len(answer.GetUnproved()) == 0 {
-			return answer, err
-		}
-		if _, err := leader.Ask(ctx, o.leaders, 0, freshetv1.TableServiceClient.Reopen, &freshetv1.ReopenRequest{VoidReleases: answer.Unproved}); err != nil {
-			return nil, err
-		}
-	}
 }

@@ -24,6 +24,9 @@ const (
 	yields
 )
 
+// Provisional has the next write of each row so far take a version, even if its bytes stay. Every new rescue has it.
+const Provisional Flags = 1 << 7
+
 // WithFlags adds flags to an entry that EncodePublish made, and may reuse its memory.
 func WithFlags(entry []byte, flags Flags) []byte {
 	entry[0] = KindFlaggedPublish
@@ -37,7 +40,7 @@ const afterAt = 1 + 3*8
 // only if the group has written no row after the version judgedAt. It may reuse the entry's memory.
 func AsRescue(entry []byte, judgedAt row.Version) []byte {
 	binary.LittleEndian.PutUint64(entry[afterAt:], uint64(judgedAt))
-	return WithFlags(entry, Bulk|Rescue)
+	return WithFlags(entry, Bulk|Rescue|Provisional)
 }
 
 // Amend returns room empty bytes, and then a copy of a publish without some of its flags. Unless yieldAbove is zero, the copy has it as its YieldsAbove.

@@ -6,6 +6,8 @@ package ledger
 
 import (
 	"encoding/json"
+	"maps"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,7 +25,7 @@ func (c changes) afterRoundBegins(last row.Version) changes {
 
 // digest covers what clocksDigest leaves out.
 func (c changes) digest() uint64 {
-	neverGuessed, _ := json.Marshal([]any{c.Survived.Salvaged, c.Salvages.Imported, c.Fillings}) // they have only strings and numbers
+	neverGuessed, _ := json.Marshal([]any{c.Salvages.Imported, c.Trainers}) // they have only strings and numbers
 	sum := history.Sum(xxh3.Hash(neverGuessed)).With(uint64(c.ComparedFrom), 0)
 	add := func(version row.Version, beside uint64) {
 		if version >= c.ComparedFrom {
@@ -32,13 +34,19 @@ func (c changes) digest() uint64 {
 	}
 	for place, version := range []row.Version{
 		c.Written, c.Deleted, c.WrittenBeforeOverride, c.DeletedBeforeOverride, c.ReopenedAt,
-		c.Use.ByOthers, c.Use.ByOtherSalvages, c.Survived.Logged, c.Salvages.DeletedByOthers,
+		c.Use.ByOthers, c.Use.ByOtherSalvages, c.Salvages.DeletedByOthers,
 	} {
 		add(version, uint64(place))
 	}
 	add(c.Use.BySalvage, c.Use.SalvageID)
 	for _, span := range c.Salvages.Spans {
 		add(span.Last, 0) // where it begins may depend on a span that only some members have
+	}
+	if c.Salvages.Provisional != 0 {
+		add(c.Salvages.Provisional, 0)
+	}
+	for _, table := range slices.Sorted(maps.Keys(c.Salvages.Compared)) {
+		add(c.Salvages.Compared[table], uint64(table))
 	}
 	return uint64(sum)
 }

@@ -2,18 +2,14 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/larkfeed/freshet/internal/model/catalog"
 	"github.com/larkfeed/freshet/internal/model/history"
-	"github.com/larkfeed/freshet/internal/model/partition"
 	"github.com/larkfeed/freshet/internal/model/row"
 	"github.com/larkfeed/freshet/internal/publishing/entry"
-	"github.com/larkfeed/freshet/knownbug"
 )
 
 // forked is a group that had rows 1 and 2 at noon. A lost history went on from there, in a term of its own.
@@ -125,62 +121,76 @@ func TestATrainersNewRowIsNotTakenForAnotherSalvages(t *testing.T) {
 	}
 }
 
-func TestAMergeAddsARowThoughTheGroupHasForgottenTheDeleteOfAnother(t *testing.T) {
-	if knownbug.StillFails(t, "row 3 is judged") {
-		return
+func (f forked) expectVerdicts(salvaged row.Row, from Salvage, merge, rebase Verdict) {
+	f.t.Helper()
+	f.reload()
+	got, ok := f.View().Judge(table, []row.Row{salvaged}, from)
+	if !ok || got[0].Relation != Mergeable && got[0].Relation != Conflicting || got[0].Merge != merge || got[0].Rebase != rebase {
+		f.t.Errorf("row %d is judged %+v, want %v for a merge and %v for a rebase", table.ID(salvaged.Key), got, merge, rebase)
 	}
+}
+
+// Row 1 was deleted, and row 3 never was there. Once the tombstone is gone, the group is the same as if it were the other way round.
+func TestNoRowThatTheGroupLacksIsDecidedOnceItHasForgottenADelete(t *testing.T) {
 	f := newForked(t)
 	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
 	f.mustApply(changeOfRow(afterTheLoss, 1, 0))
+	f.expectVerdicts(f.writtenAt(1, 1), f.salvageUpTo(1), Keep, Keep)
+	f.expectVerdicts(f.writtenAt(3, 1), f.salvageUpTo(1), Take, Take)
 	for _, held := range f.copies {
 		held.Partition.DropTombstones(held.Partition.Rows.Table(table), row.Range{}, f.version)
 		held.Partition.Rows.RaiseHorizon(f.version) // as deletes in the other partitions would
 	}
-	f.expectJudged(f.writtenAt(3, 1), f.salvageUpTo(1), Mergeable, false)
+	f.expectVerdicts(f.writtenAt(1, 1), f.salvageUpTo(1), Unproven, Unproven)
+	f.expectVerdicts(f.writtenAt(3, 1), f.salvageUpTo(1), Unproven, Unproven)
+	f.expectVerdicts(f.writtenAt(2, 1), f.salvageUpTo(1), Take, Take)
 }
 
-func TestALogProvesNoVersionThatItSkippedAtARestart(t *testing.T) {
+func TestOnlyAWritersOwnVersionDecidesARowOfATableThatWasComparedSinceTheFork(t *testing.T) {
+	const untouched, salvaged, trained, absent = 1, 2, 3, 4
 	f := newForked(t)
-	backedUp := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{}))
-	f.mustApply(TermEntry(TermID(8, true)), nil)
-	resumed := f.mustApply(entry.EncodeOpen(afterTheLoss, entry.Stamp{}))
+	f.fork = f.mustApply(ComparisonEntry(noon, []row.Table{table}), nil) // which the lost history had too
+	f.lost = f.history.Begin(history.Term{ID: 5, After: f.fork})
+	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
+	f.rescue(f.salvageUpTo(1), salvaged, 2)
+	f.mustApply(changeOfRow(afterTheLoss, trained, 2))
+	expect := func(unlessCompared Verdict) {
+		t.Helper()
+		f.expectVerdicts(f.writtenAt(untouched, 2), f.salvageUpTo(2), unlessCompared, unlessCompared)
+		f.expectVerdicts(f.writtenAt(absent, 2), f.salvageUpTo(2), unlessCompared, unlessCompared)
+		f.expectVerdicts(f.writtenAt(salvaged, 2), f.salvageUpTo(2), Keep, unlessCompared)
+		f.expectVerdicts(f.writtenAt(trained, 2), f.salvageUpTo(2), Keep, Keep)
+	}
+	expect(Take)
+	f.mustApply(ComparisonEntry(afterTheLoss, []row.Table{table}), nil)
+	expect(Unproven)
+}
+
+func TestAFencedWritersComparisonPutsNoSalvageInDoubt(t *testing.T) {
+	f := newForked(t)
 	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
+	if _, err := f.Apply(0, ComparisonEntry(afterTheLoss, []row.Table{table})); !errors.Is(err, ErrClosed) {
+		t.Errorf("the closed group answered %v", err)
+	}
+	f.expectJudged(f.writtenAt(1, 1), f.salvageUpTo(1), Lost, false)
+}
+
+func TestARebaseSparesASalvagedRowThatATrainerGaveItsOwnBytes(t *testing.T) {
+	f := newForked(t)
+	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
+	f.rescue(f.salvageUpTo(1), 1, 2)
 	f.reload()
-	for version, want := range map[row.Version]Survival{backedUp: Whole, f.lostAt(1): Unsalvaged, resumed: Whole} {
-		if got := f.SurvivalOf(table, version); got != want {
-			t.Errorf("version %d: got %v, want %v", version, got, want)
-		}
-	}
+	same, err := changeOfRow(afterTheLoss, 1, 2)
+	f.mustApply(entry.WithFlags(same, entry.SkipUnchanged), err)
+	f.expectVerdicts(f.writtenAt(1, 2), f.salvageUpTo(2), Keep, Keep)
 }
 
-func TestASalvageThatAResumedLogHasFedProvesNoLostCompletion(t *testing.T) {
+func TestARowOfATermsOtherFutureIsNotTakenForAnOldOne(t *testing.T) {
 	f := newForked(t)
-	f.mustApply(TermEntry(TermID(8, true)), nil)
-	resumed := f.mustApply(changeOfRow(afterTheLoss, 1, 2))
-	fed := Salvage{ID: 1, Position: f.history.At(resumed)}
-	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
-	expectAfter := func(from Salvage, want Survival) {
-		f.mustApply(SalvagedEntry(afterTheLoss, from, table, from.Position.Highest), nil)
-		if f.reload(); f.SurvivalOf(table, f.lostAt(1)) != want {
-			t.Errorf("after salvage %d: got %v, want %v", from.ID, f.SurvivalOf(table, f.lostAt(1)), want)
-		}
-	}
-	expectAfter(fed, PartlySalvaged)
-	expectAfter(f.salvageUpTo(2), Whole)
-	expectAfter(fed, Whole)
-}
-
-func TestASalvageOfAnotherRestoreProvesNoLostCompletion(t *testing.T) {
-	if knownbug.StillFails(t, "has proved it") {
-		return
-	}
-	f := newForked(t)
-	third := f.history.Begin(history.Term{ID: TermID(8, true), After: f.fork})
-	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
-	f.mustApply(SalvagedEntry(afterTheLoss, Salvage{ID: 1, Position: third.At(f.lostAt(2))}, table, f.lostAt(2)), nil)
-	if f.SurvivalOf(table, f.lostAt(1)) == Whole {
-		t.Error("a history that never had the completion has proved it")
-	}
+	f.mustApply(changeOfRow(afterTheLoss, 2, 2))
+	otherFuture := Salvage{ID: 1, Position: f.history.At(f.lostAt(1))}
+	f.expectVerdicts(f.writtenAt(1, 1), otherFuture, Unproven, Unproven)
+	f.expectJudged(f.writtenAt(2, 1), otherFuture, Superseded, false)
 }
 
 func TestAMergeAddsARowThoughAnotherWasDeletedBeforeTheOverride(t *testing.T) {
@@ -274,35 +284,4 @@ func TestAMergeSparesARowThatATrainerGaveItsOwnBytesOnABackup(t *testing.T) {
 	f.mustApply(entry.WithFlags(data, entry.SkipUnchanged), err)
 	f.mustApply(OverrideEntry(afterTheLoss, 7, 0), nil)
 	f.expectJudged(f.writtenAt(1, 1), f.salvageUpTo(1), Conflicting, true)
-}
-
-func TestALogProvesNoLostVersionThoughItsClockWasBehind(t *testing.T) {
-	f := newForked(t)
-	logCompletion := func(release string, version row.Version) {
-		known := cmp.Or(f.Catalog(), &catalog.Catalog{})
-		next, err := known.Edit(0, func(edit catalog.Edit) error {
-			shapes := map[string]catalog.Shape{"items": {Format: row.FP16, Dimension: 2}}
-			return errors.Join(edit.Create(partition.BaseModel, release, shapes, 0), edit.Complete(release, []row.Version{version}))
-		})
-		f.mustApply(CatalogEntry(next), err)
-	}
-	own, lost := f.mustApply(entry.EncodeOpen(noon, entry.Stamp{})), f.lostAt(1)
-	logCompletion("own", own)
-	f.mustApply(TermEntry(TermID(8, true)), nil)
-	f.mustApply(changeOfRow(noon.Add(time.Second), 1, 2))
-	f.mustApply(changeOfRow(afterTheLoss, 1, 3))
-	for range mostTaken {
-		f.mustApply(entry.EncodeOpen(afterTheLoss, entry.Stamp{}))
-	}
-	f.mustApply(Closing(OverrideEntry(afterTheLoss, 7, 0)), nil)
-	check := func(when string) {
-		f.reload()
-		if f.SurvivalOf(table, lost) == Whole || f.SurvivalOf(table, own) != Whole {
-			t.Errorf("%s, the lost completion is %v, and the log's own %v", when, f.SurvivalOf(table, lost), f.SurvivalOf(table, own))
-		}
-	}
-	check("before the regions hand it back")
-	logCompletion("lost", lost)
-	logCompletion("later", own)
-	check("afterwards")
 }

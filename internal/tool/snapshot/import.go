@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -67,6 +66,8 @@ type Import struct {
 	Exact bool
 	// Doubtful says which of a salvage's rows to publish, of those that the origin cannot prove newer than its own.
 	Doubtful freshetv1.RescueRequest_Doubtful
+	// TakeUnproven has a merge or a rebase publish the rows that it would otherwise count as Unproven.
+	TakeUnproven bool
 	// DeleteUnknown has Redelete delete the rows that it would otherwise count as kept.
 	DeleteUnknown bool
 	// Name is what the cluster's status calls the import.
@@ -97,6 +98,8 @@ type Outcome struct {
 	Superseded, Doubtful int
 	// Conflicting counts those of Doubtful, or in a redelete of DoubtfulDeletes, that the origin may have changed too.
 	Conflicting int
+	// Unproven counts those of the same for which a merge or a rebase has no proof either way.
+	Unproven int
 	// Of a salvage, Deleted counts the deletes that the origin has lost, whether or not they were made again. DoubtfulDeletes
 	// counts those that the origin may have written over, and Kept the rows of which it cannot tell whether the salvaged copies ever had them.
 	DoubtfulDeletes int
@@ -125,8 +128,6 @@ type importer struct {
 
 	mu       sync.Mutex
 	outcomes []Outcome
-	// oldestUnchanged has, for each partition, the lowest version of a row that was left as it was.
-	oldestUnchanged []uint64
 	// free is when the bytes published so far will have been paid for.
 	free time.Time
 }
@@ -180,7 +181,8 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 			return nil, fmt.Errorf("nothing was published: %w", err)
 		}
 	}
-	if err := run.recordLoad(ctx, files, false); err != nil {
+	record, err := run.openTables(ctx, files)
+	if err != nil {
 		return nil, fmt.Errorf("nothing was published: %w", err)
 	}
 	if files.salvage == nil {
@@ -191,7 +193,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err := run.load(ctx, files); err != nil {
 		return nil, fmt.Errorf("%w; some rows may have been published: run the command again to finish it", err)
 	}
-	if err := run.recordLoad(ctx, files, true); err != nil {
+	if err := run.giveReceipts(ctx, files, record); err != nil {
 		return nil, fmt.Errorf("%w; all rows were published: run the command again to record that", err)
 	}
 	run.endPacing()
@@ -228,7 +230,9 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		}
 		return m.rescueDeletes(ctx, files)
 	}
-	m.oldestUnchanged = slices.Repeat([]uint64{math.MaxUint64}, m.ids.partitions)
+	if err := m.noteComparison(ctx, files); err != nil {
+		return err
+	}
 	if err := m.findEmptyTables(ctx, files); err != nil {
 		return err
 	}
@@ -236,7 +240,7 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 		return err
 	}
 	m.Progress.begin(sweeping)
-	deleting := m.Others == Delete || m.Others == Auto && files.whole
+	deleting := m.deletesOthers(files)
 	hasSlots := files.tablesOfSlots()
 	if err := eachSlice(ctx, files.tables, m.ids.partitions, func(ctx context.Context, s slice) error {
 		// An id that has lost its slot must lose its row too, or rankers would not give it the shared row.
@@ -245,7 +249,7 @@ func (m *importer) load(ctx context.Context, files *contents) error {
 	}); err != nil {
 		return err
 	}
-	return m.renewSinceRestart(ctx, files)
+	return m.noteComparison(ctx, files)
 }
 
 func (m *importer) loadChunk(ctx context.Context, rows fileRows) error {
