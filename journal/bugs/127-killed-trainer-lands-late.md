@@ -1,6 +1,6 @@
 # A killed trainer's request landed over its successor's rows
 
-**Fixed in part.** Found by a model that tested what the documents admit. The trainer's path stalled for a second, and its successor had another writer name.
+**Fixed,** by [a later rule](../late-writes.md) that replaced the races which this entry describes, and ended what it calls open. Found by a model that tested what the documents admit. The trainer's path stalled for a second, and its successor had another writer name.
 
 **Cause.** Only the request's expiry ordered two writers.
 

@@ -1,6 +1,6 @@
 # A killed trainer's request landed over an import
 
-**Fixed in part.** Found by a model that tested the fix of [127](127-killed-trainer-lands-late.md). After a stall of 1.2 s, 600 of 1,200 imported rows had the dead trainer's value.
+**Fixed,** by [a later rule](../late-writes.md) that replaced the races which this entry describes, and ended what it calls open. Found by a model that tested the fix of [127](127-killed-trainer-lands-late.md). After a stall of 1.2 s, 600 of 1,200 imported rows had the dead trainer's value.
 
 **Cause.** A later writer protected only the rows that it published. An import skips those that it finds equal.
 

@@ -7,3 +7,5 @@
 **Fix.** A writer that sends again after such a refusal is excused while its requests take their usual time.
 
 **Test.** `TestAnOpeningShutsOutEarlierRequestsAndStarvesNobody`.
+
+That fix has since been replaced by [one rule for late writes](../late-writes.md), which lists the tests that stand for this one.

@@ -7,3 +7,5 @@
 **Fix.** Only a request within the allowance counts towards it.
 
 **Test.** `TestAStallThatNobodyOvertookDoesNotExcuseTheNext`.
+
+That fix has since been replaced by [one rule for late writes](../late-writes.md), which lists the tests that stand for this one.

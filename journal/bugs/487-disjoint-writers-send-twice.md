@@ -9,3 +9,5 @@
 **Test.** `TestASlowRequestIsComparedWithManyRows`.
 
 **Cost.** Up to 2 MiB for each group that a node has led, and that comparison under the node's lock. Beside a still busier writer, a slow trainer that pauses for over 30 s sends again as before. That is what 127 costs.
+
+That fix has since been replaced by [one rule for late writes](../late-writes.md), which lists the tests that stand for this one.
