@@ -27,6 +27,8 @@ type runCommand struct {
 	ReadRate     *float64       `group:"Model" placeholder:"N" xor:"reads" help:"Rows that a region looks up in a model second. The default is one for each 200 rows of the model."`
 	RealReadRate *float64       `group:"Model" placeholder:"N" xor:"reads" help:"Rows that a region looks up in a real second."`
 	JudgeOneIn   *int           `group:"Model" placeholder:"1" help:"Judge the answers for only one row in so many, and compare all rows at the end."`
+	Trainers     *int           `group:"Model" placeholder:"1" help:"How many trainers share the rows, in a scenario that has publish_every."`
+	PublishEvery *scenario.Span `group:"Model" placeholder:"'1s real'" help:"How often each trainer takes a step and publishes it."`
 	WarmUp       *scenario.Span `group:"Model" placeholder:"30m" help:"Model time before measuring starts."`
 	Measure      *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
 	Format       *string        `group:"Model" placeholder:"bf16" help:"Serve the same rows as fp32, fp16, bf16 or int8, on links of the same bits a second."`
@@ -122,6 +124,8 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.ReadRate, c.ReadRate)
 	assign(&s.RealReadRate, c.RealReadRate)
 	assign(&s.JudgeOneIn, c.JudgeOneIn)
+	assign(&s.Trainers, c.Trainers)
+	assign(&s.PublishEvery, c.PublishEvery)
 	assign(&s.Folders, c.Folders)
 	assign(&s.WarmUp, c.WarmUp)
 	assign(&s.Measure, c.Measure)

@@ -39,6 +39,8 @@ type Options struct {
 	NoTLS   bool
 	// NewFolder, if set, makes a node's data folder, at the given path unless it needs a disk of its own.
 	NewFolder func(node scenario.Node, path string) (*folder.Folder, error)
+	// Cores, if set, returns the cores to which a node is confined, or none.
+	Cores func(scenario.Node) process.Cores
 	// Died is told when a node ends unasked.
 	Died func(*Node, error)
 }
@@ -145,6 +147,9 @@ func (c *Cluster) add(planned scenario.Node) error {
 		Environment: append(Config{Setting: c.options.Setting, Certs: c.Certs}.Environment(planned), node.Clock.Environment()),
 		LogPath:     filepath.Join(c.options.Logs, planned.Name+".log"),
 		Died:        func(err error) { c.options.Died(node, err) },
+	}
+	if c.options.Cores != nil {
+		node.Cores = c.options.Cores(planned)
 	}
 	c.Nodes = append(c.Nodes, node)
 	return node.Clock.Set(0)

@@ -22,11 +22,15 @@ const (
 	blockBytes   = 512 // the unit of getrusage(2)
 )
 
+// Cores lists cores by number. An empty list is all of them.
+type Cores []int
+
 // Process is a server that can be started many times. It is safe for concurrent use.
 type Process struct {
 	Machine     *network.Machine
 	Command     []string
 	Environment []string
+	Cores       Cores  // each run starts on these
 	LogPath     string // all runs append their output here
 	// Died is told when the server ends unasked. It is then started again.
 	Died func(error)
@@ -61,7 +65,7 @@ func (p *Process) startLocked() error {
 	command := exec.Command(p.Command[0], p.Command[1:]...)
 	command.Env = append(os.Environ(), p.Environment...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, bound()
-	if err := p.Machine.Start(command); err != nil {
+	if err := p.Cores.Run(func() error { return p.Machine.Start(command) }); err != nil {
 		return fmt.Errorf("start %s: %w", p.Command[0], err)
 	}
 	follow(command.Process)

@@ -30,7 +30,9 @@ type Finding struct {
 	Received time.Duration
 	// Staleness is taken at Received, so that it is never too low.
 	Staleness time.Duration
-	Errors    tally.Errors
+	// Undelivered is for how long a newer state had been published when the question was sent.
+	Undelivered time.Duration
+	Errors      tally.Errors
 	// Broken is empty if the answer kept every promise.
 	Broken []Breach
 }
@@ -94,9 +96,11 @@ func (r *Record) judge(h history, q question) Finding {
 	v.Errors = r.options.Errors(q.Row, q.Value, v.Staleness == 0)
 	// The promise is judged at Sent, and from the latest moment at which the next
 	// state can have been published, so that it is never broken by the lab's delays.
-	if next := slices.IndexFunc(h.states[i+1:], state.certain); next >= 0 && r.options.Bound > 0 {
-		if newer := h.states[i+1+next]; q.Sent-newer.published > r.options.Bound {
-			v.breach(tally.Fresh, "version %d, %v after version %d was published", q.Version, q.Sent-newer.published, newer.version)
+	if next := slices.IndexFunc(h.states[i+1:], state.certain); next >= 0 {
+		newer := h.states[i+1+next]
+		v.Undelivered = max(q.Sent-newer.published, 0)
+		if r.options.Bound > 0 && v.Undelivered > r.options.Bound {
+			v.breach(tally.Fresh, "version %d, %v after version %d was published", q.Version, v.Undelivered, newer.version)
 		}
 	}
 	return v
@@ -110,6 +114,7 @@ func (r *Record) judgeStranger(h history, q question) Finding {
 	switch {
 	case q.Version < oldest.version && !r.options.Unversioned:
 		v.Staleness = max(v.Staleness, q.Received-oldest.published)
+		v.Undelivered = max(q.Sent-oldest.published, 0)
 		if q.Sent-oldest.published > r.options.Bound {
 			v.breach(tally.Fresh, "version %d, %v after version %d was published", q.Version, q.Sent-oldest.published, oldest.version)
 		}

@@ -2,7 +2,6 @@ package record
 
 import (
 	"math/bits"
-	"sync"
 	"sync/atomic"
 )
 
@@ -13,9 +12,8 @@ type sample struct {
 	words []sampleWord
 	size  int
 
-	// writing is held to change last. Reading takes no lock, since scans read billions of rows.
-	writing sync.Mutex
-	last    []lastState
+	// last has no lock, since scans read billions of rows.
+	last []lastState
 }
 
 type sampleWord struct {
@@ -54,14 +52,13 @@ func (r *Record) Judges(row int) bool {
 }
 
 // SettleUnjudged notes the outcome of a publish, for those of its rows that have no history.
-// A version is zero if it was not acknowledged. A row's publishes may overlap, and end in any order.
+// A version is zero if it was not acknowledged. A row's publishes may overlap, and end in any order,
+// but calls that have a row in common must not overlap.
 func (r *Record) SettleUnjudged(rows []int, versions []uint64, values [][]byte) {
 	s := r.sample
 	if s == nil {
 		return
 	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
 	// The first loop only reads, so that the waits for its cache misses overlap.
 	newer := make([]int, 0, len(rows))
 	for i, row := range rows {

@@ -35,6 +35,7 @@ const (
 	SlowCard  Kind = "slow-card"
 	LossyCard Kind = "lossy-card"
 	SlowDisk  Kind = "slow-disk"
+	SlowCPU   Kind = "slow-cpu" // it gets only a part of the CPU that it had been using
 )
 
 // PowerLoss kills a node without closing its connections, and drops what it had not synced. Chaos does not draw it.
@@ -47,6 +48,9 @@ const Replace Kind = "replace"
 // Roll stops and starts the nodes of each site one at a time, and waits for each to be
 // ready. It lasts until that is done. Chaos does not draw it.
 const Roll Kind = "roll"
+
+// Burst multiplies the usual rate of the load that the scenario's [Search] varies. It has neither nodes nor links.
+const Burst Kind = "burst"
 
 // The faults of links.
 const (
@@ -67,7 +71,7 @@ var (
 
 // These have the faults that chaos does not draw too.
 var (
-	allNodeKinds = slices.Concat(nodeKinds, []Kind{Replace, Roll, Stutter, DropLarge, SlowCard, LossyCard, SlowDisk, PowerLoss}, changeKinds)
+	allNodeKinds = slices.Concat(nodeKinds, []Kind{Replace, Roll, Stutter, DropLarge, SlowCard, LossyCard, SlowDisk, SlowCPU, PowerLoss}, changeKinds)
 	allLinkKinds = slices.Concat(linkKinds, []Kind{Narrow})
 )
 
@@ -110,7 +114,8 @@ type Fault struct {
 	By     time.Duration // clock: how far; slow: how late, in real time
 	Chance float64       // loss, lossy-card: of a drop; slow: of a duplicate
 	// Scale is a rate, in budgets of a link: for budget, narrow, slow-card and slow-disk.
-	// For stutter it is the part of each second in which the node runs.
+	// For stutter it is the part of each second in which the node runs, for slow-cpu the part
+	// of the CPU that it needs, and for burst a multiple of the usual rate.
 	Scale float64
 
 	Shards int // reshard: how many there will be
@@ -125,6 +130,14 @@ type Fault struct {
 	Drawn bool `yaml:"-"` // by chaos
 	// Joining and Leaving are the nodes that a change adds and removes. [Scenario.Timeline] works them out.
 	Joining, Leaving []Node `yaml:"-"`
+}
+
+// Lead returns by how much real time the lab must begin to prepare the fault.
+func (f Fault) Lead(s Setting) time.Duration {
+	if f.Do == SlowCPU {
+		return NeedWindow
+	}
+	return f.Age.Real(s)
 }
 
 // MayStrike reports whether the fault names a node, or names a job that the node could have.
@@ -161,6 +174,10 @@ func (f Fault) String() string {
 		text = fmt.Sprintf("%s (%d)", f.Do, f.Count)
 	case Reshard:
 		text += fmt.Sprintf(" to %d shards", f.Shards)
+	case Burst:
+		text = fmt.Sprintf("%s to %g times the usual rate", f.Do, f.Scale)
+	case SlowCPU:
+		text += fmt.Sprintf(" to %.0f%% of its need", 100*f.Scale)
 	case Stutter:
 		text += fmt.Sprintf(" to %.0f ms a second", 1000*f.Scale)
 	case SlowCard, SlowDisk:
@@ -182,6 +199,10 @@ func (f Fault) check(s Setting, nodes []Node) error {
 	var names []string
 	patterns := f.Nodes
 	switch {
+	case f.Do == Burst && len(f.Nodes)+len(f.Links) > 0:
+		return errors.New("a burst has neither nodes nor links")
+	case f.Do == Burst:
+		return f.checkAmounts(s)
 	case slices.Contains(allLinkKinds, f.Do):
 		patterns = f.Links
 		for _, link := range s.Links() {
@@ -195,7 +216,7 @@ func (f Fault) check(s Setting, nodes []Node) error {
 			}
 		}
 	default:
-		return fmt.Errorf("do: use one of %v for links, or of %v for Freshet's nodes", allLinkKinds, allNodeKinds)
+		return fmt.Errorf("do: use one of %v for links, one of %v for Freshet's nodes, or %s", allLinkKinds, allNodeKinds, Burst)
 	}
 	if len(patterns) == 0 && f.Do != AddOrigins || len(f.Nodes) > 0 && len(f.Links) > 0 {
 		return fmt.Errorf("name links for %v, and nodes for the other faults", allLinkKinds)
@@ -221,10 +242,14 @@ func (f Fault) checkAmounts(s Setting) error {
 		return errors.New("by: say how much")
 	case (f.Do == Loss || f.Do == LossyCard) && f.Chance <= 0:
 		return errors.New("chance: say how much is lost, such as 0.1")
-	case slices.Contains([]Kind{Budget, Narrow, SlowCard, SlowDisk}, f.Do) && f.Scale <= 0:
+	case slices.Contains([]Kind{Budget, Narrow, SlowCard, SlowDisk, SlowCPU, Burst}, f.Do) && f.Scale <= 0:
 		return errors.New("scale: give a factor, such as 0.5")
 	case f.Do == Stutter && (f.Scale <= 0 || f.Scale >= 1):
 		return errors.New("scale: give the part of each second in which the node runs, such as 0.4")
+	case f.Do == SlowCPU && s.WarmUp.Real(s)+f.At.Real(s) < NeedWindow:
+		return fmt.Errorf("at: the node's need is measured over the %v of real time before, so begin later", NeedWindow)
+	case f.Do == SlowCPU && (len(f.Nodes) != 1 || strings.ContainsAny(f.Nodes[0], "*?[")):
+		return errors.New("nodes: name one node")
 	case f.Do == DropLarge && len(f.From)+len(f.To) == 0:
 		return errors.New("say whose large packets are dropped: give from, to or both")
 	case f.Sick && (f.Name == "" || len(f.Nodes) != 1):

@@ -34,6 +34,9 @@ type Scenario struct {
 	Rollbacks []Rollback
 	// Neighbour, if set, is a second model on the same cluster.
 	Neighbour *Neighbour
+	// Confine and Search, if set, prepare for an overload.
+	Confine *Confinement
+	Search  *Search
 	// Chaos, if set, is the mean time between further faults, drawn from the seed.
 	Chaos Span
 	// Concerned matches the hosts that the faults may take out of service. A relay that serves
@@ -141,6 +144,9 @@ func (s *Scenario) Timeline() ([]Fault, error) {
 	}
 	if s.Neighbour != nil && (s.Neighbour.Share <= 0 || s.Neighbour.Share >= 1 || s.System != Freshet) {
 		return nil, errors.New("neighbour: only Freshet can have one, and it needs a share, such as 0.5")
+	}
+	if err := s.checkOverload(); err != nil {
+		return nil, err
 	}
 	var faults []Fault
 	var err error

@@ -30,6 +30,14 @@ type Setting struct {
 	JudgeOneIn int  `json:"judge_one_in" yaml:"judge_one_in"`
 	WarmUp     Span `json:"warm_up" yaml:"warm_up"`
 	Measure    Span `json:"measure"`
+	// PublishEvery, if set, has a crowd of so many Trainers share the rows. Each takes a step that often, and publishes
+	// the rows that it wrote. Otherwise one trainer hands over each model second's rows.
+	PublishEvery Span `json:"publish_every,omitzero" yaml:"publish_every"`
+	Trainers     int  `json:"trainers"`
+	// Readers is how many clients share each region's lookups.
+	Readers int `json:"readers"`
+	// LookupDeadline, if set, is the real time that they give a lookup, in place of 2 seconds.
+	LookupDeadline time.Duration `json:"lookup_deadline_ns,omitempty" yaml:"lookup_deadline"`
 	// Format, if set, replaces that of the workload's tables. The rows and the budget stay those of Size.
 	Format    string              `json:"format,omitempty"`
 	Precision precision.Precision `json:"precision"`
@@ -98,11 +106,14 @@ const (
 	Bound  = 15 * time.Minute
 )
 
+// mostTrainers keeps the lab within the sockets and the memory of one machine.
+const mostTrainers = 8192
+
 var defaults = Setting{
 	Workload: "reference", Size: 512e6, Speed: 10, Seed: 1,
 	WarmUp: Span{Length: 30 * time.Minute}, Measure: Span{Length: 30 * time.Minute},
 	System: Freshet, Policy: "priority", Coding: "delta",
-	Bound: Span{Length: Bound}, Folders: Disk, JudgeOneIn: 1,
+	Bound: Span{Length: Bound}, Folders: Disk, JudgeOneIn: 1, Trainers: 1, Readers: 1,
 	Topology: Direct, BudgetScale: 1, Shaper: 2,
 	Origins: 3, Regions: 4, Shards: 2,
 }
@@ -157,6 +168,10 @@ func (s Setting) check() error {
 		require(s.ReadRate == 0 || s.RealReadRate == 0, "give either read_rate or real_read_rate"),
 		require(s.JudgeOneIn >= 1 && s.JudgeOneIn <= 4096, "judge_one_in must be from 1 to 4096"),
 		require(s.System != Redis || s.JudgeOneIn == 1, "Redis has no versions, so every row must be judged"),
+		require(s.Trainers >= 1 && s.Trainers <= mostTrainers, fmt.Sprintf("trainers must be from 1 to %d", mostTrainers)),
+		require(s.Trainers == 1 || s.PublishEvery.Length > 0, "several trainers need publish_every, such as '1s real'"),
+		require(s.Readers >= 1 && s.LookupDeadline >= 0, "readers and lookup_deadline must be above 0"),
+		require(s.System != Redis || s.Trainers == 1 && s.Readers == 1, "Redis runs only with one trainer, and one reader in each region"),
 		require(s.Shaper >= 1, "shaper must be at least 1"),
 		require(s.Loss >= 0 && s.Loss < 1, "loss is a chance, such as 0.02"),
 		require(s.Regions >= 1 && s.Regions <= len(regionNames), fmt.Sprintf("regions must be from 1 to %d", len(regionNames))),

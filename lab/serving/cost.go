@@ -113,7 +113,7 @@ func (b *bench) startRedis(ctx context.Context, name string) (peer *redis.Server
 	if err != nil {
 		return nil, err
 	}
-	if err := b.cores.server.run(func() (err error) {
+	if err := b.cores.server.Run(func() (err error) {
 		peer, err = redis.Start(ctx, redis.Options{
 			Name: name, Program: b.RedisServer, Scratch: b.scratch, Logs: b.Out, Machine: machine, Client: machine,
 			Died: func(err error) { b.abort(fmt.Errorf("redis ended by itself: %w", err)) },

@@ -18,7 +18,7 @@ func (b *bench) measureFailover(ctx context.Context) error {
 	// The other host leaves the relays' cores, which are busy just when it is needed.
 	other := b.cluster.Nodes[len(b.cluster.Nodes)-1]
 	other.Kill()
-	if err := b.cores.client.run(other.Start); err != nil {
+	if err := b.cores.client.Run(other.Start); err != nil {
 		return err
 	}
 	faults := []struct {
@@ -26,7 +26,7 @@ func (b *bench) measureFailover(ctx context.Context) error {
 		harm, undo func() error
 	}{
 		{"host stalls", b.node.Pause, b.node.Resume},
-		{"host dies", func() error { b.node.Kill(); return nil }, func() error { return b.cores.server.run(b.node.Start) }},
+		{"host dies", func() error { b.node.Kill(); return nil }, func() error { return b.cores.server.Run(b.node.Start) }},
 	}
 	for range b.Rounds {
 		for _, fault := range faults {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/traffic"
 )
@@ -28,7 +29,7 @@ type importing struct {
 	relay, otherRelay *cluster.Node
 	relayClient       traffic.FreshetHost
 	// crowd is the cores of all other nodes.
-	crowd coreSet
+	crowd process.Cores
 }
 
 // measureImporting sets the latency and memory of a relay that serves against those of a plain host, with all the shard's hosts up.
@@ -51,7 +52,7 @@ func (b *bench) measureImporting(ctx context.Context) (err error) {
 
 	// So many hosts need more cores than the others have, and this client needs fewer.
 	clientCores := min(2, len(b.cores.client))
-	m.crowd = append(append(coreSet{}, b.cores.client[clientCores:]...), b.cores.others...)
+	m.crowd = append(append(process.Cores{}, b.cores.client[clientCores:]...), b.cores.others...)
 	defer func() { err = errors.Join(err, m.confineAll(b.cores.client, b.cores.server, b.cores.others)) }()
 	if err := m.confineAll(b.cores.client[:clientCores], m.crowd, m.crowd); err != nil {
 		return err
@@ -70,12 +71,12 @@ func (b *bench) measureImporting(ctx context.Context) (err error) {
 }
 
 // confineAll moves this process, the host under test and all other nodes.
-func (m *importing) confineAll(client, host, others coreSet) error {
-	err := client.confineSelf()
+func (m *importing) confineAll(client, host, others process.Cores) error {
+	err := client.ConfineSelf()
 	for _, node := range m.cluster.Nodes {
-		err = errors.Join(err, others.confineProcess(node.ID()))
+		err = errors.Join(err, others.Confine(node.ID()))
 	}
-	return errors.Join(err, host.confineProcess(m.node.ID()))
+	return errors.Join(err, host.Confine(m.node.ID()))
 }
 
 func (m *importing) compareAll(ctx context.Context) error {
@@ -90,7 +91,7 @@ func (m *importing) compareAll(ctx context.Context) error {
 	}
 	m.otherRelay.Kill()
 	err := m.compare(ctx, "a full link, one relay down", m.buildBacklog, m.quiet)
-	return errors.Join(err, m.setBudget(openLink), m.cores.others.run(m.otherRelay.Start))
+	return errors.Join(err, m.setBudget(openLink), m.cores.others.Run(m.otherRelay.Start))
 }
 
 // compare times lookups on the plain host and on the relay in turn, each beside the same work.
@@ -135,7 +136,7 @@ func (m *importing) takeTurn(ctx context.Context, node *cluster.Node, reader tra
 	if err := prepare(ctx); err != nil {
 		return nil, err
 	}
-	if err := m.cores.server.confineProcess(node.ID()); err != nil {
+	if err := m.cores.server.Confine(node.ID()); err != nil {
 		return nil, err
 	}
 	if _, err := m.timeLookups(ctx, reader, func() error { time.Sleep(m.settling()); return nil }); err != nil {
@@ -159,7 +160,7 @@ func (m *importing) takeTurn(ctx context.Context, node *cluster.Node, reader tra
 	entered := m.cursor - written + lackedBefore - lackedAfter
 	m.say("  %-17s %v, %6.0f rows a second, %.2f cores, memory %.3f", node.Name, seen,
 		float64(entered)/took.Seconds(), float64(usage.CPU-cpu)/float64(took), m.memory(usage.Resident))
-	return seen, errors.Join(err, m.crowd.confineProcess(node.ID()))
+	return seen, errors.Join(err, m.crowd.Confine(node.ID()))
 }
 
 // rowsLacked estimates from a sample how many rows a host does not yet have the last value of.

@@ -22,6 +22,7 @@ import (
 	"github.com/larkfeed/freshet/lab/cluster"
 	"github.com/larkfeed/freshet/lab/folder"
 	"github.com/larkfeed/freshet/lab/network"
+	"github.com/larkfeed/freshet/lab/process"
 	"github.com/larkfeed/freshet/lab/scenario"
 	"github.com/larkfeed/freshet/lab/traffic"
 )
@@ -135,7 +136,7 @@ func (b *bench) start(ctx context.Context) error {
 	if err != nil {
 		b.say("note: all processes share all cores, so latencies mean little: %v", err)
 	}
-	return b.cores.others.run(func() (err error) {
+	return b.cores.others.Run(func() (err error) {
 		b.cluster, err = cluster.Start(cluster.Options{
 			Setting: direct.Setting, Tables: []cluster.Table{{Name: table, Format: "fp16", Dimension: dimension}},
 			Network: b.network, Program: program, Scratch: b.scratch, Logs: b.Out, NoTLS: b.NoTLS,
@@ -202,7 +203,7 @@ func (b *bench) spares() []*cluster.Node {
 }
 
 // startSpare starts a host on an empty disk, and waits until it is full and at rest.
-func (b *bench) startSpare(ctx context.Context, node *cluster.Node, on coreSet) (*bench, error) {
+func (b *bench) startSpare(ctx context.Context, node *cluster.Node, on process.Cores) (*bench, error) {
 	spare := *b
 	spare.node, spare.cores.server = node, on
 	err := spare.refill()
@@ -221,7 +222,7 @@ func (b *bench) startSpare(ctx context.Context, node *cluster.Node, on coreSet) 
 // refill starts the host again, on its own cores and an empty disk.
 func (b *bench) refill() error {
 	b.node.Kill()
-	return errors.Join(b.node.Folder.Empty(), b.cores.server.run(b.node.Start))
+	return errors.Join(b.node.Folder.Empty(), b.cores.server.Run(b.node.Start))
 }
 
 // write publishes the next rows, as fast as the origin takes them.

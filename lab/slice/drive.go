@@ -7,6 +7,7 @@ package slice
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -55,6 +56,9 @@ func (d *Drive) Run(ctx context.Context) error {
 	s, laws, roster, err := d.Load()
 	if err != nil {
 		return err
+	}
+	if s.Search != nil || s.Readers > 1 {
+		return errors.New("a search and several readers need one machine: use 'freshet-lab run'")
 	}
 	d.roster = roster
 	collectOften(int64(s.Size) / int64(max(d.Slice.Count, 1)))
@@ -125,6 +129,7 @@ func (d *Drive) origins() []string {
 func (d *Drive) load(ctx context.Context, log *slog.Logger, s scenario.Setting, laws *workload.Workload) (*traffic.Traffic, error) {
 	options := stage.TrafficOptions(s, laws)
 	options.Slice = d.Slice
+	options.Trainers = d.Slice.ShareOf(s.Trainers)
 	options.Connect = func(ctx context.Context, writer string) (traffic.Client, error) {
 		publisher, err := traffic.DialPublisher(ctx, d.origins(), writer, d.as.Trainer)
 		if err == nil {

@@ -76,6 +76,8 @@ func (a *attack) harm(node *cluster.Node) (network.Undo, error) {
 		return a.network.ImpairLocal(node.Machine, network.Impairment{Delay: a.By, Duplicate: a.Chance})
 	case scenario.Stutter:
 		return stutter(node, a.Scale), nil
+	case scenario.SlowCPU:
+		return a.slowCPU(node)
 	case scenario.DropLarge:
 		return a.impairPaths(node, a.machines(a.From), a.machines(a.To), network.Impairment{Largest: largestPacket})
 	case scenario.LossyCard:

@@ -44,6 +44,8 @@ func (s *stage) report(result *tally.Result) *report.Report {
 		r.reviewRecovered()
 	}
 	r.reviewSickness()
+	r.reviewSlowCPU()
+	r.reviewOverload()
 	for _, violation := range s.violations {
 		r.result.Violate(violation.Promise, violation.At, violation.Text)
 	}
@@ -81,6 +83,7 @@ func (r *review) reviewPerformance() {
 	numbers := r.result.Numbers(r.from, r.to)
 	maps.Copy(r.figures, stalenessFigures(numbers.Figures))
 	r.set("mean_staleness_real_s", numbers.MeanStaleness/r.Speed)
+	r.set("worst_delivery_real_s", numbers.WorstDelivery/r.Speed)
 	r.reviewUsage()
 	r.reviewMachines()
 	r.reviewRate()
@@ -199,8 +202,12 @@ func (r *review) rowsPublished(from, to time.Duration) (rows int) {
 
 func (r *review) reviewRate() {
 	rate := float64(r.rowsPublished(r.from, r.to)) / r.Real(r.to-r.from).Seconds()
-	offered := float64(r.result.RowsHandedOver) / r.Real(r.Length()).Seconds()
 	r.set("rows_per_second", rate)
+	if r.PublishEvery.Length > 0 {
+		r.reviewCrowd(rate)
+		return
+	}
+	offered := float64(r.result.RowsHandedOver) / r.Real(r.Length()).Seconds()
 	r.set("published_share", rate/offered)
 	measured := r.calls.Since(r.start.Add(r.Real(r.from)))
 	if r.to < r.Length() {
@@ -209,6 +216,18 @@ func (r *review) reviewRate() {
 	}
 	if p99, known := p99Latency(measured); known {
 		r.set("publish_p99_ms", 1000*p99.Seconds())
+	}
+}
+
+// reviewCrowd follows each write by itself, where the publishes of a lone trainer are followed batch by batch.
+func (r *review) reviewCrowd(acknowledgedRate float64) {
+	writes := r.result.Writes.Between(r.Real(r.from), r.Real(r.to))
+	r.set("offered_rows_per_second", writes.OfferedRate())
+	r.set("published_share", acknowledgedRate/writes.OfferedRate())
+	for name, percent := range map[string]int64{"publish_p50_ms": 50, "publish_p99_ms": 99} {
+		if latency, known := writes.Percentile(percent); known {
+			r.set(name, 1000*latency.Seconds())
+		}
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *stage) startFreshet(ctx context.Context, options traffic.Options) error
 	}
 	s.cluster, err = cluster.Start(cluster.Options{
 		Setting: s.Setting, Tables: s.tables(), Models: models, Network: s.network, Program: program, Scratch: s.scratch, Logs: s.logs(),
-		Joining: scenario.Joining(s.timeline), NewFolder: s.newFolder, Died: s.nodeDied, NoTLS: s.options.NoTLS,
+		Joining: scenario.Joining(s.timeline), NewFolder: s.newFolder, Cores: s.coresOf, Died: s.nodeDied, NoTLS: s.options.NoTLS,
 	})
 	if err != nil {
 		return err
@@ -128,14 +128,18 @@ func (s *stage) connectReaders(ctx context.Context) error {
 	}
 	for _, region := range s.RegionNames() {
 		relays, from := s.cluster.Addresses(scenario.Relay, region), cluster.From(s.clients[region])
-		reader, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetReader, error) {
-			return traffic.DialReader(ctx, relays, from, s.cluster.As.Reader)
-		})
-		if err != nil {
-			return err
+		var readers []traffic.Reader
+		for range s.Readers {
+			reader, err := dial(ctx, s, func(ctx context.Context) (traffic.FreshetReader, error) {
+				return traffic.DialReader(ctx, relays, from, s.cluster.As.Reader)
+			})
+			if err != nil {
+				return err
+			}
+			readers = append(readers, reader)
 		}
-		s.traffic.AddRegion(region, reader)
-		s.second.addRegion(region, reader)
+		s.traffic.AddRegion(region, readers...)
+		s.second.addRegion(region, readers[0])
 	}
 	return nil
 }
@@ -161,6 +165,8 @@ func dial[Client io.Closer](ctx context.Context, s *stage, connect func(context.
 	if err != nil {
 		return client, fmt.Errorf("the system did not start (see %s): %w", s.logs(), err)
 	}
+	s.mutex.Lock() // a crowd's trainers connect side by side
+	defer s.mutex.Unlock()
 	s.cleanups = append(s.cleanups, client.Close)
 	return client, nil
 }

@@ -42,6 +42,7 @@ func (s *stage) newSecondTraffic(options traffic.Options) (err error) {
 	if err != nil {
 		return err
 	}
+	options.Trainers = 1
 	options.Seed++ // so that the values are unrelated
 	options.Connect = func(ctx context.Context, writer string) (traffic.Client, error) {
 		origins, from := s.cluster.Addresses(scenario.Origin, scenario.TrainingSite), cluster.From(s.clients[scenario.TrainingSite])

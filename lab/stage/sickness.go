@@ -69,19 +69,27 @@ func (r *review) reviewSickness() {
 			until = r.events[i+1+next].began
 		}
 		figures := r.sicknessFigures(e, until)
-		for name, value := range figures {
-			r.set(strings.ReplaceAll(e.fault.Name, "-", "_")+"_"+name, value)
-		}
+		r.setOfFault(e.fault, figures)
 		all = append(all, figures)
 	}
-	r.setWorst(all, "named_share", slices.Min)
+	r.setWorst("sick_", all, "named_share", slices.Min)
 	for _, name := range []string{"named_after_s", "quiet_after_s", "others_named_share", "leader_changes", "importer_changes"} {
-		r.setWorst(all, name, slices.Max)
+		r.setWorst("sick_", all, name, slices.Max)
+	}
+}
+
+// setOfFault records a fault's own figures under its name, if it has one.
+func (r *review) setOfFault(fault scenario.Fault, figures report.Figures) {
+	if fault.Name == "" {
+		return
+	}
+	for name, value := range figures {
+		r.set(strings.ReplaceAll(fault.Name, "-", "_")+"_"+name, value)
 	}
 }
 
 // setWorst leaves the figure out unless every fault has it.
-func (r *review) setWorst(all []report.Figures, name string, worst func([]float64) float64) {
+func (r *review) setWorst(prefix string, all []report.Figures, name string, worst func([]float64) float64) {
 	var values []float64
 	for _, figures := range all {
 		value, measured := figures[name]
@@ -91,7 +99,7 @@ func (r *review) setWorst(all []report.Figures, name string, worst func([]float6
 		values = append(values, value)
 	}
 	if len(values) > 0 {
-		r.set("sick_"+name, worst(values))
+		r.set(prefix+name, worst(values))
 	}
 }
 

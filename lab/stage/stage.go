@@ -49,6 +49,7 @@ func TrafficOptions(s scenario.Setting, laws *workload.Workload) traffic.Options
 	options := traffic.Options{
 		Workload: laws, Size: int64(s.Size), Seed: s.Seed, Speed: s.Speed, Precision: s.Precision,
 		ReadRate: cmp.Or(s.RealReadRate/s.Speed, s.ReadRate), JudgeOneIn: s.JudgeOneIn,
+		Trainers: s.Trainers, PublishEvery: s.PublishEvery.Model(s), LookupDeadline: s.LookupDeadline,
 	}
 	if s.System == scenario.Freshet && !s.NoBound {
 		options.Bound = s.Bound.Model(s)
@@ -56,7 +57,7 @@ func TrafficOptions(s scenario.Setting, laws *workload.Workload) traffic.Options
 	return options
 }
 
-// bytesPerCore is about how large a model one core keeps up with at speed 1, cluster and lab together.
+// bytesPerCore is about how large a model one core keeps up with at speed 1, cluster and lab together, if every row is judged.
 const bytesPerCore = 320e6
 
 // crashed is broken by a server that ends unasked.
@@ -73,18 +74,19 @@ type stage struct {
 	cleanups []func() error
 
 	// These are set before the clock starts, and not after.
-	network network.Network
-	shaped  bool                        // false on loopback
-	clients map[string]*network.Machine // by site
-	cluster *cluster.Cluster            // nil for a peer
-	servers map[scenario.Role][]*process.Process
-	origin  traffic.Reader
-	traffic *traffic.Traffic
-	second  *secondTraffic // nil in most scenarios
-	meter   *meter
-	calls   PublishLog
-	start   time.Time
-	running atomic.Bool // start is set
+	network  network.Network
+	shaped   bool                        // false on loopback
+	clients  map[string]*network.Machine // by site
+	cluster  *cluster.Cluster            // nil for a peer
+	servers  map[scenario.Role][]*process.Process
+	origin   traffic.Reader
+	traffic  *traffic.Traffic
+	second   *secondTraffic // nil in most scenarios
+	meter    *meter
+	calls    PublishLog
+	reserved process.Cores // for the confined nodes
+	start    time.Time
+	running  atomic.Bool // start is set
 
 	snapshots     []snapshot                   // written only by monitor, and read once it has returned
 	readings      map[string][][]machine.Usage // of each process on separate machines, by role
@@ -98,6 +100,8 @@ type stage struct {
 	switched      bool          // all of the switches were made; likewise
 	releasesRead  int           // likewise
 	ranked        ranked
+	searched      searched
+	slowed        slowed   // written only by the run's one slow-cpu fault
 	coresBusy     float64  // the share of their time, or zero if that is unknown
 	harmedFolders sync.Map // has the name of each node whose folder a fault has destroyed or filled
 	resumes       int      // how often the operator has resumed the origin; written only by monitor
@@ -113,6 +117,7 @@ type stage struct {
 // promise is in the report.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.Report, err error) {
 	st := &stage{Scenario: s, options: options, clients: map[string]*network.Machine{}, servers: map[scenario.Role][]*process.Process{}}
+	st.searched.done = make(chan struct{})
 	ctx, st.abort = context.WithCancelCause(ctx)
 	defer func() {
 		st.abort(nil)
@@ -142,16 +147,22 @@ func (s *stage) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if cores := float64(runtime.NumCPU()); float64(s.Size)*s.Speed > cores*bytesPerCore {
+	if cores := float64(runtime.NumCPU()); s.JudgeOneIn == 1 && float64(s.Size)*s.Speed > cores*bytesPerCore {
 		s.say("warning: %g cores may not keep up, and the run would then fail: try --size %.0fMB, or a lower --speed", cores, cores*bytesPerCore/s.Speed/1e6)
 	}
 	if err := s.loadWorkload(); err != nil {
+		return err
+	}
+	if err := s.reserveCores(); err != nil {
 		return err
 	}
 	if err := s.buildNetwork(); err != nil {
 		return err
 	}
 	options := TrafficOptions(s.Setting, s.laws)
+	if slices.ContainsFunc(s.timeline, func(f scenario.Fault) bool { return f.Do == scenario.SlowCPU }) {
+		options.CountByGroup.Groups, options.CountByGroup.Partitions = s.Shape()
+	}
 	if s.System == scenario.Redis {
 		return s.startRedis(ctx, options)
 	}
@@ -233,6 +244,7 @@ func (s *stage) perform(ctx context.Context) error {
 	idleBefore, _ := process.Idle()
 	players, playing := errgroup.WithContext(ctx)
 	players.Go(func() error { return s.traffic.Run(playing, s.start, s.Length()) })
+	players.Go(func() error { return s.playSearch(playing) })
 	players.Go(func() error { return s.playFaults(playing) })
 	players.Go(func() error { return s.playImport(playing) })
 	players.Go(func() error { return s.playExpiry(playing) })

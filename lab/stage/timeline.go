@@ -73,7 +73,11 @@ func (s *stage) playFaults(ctx context.Context) error {
 
 func (d *director) play(ctx context.Context, fault scenario.Fault, random *rand.Rand) error {
 	due := d.start.Add(d.WarmUp.Real(d.Setting) + fault.At.Real(d.Setting))
-	if !sleep(ctx, time.Until(due)-fault.Age.Real(d.Setting)) {
+	if !sleep(ctx, time.Until(due)-fault.Lead(d.Setting)) {
+		return nil
+	}
+	if fault.Do == scenario.Burst {
+		d.burst(ctx, fault)
 		return nil
 	}
 	if len(fault.Links) > 0 {
@@ -94,6 +98,11 @@ func (d *director) play(ctx context.Context, fault scenario.Fault, random *rand.
 	a := attack{director: d, Fault: fault, nodes: nodes, random: random}
 	if fault.Do == scenario.OldDisk {
 		if err := a.copyDisks(); err != nil || !sleep(ctx, time.Until(due)) {
+			return err
+		}
+	}
+	if fault.Do == scenario.SlowCPU {
+		if err := a.measureNeed(ctx, due); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}

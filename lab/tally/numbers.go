@@ -17,6 +17,7 @@ type Figures struct {
 	MeanStaleness  float64 `json:"mean_staleness_s"`
 	P99Staleness   float64 `json:"p99_staleness_s"`
 	WorstStaleness float64 `json:"worst_staleness_s"`
+	WorstDelivery  float64 `json:"worst_delivery_s"`
 	LateShare      float64 `json:"late_share"`
 	// The errors leave out refused and failed rows: they have no value, and
 	// counting them as exact would reward refusing.
@@ -35,6 +36,7 @@ func (c *Cell) figures() Figures {
 		MeanStaleness:  c.Staleness / float64(max(c.Rows, 1)),
 		P99Staleness:   c.p99(),
 		WorstStaleness: c.Worst.Seconds(),
+		WorstDelivery:  c.Undelivered.Seconds(),
 		LateShare:      float64(c.Late) / float64(max(c.Rows, 1)),
 		ServedError:    c.Errors.Served / served,
 		TotalError:     total,

@@ -29,7 +29,9 @@ type Observation struct {
 	// Failed is set if the row was refused or not answered in time.
 	Failed    bool
 	Staleness time.Duration
-	Errors    Errors
+	// Undelivered is for how long a newer value had been acknowledged when the row was asked for.
+	Undelivered time.Duration
+	Errors      Errors
 	// Unjudged is how many other rows this one stands for, if only a sample is judged.
 	Unjudged int64
 }
@@ -60,6 +62,9 @@ type Result struct {
 	Readiness   map[string]*Readiness `json:"readiness"`
 	// Steps tracks the step of each table that is not exact.
 	Steps map[string]*Steps `json:"steps"`
+	// Writes follows the writes of a crowd of trainers, and Lookups the readers' lookups if those have a deadline.
+	Writes  Flow `json:"writes,omitzero"`
+	Lookups Flow `json:"lookups,omitzero"`
 
 	RowsChecked    int64 `json:"rows_checked"`
 	RowsHandedOver int64 `json:"rows_handed_over"`
@@ -99,6 +104,7 @@ func (r *Result) Observe(o Observation) {
 	region, population := entry(r.Regions, o.Region).at(o.At), entry(r.Populations, o.Population).at(o.At)
 	if !o.Failed {
 		region.Worst = max(region.Worst, o.Staleness)
+		region.Undelivered = max(region.Undelivered, o.Undelivered)
 		population.Worst = max(population.Worst, o.Staleness)
 	}
 	if o.Source == Reader {
@@ -122,6 +128,8 @@ func (r *Result) Merge(other *Result) {
 	for table, steps := range other.Steps {
 		entry(r.Steps, table).merge(steps)
 	}
+	r.Writes.merge(&other.Writes)
+	r.Lookups.merge(&other.Lookups)
 	r.RowsUnchanged += other.RowsUnchanged
 	r.RowsChecked += other.RowsChecked
 	r.RowsHandedOver += other.RowsHandedOver

@@ -29,6 +29,8 @@ type Cell struct {
 	Staleness float64       `json:"staleness,omitempty"`
 	Errors    Errors        `json:"errors,omitzero"`
 	Worst     time.Duration `json:"worst,omitempty"`
+	// Undelivered is the longest for which a row was served although a newer value had been acknowledged.
+	Undelivered time.Duration `json:"undelivered,omitempty"`
 	// Stale is a histogram of the served rows that were not current. Bin b holds
 	// a staleness of up to firstBin·binRatio^b seconds.
 	Stale []int64 `json:"stale,omitempty"`
@@ -96,6 +98,7 @@ func (c *Cell) merge(other *Cell) {
 	c.Staleness += other.Staleness
 	c.Errors.add(other.Errors, 1)
 	c.Worst = max(c.Worst, other.Worst)
+	c.Undelivered = max(c.Undelivered, other.Undelivered)
 	for bin, rows := range slices.Backward(other.Stale) {
 		c.count(bin, rows)
 	}

@@ -35,13 +35,19 @@ type outbox struct {
 	traffic   *Traffic
 	client    Client
 	publishes sync.WaitGroup
-	spare     sync.Pool // of *batch
+	// owners is how many trainers share the rows. A row's place in states and waits is its number over that.
+	owners uint32
+	// settling is held to settle rows that are not judged, since publishes of those may overlap.
+	settling sync.Mutex
 
 	// mu is also held while the model trains, so that no value leaves before its hand-over is on record.
 	mu     sync.Mutex
 	states []rowState
 	queues map[string]*queue // by table
-	calls  int
+	// waits is nil unless the trainer is one of a crowd. Such a trainer publishes only at its steps, and
+	// one that is alone also whenever a publish has ended.
+	waits *waits
+	calls int
 	// acknowledged counts rows, and failure is the last error of a publish.
 	acknowledged int64
 	failure      error
@@ -73,18 +79,32 @@ type batch struct {
 	rows []int
 	// unread has the rows that are still to be added. They are not judged, so that needs no lock on the outbox.
 	unread []int
+	// writes has those of all its rows, if the outbox has waits.
+	writes []write
 	// since is when the row that has waited longest was queued.
 	since time.Duration
 }
 
-func newOutbox(t *Traffic, client Client) *outbox {
-	o := &outbox{traffic: t, client: client, states: make([]rowState, t.model.Rows()), queues: map[string]*queue{}}
-	o.spare.New = func() any { return new(batch) }
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+
+// newOutbox returns that of a trainer that owns all rows.
+func newOutbox(t *Traffic, client Client) *outbox { return newOutboxAmong(t, client, 1) }
+
+func newOutboxInCrowd(t *Traffic, client Client) *outbox {
+	o := newOutboxAmong(t, client, t.options.Trainers)
+	o.waits = newWaits(len(o.states))
+	return o
+}
+
+func newOutboxAmong(t *Traffic, client Client, owners int) *outbox {
+	o := &outbox{traffic: t, client: client, owners: uint32(owners), states: make([]rowState, t.model.Rows()/owners+1), queues: map[string]*queue{}}
 	for name := range t.tables {
 		o.queues[name] = &queue{table: name}
 	}
 	return o
 }
+
+func (o *outbox) place(row int) int { return int(uint32(row) / o.owners) }
 
 // handOver calls write, which may change the model, and queues the rows that it returns. It returns their number.
 func (o *outbox) handOver(write func() []int, at time.Duration) int {
@@ -97,17 +117,23 @@ func (o *outbox) handOver(write func() []int, at time.Duration) int {
 		}
 		o.enqueue(row, at)
 	}
+	if o.waits != nil {
+		for _, row := range rows {
+			o.waits.add(o.place(row), at)
+		}
+		o.traffic.update(func(r *tally.Result) { r.Writes.Offer(o.traffic.real(at), int64(len(rows))) })
+	}
 	return len(rows)
 }
 
 func (o *outbox) enqueue(row int, since time.Duration) {
-	switch o.states[row] {
+	switch state := &o.states[o.place(row)]; *state {
 	case idle:
-		o.states[row] = queued
+		*state = queued
 		q := o.queues[o.traffic.model.Table(row)]
 		q.entries = append(q.entries, entry{row, since})
 	case inFlight:
-		o.states[row] = held
+		*state = held
 	}
 }
 
@@ -142,9 +168,9 @@ func (o *outbox) dispatch(ctx context.Context) {
 // takeBatch makes a batch of the first rows of a queue.
 func (o *outbox) takeBatch(q *queue) *batch {
 	t, now := o.traffic, o.traffic.now()
-	b := o.spare.Get().(*batch)
+	b := spareBatches.Get().(*batch)
 	b.Batch = Batch{Table: q.table, Bulk: t.start.Load() == nil, Changes: b.Changes[:0], Weights: b.Weights[:0]}
-	b.rows, b.unread = b.rows[:0], b.unread[:0]
+	b.rows, b.unread, b.writes = b.rows[:0], b.unread[:0], b.writes[:0]
 	b.since = now
 
 	count := min(len(q.entries), t.tables[q.table].batchRows())
@@ -152,13 +178,18 @@ func (o *outbox) takeBatch(q *queue) *batch {
 	for _, e := range q.entries[:count] {
 		b.since = min(b.since, e.since)
 		if !t.record.Judges(e.row) {
-			o.states[e.row] = idle
+			o.states[o.place(e.row)] = idle
 			b.unread = append(b.unread, e.row)
 			continue
 		}
-		o.states[e.row] = inFlight
+		o.states[o.place(e.row)] = inFlight
 		t.record.Begin(e.row, now)
 		b.add(t.model, e.row)
+	}
+	if o.waits != nil {
+		for i, row := range slices.Concat(b.rows, b.unread) {
+			b.writes = o.waits.take(b.writes, o.place(row), i)
+		}
 	}
 	q.entries = q.entries[count:]
 	b.Waited = t.real(now - b.since)
@@ -179,7 +210,7 @@ func (b *batch) add(model *workload.Model, row int) {
 }
 
 func (o *outbox) publish(ctx context.Context, b *batch) {
-	defer o.spare.Put(b)
+	defer spareBatches.Put(b)
 	for _, row := range b.unread {
 		b.add(o.traffic.model, row)
 	}
@@ -193,7 +224,12 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	if len(versions) != len(b.rows) {
 		versions = make([]uint64, len(b.rows))
 	}
+	if o.waits != nil {
+		o.traffic.countWrites(b, versions, o.traffic.now())
+	}
+	o.settling.Lock()
 	o.traffic.record.SettleUnjudged(b.rows, versions, values)
+	o.settling.Unlock()
 	settled := o.settle(b, versions, err)
 	if settled.acknowledged < int64(len(b.rows)) {
 		sleep(ctx, retryPause)
@@ -201,7 +237,7 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 	o.mu.Lock()
 	o.calls--
 	o.mu.Unlock()
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && o.waits == nil {
 		o.dispatch(ctx)
 	}
 	o.traffic.count(settled.findings)
@@ -229,8 +265,8 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled set
 		var superseded bool
 		if t.record.Judges(row) {
 			settled.add(t, row, t.record.Settle(row, versions[i], now))
-			superseded = o.states[row] == held
-			o.states[row] = idle
+			superseded = o.states[o.place(row)] == held
+			o.states[o.place(row)] = idle
 		}
 		if versions[i] == 0 {
 			o.enqueue(row, b.since)
@@ -239,6 +275,11 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled set
 		settled.acknowledged++
 		if superseded {
 			o.enqueue(row, now)
+		}
+	}
+	for _, w := range b.writes {
+		if versions[w.change] == 0 {
+			o.waits.add(o.place(b.rows[w.change]), w.due)
 		}
 	}
 	o.acknowledged += settled.acknowledged

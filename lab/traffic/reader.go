@@ -2,6 +2,8 @@ package traffic
 
 import (
 	"context"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/record"
@@ -15,13 +17,13 @@ const lookupTimeout = 2 * time.Second
 
 type region struct {
 	name     string
-	reader   Reader
+	readers  []Reader
 	audience *workload.Audience
 }
 
-// AddRegion gives a region its readers.
-func (t *Traffic) AddRegion(name string, reader Reader) {
-	r := &region{name: name, reader: reader, audience: t.model.NewAudience(name)}
+// AddRegion gives a region its readers, which take its lookups in turn.
+func (t *Traffic) AddRegion(name string, readers ...Reader) {
+	r := &region{name: name, readers: readers, audience: t.model.NewAudience(name)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.regions = append(t.regions, r)
@@ -29,23 +31,56 @@ func (t *Traffic) AddRegion(name string, reader Reader) {
 	t.result.Regions[name] = new(tally.Track)
 }
 
+// SetLookupRate has each region make so many lookups in a real second from now on, in all slices together.
+func (t *Traffic) SetLookupRate(lookups float64) {
+	t.readRate.Store(math.Float64bits(lookups * workload.LookupRows / t.options.Speed))
+}
+
 // read starts a region's lookups as a Poisson stream.
 func (t *Traffic) read(ctx context.Context, r *region, length time.Duration) {
-	rate := t.options.ReadRate * r.audience.Share() / workload.LookupRows
-	if rate == 0 {
+	if r.audience.Share() == 0 {
 		return
+	}
+	gap := func() time.Duration {
+		return r.audience.Gap(math.Float64frombits(t.readRate.Load()) * r.audience.Share() / workload.LookupRows)
 	}
 	lookups := newWorkers()
 	defer lookups.wait()
-	for due := r.audience.Gap(rate); due < length; due += r.audience.Gap(rate) {
+	for turn, due := 0, gap(); due < length; turn, due = turn+1, due+gap() {
 		lag, ok := t.sleepUntil(ctx, due)
 		if !ok {
 			return
 		}
 		t.readerLag.note(lag)
 		rows := r.audience.Lookup(due)
-		lookups.start(func() { t.lookUp(ctx, asker{source: tally.Reader, region: r.name, reader: r.reader}, rows) })
+		who := asker{source: tally.Reader, region: r.name, reader: r.readers[turn%len(r.readers)]}
+		if t.options.LookupDeadline > 0 {
+			lookups.start(func() { t.lookUpInTime(ctx, who, rows, t.real(due)) })
+		} else {
+			lookups.start(func() { t.lookUp(ctx, who, rows) })
+		}
 	}
+}
+
+// lookUpInTime is lookUp for a reader with a deadline. The lookup is served only if all its rows
+// have come within that time of when it was due, which is a real time. Rows that come later are still judged.
+func (t *Traffic) lookUpInTime(ctx context.Context, who asker, rows []int, due time.Duration) {
+	sent, end := t.begin()
+	defer end()
+	answers := t.ask(ctx, who.reader, rows, t.options.LookupDeadline)
+	done := t.real(t.now())
+	if ctx.Err() != nil {
+		return
+	}
+	served := done-due <= t.options.LookupDeadline && !slices.ContainsFunc(answers, func(a Answer) bool { return a.Failed })
+	t.update(func(r *tally.Result) {
+		r.Lookups.Offer(due, 1)
+		if served {
+			r.Lookups.Finish(due, done, 1)
+			r.Lookups.Serve(done, 1, nil)
+		}
+	})
+	t.judge(who, rows, answers, sent)
 }
 
 // asker says who is asked for rows, and why.
@@ -92,10 +127,13 @@ func (t *Traffic) ask(ctx context.Context, reader Reader, rows []int, timeout ti
 func (t *Traffic) judge(who asker, rows []int, answers []Answer, sent time.Duration) {
 	received := t.now()
 	findings := make([]record.Finding, 0, len(rows)/t.options.JudgeOneIn)
-	var failed []int
+	var failed map[string]int64 // by population
 	for i, answer := range answers {
 		if answer.Failed {
-			failed = append(failed, rows[i])
+			if failed == nil {
+				failed = map[string]int64{}
+			}
+			failed[t.model.Population(rows[i])]++
 			continue
 		}
 		if !t.record.Judges(rows[i]) {
@@ -116,8 +154,8 @@ func (t *Traffic) judge(who asker, rows []int, answers []Answer, sent time.Durat
 	t.count(findings)
 	if len(failed) > 0 {
 		t.update(func(r *tally.Result) {
-			for _, row := range failed {
-				r.Observe(tally.Observation{Source: who.source, Region: who.region, Population: t.model.Population(row), At: sent, Failed: true})
+			for population, count := range failed {
+				r.Observe(tally.Observation{Source: who.source, Region: who.region, Population: population, At: sent, Failed: true, Unjudged: count - 1})
 			}
 		})
 	}
@@ -129,7 +167,7 @@ func (t *Traffic) count(findings []record.Finding) {
 			from := t.hosts[v.Host]
 			r.Observe(tally.Observation{
 				Source: v.Source, Region: from.region, Population: t.model.Population(v.Row),
-				At: v.Received, Staleness: v.Staleness, Errors: v.Errors, Unjudged: int64(t.options.JudgeOneIn - 1),
+				At: v.Received, Staleness: v.Staleness, Undelivered: v.Undelivered, Errors: v.Errors, Unjudged: int64(t.options.JudgeOneIn - 1),
 			})
 			for _, breach := range v.Broken {
 				r.Violate(breach.Promise, v.Received, from.name+" answered "+t.describe(v.Row)+" with "+breach.Text)

@@ -35,7 +35,7 @@ func (t *Traffic) trainOrIdle() []int {
 // StopTrainer returns once all that has been trained is acknowledged.
 func (t *Traffic) StopTrainer(ctx context.Context) error {
 	t.stopped.Store(true)
-	return t.outbox.drain(ctx)
+	return t.drain(ctx)
 }
 
 // TrainBadly has the stopped trainer save a checkpoint, and go on with steps of so many times their usual size.
@@ -115,16 +115,22 @@ func (t *Traffic) settleRestored(rows []int, answers []Answer) {
 	t.count(findings)
 }
 
-// RestartTrainer opens the trainer's writer again, and has it go on.
+// RestartTrainer opens the trainers' writers again, and has them go on.
 func (t *Traffic) RestartTrainer(ctx context.Context) error {
-	client, err := t.options.Connect(ctx, fmt.Sprintf("lab-trainer-%d", t.options.Slice.Index))
+	clients, err := t.connect(ctx, 0, len(t.outboxes))
 	if err != nil {
 		return fmt.Errorf("restart the trainer: %w", err)
 	}
-	t.outbox.handOver(func() []int {
-		t.outbox.client = client
-		return t.unrestored
-	}, t.now())
+	owned := make([][]int, len(t.outboxes))
+	for _, row := range t.unrestored {
+		owned[row%len(owned)] = append(owned[row%len(owned)], row)
+	}
+	for i, o := range t.outboxes {
+		o.handOver(func() []int {
+			o.client = clients[i]
+			return owned[i]
+		}, t.now())
+	}
 	t.unrestored = nil
 	t.stopped.Store(false)
 	return nil

@@ -12,6 +12,8 @@ type table struct {
 	precision precision.Precision
 	dense     bool
 	dimension int
+	// seed is what the cluster mixes into its ids.
+	seed uint64
 }
 
 // batchRows returns the most rows that one publish takes.
@@ -31,7 +33,10 @@ func describeTables(options Options) (map[string]table, error) {
 		if err != nil {
 			return nil, err
 		}
-		tables[spec.Name] = table{format: format, precision: options.Precision.For(spec.Format), dense: spec.Dense, dimension: spec.Dimension}
+		tables[spec.Name] = table{
+			format: format, precision: options.Precision.For(spec.Format), dense: spec.Dense, dimension: spec.Dimension,
+			seed: seedOf(client.Table{Name: spec.Name, Format: format, Dimension: spec.Dimension}),
+		}
 	}
 	return tables, nil
 }

@@ -1,4 +1,4 @@
-// Package traffic plays a workload's trainer and readers against a system, and
+// Package traffic plays a workload's trainers and readers against a system, and
 // has every answer judged. Both are open loop: they keep to their own schedule
 // whatever the system does, and the run fails if they could not.
 //
@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,14 @@ type Options struct {
 	// ReadRate is the rows that a region looks up in a second, in all slices
 	// together. Zero means one for each 200 rows of the model, and at least 500.
 	ReadRate float64
+	// LookupDeadline, if set, is the real time that the readers give a lookup. The result then has their flow.
+	LookupDeadline time.Duration
+	// PublishEvery, if set, has a crowd of so many Trainers share this slice's rows. Each takes a step that often, and
+	// publishes it. The result then has the flow of their writes. Otherwise one trainer hands over each second's rows.
+	PublishEvery time.Duration
+	Trainers     int
+	// CountByGroup, if set, is the cluster's shape. A crowd's flow then says which Raft groups acknowledged the rows.
+	CountByGroup Shape
 	// JudgeOneIn, if above one, has only that part of the rows judged, which then stands for all in the figures.
 	// All rows are still compared before and after the run.
 	JudgeOneIn int
@@ -46,13 +55,16 @@ type Options struct {
 	Connect func(ctx context.Context, writer string) (Client, error)
 }
 
-// Traffic is one run's trainer, readers and record. It is safe for concurrent use.
+// Traffic is one run's trainers, readers and record. It is safe for concurrent use.
 type Traffic struct {
 	options Options
 	model   *workload.Model
 	tables  map[string]table
 	record  *record.Record
-	outbox  *outbox
+	// outboxes has one for each trainer. Trainer i of n owns the rows whose numbers are i modulo n.
+	outboxes []*outbox
+	// readRate has the bits of a float64: the rows that a region looks up in a second.
+	readRate atomic.Uint64
 	// start is model time zero. Before it, model time stands still.
 	start atomic.Pointer[time.Time]
 	// stopped and unrestored are the trainer's state during a rollback; see rollback.go.
@@ -98,8 +110,12 @@ func New(options Options) (*Traffic, error) {
 	if options.ReadRate == 0 {
 		options.ReadRate = max(float64(model.WholeRows())/200, 500)
 	}
-	options.JudgeOneIn = max(options.JudgeOneIn, 1)
+	options.JudgeOneIn, options.Trainers = max(options.JudgeOneIn, 1), max(options.Trainers, 1)
+	if options.Trainers > 1 && options.PublishEvery <= 0 {
+		return nil, errors.New("several trainers need a period at which each publishes")
+	}
 	t := &Traffic{options: options, model: model, result: tally.NewResult(), questions: questions{sent: map[*time.Duration]bool{}}}
+	t.readRate.Store(math.Float64bits(options.ReadRate))
 	t.tables, err = describeTables(options)
 	if err != nil {
 		return nil, err
@@ -118,7 +134,7 @@ func New(options Options) (*Traffic, error) {
 // Run trains and reads for the given length from the real time start, which may
 // lie ahead. It returns once the last lookup has ended.
 func (t *Traffic) Run(ctx context.Context, start time.Time, length time.Duration) error {
-	if t.outbox == nil {
+	if t.outboxes == nil {
 		return errors.New("the model is not loaded: call Load before Run")
 	}
 	t.start.Store(&start)
@@ -126,7 +142,11 @@ func (t *Traffic) Run(ctx context.Context, start time.Time, length time.Duration
 	regions := t.regions
 	t.mu.Unlock()
 	var parts sync.WaitGroup
-	parts.Go(func() { t.train(ctx, length) })
+	if t.options.PublishEvery > 0 {
+		parts.Go(func() { t.trainInCrowd(ctx, length) })
+	} else {
+		parts.Go(func() { t.trainAlone(ctx, length) })
+	}
 	for _, region := range regions {
 		parts.Go(func() { t.read(ctx, region, length) })
 		parts.Go(func() { t.probe(ctx, region, length) })

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larkfeed/freshet/lab/tally"
 )
 
@@ -15,21 +17,64 @@ const loadRows = 1 << 16
 // while no fault is being played, before the lab gives up on it.
 const outageTimeout = time.Minute
 
-// Load connects the trainer and publishes the model, as fast as it is taken.
+// parallelOpenings is how many trainers connect at a time.
+const parallelOpenings = 16
+
+// Load has the first trainer publish the model, as fast as it is taken, and then connects the others.
 func (t *Traffic) Load(ctx context.Context) error {
-	client, err := t.options.Connect(ctx, fmt.Sprintf("lab-trainer-%d", t.options.Slice.Index))
+	first, err := t.connect(ctx, 0, 1)
 	if err != nil {
-		return fmt.Errorf("connect the trainer: %w", err)
+		return err
 	}
-	t.outbox = newOutbox(t, client)
-	for first := 0; first < t.model.Rows(); first += loadRows {
-		t.outbox.handOver(func() []int { return t.existing(first, min(first+loadRows, t.model.Rows())) }, 0)
-		if err := t.outbox.drain(ctx); err != nil {
+	loader := newOutbox(t, first[0])
+	for from := 0; from < t.model.Rows(); from += loadRows {
+		loader.handOver(func() []int { return t.existing(from, min(from+loadRows, t.model.Rows())) }, 0)
+		if err := loader.drain(ctx); err != nil {
 			return fmt.Errorf("load the model: %w", err)
 		}
 	}
 	t.update(func(r *tally.Result) { r.RowsPublished = 0 })
+	if t.options.PublishEvery == 0 {
+		t.outboxes = []*outbox{loader}
+		return nil
+	}
+	others, err := t.connect(ctx, 1, t.options.Trainers)
+	if err != nil {
+		return err
+	}
+	for _, client := range append(first, others...) {
+		t.outboxes = append(t.outboxes, newOutboxInCrowd(t, client))
+	}
 	return nil
+}
+
+// connect opens the writers of the trainers from first up to end.
+func (t *Traffic) connect(ctx context.Context, first, end int) ([]Client, error) {
+	clients := make([]Client, end-first)
+	var openings errgroup.Group
+	openings.SetLimit(parallelOpenings)
+	for i := range clients {
+		writer := fmt.Sprintf("lab-trainer-%d", t.options.Slice.Index)
+		if first+i > 0 {
+			writer += fmt.Sprintf("-%d", first+i)
+		}
+		openings.Go(func() (err error) {
+			if clients[i], err = t.options.Connect(ctx, writer); err != nil {
+				return fmt.Errorf("connect %s: %w", writer, err)
+			}
+			return nil
+		})
+	}
+	return clients, openings.Wait()
+}
+
+// drain waits until every row that any trainer has handed over has been acknowledged.
+func (t *Traffic) drain(ctx context.Context) error {
+	var drains errgroup.Group
+	for _, o := range t.outboxes {
+		drains.Go(func() error { return o.drain(ctx) })
+	}
+	return drains.Wait()
 }
 
 // existing lists the rows from first up to end that have weights.
@@ -44,17 +89,17 @@ func (t *Traffic) existing(first, end int) (rows []int) {
 	return rows
 }
 
-// train hands over each second's rows at the end of that second. They are dated
+// trainAlone hands over each second's rows at the end of that second. They are dated
 // by the schedule, so a slow trainer makes the figures worse and never better.
-func (t *Traffic) train(ctx context.Context, length time.Duration) {
+func (t *Traffic) trainAlone(ctx context.Context, length time.Duration) {
 	var rows int64
 	defer t.update(func(r *tally.Result) { r.RowsHandedOver = rows })
 	for due := time.Second; due <= length; due += time.Second {
 		if _, ok := t.sleepUntil(ctx, due); !ok || t.trainingStopped.Load() {
 			return
 		}
-		rows += int64(t.outbox.handOver(t.trainOrIdle, due))
-		t.outbox.dispatch(ctx)
+		rows += int64(t.outboxes[0].handOver(t.trainOrIdle, due))
+		t.outboxes[0].dispatch(ctx)
 		t.trainerLag.note(t.real(t.now() - due))
 		t.record.Advance(t.horizon())
 	}

@@ -54,10 +54,10 @@ func BenchmarkTrainer(b *testing.B) {
 			}
 			before := process.OwnCPU()
 			for b.Loop() {
-				t.outbox.handOver(t.model.Train, time.Second)
-				t.outbox.dispatch(b.Context())
+				t.outboxes[0].handOver(t.model.Train, time.Second)
+				t.outboxes[0].dispatch(b.Context())
 			}
-			if err := t.outbox.drain(b.Context()); err != nil {
+			if err := t.drain(b.Context()); err != nil {
 				b.Fatal(err)
 			}
 			rows := float64(t.Result().RowsPublished)

@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 )
 
 // A purpose separates the random draws that are made once for a row.
@@ -18,6 +19,7 @@ const (
 	forReadRate
 	forNoise
 	forSteps
+	forCrowd
 )
 
 // dice repeats any draw on demand, so that none has to be stored.
@@ -81,16 +83,18 @@ func (w Writes) scale(rows int) float64 {
 	low, high := 1e-15, 1e6
 	for range 40 {
 		middle := math.Sqrt(low * high)
-		changed := meanOverRanks(rows, w.Skew, func(p float64) float64 {
-			return -math.Expm1(-middle * p * w.Within.Seconds())
-		})
-		if changed < w.Changed {
+		if w.shareChanged(rows, middle, w.Within) < w.Changed {
 			low = middle
 		} else {
 			high = middle
 		}
 	}
 	return low
+}
+
+// shareChanged returns the expected share of the rows that are written within some time, at a given scale.
+func (w Writes) shareChanged(rows int, scale float64, within time.Duration) float64 {
+	return meanOverRanks(rows, w.Skew, func(p float64) float64 { return -math.Expm1(-scale * p * within.Seconds()) })
 }
 
 // An urn draws indexes in proportion to their weights, in constant time and

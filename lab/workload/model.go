@@ -25,6 +25,8 @@ type Model struct {
 	wholeRows   int
 	// second is how long the model has been trained.
 	second int
+	// pace has the bits of a float64; see SetPace.
+	pace atomic.Uint64
 	// checkpoint is nil unless one has been taken.
 	checkpoint *checkpoint
 	// locks[row % len] guards a row's weights, value and absence.
@@ -58,8 +60,17 @@ type population struct {
 // norm follows a table's mean squared norm as training moves it.
 type norm struct {
 	rows int
-	sum  float64 // Belongs to the caller of Train.
+	// mu guards sum while the model trains.
+	mu   sync.Mutex
+	sum  float64
 	mean atomic.Uint64
+}
+
+func (n *norm) grow(by float64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.sum += by
+	n.publish()
 }
 
 func (n *norm) publish() { n.mean.Store(math.Float64bits(n.sum / float64(n.rows))) }

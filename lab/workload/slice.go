@@ -25,6 +25,12 @@ func (s Slice) String() string { return fmt.Sprintf("%d/%d", s.Index, max(s.Coun
 // Part returns the part of each table that the slice owns.
 func (s Slice) Part() client.Part { return client.Part{Index: uint32(s.Index), Count: uint32(s.Count)} }
 
+// ShareOf returns how many of a run's trainers the slice has. It has at least one.
+func (s Slice) ShareOf(trainers int) int {
+	count := max(s.Count, 1)
+	return max(trainers*(s.Index+1)/count-trainers*s.Index/count, 1)
+}
+
 // owned lists a slice's rows by their positions in a whole population, in rising order.
 type owned struct {
 	count int

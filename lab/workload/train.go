@@ -27,11 +27,11 @@ type hit struct {
 // Train runs the next second of training, and returns the rows that it wrote or deleted.
 // The cost follows the writes, not the size of the model.
 func (m *Model) Train() (rows []int) {
-	d := newDice(m.seed).at(forWrites, uint64(m.second*m.slice.Count+m.slice.Index))
+	d := m.diceOfSecond()
 	for _, p := range m.populations {
 		var tasks []*task
 		var running sync.WaitGroup
-		for hits := range slices.Chunk(p.drawHits(d, m.second), taskRows) {
+		for hits := range slices.Chunk(p.drawHits(d, m.second, m.Pace()), taskRows) {
 			t := &task{model: m, population: p, dice: newDice(m.seed).at(forSteps, d.Uint64()), fixed: newDice(m.seed)}
 			tasks = append(tasks, t)
 			running.Go(func() { t.run(hits) })
@@ -39,26 +39,34 @@ func (m *Model) Train() (rows []int) {
 		running.Wait()
 		for _, t := range tasks {
 			rows = append(rows, t.changed...)
-			p.norm.sum += t.growth
+			p.norm.grow(t.growth)
 		}
-		p.norm.publish()
 	}
 	m.second++
 	return rows
 }
 
-// drawHits returns one second's writes. One Poisson process at the summed rate,
+func (m *Model) diceOfSecond() *dice {
+	return newDice(m.seed).at(forWrites, uint64(m.second*m.slice.Count+m.slice.Index))
+}
+
+// drawRanks returns one second's writes. One Poisson process at the summed rate,
 // with each event given to a row in proportion to its rate, is the same as an
 // independent process for each row.
-func (p *population) drawHits(d *dice, second int) []hit {
+func (p *population) drawRanks(d *dice, pace float64) []int {
 	var count int
-	for at := d.ExpFloat64(); at < p.writes.total; at += d.ExpFloat64() {
+	for at := d.ExpFloat64(); at < pace*p.writes.total; at += d.ExpFloat64() {
 		count++
 	}
-	ranks := p.writes.drawMany(d, count)
+	return p.writes.drawMany(d, count)
+}
+
+// drawHits returns one second's writes, row by row.
+func (p *population) drawHits(d *dice, second int, pace float64) []hit {
+	ranks := p.drawRanks(d, pace)
 	slices.Sort(ranks)
 	shift := p.Writes.Move.shift(time.Duration(second)*time.Second, p.rows)
-	hits := make([]hit, 0, count)
+	hits := make([]hit, 0, len(ranks))
 	for i, rank := range ranks {
 		if i == 0 || rank != ranks[i-1] {
 			hits = append(hits, hit{rank: rank, position: (rank + shift) % p.rows})
