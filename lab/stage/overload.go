@@ -49,7 +49,7 @@ func (r *review) reviewOverload() {
 		until -= limit + tally.Tick // later requests may have met the next fault
 		var figures report.Figures
 		if r.Search.Load == scenario.Writes {
-			figures = writesRecovery(flow, calm, r.Real(e.ended), until, r.PublishEvery.Real(r.Setting))
+			figures = writesRecovery(flow, calm, r.Real(e.ended), until)
 		} else {
 			figures = lookupsRecovery(flow, limit, r.Real(e.ended), until)
 		}
@@ -76,15 +76,13 @@ func lookupsRecovery(flow *tally.Flow, deadline, ended, until time.Duration) rep
 	return figures
 }
 
-// writesRecovery finds when the trainers' queues were rid of all that had been written until a fault ended,
-// and how much later the writes were as quick again as in the calm. A trainer hands its writes over up to a period later.
-func writesRecovery(flow *tally.Flow, calm tally.Span, ended, until, period time.Duration) report.Figures {
+// writesRecovery finds when the trainers' queues were empty after a fault, and how much later the writes were as quick again as in the calm.
+func writesRecovery(flow *tally.Flow, calm tally.Span, ended, until time.Duration) report.Figures {
 	figures := report.Figures{}
-	backlog := flow.Between(0, ended+period)
-	if _, done := backlog.Percentile(100); !done || backlog.LastDone > until {
+	drained, found := flow.ClearAfter(ended, publishLimit)
+	if !found || drained > until {
 		return figures // If the queues emptied at all, that was because the writes had stopped.
 	}
-	drained := max(backlog.LastDone, ended)
 	figures["drained_after_real_s"] = (drained - ended).Seconds()
 	usual, _ := calm.Percentile(99)
 	isUsual := func(span tally.Span) bool { return span.Late(max(2*usual, promptPublish)) <= span.Offered/100 }

@@ -77,6 +77,19 @@ func (f *Flow) Between(from, to time.Duration) Span {
 	return sum
 }
 
+// ClearAfter returns the first moment, from a given one on, at which no request had been waiting for longer than a limit.
+// It reports false if some request before that has never been done.
+func (f *Flow) ClearAfter(from, limit time.Duration) (time.Duration, bool) {
+	clear := from
+	for i := 0; i < len(f.Slots) && time.Duration(i)*Tick < clear-limit; i++ {
+		if (Span{Slot: f.Slots[i]}).Late(Forever) > 0 {
+			return 0, false
+		}
+		clear = max(clear, f.Slots[i].LastDone)
+	}
+	return clear, true
+}
+
 func ticksBefore(moment time.Duration) int { return int((max(moment, 0) + Tick - 1) / Tick) }
 
 func (s *Slot) took(latency time.Duration, count int64) {

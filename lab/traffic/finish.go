@@ -34,7 +34,7 @@ func (t *Traffic) AwaitHosts(ctx context.Context) error {
 // run had enough traffic. A nil origin or a zero time leaves that check out.
 // What it finds is in the Result; it fails only if the context ends.
 func (t *Traffic) Finish(ctx context.Context, origin Reader, convergeWithin time.Duration) error {
-	if err := t.drain(ctx); err != nil {
+	if err := drain(ctx, t.outboxes...); err != nil {
 		t.violate(tally.Traffic, "the last rows were not published, so nothing could be compared: %v", err)
 		return ctx.Err()
 	}

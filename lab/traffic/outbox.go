@@ -1,7 +1,9 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,6 +23,8 @@ const (
 	publishTimeout = 10 * time.Second
 	retryPause     = 50 * time.Millisecond
 )
+
+var errUnanswered = errors.New("the publishes have had no answer")
 
 // outbox stands between a trainer that never waits and an origin that may.
 //
@@ -215,7 +219,7 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 		b.add(o.traffic.model, row)
 	}
 	var values [][]byte
-	call, cancel := context.WithTimeout(ctx, publishTimeout)
+	call, cancel := o.callContext(ctx)
 	versions, err := o.client.PublishWeights(call, b.Batch, func(rounded Rounded) {
 		values = rounded.Values
 		o.traffic.checkRounding(b, rounded)
@@ -245,6 +249,15 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 		r.RowsPublished += settled.acknowledged
 		r.RowsUnchanged += settled.unchanged * int64(o.traffic.options.JudgeOneIn)
 	})
+}
+
+// callContext lets a trainer in a crowd wait for as long as a publish takes. With a timeout, an overload that
+// lasted longer would have every publish end just as its turn came, on the best of origins too.
+func (o *outbox) callContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if o.waits != nil {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, publishTimeout)
 }
 
 // settlement sums up the outcome of a publish.
@@ -299,17 +312,23 @@ func (s *settlement) add(t *Traffic, row int, outcome record.Outcome) {
 	}
 }
 
-// drain waits until every row handed over has been acknowledged.
-func (o *outbox) drain(ctx context.Context) error {
+// drain waits until every row that has been handed over to some outboxes has been acknowledged.
+func drain(ctx context.Context, outboxes ...*outbox) error {
 	var seen int64
 	for progress := time.Now(); ctx.Err() == nil; sleep(ctx, 5*time.Millisecond) {
-		o.dispatch(ctx)
-		o.mu.Lock()
-		done, acknowledged, failure := o.oldestQueue() == nil && o.calls == 0, o.acknowledged, o.failure
-		o.mu.Unlock()
+		done, acknowledged, failure := true, int64(0), errUnanswered
+		for _, o := range outboxes {
+			o.dispatch(ctx)
+			o.mu.Lock()
+			done = done && o.oldestQueue() == nil && o.calls == 0
+			acknowledged, failure = acknowledged+o.acknowledged, cmp.Or(o.failure, failure)
+			o.mu.Unlock()
+		}
 		switch {
 		case done:
-			o.publishes.Wait() // They may still be counting.
+			for _, o := range outboxes {
+				o.publishes.Wait() // They may still be counting.
+			}
 			return nil
 		case acknowledged > seen:
 			seen, progress = acknowledged, time.Now()

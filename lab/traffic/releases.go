@@ -92,7 +92,7 @@ func (c Imported) PublishWeights(ctx context.Context, b Batch, rounded func(Roun
 // StopTraining returns once the last rows have been published. The readers go on.
 func (t *Traffic) StopTraining(ctx context.Context) error {
 	t.trainingStopped.Store(true)
-	return t.drain(ctx)
+	return drain(ctx, t.outboxes...)
 }
 
 // Rank plays one request of a ranker, which is several lookups through one reader, and returns how many rows failed.

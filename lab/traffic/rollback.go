@@ -35,7 +35,7 @@ func (t *Traffic) trainOrIdle() []int {
 // StopTrainer returns once all that has been trained is acknowledged.
 func (t *Traffic) StopTrainer(ctx context.Context) error {
 	t.stopped.Store(true)
-	return t.drain(ctx)
+	return drain(ctx, t.outboxes...)
 }
 
 // TrainBadly has the stopped trainer save a checkpoint, and go on with steps of so many times their usual size.

@@ -29,7 +29,7 @@ func (t *Traffic) Load(ctx context.Context) error {
 	loader := newOutbox(t, first[0])
 	for from := 0; from < t.model.Rows(); from += loadRows {
 		loader.handOver(func() []int { return t.existing(from, min(from+loadRows, t.model.Rows())) }, 0)
-		if err := loader.drain(ctx); err != nil {
+		if err := drain(ctx, loader); err != nil {
 			return fmt.Errorf("load the model: %w", err)
 		}
 	}
@@ -66,15 +66,6 @@ func (t *Traffic) connect(ctx context.Context, first, end int) ([]Client, error)
 		})
 	}
 	return clients, openings.Wait()
-}
-
-// drain waits until every row that any trainer has handed over has been acknowledged.
-func (t *Traffic) drain(ctx context.Context) error {
-	var drains errgroup.Group
-	for _, o := range t.outboxes {
-		drains.Go(func() error { return o.drain(ctx) })
-	}
-	return drains.Wait()
 }
 
 // existing lists the rows from first up to end that have weights.

@@ -57,7 +57,7 @@ func BenchmarkTrainer(b *testing.B) {
 				t.outboxes[0].handOver(t.model.Train, time.Second)
 				t.outboxes[0].dispatch(b.Context())
 			}
-			if err := t.drain(b.Context()); err != nil {
+			if err := drain(b.Context(), t.outboxes...); err != nil {
 				b.Fatal(err)
 			}
 			rows := float64(t.Result().RowsPublished)

@@ -15,13 +15,14 @@ bound: 60s real
 real_read_rate: 10000
 judge_one_in: 64
 confine: {nodes: origin-*, cores: 1}
-search: {load: writes, for: 90s real, trial: 6s real, usual_share: 0.5}
+search: {load: writes, for: 90s real, trial: 6s real, usual_share: 0.3}
 warm_up: 100s real
-measure: 120s real
+# The burst leaves 80 s of work behind. An origin that merges none of it needs 115 s to clear that beside the usual load.
+measure: 190s real
 concerned: "*"
 faults:
-  # Six times the usual rate is three times the highest that was sustained.
-  - {at: 10s real, do: burst, scale: 6, for: 40s real}
+  # Ten times the usual rate is three times the highest that was sustained.
+  - {at: 8s real, do: burst, scale: 10, for: 40s real}
 expect:
   - {figure: rows_failed, at_most: 0}
   - {figure: goodput_share, at_least: 0.9}
