@@ -3,6 +3,8 @@ package record
 import (
 	"math/bits"
 	"sync/atomic"
+
+	"github.com/larkfeed/freshet/lab/memory"
 )
 
 // sample says which rows have a history. Of each other row it keeps only the
@@ -26,7 +28,7 @@ type sampleWord struct {
 type lastState struct{ version, hash atomic.Uint64 }
 
 func newSample(rows int, judged func(row int) bool) *sample {
-	s := &sample{words: make([]sampleWord, rows/64+1), last: make([]lastState, rows)}
+	s := &sample{words: memory.Large[sampleWord](rows/64 + 1), last: memory.Large[lastState](rows)}
 	for row := range rows {
 		word := &s.words[row/64]
 		if row%64 == 0 {

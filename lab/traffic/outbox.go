@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/lab/memory"
 	"github.com/larkfeed/freshet/lab/record"
 	"github.com/larkfeed/freshet/lab/tally"
 	"github.com/larkfeed/freshet/lab/workload"
@@ -101,7 +102,7 @@ func newOutboxInCrowd(t *Traffic, client Client) *outbox {
 }
 
 func newOutboxAmong(t *Traffic, client Client, owners int) *outbox {
-	o := &outbox{traffic: t, client: client, owners: uint32(owners), states: make([]rowState, t.model.Rows()/owners+1), queues: map[string]*queue{}}
+	o := &outbox{traffic: t, client: client, owners: uint32(owners), states: memory.Large[rowState](t.model.Rows()/owners + 1), queues: map[string]*queue{}}
 	for name := range t.tables {
 		o.queues[name] = &queue{table: name}
 	}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/larkfeed/freshet/lab/memory"
 )
 
 // A purpose separates the random draws that are made once for a row.
@@ -111,7 +113,7 @@ type slot struct {
 }
 
 func newUrn(count int, weight func(index int) float64) urn {
-	u := urn{slots: make([]slot, count)}
+	u := urn{slots: memory.Large[slot](count)}
 	left := make([]float64, count)
 	for i := range left {
 		left[i] = weight(i)

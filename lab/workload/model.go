@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/lab/memory"
 )
 
 // initialDeviation is the standard deviation of a weight before any training.
@@ -135,8 +136,7 @@ func width(format client.Format, dimension int) int {
 }
 
 func (m *Model) initialize(p *population) {
-	p.weights, p.absent = make([]float32, p.rows*p.dimension), make([]bool, p.rows)
-	preferHugePages(p.weights)
+	p.weights, p.absent = memory.Large[float32](p.rows*p.dimension), memory.Large[bool](p.rows)
 	p.rounding = make([]atomic.Uint32, p.rows)
 	squares := make([]float64, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup

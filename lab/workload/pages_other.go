@@ -1,5 +1,0 @@
-//go:build !linux
-
-package workload
-
-func preferHugePages([]float32) {}
