@@ -45,15 +45,15 @@ func (c *checkpoint) beforeWrite(p *population, i int) (stepScale float64) {
 func (m *Model) Restore() (rows []int) {
 	for row, saved := range m.checkpoint.rows {
 		p, i := m.locate(row)
-		m.lock(row).Lock()
+		p.states[i].Lock()
 		copy(p.row(i), saved.weights)
-		p.absent[i] = saved.value == nil
+		p.states[i].absent = saved.value == nil
 		p.rounding[i].Store(saved.rounding)
 		if p.values != nil {
 			copy(p.value(i), saved.value)
-			p.hasValue[i] = true
+			p.states[i].hasValue = true
 		}
-		m.lock(row).Unlock()
+		p.states[i].Unlock()
 		rows = append(rows, row)
 	}
 	for n, sum := range m.checkpoint.norms {

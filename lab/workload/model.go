@@ -30,8 +30,6 @@ type Model struct {
 	pace atomic.Uint64
 	// checkpoint is nil unless one has been taken.
 	checkpoint *checkpoint
-	// locks[row % len] guards a row's weights, value and absence.
-	locks [1024]sync.RWMutex
 }
 
 type population struct {
@@ -46,16 +44,23 @@ type population struct {
 	owned                  owned
 
 	weights []float32
-	absent  []bool
-	// values has the published bytes of the rows for which hasValue is set. See KeepValues.
-	values   []byte
-	hasValue []bool
+	states  []rowState
+	// values has the published bytes of the rows whose states have hasValue set. See KeepValues.
+	values []byte
 	// rounding has the bits of a float32: the squared distance by which a row's last rounding moved it.
 	rounding []atomic.Uint32
 
 	norm       *norm
 	writeScale float64
 	writes     urn
+}
+
+// rowState is all that a write needs besides the weights, so that it takes one read from memory.
+type rowState struct {
+	// The lock guards the row's weights and value, and the flags below.
+	sync.Mutex
+	absent, hasValue bool
+	stepSize         float32
 }
 
 // norm follows a table's mean squared norm as training moves it.
@@ -136,7 +141,7 @@ func width(format client.Format, dimension int) int {
 }
 
 func (m *Model) initialize(p *population) {
-	p.weights, p.absent = memory.Large[float32](p.rows*p.dimension), memory.Large[bool](p.rows)
+	p.weights, p.states = memory.Large[float32](p.rows*p.dimension), memory.Large[rowState](p.rows)
 	p.rounding = make([]atomic.Uint32, p.rows)
 	squares := make([]float64, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup
@@ -145,7 +150,7 @@ func (m *Model) initialize(p *population) {
 			d, sum := newDice(m.seed), 0.0
 			for i := p.rows * worker / len(squares); i < p.rows*(worker+1)/len(squares); i++ {
 				serial := p.serial(i)
-				p.absent[i] = d.at(forAbsence, serial).Float64() < p.Absent
+				p.states[i].absent = d.at(forAbsence, serial).Float64() < p.Absent
 				sum += drawWeights(p.row(i), d.at(forWeights, serial), p.deviation())
 			}
 			squares[worker] = sum
@@ -184,8 +189,6 @@ func (m *Model) locate(row int) (*population, int) {
 	}
 	return m.populations[i], row - m.populations[i].firstRow
 }
-
-func (m *Model) lock(row int) *sync.RWMutex { return &m.locks[row%len(m.locks)] }
 
 // Rows returns the number of rows in the slice, existing or not.
 func (m *Model) Rows() int { return m.rows }

@@ -115,27 +115,22 @@ func (p *population) fetch(i int) int {
 	for j := 0; j < len(weights); j += weightsInLine {
 		sum += int(math.Float32bits(weights[j]))
 	}
-	if p.absent[i] {
-		sum++
-	}
-	return sum
+	return sum + int(p.states[i].stepSize)
 }
 
 // write applies a second's writes of one row, and reports whether that changed it.
 func (t *task) write(h hit) bool {
 	m, p, i := t.model, t.population, h.position
-	m.lock(p.firstRow + i).Lock()
-	defer m.lock(p.firstRow + i).Unlock()
+	p.states[i].Lock()
+	defer p.states[i].Unlock()
 	stepScale := m.checkpoint.beforeWrite(p, i)
-	existed := !p.absent[i]
-	p.absent[i] = t.dice.Float64() < p.Writes.Deletes
-	if p.absent[i] {
+	existed := !p.states[i].absent
+	p.states[i].absent = t.dice.Float64() < p.Writes.Deletes
+	if p.states[i].absent {
 		p.rounding[i].Store(0)
 		return existed
 	}
-	if p.hasValue != nil {
-		p.hasValue[i] = false
-	}
+	p.states[i].hasValue = false
 	serial := p.serial(i)
 	deviation := stepScale * p.deviation() * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
 	if p.Steps.Adagrad {

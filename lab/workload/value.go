@@ -19,9 +19,9 @@ type Errors struct {
 // AppendWeights appends a row's fp32 weights to dst. A row that does not exist has none.
 func (m *Model) AppendWeights(dst []float32, row int) []float32 {
 	p, i := m.locate(row)
-	m.lock(row).RLock()
-	defer m.lock(row).RUnlock()
-	if p.absent[i] {
+	p.states[i].Lock()
+	defer p.states[i].Unlock()
+	if p.states[i].absent {
 		return dst
 	}
 	return append(dst, p.row(i)...)
@@ -32,16 +32,16 @@ func (m *Model) AppendWeights(dst []float32, row int) []float32 {
 // weights in the table's format.
 func (m *Model) Value(row int) []byte {
 	p, i := m.locate(row)
-	m.lock(row).RLock()
-	defer m.lock(row).RUnlock()
+	p.states[i].Lock()
+	defer p.states[i].Unlock()
 	return p.appendValue(nil, i)
 }
 
 func (p *population) appendValue(dst []byte, i int) []byte {
 	switch {
-	case p.absent[i]:
+	case p.states[i].absent:
 		return dst
-	case p.values != nil && p.hasValue[i]:
+	case p.states[i].hasValue:
 		return append(dst, p.value(i)...)
 	}
 	return client.Encode(dst, p.format, p.row(i))
@@ -55,7 +55,7 @@ func (p *population) value(i int) []byte { return p.values[i*p.width:][:p.width]
 func (m *Model) KeepValues(table string) {
 	for _, p := range m.populations {
 		if p.Table == table {
-			p.values, p.hasValue = make([]byte, p.rows*p.width), make([]bool, p.rows)
+			p.values = make([]byte, p.rows*p.width)
 		}
 	}
 }
@@ -65,15 +65,15 @@ func (m *Model) KeepValues(table string) {
 func (m *Model) Rounded(row int, weights []float32, value []byte, decoded []float32) {
 	p, i := m.locate(row)
 	distance := squaredDistance(weights, decoded)
-	m.lock(row).Lock()
-	defer m.lock(row).Unlock()
-	if p.absent[i] {
+	p.states[i].Lock()
+	defer p.states[i].Unlock()
+	if p.states[i].absent {
 		return
 	}
 	p.rounding[i].Store(math.Float32bits(float32(distance)))
 	if p.values != nil && slices.Equal(weights, p.row(i)) {
 		copy(p.value(i), value)
-		p.hasValue[i] = true
+		p.states[i].hasValue = true
 	}
 }
 
@@ -104,13 +104,13 @@ func (m *Model) Errors(row int, served []byte) Errors {
 	defer scratches.Put(s)
 	s.served = p.decode(s.served, served)
 
-	m.lock(row).RLock()
-	defer m.lock(row).RUnlock()
+	p.states[i].Lock()
+	defer p.states[i].Unlock()
 	s.value = p.appendValue(s.value[:0], i)
 	s.latest = p.decode(s.latest, s.value)
 	fromLatest := squaredDistance(s.served, s.latest)
 	fromTrainer := fromLatest
-	if !p.absent[i] {
+	if !p.states[i].absent {
 		fromTrainer = squaredDistance(s.served, p.row(i))
 	}
 	return Errors{Served: fromLatest / p.norm.load(), Total: fromTrainer / p.norm.load()}
