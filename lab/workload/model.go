@@ -60,7 +60,8 @@ type rowState struct {
 	// The lock guards the row's weights and value, and the flags below.
 	sync.Mutex
 	absent, hasValue bool
-	stepSize         float32
+	// stepSize is the deviation of its steps, which never changes. If the hot rows move, Adagrad's part is left out.
+	stepSize float32
 }
 
 // norm follows a table's mean squared norm as training moves it.
@@ -143,6 +144,7 @@ func width(format client.Format, dimension int) int {
 func (m *Model) initialize(p *population) {
 	p.weights, p.states = memory.Large[float32](p.rows*p.dimension), memory.Large[rowState](p.rows)
 	p.rounding = make([]atomic.Uint32, p.rows)
+	p.writeScale = p.Writes.scale(p.wholeRows)
 	squares := make([]float64, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup
 	for worker := range squares {
@@ -151,12 +153,12 @@ func (m *Model) initialize(p *population) {
 			for i := p.rows * worker / len(squares); i < p.rows*(worker+1)/len(squares); i++ {
 				serial := p.serial(i)
 				p.states[i].absent = d.at(forAbsence, serial).Float64() < p.Absent
+				p.states[i].stepSize = m.drawStepSize(p, i, d)
 				sum += drawWeights(p.row(i), d.at(forWeights, serial), p.deviation())
 			}
 			squares[worker] = sum
 		})
 	}
-	p.writeScale = p.Writes.scale(p.wholeRows)
 	if p.writeScale > 0 {
 		p.writes = newUrn(p.rows, func(rank int) float64 { return m.writeRate(p, rank) })
 	}

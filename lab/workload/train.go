@@ -80,6 +80,23 @@ func (m *Model) writeRate(p *population, rank int) float64 {
 	return p.writeScale * popularity(p.whole(rank), p.wholeRows, p.Writes.Skew)
 }
 
+// drawStepSize works out a row's stepSize.
+func (m *Model) drawStepSize(p *population, i int, d *dice) float32 {
+	size := p.deviation() * p.Steps.Size * math.Exp(p.Steps.Spread*d.at(forStepSize, p.serial(i)).NormFloat64())
+	if p.Writes.Move == (Move{}) {
+		size *= m.adagrad(p, i) // its rank is its position
+	}
+	return float32(size)
+}
+
+// adagrad returns the factor by which a rank's steps are smaller for its being trained often.
+func (m *Model) adagrad(p *population, rank int) float64 {
+	if !p.Steps.Adagrad {
+		return 1
+	}
+	return 1 / math.Sqrt(1+adagradHistory*m.writeRate(p, rank))
+}
+
 // task writes some of one second's rows. No two tasks have a row in common.
 type task struct {
 	model      *Model
@@ -131,13 +148,12 @@ func (t *task) write(h hit) bool {
 		return existed
 	}
 	p.states[i].hasValue = false
-	serial := p.serial(i)
-	deviation := stepScale * p.deviation() * p.Steps.Size * math.Exp(p.Steps.Spread*t.fixed.at(forStepSize, serial).NormFloat64())
-	if p.Steps.Adagrad {
-		deviation /= math.Sqrt(1 + adagradHistory*m.writeRate(p, h.rank))
+	deviation := stepScale * float64(p.states[i].stepSize)
+	if p.Writes.Move != (Move{}) {
+		deviation *= m.adagrad(p, h.rank)
 	}
 	if p.Steps.Creep {
-		t.growth += m.noise.add(p.row(i), t.fixed.at(forCreep, serial), deviation*float64(h.times))
+		t.growth += m.noise.add(p.row(i), t.fixed.at(forCreep, p.serial(i)), deviation*float64(h.times))
 	} else {
 		// Independent Gaussian steps add up to one, with the sum of their variances.
 		t.growth += m.noise.add(p.row(i), t.dice, deviation*math.Sqrt(float64(h.times)))
