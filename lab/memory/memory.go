@@ -12,3 +12,11 @@ func Large[T any](count int) []T {
 }
 
 func sizeOf[T any](items []T) uintptr { return uintptr(len(items)) * unsafe.Sizeof(*new(T)) }
+
+// mostFetched is how many bytes Fetch asks for. The processor follows a longer run by itself.
+const mostFetched = 1024
+
+// Fetch has the processor bring some items into its cache, and does not wait for them.
+func Fetch[T any](items []T) {
+	fetch(unsafe.Pointer(unsafe.SliceData(items)), min(sizeOf(items), mostFetched))
+}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/larkfeed/freshet/lab/memory"
 )
 
 const (
@@ -13,8 +15,8 @@ const (
 	// taskRows is how many of a second's rows one goroutine writes. It does not
 	// depend on the cores, so a seed gives the same training on every machine.
 	taskRows = 4096
-	// fetchRows is how many rows are fetched from memory together.
-	fetchRows = 16
+	// fetchAhead is how many rows before its use a row is fetched from memory.
+	fetchAhead = 6
 )
 
 // hit says how many times a rank is written in one second.
@@ -106,33 +108,25 @@ type task struct {
 
 	changed []int
 	growth  float64 // of the population's squared norm
-	fetched int     // keeps the compiler from dropping the reads of fetch
 }
 
 func (t *task) run(hits []hit) {
 	p := t.population
 	t.changed = make([]int, 0, len(hits))
-	for group := range slices.Chunk(hits, fetchRows) {
-		for _, h := range group {
-			t.fetched += p.fetch(h.position)
+	for i, h := range hits {
+		if i+fetchAhead < len(hits) {
+			p.fetch(hits[i+fetchAhead].position)
 		}
-		for _, h := range group {
-			if t.write(h) {
-				t.changed = append(t.changed, p.firstRow+h.position)
-			}
+		if t.write(h) {
+			t.changed = append(t.changed, p.firstRow+h.position)
 		}
 	}
 }
 
-// fetch reads a word from each cache line of a row. Done for several rows in a tight
-// loop, it has the core wait for memory once, where writing them would wait for each.
-func (p *population) fetch(i int) int {
-	const weightsInLine = 16
-	sum, weights := p.whole(i), p.row(i)
-	for j := 0; j < len(weights); j += weightsInLine {
-		sum += int(math.Float32bits(weights[j]))
-	}
-	return sum + int(p.states[i].stepSize)
+// fetch asks for a row that will soon be used, so that the wait for memory overlaps with the work on other rows.
+func (p *population) fetch(i int) {
+	memory.Fetch(p.states[i : i+1])
+	memory.Fetch(p.row(i))
 }
 
 // write applies a second's writes of one row, and reports whether that changed it.
