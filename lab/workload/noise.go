@@ -45,14 +45,18 @@ func (n *noise) add(weights []float32, d *dice, deviation float64) (growth float
 }
 
 func addDifference(weights, plus, minus []float32, factor float32) float64 {
+	done, growth := addFours(weights, plus, minus, factor)
+	return float64(growth + addOneByOne(weights[done:], plus[done:], minus[done:], factor))
+}
+
+func addOneByOne(weights, plus, minus []float32, factor float32) (growth float32) {
 	plus, minus = plus[:len(weights)], minus[:len(weights)]
-	var growth float32
 	for i, old := range weights {
-		step := factor * (plus[i] - minus[i])
+		step := float32(factor * (plus[i] - minus[i])) // the conversion forbids a fused operation, whose bits would differ
 		weights[i] = old + step
 		growth += step * (weights[i] + old)
 	}
-	return float64(growth)
+	return growth
 }
 
 // drawWeights draws each weight by itself, and returns their squared norm.

@@ -91,3 +91,18 @@ func TestTrainingIsTheSameOnAnyNumberOfCores(t *testing.T) {
 		t.Error("the weights depend on the cores")
 	}
 }
+
+func TestStepsOfAnyLengthAreThoseOfThePlainLoop(t *testing.T) {
+	d := newDice(3)
+	table := newNoise(d).table[:]
+	for length := range 70 {
+		fast := make([]float32, length+1) // the last weight is not the row's
+		drawWeights(fast, d, 0.1)
+		plain := slices.Clone(fast)
+		got := addDifference(fast[:length], table[length:], table[1000:], 0.03)
+		want := addOneByOne(plain[:length], table[length:], table[1000:], 0.03)
+		if !slices.Equal(fast, plain) || math.Abs(got-float64(want)) > 1e-6 {
+			t.Errorf("%d weights became %v and grew by %g, want %v and %g", length, fast, got, plain, want)
+		}
+	}
+}
