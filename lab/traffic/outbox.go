@@ -216,7 +216,11 @@ func (b *batch) add(model *workload.Model, row int) {
 
 func (o *outbox) publish(ctx context.Context, b *batch) {
 	defer spareBatches.Put(b)
-	for _, row := range b.unread {
+	const fetchAhead = 8
+	for i, row := range b.unread {
+		if i+fetchAhead < len(b.unread) {
+			o.traffic.model.Fetch(b.unread[i+fetchAhead])
+		}
 		b.add(o.traffic.model, row)
 	}
 	var values [][]byte

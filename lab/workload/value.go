@@ -27,6 +27,12 @@ func (m *Model) AppendWeights(dst []float32, row int) []float32 {
 	return append(dst, p.row(i)...)
 }
 
+// Fetch says that a row's weights will soon be read. Call it a few rows ahead.
+func (m *Model) Fetch(row int) {
+	p, i := m.locate(row)
+	p.fetch(i)
+}
+
 // Value returns a row's latest value, or nil if it has none. That is what
 // [Model.Rounded] was told of its present weights. Until then, it is those
 // weights in the table's format.
