@@ -53,28 +53,25 @@ func (r *Record) Judges(row int) bool {
 	return r.sample == nil || r.sample.words[row/64].judged&(1<<(row%64)) != 0
 }
 
-// SettleUnjudged notes the outcome of a publish, for those of its rows that have no history.
-// A version is zero if it was not acknowledged. A row's publishes may overlap, and end in any order,
-// but calls that have a row in common must not overlap.
-func (r *Record) SettleUnjudged(rows []int, versions []uint64, values [][]byte) {
-	s := r.sample
-	if s == nil {
-		return
-	}
-	// The first loop only reads, so that the waits for its cache misses overlap.
-	newer := make([]int, 0, len(rows))
+// Digest stands for a value, or for none.
+type Digest uint64
+
+// DigestOf returns that of a value, or of nil for a delete.
+func DigestOf(value []byte) Digest { return Digest(hash(value)) }
+
+// SettleUnjudged notes the outcome of a publish, for rows that have no history. A version is zero if it was not
+// acknowledged. A row's publishes may overlap, and end in any order, but calls that have a row in common must not overlap.
+func (r *Record) SettleUnjudged(rows []int, versions []uint64, values []Digest) {
+	const fetchAhead = 16
 	for i, row := range rows {
-		if r.Judges(row) || versions[i] == 0 {
-			continue
+		if i+fetchAhead < len(rows) {
+			memory.Fetch(r.sample.last[rows[i+fetchAhead]:][:1])
 		}
 		// An equal version says that the row had these bytes already. If that was untrue, the last comparison fails.
-		if versions[i] >= s.last[row].version.Load() {
-			newer = append(newer, i)
+		if last := &r.sample.last[row]; versions[i] != 0 && versions[i] >= last.version.Load() {
+			last.version.Store(versions[i])
+			last.hash.Store(uint64(values[i]))
 		}
-	}
-	for _, i := range newer {
-		s.last[rows[i]].version.Store(versions[i])
-		s.last[rows[i]].hash.Store(hash(values[i]))
 	}
 }
 

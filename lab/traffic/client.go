@@ -39,7 +39,7 @@ type Rounded struct {
 type Client interface {
 	// PublishWeights rounds a batch, calls rounded once, and waits for the batch to be published.
 	// It returns what [Publisher.Publish] does. If it fails without having called
-	// rounded, nothing was sent. The batch's memory is used again once it has returned.
+	// rounded, nothing was sent. The batch's memory is used again from the moment that rounded returns.
 	PublishWeights(ctx context.Context, b Batch, rounded func(Rounded)) ([]uint64, error)
 }
 

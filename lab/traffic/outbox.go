@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/larkfeed/freshet/lab/memory"
 	"github.com/larkfeed/freshet/lab/record"
 	"github.com/larkfeed/freshet/lab/tally"
-	"github.com/larkfeed/freshet/lab/workload"
 )
 
 const (
@@ -77,20 +75,6 @@ type entry struct {
 	row   int
 	since time.Duration
 }
-
-type batch struct {
-	Batch
-	// rows has the number of each change's row.
-	rows []int
-	// unread has the rows that are still to be added. They are not judged, so that needs no lock on the outbox.
-	unread []int
-	// writes has those of all its rows, if the outbox has waits.
-	writes []write
-	// since is when the row that has waited longest was queued.
-	since time.Duration
-}
-
-var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 // newOutbox returns that of a trainer that owns all rows.
 func newOutbox(t *Traffic, client Client) *outbox { return newOutboxAmong(t, client, 1) }
@@ -173,74 +157,51 @@ func (o *outbox) dispatch(ctx context.Context) {
 // takeBatch makes a batch of the first rows of a queue.
 func (o *outbox) takeBatch(q *queue) *batch {
 	t, now := o.traffic, o.traffic.now()
-	b := spareBatches.Get().(*batch)
-	b.Batch = Batch{Table: q.table, Bulk: t.start.Load() == nil, Changes: b.Changes[:0], Weights: b.Weights[:0]}
-	b.rows, b.unread, b.writes = b.rows[:0], b.unread[:0], b.writes[:0]
-	b.since = now
-
 	count := min(len(q.entries), t.tables[q.table].batchRows())
-	b.Weights = slices.Grow(b.Weights, count*t.tables[q.table].dimension)
+	b := newBatch(q.table, count*t.tables[q.table].dimension)
+	b.content.Bulk, b.since = t.start.Load() == nil, now
 	for _, e := range q.entries[:count] {
 		b.since = min(b.since, e.since)
 		if !t.record.Judges(e.row) {
 			o.states[o.place(e.row)] = idle
-			b.unread = append(b.unread, e.row)
+			b.unjudged = append(b.unjudged, e.row)
 			continue
 		}
 		o.states[o.place(e.row)] = inFlight
 		t.record.Begin(e.row, now)
+		b.judged = append(b.judged, e.row)
 		b.add(t.model, e.row)
 	}
 	if o.waits != nil {
-		for i, row := range slices.Concat(b.rows, b.unread) {
-			b.writes = o.waits.take(b.writes, o.place(row), i)
+		for i := range count {
+			b.writes = o.waits.take(b.writes, o.place(b.row(i)), i)
 		}
 	}
 	q.entries = q.entries[count:]
-	b.Waited = t.real(now - b.since)
+	b.content.Waited = t.real(now - b.since)
 	return b
 }
 
-// add puts a row's present weights in the batch.
-func (b *batch) add(model *workload.Model, row int) {
-	var change Change
-	_, change.ID = model.Name(row)
-	before := len(b.Weights)
-	b.Weights = model.AppendWeights(b.Weights, row)
-	if len(b.Weights) > before {
-		change.Weights = b.Weights[before:]
-	}
-	b.Changes = append(b.Changes, change)
-	b.rows = append(b.rows, row)
-}
-
 func (o *outbox) publish(ctx context.Context, b *batch) {
-	defer spareBatches.Put(b)
-	const fetchAhead = 8
-	for i, row := range b.unread {
-		if i+fetchAhead < len(b.unread) {
-			o.traffic.model.Fetch(b.unread[i+fetchAhead])
-		}
-		b.add(o.traffic.model, row)
-	}
-	var values [][]byte
+	defer b.free()
+	b.addUnjudged(o.traffic.model)
 	call, cancel := o.callContext(ctx)
-	versions, err := o.client.PublishWeights(call, b.Batch, func(rounded Rounded) {
-		values = rounded.Values
+	versions, err := o.client.PublishWeights(call, *b.content, func(rounded Rounded) {
 		o.traffic.checkRounding(b, rounded)
+		b.keepOnlyDigests(rounded)
 	})
 	cancel()
-	if len(versions) != len(b.rows) {
-		versions = make([]uint64, len(b.rows))
+	if len(versions) != b.size() {
+		versions = make([]uint64, b.size())
 	}
 	if o.waits != nil {
 		o.traffic.countWrites(b, versions, o.traffic.now())
 	}
 	o.settling.Lock()
-	o.traffic.record.SettleUnjudged(b.rows, versions, values)
+	o.traffic.record.SettleUnjudged(b.unjudged, versions[len(b.judged):], b.digests)
 	o.settling.Unlock()
 	settled := o.settle(b, versions, err)
-	if settled.acknowledged < int64(len(b.rows)) {
+	if settled.acknowledged < int64(b.size()) {
 		sleep(ctx, retryPause)
 	}
 	o.mu.Lock()
@@ -279,9 +240,9 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled set
 	t, now := o.traffic, o.traffic.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for i, row := range b.rows {
-		var superseded bool
-		if t.record.Judges(row) {
+	for i := range b.size() {
+		row, superseded := b.row(i), false
+		if i < len(b.judged) {
 			settled.add(t, row, t.record.Settle(row, versions[i], now))
 			superseded = o.states[o.place(row)] == held
 			o.states[o.place(row)] = idle
@@ -297,7 +258,7 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled set
 	}
 	for _, w := range b.writes {
 		if versions[w.change] == 0 {
-			o.waits.add(o.place(b.rows[w.change]), w.due)
+			o.waits.add(o.place(b.row(w.change)), w.due)
 		}
 	}
 	o.acknowledged += settled.acknowledged

@@ -43,16 +43,13 @@ func describeTables(options Options) (map[string]table, error) {
 
 // checkRounding records what the trainer's client made of a batch, and checks it against the true weights.
 func (t *Traffic) checkRounding(b *batch, rounded Rounded) {
-	table := t.tables[b.Table]
-	if err := table.precision.CheckStep(rounded.Step, t.model.RMS(b.rows[0]), table.dense); err != nil {
-		t.violate(tally.Precision, "table %s had %v", b.Table, err)
+	table := t.tables[b.table]
+	if err := table.precision.CheckStep(rounded.Step, t.model.RMS(b.row(0)), table.dense); err != nil {
+		t.violate(tally.Precision, "table %s had %v", b.table, err)
 	}
 	var decoded []float32
-	for i, row := range b.rows {
-		if !t.record.Judges(row) {
-			continue
-		}
-		weights, value := b.Changes[i].Weights, rounded.Values[i]
+	for i, row := range b.judged {
+		weights, value := b.content.Changes[i].Weights, rounded.Values[i]
 		t.record.Send(row, value)
 		if weights == nil {
 			continue
@@ -63,9 +60,9 @@ func (t *Traffic) checkRounding(b *batch, rounded Rounded) {
 			t.violate(tally.Precision, "%s was published with %v", t.describe(row), err)
 		}
 	}
-	if table.rounds() && !b.Bulk {
+	if table.rounds() && !b.content.Bulk {
 		meanStep := rounded.Step * (1 - rounded.FinerShare/2)
-		t.update(func(r *tally.Result) { r.Rounded(b.Table, t.now(), len(b.rows), meanStep) })
+		t.update(func(r *tally.Result) { r.Rounded(b.table, t.now(), b.size(), meanStep) })
 	}
 }
 

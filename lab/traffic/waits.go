@@ -83,15 +83,16 @@ func (t *Traffic) countWrites(b *batch, versions []uint64, done time.Duration) {
 
 // countByGroup counts a batch's acknowledged rows: all, and those of each Raft group if the run asks for that.
 func (t *Traffic) countByGroup(b *batch, versions []uint64) (all int64, byGroup []int64) {
-	shape, seed := t.options.CountByGroup, t.tables[b.Table].seed
+	shape, seed := t.options.CountByGroup, t.tables[b.table].seed
 	byGroup = make([]int64, shape.Groups)
-	for i, change := range b.Changes {
-		if versions[i] == 0 {
+	for i, version := range versions {
+		if version == 0 {
 			continue
 		}
 		all++
 		if shape.Groups > 0 {
-			byGroup[shape.groupOf(seed, change.ID)]++
+			_, id := t.model.Name(b.row(i))
+			byGroup[shape.groupOf(seed, id)]++
 		}
 	}
 	return all, byGroup
