@@ -61,8 +61,8 @@ type Step struct {
 
 // Train makes the writes, and returns the rows that it wrote or deleted. Steps of different trainers may train side by side.
 func (s Step) Train() (rows []int) {
-	m, left := s.model, s.writes
-	slices.Sort(left)
+	m := s.model
+	left := sortBy(s.writes, m.rows, write.row)
 	d := newDice(m.seed).at(forSteps, s.seed)
 	for len(left) > 0 {
 		p, _ := m.locate(left[0].row())

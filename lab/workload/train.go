@@ -65,8 +65,7 @@ func (p *population) drawRanks(d *dice, pace float64) []int {
 
 // drawHits returns one second's writes, row by row.
 func (p *population) drawHits(d *dice, second int, pace float64) []hit {
-	ranks := p.drawRanks(d, pace)
-	slices.Sort(ranks)
+	ranks := sortBy(p.drawRanks(d, pace), p.rows, func(rank int) int { return rank })
 	shift := p.Writes.Move.shift(time.Duration(second)*time.Second, p.rows)
 	hits := make([]hit, 0, len(ranks))
 	for i, rank := range ranks {
