@@ -83,7 +83,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		}
 	}
 	c.override(&s.Setting)
-	debug.SetGCPercent(garbagePercent(s.Size))
+	debug.SetGCPercent(garbagePercent(s.Setting))
 	process.Precede()
 	if c.Out == "" {
 		c.Out = filepath.Join("out", "lab", fmt.Sprintf("%s-%s-%d", s.Name, time.Now().Format("20060102-150405"), os.Getpid()))
@@ -106,11 +106,17 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 // garbagePercent is low because most of the heap is the model, which is never garbage.
 // The servers of a large model need the memory more than the lab does.
-func garbagePercent(model scenario.Size) int {
-	if model > 1e9 {
-		return 20
+//
+// It is higher with many clients, since every collection goes through all their goroutines' stacks. See journal/a-cheaper-lab.md.
+func garbagePercent(s scenario.Setting) int {
+	percent := 50
+	if s.Size > 1e9 {
+		percent = 20
 	}
-	return 50
+	if s.Trainers > 1 || s.Readers > 1 {
+		percent *= 4
+	}
+	return percent
 }
 
 func (c *runCommand) override(s *scenario.Setting) {
