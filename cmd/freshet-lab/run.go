@@ -27,6 +27,9 @@ type runCommand struct {
 	ReadRate     *float64       `group:"Model" placeholder:"N" xor:"reads" help:"Rows that a region looks up in a model second. The default is one for each 200 rows of the model."`
 	RealReadRate *float64       `group:"Model" placeholder:"N" xor:"reads" help:"Rows that a region looks up in a real second."`
 	JudgeOneIn   *int           `group:"Model" placeholder:"1" help:"Judge the answers for only one row in so many, and compare all rows at the end."`
+	Trainers     *int           `group:"Model" placeholder:"1" help:"How many trainers share the rows, in a scenario that has publish_every."`
+	PublishEvery *scenario.Span `group:"Model" placeholder:"'1s real'" help:"How often each trainer takes a step and publishes it."`
+	Ramp         *scenario.Span `group:"Model" placeholder:"0s" help:"Over how much time the rate of such trainers rises from nothing."`
 	WarmUp       *scenario.Span `group:"Model" placeholder:"30m" help:"Model time before measuring starts."`
 	Measure      *scenario.Span `group:"Model" placeholder:"30m" help:"Model time measured."`
 	Format       *string        `group:"Model" placeholder:"bf16" help:"Serve the same rows as fp32, fp16, bf16 or int8, on links of the same bits a second."`
@@ -81,7 +84,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 		}
 	}
 	c.override(&s.Setting)
-	debug.SetGCPercent(garbagePercent(s.Size))
+	debug.SetGCPercent(garbagePercent(s.Setting))
 	process.Precede()
 	if c.Out == "" {
 		c.Out = filepath.Join("out", "lab", fmt.Sprintf("%s-%s-%d", s.Name, time.Now().Format("20060102-150405"), os.Getpid()))
@@ -104,11 +107,17 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 // garbagePercent is low because most of the heap is the model, which is never garbage.
 // The servers of a large model need the memory more than the lab does.
-func garbagePercent(model scenario.Size) int {
-	if model > 1e9 {
-		return 20
+//
+// It is higher with many clients, since every collection goes through all their goroutines' stacks. See journal/a-cheaper-lab.md.
+func garbagePercent(s scenario.Setting) int {
+	percent := 50
+	if s.Size > 1e9 {
+		percent = 20
 	}
-	return 50
+	if s.Trainers > 1 || s.Readers > 1 {
+		percent *= 4
+	}
+	return percent
 }
 
 func (c *runCommand) override(s *scenario.Setting) {
@@ -122,6 +131,9 @@ func (c *runCommand) override(s *scenario.Setting) {
 	assign(&s.ReadRate, c.ReadRate)
 	assign(&s.RealReadRate, c.RealReadRate)
 	assign(&s.JudgeOneIn, c.JudgeOneIn)
+	assign(&s.Trainers, c.Trainers)
+	assign(&s.PublishEvery, c.PublishEvery)
+	assign(&s.Ramp, c.Ramp)
 	assign(&s.Folders, c.Folders)
 	assign(&s.WarmUp, c.WarmUp)
 	assign(&s.Measure, c.Measure)

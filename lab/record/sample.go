@@ -2,8 +2,9 @@ package record
 
 import (
 	"math/bits"
-	"sync"
 	"sync/atomic"
+
+	"github.com/larkfeed/freshet/lab/memory"
 )
 
 // sample says which rows have a history. Of each other row it keeps only the
@@ -13,9 +14,8 @@ type sample struct {
 	words []sampleWord
 	size  int
 
-	// writing is held to change last. Reading takes no lock, since scans read billions of rows.
-	writing sync.Mutex
-	last    []lastState
+	// last has no lock, since scans read billions of rows.
+	last []lastState
 }
 
 type sampleWord struct {
@@ -28,7 +28,7 @@ type sampleWord struct {
 type lastState struct{ version, hash atomic.Uint64 }
 
 func newSample(rows int, judged func(row int) bool) *sample {
-	s := &sample{words: make([]sampleWord, rows/64+1), last: make([]lastState, rows)}
+	s := &sample{words: memory.Large[sampleWord](rows/64 + 1), last: memory.Large[lastState](rows)}
 	for row := range rows {
 		word := &s.words[row/64]
 		if row%64 == 0 {
@@ -53,29 +53,25 @@ func (r *Record) Judges(row int) bool {
 	return r.sample == nil || r.sample.words[row/64].judged&(1<<(row%64)) != 0
 }
 
-// SettleUnjudged notes the outcome of a publish, for those of its rows that have no history.
-// A version is zero if it was not acknowledged. A row's publishes may overlap, and end in any order.
-func (r *Record) SettleUnjudged(rows []int, versions []uint64, values [][]byte) {
-	s := r.sample
-	if s == nil {
-		return
-	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	// The first loop only reads, so that the waits for its cache misses overlap.
-	newer := make([]int, 0, len(rows))
+// Digest stands for a value, or for none.
+type Digest uint64
+
+// DigestOf returns that of a value, or of nil for a delete.
+func DigestOf(value []byte) Digest { return Digest(hash(value)) }
+
+// SettleUnjudged notes the outcome of a publish, for rows that have no history. A version is zero if it was not
+// acknowledged. A row's publishes may overlap, and end in any order, but calls that have a row in common must not overlap.
+func (r *Record) SettleUnjudged(rows []int, versions []uint64, values []Digest) {
+	const fetchAhead = 16
 	for i, row := range rows {
-		if r.Judges(row) || versions[i] == 0 {
-			continue
+		if i+fetchAhead < len(rows) {
+			memory.Fetch(r.sample.last[rows[i+fetchAhead]:][:1])
 		}
 		// An equal version says that the row had these bytes already. If that was untrue, the last comparison fails.
-		if versions[i] >= s.last[row].version.Load() {
-			newer = append(newer, i)
+		if last := &r.sample.last[row]; versions[i] != 0 && versions[i] >= last.version.Load() {
+			last.version.Store(versions[i])
+			last.hash.Store(uint64(values[i]))
 		}
-	}
-	for _, i := range newer {
-		s.last[rows[i]].version.Store(versions[i])
-		s.last[rows[i]].hash.Store(hash(values[i]))
 	}
 }
 

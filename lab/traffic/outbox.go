@@ -1,15 +1,16 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/larkfeed/freshet/lab/memory"
 	"github.com/larkfeed/freshet/lab/record"
 	"github.com/larkfeed/freshet/lab/tally"
-	"github.com/larkfeed/freshet/lab/workload"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	publishTimeout = 10 * time.Second
 	retryPause     = 50 * time.Millisecond
 )
+
+var errUnanswered = errors.New("the publishes have had no answer")
 
 // outbox stands between a trainer that never waits and an origin that may.
 //
@@ -35,13 +38,19 @@ type outbox struct {
 	traffic   *Traffic
 	client    Client
 	publishes sync.WaitGroup
-	spare     sync.Pool // of *batch
+	// owners is how many trainers share the rows. A row's place in states and waits is its number over that.
+	owners uint32
+	// settling is held to settle rows that are not judged, since publishes of those may overlap.
+	settling sync.Mutex
 
 	// mu is also held while the model trains, so that no value leaves before its hand-over is on record.
 	mu     sync.Mutex
 	states []rowState
 	queues map[string]*queue // by table
-	calls  int
+	// waits is nil unless the trainer is one of a crowd. Such a trainer publishes only at its steps, and
+	// one that is alone also whenever a publish has ended.
+	waits *waits
+	calls int
 	// acknowledged counts rows, and failure is the last error of a publish.
 	acknowledged int64
 	failure      error
@@ -67,24 +76,24 @@ type entry struct {
 	since time.Duration
 }
 
-type batch struct {
-	Batch
-	// rows has the number of each change's row.
-	rows []int
-	// unread has the rows that are still to be added. They are not judged, so that needs no lock on the outbox.
-	unread []int
-	// since is when the row that has waited longest was queued.
-	since time.Duration
+// newOutbox returns that of a trainer that owns all rows.
+func newOutbox(t *Traffic, client Client) *outbox { return newOutboxAmong(t, client, 1) }
+
+func newOutboxInCrowd(t *Traffic, client Client) *outbox {
+	o := newOutboxAmong(t, client, t.options.Trainers)
+	o.waits = newWaits(len(o.states))
+	return o
 }
 
-func newOutbox(t *Traffic, client Client) *outbox {
-	o := &outbox{traffic: t, client: client, states: make([]rowState, t.model.Rows()), queues: map[string]*queue{}}
-	o.spare.New = func() any { return new(batch) }
+func newOutboxAmong(t *Traffic, client Client, owners int) *outbox {
+	o := &outbox{traffic: t, client: client, owners: uint32(owners), states: memory.Large[rowState](t.model.Rows()/owners + 1), queues: map[string]*queue{}}
 	for name := range t.tables {
 		o.queues[name] = &queue{table: name}
 	}
 	return o
 }
+
+func (o *outbox) place(row int) int { return int(uint32(row) / o.owners) }
 
 // handOver calls write, which may change the model, and queues the rows that it returns. It returns their number.
 func (o *outbox) handOver(write func() []int, at time.Duration) int {
@@ -97,17 +106,23 @@ func (o *outbox) handOver(write func() []int, at time.Duration) int {
 		}
 		o.enqueue(row, at)
 	}
+	if o.waits != nil {
+		for _, row := range rows {
+			o.waits.add(o.place(row), at)
+		}
+		o.traffic.update(func(r *tally.Result) { r.Writes.Offer(o.traffic.real(at), int64(len(rows))) })
+	}
 	return len(rows)
 }
 
 func (o *outbox) enqueue(row int, since time.Duration) {
-	switch o.states[row] {
+	switch state := &o.states[o.place(row)]; *state {
 	case idle:
-		o.states[row] = queued
+		*state = queued
 		q := o.queues[o.traffic.model.Table(row)]
 		q.entries = append(q.entries, entry{row, since})
 	case inFlight:
-		o.states[row] = held
+		*state = held
 	}
 }
 
@@ -142,66 +157,57 @@ func (o *outbox) dispatch(ctx context.Context) {
 // takeBatch makes a batch of the first rows of a queue.
 func (o *outbox) takeBatch(q *queue) *batch {
 	t, now := o.traffic, o.traffic.now()
-	b := o.spare.Get().(*batch)
-	b.Batch = Batch{Table: q.table, Bulk: t.start.Load() == nil, Changes: b.Changes[:0], Weights: b.Weights[:0]}
-	b.rows, b.unread = b.rows[:0], b.unread[:0]
-	b.since = now
-
 	count := min(len(q.entries), t.tables[q.table].batchRows())
-	b.Weights = slices.Grow(b.Weights, count*t.tables[q.table].dimension)
+	b := newBatch(q.table, count*t.tables[q.table].dimension)
+	b.content.Bulk, b.since = t.start.Load() == nil, now
 	for _, e := range q.entries[:count] {
 		b.since = min(b.since, e.since)
 		if !t.record.Judges(e.row) {
-			o.states[e.row] = idle
-			b.unread = append(b.unread, e.row)
+			o.states[o.place(e.row)] = idle
+			b.unjudged = append(b.unjudged, e.row)
 			continue
 		}
-		o.states[e.row] = inFlight
+		o.states[o.place(e.row)] = inFlight
 		t.record.Begin(e.row, now)
+		b.judged = append(b.judged, e.row)
 		b.add(t.model, e.row)
 	}
+	if o.waits != nil {
+		for i := range count {
+			b.writes = o.waits.take(b.writes, o.place(b.row(i)), i)
+		}
+	}
 	q.entries = q.entries[count:]
-	b.Waited = t.real(now - b.since)
+	b.content.Waited = t.real(now - b.since)
 	return b
 }
 
-// add puts a row's present weights in the batch.
-func (b *batch) add(model *workload.Model, row int) {
-	var change Change
-	_, change.ID = model.Name(row)
-	before := len(b.Weights)
-	b.Weights = model.AppendWeights(b.Weights, row)
-	if len(b.Weights) > before {
-		change.Weights = b.Weights[before:]
-	}
-	b.Changes = append(b.Changes, change)
-	b.rows = append(b.rows, row)
-}
-
 func (o *outbox) publish(ctx context.Context, b *batch) {
-	defer o.spare.Put(b)
-	for _, row := range b.unread {
-		b.add(o.traffic.model, row)
-	}
-	var values [][]byte
-	call, cancel := context.WithTimeout(ctx, publishTimeout)
-	versions, err := o.client.PublishWeights(call, b.Batch, func(rounded Rounded) {
-		values = rounded.Values
+	defer b.free()
+	b.addUnjudged(o.traffic.model)
+	call, cancel := o.callContext(ctx)
+	versions, err := o.client.PublishWeights(call, *b.content, func(rounded Rounded) {
 		o.traffic.checkRounding(b, rounded)
+		b.keepOnlyDigests(rounded)
 	})
 	cancel()
-	if len(versions) != len(b.rows) {
-		versions = make([]uint64, len(b.rows))
+	if len(versions) != b.size() {
+		versions = make([]uint64, b.size())
 	}
-	o.traffic.record.SettleUnjudged(b.rows, versions, values)
+	if o.waits != nil {
+		o.traffic.countWrites(b, versions, o.traffic.now())
+	}
+	o.settling.Lock()
+	o.traffic.record.SettleUnjudged(b.unjudged, versions[len(b.judged):], b.digests)
+	o.settling.Unlock()
 	settled := o.settle(b, versions, err)
-	if settled.acknowledged < int64(len(b.rows)) {
+	if settled.acknowledged < int64(b.size()) {
 		sleep(ctx, retryPause)
 	}
 	o.mu.Lock()
 	o.calls--
 	o.mu.Unlock()
-	if ctx.Err() == nil {
+	if ctx.Err() == nil && o.waits == nil {
 		o.dispatch(ctx)
 	}
 	o.traffic.count(settled.findings)
@@ -209,6 +215,15 @@ func (o *outbox) publish(ctx context.Context, b *batch) {
 		r.RowsPublished += settled.acknowledged
 		r.RowsUnchanged += settled.unchanged * int64(o.traffic.options.JudgeOneIn)
 	})
+}
+
+// callContext lets a trainer in a crowd wait for as long as a publish takes. With a timeout, an overload that
+// lasted longer would have every publish end just as its turn came, on the best of origins too.
+func (o *outbox) callContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if o.waits != nil {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, publishTimeout)
 }
 
 // settlement sums up the outcome of a publish.
@@ -225,12 +240,12 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled set
 	t, now := o.traffic, o.traffic.now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for i, row := range b.rows {
-		var superseded bool
-		if t.record.Judges(row) {
+	for i := range b.size() {
+		row, superseded := b.row(i), false
+		if i < len(b.judged) {
 			settled.add(t, row, t.record.Settle(row, versions[i], now))
-			superseded = o.states[row] == held
-			o.states[row] = idle
+			superseded = o.states[o.place(row)] == held
+			o.states[o.place(row)] = idle
 		}
 		if versions[i] == 0 {
 			o.enqueue(row, b.since)
@@ -239,6 +254,11 @@ func (o *outbox) settle(b *batch, versions []uint64, failure error) (settled set
 		settled.acknowledged++
 		if superseded {
 			o.enqueue(row, now)
+		}
+	}
+	for _, w := range b.writes {
+		if versions[w.change] == 0 {
+			o.waits.add(o.place(b.row(w.change)), w.due)
 		}
 	}
 	o.acknowledged += settled.acknowledged
@@ -258,17 +278,23 @@ func (s *settlement) add(t *Traffic, row int, outcome record.Outcome) {
 	}
 }
 
-// drain waits until every row handed over has been acknowledged.
-func (o *outbox) drain(ctx context.Context) error {
+// drain waits until every row that has been handed over to some outboxes has been acknowledged.
+func drain(ctx context.Context, outboxes ...*outbox) error {
 	var seen int64
 	for progress := time.Now(); ctx.Err() == nil; sleep(ctx, 5*time.Millisecond) {
-		o.dispatch(ctx)
-		o.mu.Lock()
-		done, acknowledged, failure := o.oldestQueue() == nil && o.calls == 0, o.acknowledged, o.failure
-		o.mu.Unlock()
+		done, acknowledged, failure := true, int64(0), errUnanswered
+		for _, o := range outboxes {
+			o.dispatch(ctx)
+			o.mu.Lock()
+			done = done && o.oldestQueue() == nil && o.calls == 0
+			acknowledged, failure = acknowledged+o.acknowledged, cmp.Or(o.failure, failure)
+			o.mu.Unlock()
+		}
 		switch {
 		case done:
-			o.publishes.Wait() // They may still be counting.
+			for _, o := range outboxes {
+				o.publishes.Wait() // They may still be counting.
+			}
 			return nil
 		case acknowledged > seen:
 			seen, progress = acknowledged, time.Now()

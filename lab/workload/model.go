@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/larkfeed/freshet/client"
+	"github.com/larkfeed/freshet/lab/memory"
 )
 
 // initialDeviation is the standard deviation of a weight before any training.
@@ -25,10 +26,10 @@ type Model struct {
 	wholeRows   int
 	// second is how long the model has been trained.
 	second int
+	// pace has the bits of a float64; see SetPace.
+	pace atomic.Uint64
 	// checkpoint is nil unless one has been taken.
 	checkpoint *checkpoint
-	// locks[row % len] guards a row's weights, value and absence.
-	locks [1024]sync.RWMutex
 }
 
 type population struct {
@@ -43,10 +44,9 @@ type population struct {
 	owned                  owned
 
 	weights []float32
-	absent  []bool
-	// values has the published bytes of the rows for which hasValue is set. See KeepValues.
-	values   []byte
-	hasValue []bool
+	states  []rowState
+	// values has the published bytes of the rows whose states have hasValue set. See KeepValues.
+	values []byte
 	// rounding has the bits of a float32: the squared distance by which a row's last rounding moved it.
 	rounding []atomic.Uint32
 
@@ -55,11 +55,29 @@ type population struct {
 	writes     urn
 }
 
+// rowState is all that a write needs besides the weights, so that it takes one read from memory.
+type rowState struct {
+	// The lock guards the row's weights and value, and the flags below.
+	sync.Mutex
+	absent, hasValue bool
+	// stepSize is the deviation of its steps, which never changes. If the hot rows move, Adagrad's part is left out.
+	stepSize float32
+}
+
 // norm follows a table's mean squared norm as training moves it.
 type norm struct {
 	rows int
-	sum  float64 // Belongs to the caller of Train.
+	// mu guards sum while the model trains.
+	mu   sync.Mutex
+	sum  float64
 	mean atomic.Uint64
+}
+
+func (n *norm) grow(by float64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.sum += by
+	n.publish()
 }
 
 func (n *norm) publish() { n.mean.Store(math.Float64bits(n.sum / float64(n.rows))) }
@@ -124,9 +142,9 @@ func width(format client.Format, dimension int) int {
 }
 
 func (m *Model) initialize(p *population) {
-	p.weights, p.absent = make([]float32, p.rows*p.dimension), make([]bool, p.rows)
-	preferHugePages(p.weights)
+	p.weights, p.states = memory.Large[float32](p.rows*p.dimension), memory.Large[rowState](p.rows)
 	p.rounding = make([]atomic.Uint32, p.rows)
+	p.writeScale = p.Writes.scale(p.wholeRows)
 	squares := make([]float64, runtime.GOMAXPROCS(0))
 	var workers sync.WaitGroup
 	for worker := range squares {
@@ -134,13 +152,13 @@ func (m *Model) initialize(p *population) {
 			d, sum := newDice(m.seed), 0.0
 			for i := p.rows * worker / len(squares); i < p.rows*(worker+1)/len(squares); i++ {
 				serial := p.serial(i)
-				p.absent[i] = d.at(forAbsence, serial).Float64() < p.Absent
+				p.states[i].absent = d.at(forAbsence, serial).Float64() < p.Absent
+				p.states[i].stepSize = m.drawStepSize(p, i, d)
 				sum += drawWeights(p.row(i), d.at(forWeights, serial), p.deviation())
 			}
 			squares[worker] = sum
 		})
 	}
-	p.writeScale = p.Writes.scale(p.wholeRows)
 	if p.writeScale > 0 {
 		p.writes = newUrn(p.rows, func(rank int) float64 { return m.writeRate(p, rank) })
 	}
@@ -173,8 +191,6 @@ func (m *Model) locate(row int) (*population, int) {
 	}
 	return m.populations[i], row - m.populations[i].firstRow
 }
-
-func (m *Model) lock(row int) *sync.RWMutex { return &m.locks[row%len(m.locks)] }
 
 // Rows returns the number of rows in the slice, existing or not.
 func (m *Model) Rows() int { return m.rows }
