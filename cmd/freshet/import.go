@@ -101,7 +101,10 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	}
 	outcomes, err := job.Run(ctx)
 	stop()
-	if err != nil {
+	unserved := err
+	if errors.Is(unserved, snapshot.ErrUnserved) {
+		defer func() { err = errors.Join(err, unserved) }() // the counts come first
+	} else if err != nil {
 		return err
 	}
 	for _, o := range outcomes {
@@ -110,7 +113,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 				"were not checked against its weights: run this command again after the override\n", o.Table)
 		}
 	}
-	if c.Release == "" {
+	if c.Release == "" && unserved == nil {
 		warnOfUnservedReleases(origin.Releases(), outcomes)
 	}
 	if outcomes[0].Salvaged {

@@ -162,3 +162,49 @@ func TestWritersThatShareRowsAreOrderedAsTheyWereAcknowledged(t *testing.T) {
 		}
 	}
 }
+
+// A near writer deletes a row without pause, while two far ones pipeline writes of it.
+func TestPipelinedWritersGetPastDeletesOfTheirRowAndKeepTheirOrder(t *testing.T) {
+	near, address := startOrigin(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var deleter, writers errgroup.Group
+	var finished atomic.Bool
+	for range 4 {
+		deleter.Go(func() (err error) {
+			for err == nil && !finished.Load() {
+				_, err = near.Publish(ctx, client.Batch{Table: "items", Deletes: []uint64{1}})
+			}
+			return err
+		})
+	}
+	for i := range 2 {
+		far := openWriter(t, address, fmt.Sprint("far-", i), delayed(func() { time.Sleep(50 * time.Millisecond) }))
+		writers.Go(func() error {
+			var receipts []*client.Receipt
+			for mark := range uint64(6) {
+				receipt, err := far.Submit(ctx, marked(mark, 1))
+				if err != nil {
+					return err
+				}
+				receipts = append(receipts, receipt)
+			}
+			var last uint64
+			for _, receipt := range receipts {
+				versions, err := receipt.Wait()
+				if err != nil || versions[0] <= last {
+					return fmt.Errorf("after version %d it got %v and error %w", last, versions, err)
+				}
+				last = versions[0]
+			}
+			return nil
+		})
+	}
+	if err := writers.Wait(); err != nil {
+		t.Errorf("a far writer: %v", err)
+	}
+	finished.Store(true)
+	if err := deleter.Wait(); err != nil {
+		t.Errorf("the near writer: %v", err)
+	}
+}

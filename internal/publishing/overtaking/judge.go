@@ -13,6 +13,7 @@
 //
 // So a slow trainer that shares a hot row with a fast one gets through with its second copy, and needs no excuse.
 // A row that another writer has deleted since the refusal causes another refusal, because members drop tombstones at different times.
+// reservations.go keeps that from going on for ever, and pipelines.go keeps a writer's own requests in order.
 //
 // A writer that reads a table may leave alone the rows that it agrees with, as an import does. So an opening that is followed by a read
 // overtakes every earlier request for that table. Later readers wait for the second copy, so that they cannot starve it.
@@ -50,6 +51,8 @@ type Judge struct {
 	openings           lastWriters
 	openingsBeforeRead map[row.Table]lastWriters
 	refusals           map[requestName]*refusal
+	pipelines          map[writerInEpoch]*pipeline
+	reservations       reservations
 	// rewriteUntil is, for each table, when the last second copy that may yield stops being expected.
 	rewriteUntil map[row.Table]time.Duration
 	// awaited has the requests that may land although they were sent before an opening.
@@ -61,6 +64,7 @@ func NewJudge() *Judge {
 	return &Judge{
 		writes: recentRows{keepFor: keepWritesFor}, deletes: recentRows{keepFor: keepDeletesFor},
 		openingsBeforeRead: map[row.Table]lastWriters{}, refusals: map[requestName]*refusal{}, rewriteUntil: map[row.Table]time.Duration{},
+		pipelines: map[writerInEpoch]*pipeline{},
 	}
 }
 
@@ -72,6 +76,9 @@ type requestName struct {
 // refusal is the last one of a request. It holds for the copies that are sent after at, and arrive before until.
 type refusal struct {
 	at, until time.Duration
+	sequence  uint64
+	// yieldsUntil is when the writes begin that the second copy may not yield to.
+	yieldsUntil time.Duration
 	// version is the one that the log has issued for it, or zero until then.
 	version atomic.Uint64
 	// forRows says that the second copy may yield rows.
@@ -110,12 +117,13 @@ type request struct {
 	sent time.Duration
 }
 
+func (r request) name() requestName { return requestName{r.writer, r.Sequence, r.Fingerprint} }
+
 // Admit judges a publish or an opening.
 func (j *Judge) Admit(now time.Duration, p entry.Publish, sent time.Duration) (verdict Verdict) {
-	now = now.Truncate(time.Millisecond) // as in the readings from which clients count
-	r := request{Publish: p, writer: writerInEpoch{string(p.Writer), p.Epoch}, sent: min(sent, now)}
+	r := request{Publish: p, writer: writerInEpoch{string(p.Writer), p.Epoch}, sent: min(sent, asRead(now))}
 	if p.Kind == entry.KindOpen && len(p.Writer) > 0 {
-		j.openings = j.openings.followedBy(r.writer, now)
+		j.openings = j.openings.followedBy(r.writer, asRead(now))
 	}
 	if p.Len() == 0 {
 		return verdict
@@ -125,21 +133,31 @@ func (j *Judge) Admit(now time.Duration, p entry.Publish, sent time.Duration) (v
 			return verdict
 		}
 	}
+	j.pipelines[r.writer].note(now, r.Sequence, nil)
+	j.reservations.release(r)
 	verdict.Rewrite = p.Has(entry.SkipUnchanged) && now <= j.rewriteUntil[p.Table]
 	j.writes.add(now, r, 0, int(p.Writes))
 	j.deletes.add(now, r, int(p.Writes), p.Len())
 	return verdict
 }
 
+// asRead rounds a time down as in the readings from which clients count.
+func asRead(now time.Duration) time.Duration { return now.Truncate(time.Millisecond) }
+
 func (j *Judge) judge(now time.Duration, r request) (verdict Verdict) {
-	earlier := j.refusals[requestName{r.writer, r.Sequence, r.Fingerprint}]
+	earlier := j.refusals[r.name()]
 	isSecondCopy := earlier != nil && r.sent >= earlier.at && now < earlier.until && earlier.version.Load() != 0
 	byRead := j.openingsBeforeRead[r.Table].overtook(r) && (!isSecondCopy || earlier.excuse == nil)
 	byDeletes := j.deletes.overtook(r, int(r.Writes)) // two deletes of a row have one effect in either order
 	byWrites := j.writes.overtook(r, r.Len())
-	mayYield := isSecondCopy && earlier.forRows
-	if byRead || byDeletes || byWrites && !mayYield {
-		return j.refuse(now, r, earlier, byDeletes || byWrites)
+	ahead := j.pipelines[r.writer].refusalAhead(r)
+	if byRead || byDeletes || byWrites && !(isSecondCopy && j.mayYield(r, earlier)) || ahead != nil || j.reservations.keepOut(now, r) {
+		verdict = j.refuse(now, r, earlier, byDeletes || byWrites || ahead != nil && ahead.forRows)
+		until := j.refusals[r.name()].until
+		if !j.reservations.extend(r, until) && byDeletes && isSecondCopy && ahead == nil {
+			j.reservations.add(r, until)
+		}
+		return verdict
 	}
 	if byWrites {
 		verdict.YieldAbove = row.Version(earlier.version.Load())
@@ -157,6 +175,11 @@ func (j *Judge) judge(now time.Duration, r request) (verdict Verdict) {
 	return verdict
 }
 
+func (j *Judge) mayYield(r request, earlier *refusal) bool {
+	r.sent = earlier.yieldsUntil
+	return earlier.forRows && !j.writes.overtook(r, r.Len())
+}
+
 const forever = time.Duration(1<<63 - 1)
 
 func (j *Judge) refuse(now time.Duration, r request, earlier *refusal, forRows bool) Verdict {
@@ -165,7 +188,7 @@ func (j *Judge) refuse(now time.Duration, r request, earlier *refusal, forRows b
 		return Verdict{Overtaken: true, Answered: func(row.Version) {}}
 	}
 	took := now - r.sent
-	next := &refusal{at: now, forRows: forRows}
+	next := &refusal{at: asRead(now), sequence: r.Sequence, yieldsUntil: forever, forRows: forRows}
 	if earlier != nil {
 		took = max(took, now-earlier.at) // so a path or a log that is slower than we thought gets through in the end
 		next.forRows = forRows || earlier.forRows
@@ -179,9 +202,13 @@ func (j *Judge) refuse(now time.Duration, r request, earlier *refusal, forRows b
 	}
 	if j.openingsBeforeRead[r.Table].overtook(r) {
 		next.excuse = make(chan struct{})
-		j.awaited = append(j.awaited, Awaited{Done: next.excuse, Until: next.until, table: r.Table, sent: now})
+		j.awaited = append(j.awaited, Awaited{Done: next.excuse, Until: next.until, table: r.Table, sent: next.at})
 	}
-	j.refusals[requestName{r.writer, r.Sequence, r.Fingerprint}] = next
+	j.refusals[r.name()] = next
+	if j.pipelines[r.writer] == nil {
+		j.pipelines[r.writer] = &pipeline{}
+	}
+	j.pipelines[r.writer].note(now, r.Sequence, next)
 	return Verdict{Overtaken: true, Answered: func(version row.Version) { next.version.Store(uint64(version)) }}
 }
 
@@ -203,6 +230,8 @@ func (j *Judge) Forget(now time.Duration) {
 	j.deletes.forget(now)
 	// A refusal outlives its time, so that the next one of its request can learn how long a copy really takes.
 	maps.DeleteFunc(j.refusals, func(_ requestName, r *refusal) bool { return now > r.until+2*(r.until-r.at) })
+	maps.DeleteFunc(j.pipelines, func(_ writerInEpoch, p *pipeline) bool { return p.forget(now) })
+	j.reservations.forget(now)
 	maps.DeleteFunc(j.rewriteUntil, func(_ row.Table, until time.Duration) bool { return now > until })
 	j.awaited = slices.DeleteFunc(j.awaited, func(a Awaited) bool {
 		select {

@@ -200,7 +200,7 @@ func (m Import) Run(ctx context.Context) ([]Outcome, error) {
 	if err := run.restoreSwitches(ctx, files); err != nil {
 		return nil, fmt.Errorf("all rows were published, but the release that the export was serving is not live: %w", err)
 	}
-	return run.outcomes, nil
+	return run.outcomes, run.checkServed(ctx, files)
 }
 
 func (m *importer) load(ctx context.Context, files *contents) error {

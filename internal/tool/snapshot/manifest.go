@@ -43,7 +43,7 @@ type Manifest struct {
 	// Tables includes those that have no rows.
 	Tables []string `json:"tables"`
 	Pieces []Piece  `json:"files"`
-	// Live has the regions of each release that was live when the export began. Salvages, and earlier versions of Freshet, do not record it.
+	// Live has the regions of each release that was live when the export began. Earlier versions of Freshet do not record it.
 	Live map[string][]string `json:"live,omitempty"`
 	// Salvage is nil for an export.
 	Salvage *Salvage `json:"salvage,omitempty"`

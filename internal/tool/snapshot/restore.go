@@ -17,6 +17,7 @@ import (
 	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
 	"github.com/larkfeed/freshet/client"
 	"github.com/larkfeed/freshet/internal/machine/clock"
+	"github.com/larkfeed/freshet/internal/model/catalog"
 )
 
 const (
@@ -30,8 +31,11 @@ type releaseSource interface {
 	ConfirmedReleases(context.Context) ([]*freshetv1.Release, error)
 }
 
-// liveReleases returns what a manifest records. It is nil for a salvage, and for a cluster that has no releases.
+// liveReleases returns what a manifest records. It is empty for a cluster that has no releases.
 func (e Export) liveReleases(ctx context.Context) (map[string][]string, error) {
+	if folders, isSalvage := e.Origin.(salvagedSource); isSalvage {
+		return liveIn(folders.Catalog()), nil
+	}
 	origin, knows := e.Origin.(releaseSource)
 	if !knows {
 		return nil, nil
@@ -46,6 +50,21 @@ func (e Export) liveReleases(ctx context.Context) (map[string][]string, error) {
 		}
 	}
 	return live, err
+}
+
+func liveIn(known *catalog.Catalog) map[string][]string {
+	if !known.HasReleases() {
+		return nil
+	}
+	live := map[string][]string{}
+	for _, model := range known.ModelNames() {
+		for _, region := range known.Regions() {
+			if name := known.SwitchOf(model, region).Live; name != "" {
+				live[name] = append(live[name], region)
+			}
+		}
+	}
+	return live
 }
 
 // restoration has what decides the switches that follow an import.
@@ -136,11 +155,7 @@ func switchCommands(release string) string {
 	return fmt.Sprintf("`freshet release complete %s` and `freshet release promote %[1]s --when-ready`", release)
 }
 
-// restoreSwitches ends an import of another cluster's export. It returns once each region serves what the export says.
-func (m *importer) restoreSwitches(ctx context.Context, files *contents) error {
-	if !files.whole || !files.ofAnotherCluster || m.DryRun {
-		return nil
-	}
+func (m *importer) restoration(ctx context.Context, files *contents) (restoration, error) {
 	r := restoration{manifest: files.manifest, imported: map[string]bool{}}
 	for _, s := range files.sources {
 		for _, b := range s.blocks {
@@ -151,7 +166,17 @@ func (m *importer) restoreSwitches(ctx context.Context, files *contents) error {
 	asking, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var err error
-	if r.releases, err = m.Origin.ConfirmedReleases(asking); err != nil {
+	r.releases, err = m.Origin.ConfirmedReleases(asking)
+	return r, err
+}
+
+// restoreSwitches ends an import of another cluster's export. It returns once each region serves what the export says.
+func (m *importer) restoreSwitches(ctx context.Context, files *contents) error {
+	if !files.whole || !files.ofAnotherCluster || m.DryRun {
+		return nil
+	}
+	r, err := m.restoration(ctx, files)
+	if err != nil {
 		return err
 	}
 	switches, err := r.plan()

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -53,6 +54,40 @@ func TestWhichSwitchesFollowAnImportIntoAnotherCluster(t *testing.T) {
 		switches, err := r.plan()
 		if got := fmt.Sprint(switches); err == nil && got != c.want || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s: got %s and error %v, want %s", name, got, err, c.want)
+		}
+	}
+}
+
+func TestWhichRestoresFailForWantOfASwitch(t *testing.T) {
+	type live = map[string][]string
+	for name, c := range map[string]struct {
+		live                              live
+		state                             releaseState
+		imported                          string
+		baseHasRows, v2IsComplete, isNext bool
+		fails                             bool
+	}{
+		"only v2 is imported":             {live: live{"v2": {"old"}}, imported: "v2", fails: true},
+		"both are imported":               {live: live{"v2": {"old"}}, imported: "base v2", baseHasRows: true, fails: true},
+		"an old export with base":         {state: wasComplete, imported: "base v2", baseHasRows: true, fails: true},
+		"an old export while v2 loaded":   {state: wasLoading, imported: "base v2", baseHasRows: true},
+		"base was live":                   {live: live{"base": {"old"}}, imported: "base v2", baseHasRows: true},
+		"the cluster has rows of its own": {live: live{"v2": {"old"}}, imported: "v2", baseHasRows: true},
+		"an operator has kept base":       {imported: "base v2", baseHasRows: true, v2IsComplete: true},
+		"an operator has chosen v2":       {live: live{"v2": {"old"}}, imported: "v2", isNext: true},
+	} {
+		r := restoration{manifest: &Manifest{Live: c.live}, imported: map[string]bool{}}
+		for _, release := range []string{"base", "v2"} {
+			table := catalog.NameIn(release, "items")
+			r.manifest.Pieces, r.imported[table] = append(r.manifest.Pieces, Piece{Table: table, Rows: 1, Release: c.state}), strings.Contains(c.imported, release)
+		}
+		r.releases = []*freshetv1.Release{{Name: "base", LiveIn: []string{"europe"}}, {Name: "v2", State: freshetv1.ReleaseState_RELEASE_STATE_LOADING}}
+		if c.v2IsComplete {
+			r.releases[1].State = freshetv1.ReleaseState_RELEASE_STATE_COMPLETE
+		}
+		r.isEmpty = func(string) (bool, error) { return !c.baseHasRows, nil }
+		if err := r.checkServed(func(string) bool { return c.isNext }); errors.Is(err, ErrUnserved) != c.fails {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

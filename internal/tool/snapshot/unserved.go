@@ -1,0 +1,71 @@
+package snapshot
+
+// Some restores cannot switch by themselves: a salvage, an import of only some tables, or an old export that does not say which release was live.
+// The new cluster would then answer "not found", or serve the model from before the last switch. So the import fails, unless an operator has chosen.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	freshetv1 "github.com/larkfeed/freshet/api/freshet/v1"
+)
+
+// ErrUnserved comes with an import's outcomes. Its rows are all in the cluster, and an operator must choose the release to serve.
+var ErrUnserved = errors.New("the rows were imported, but rankers would not get them")
+
+// checkServed follows the switches that the import has made. isNext reports whether some region is to switch to a release.
+func (r restoration) checkServed(isNext func(release string) bool) error {
+	for _, served := range r.releases {
+		if len(served.LiveIn) == 0 {
+			continue
+		}
+		for _, other := range r.candidatesBeside(served) {
+			if len(other.LiveIn) > 0 || !r.hasAnyOf(other.Name) || !r.mayHaveBeenLive(other.Name) || isNext(other.Name) {
+				continue
+			}
+			isEmpty, err := r.isEmpty(served.Name)
+			switch {
+			case err != nil:
+				return err
+			case isEmpty:
+				return fmt.Errorf("%w: the live release, %s, has no rows: once release %s has all its tables, run %s", ErrUnserved, served.Name, other.Name, switchCommands(other.Name))
+			case r.hasAnyOf(served.Name) && other.State == freshetv1.ReleaseState_RELEASE_STATE_LOADING:
+				return fmt.Errorf("%w: release %s is live, and the old cluster may have served %s: if it did, run %s; if not, nothing is left to do",
+					ErrUnserved, served.Name, other.Name, switchCommands(other.Name))
+			}
+		}
+	}
+	return nil
+}
+
+// hasAnyOf reports whether the import has taken any rows of a release.
+func (r restoration) hasAnyOf(release string) bool {
+	return slices.ContainsFunc(r.piecesOf(release), func(piece Piece) bool { return r.imported[piece.Table] })
+}
+
+func (r restoration) mayHaveBeenLive(release string) bool {
+	wasIncomplete := func(piece Piece) bool { return piece.Release == wasLoading || piece.Release == wasUnfinished }
+	return r.manifest.Live[release] != nil || !slices.ContainsFunc(r.piecesOf(release), wasIncomplete)
+}
+
+// checkServed ends an import of another cluster's export or salvage.
+func (m *importer) checkServed(ctx context.Context, files *contents) error {
+	isRestore := files.whole && files.ofAnotherCluster || files.salvage != nil && m.isForeign(files.salvage)
+	if !isRestore || m.DryRun || m.Redelete {
+		return nil
+	}
+	r, err := m.restoration(ctx, files)
+	if err != nil {
+		return err
+	}
+	return r.checkServed(func(release string) bool {
+		ctx, cancel := context.WithTimeout(ctx, silencePatience)
+		defer cancel()
+		state, _ := m.Origin.Status(ctx) // with no answer, no choice is known
+		return slices.ContainsFunc(state.GetReleases(), func(listed *freshetv1.ReleaseStatus) bool {
+			return listed.Name == release && slices.ContainsFunc(listed.Regions, (*freshetv1.RegionRelease).GetNext)
+		})
+	})
+}
