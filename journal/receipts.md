@@ -39,6 +39,7 @@ I first used one for both the rescue and rollbacks. Reading `audit/lifecycle` sh
 - A forced rollback into an open moment first left the table open. Every later rollback would then have needed `--force`, and the audit promotes `base` after such a rollback. `--force` is now the operator's word that those rows are whole.
 - I assumed that an override fences any import. It does so only if the import publishes to that group again. One that had only unchanged rows left would have given a receipt for lost rows. A load now records the overrides that it began under.
 - A salvage into a new cluster first got a receipt whatever it held, which is 569 by another road. Its files now carry the state from the folders' catalog.
+- Seed 5 of `audit/lifecycle`, with killed trainers, hung in a `drain`. A retirement had emptied group 0's map of trainers, which a new member loaded as no map at all, so their digests differed.
 - A receipt's point is a version with no row, so it reaches a region a moment after the last row. An origin that is lost within that moment leaves the table open, though the salvage has every row. One test met this once, and now waits for the relays.
 
 ## What is left

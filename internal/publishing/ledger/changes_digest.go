@@ -25,6 +25,9 @@ func (c changes) afterRoundBegins(last row.Version) changes {
 
 // digest covers what clocksDigest leaves out.
 func (c changes) digest() uint64 {
+	if len(c.Trainers) == 0 {
+		c.Trainers = nil // as it is in a member that has loaded an image
+	}
 	neverGuessed, _ := json.Marshal([]any{c.Salvages.Imported, c.Trainers}) // they have only strings and numbers
 	sum := history.Sum(xxh3.Hash(neverGuessed)).With(uint64(c.ComparedFrom), 0)
 	add := func(version row.Version, beside uint64) {

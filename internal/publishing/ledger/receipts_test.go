@@ -176,3 +176,19 @@ func TestAnOlderLogSaysWhichImportsAreUnfinished(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAMemberThatLoadsAnImageAgreesOnTheTrainersOfADroppedTable(t *testing.T) {
+	f := newFixture(t)
+	items := row.NewTable("items", row.FP16, 2)
+	opened, err := (&catalog.Catalog{Tables: map[string]row.Table{"items": items}}).Edit(0, func(edit catalog.Edit) error {
+		return edit.BeginLoad(catalog.Load{Kind: catalog.Trainer}, []string{"items"}, func(string) bool { return true })
+	})
+	f.mustApply(TrainersEntry([]TrainerStep{{Table: items, Parts: 2}}), nil)
+	f.mustApply(CatalogEntry(opened), err)
+	dropped, err := opened.Edit(0, func(edit catalog.Edit) error { edit.ForgetTable("items"); return nil })
+	f.mustApply(CatalogEntry(dropped), err)
+	f.setChanges(f.changes.afterRoundBegins(f.version))
+	if loaded := f.restored(f.backUp()); loaded.changes.digest() != f.changes.digest() {
+		t.Errorf("they differ: %#v and %#v", loaded.changes.Trainers, f.changes.Trainers)
+	}
+}
